@@ -1,9 +1,14 @@
 """The share of a node's error that its newly arrived rows have."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from sheafmesh.config import EncoderDefinition
+from sheafmesh.model.fitting import load_sensor_rows
+from sheafmesh.model.novelty import NoveltyTracker
+from sheafmesh.model.rows import TrainingSet
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed.samples import concatenate_batches
 from tests.model.support import build_config, create_trainer, train_model
@@ -53,3 +58,38 @@ def test_rows_that_arrive_while_a_node_is_stopped_are_novel(model):
 
 def test_rows_of_a_wiped_node_are_not_novel(model):
     assert measure_novelty(create_trainer(CONFIG, create_samples(ROW_COUNT, 0)), model, private={}) == 0
+
+
+def record_arrivals(new_errors, old_row_count=1000):
+    """Return a tracker after one round with old rows of error 1, and one with further rows of `new_errors`."""
+    tracker, errors = NoveltyTracker(), np.concatenate([np.ones(old_row_count), new_errors])
+    tracker.follow_rows(np.zeros(0, np.intp), old_row_count)
+    tracker.record_errors(errors[:old_row_count])
+    tracker.follow_rows(np.arange(old_row_count), len(errors))
+    tracker.record_errors(errors)
+    return tracker
+
+
+@pytest.mark.parametrize("new_errors", [[1.5] * 100, [1.0] * 50 + [1e6] + [1.0] * 50])
+def test_usual_rows_and_a_single_outlier_get_no_weight(new_errors):
+    assert record_arrivals(new_errors).compute_row_weights() is None
+
+
+def test_run_of_surprising_rows_keeps_its_weight_through_an_eviction_and_then_loses_it():
+    tracker = record_arrivals([10.0] * 100)
+
+    tracker.follow_rows(np.arange(1100).clip(min=299) - 300, 800)
+
+    np.testing.assert_allclose(tracker.compute_row_weights()[[0, 650, 750]], [1, 1, 5])
+    assert sum(tracker.record_errors(np.ones(800)) for _ in range(110)) == 0
+    assert tracker.compute_row_weights() is None
+
+
+def test_weighted_rows_are_drawn_more_often_and_count_as_fewer_for_the_privacy_budget():
+    samples, rng = create_samples(4000, 0), np.random.default_rng(0)
+    uniform = TrainingSet(CONFIG, load_sensor_rows(CONFIG, samples), samples.labels, np.arange(4000))
+    weighted = replace(uniform, row_weights=np.repeat([1.0, 8.0], [3800, 200]))
+
+    assert (weighted.draw_indices(500, rng) >= 3800).sum() > 3 * (uniform.draw_indices(500, rng) >= 3800).sum()
+    expected_fraction = 1.35**2 / 4.15 * uniform.compute_trained_fraction("radar")
+    assert weighted.compute_trained_fraction("radar") == pytest.approx(expected_fraction)

@@ -3,7 +3,8 @@ import random
 
 import pytest
 
-from sheafmesh.sync.progress import Progress, compute_evidence_level
+from sheafmesh.sync.anchoring import Anchoring
+from sheafmesh.sync.progress import FRESHNESS_UNITS, Progress, compute_evidence_level
 
 
 def advance_steps(progress, step_count, label_count, holder_weight, stored_weight=None):
@@ -125,3 +126,12 @@ def test_schedule_moves_further_back_the_more_of_the_labels_are_new():
     old = advance_steps(Progress(), 1000, 1000, 100)
     few_new, many_new = (advance_steps(old, 2, 10 * weight, weight).step_count for weight in (140, 1000))
     assert many_new <= 3 < 10 <= few_new < 20
+
+
+@pytest.mark.parametrize(("present_percentage", "max_fraction"), [(50, 0.6), (5, 0.06)])
+def test_anchored_branch_trains_on_fresh_labels_in_proportion_to_their_share(present_percentage, max_fraction):
+    anchored = Progress(anchoring=Anchoring((present_percentage,))).record_freshness(0, 100)
+
+    fresh = anchored.record_freshness(FRESHNESS_UNITS * 50, 100)
+
+    assert 5 * anchored.training_fraction < fresh.training_fraction < max_fraction

@@ -16,7 +16,8 @@ from sheafmesh.data.held_out import Sequences
 from sheafmesh.model import validation
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext, KernelFit
-from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress, compute_novelty
+from sheafmesh.model.novelty import NoveltyTracker
+from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.subset_fitting import create_subset_rows, fit_subset_heads
 from sheafmesh.model.validation import ALL_SENSORS, Residuals, ScoredRows, TaskScore, UnseenRows
@@ -67,10 +68,10 @@ class HeadTrainer:
         self._samples = SampleBatch({}, {})
         self._keys, self._sequences = np.zeros(0, np.uint64), np.zeros(0, np.int64)
         self._scenes = self._stops = np.zeros(0, np.intp)
-        self._is_held_out = self._is_untrained = self._is_new = np.zeros(0, np.bool_)
+        self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = 0
         self._readings_fits: dict[str, tuple[list[FloatArray], KernelFit | None]] = {}  # With the arrays behind each.
-        self.progress = HeadProgress()
+        self.progress, self.novelty = HeadProgress(), NoveltyTracker()
 
     def start_round(
         self,
@@ -88,7 +89,6 @@ class HeadTrainer:
         rows = range(first_row, training_rows.added_row_count)
         # After a start or a replacement of all rows, none counts as an arrival.
         is_replaced, self._first_arrival = training_rows.replaced_row_count >= previous_rows.stop, len(samples)
-        self._is_new = np.zeros(len(samples), np.bool_)
         if rows != previous_rows:
             self._follow_rows(training_rows, rows, private, is_replaced)
         if not private:
@@ -110,8 +110,7 @@ class HeadTrainer:
         indices = locate_rows(self._keys, training_rows.keys)
         if not previous_rows and SEQUENCES_KEY in private:
             indices = _locate_sequences(private[SEQUENCES_KEY], training_rows.sequences)
-        first_new_row = int(indices.max(initial=-1)) + 1
-        self._is_new[first_new_row:] = first_new_row > 0  # Without an earlier row, the log may know them all.
+        self.novelty.follow_rows(indices, len(rows))
         if previous_rows:
             self._drift = tracking.renumber_rows(self._drift, indices, rows.start, is_replaced)
         elif (indices >= 0).any():
@@ -124,7 +123,7 @@ class HeadTrainer:
                 previous_rows.start, np.where(is_replaced | (indices < 0), -1, indices + rows.start)
             )
         if not is_replaced:
-            self._first_arrival = first_new_row
+            self._first_arrival = int(indices.max(initial=-1)) + 1
         self._is_held_out, self._sequences = training_rows.is_held_out, training_rows.sequences
         self._samples, self._keys, self._scenes, *_ = training_rows
         self._stops = find_possible_stops(self._samples, training_rows.sketches, training_rows.copy_counts)
@@ -203,7 +202,7 @@ class HeadTrainer:
             scored_rows,
             residuals,
             self._drift,
-            compute_novelty(row_errors, self._is_new),
+            self.novelty.record_errors(row_errors),
         )
 
     def _select_residuals(

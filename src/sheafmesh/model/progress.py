@@ -8,7 +8,6 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from sheafmesh.model.kernel_head import has_kernel_head
 from sheafmesh.storage.types import FloatArray
@@ -33,15 +32,6 @@ class HeadProgress(NamedTuple):
     def restore_unexplained_fraction(self, private: Mapping[str, FloatArray]) -> "HeadProgress":
         """Return the progress with the `unexplained_fraction` of `private`, if that has one."""
         return self._replace(unexplained_fraction=float(private[PROGRESS_KEY][1])) if PROGRESS_KEY in private else self
-
-
-def compute_novelty(row_errors: NDArray[np.float64], is_new: NDArray[np.bool_]) -> float:
-    """Return the new rows' share of the leave-one-out `row_errors` under the served encoders.
-
-    Rows like the earlier ones have about their share of the rows. After a shift of the inputs, a few have most of it.
-    """
-    total = float(row_errors.sum())
-    return float(row_errors[is_new].sum()) / total if 0 < total < np.inf else 0.0
 
 
 def advance_progress(private: Mapping[str, FloatArray], new_row_ratio: float, movement: float) -> HeadProgress:

@@ -167,7 +167,7 @@ class Batch(NamedTuple):
 class TrainingSet:
     """The samples at `indices` on which a node's encoders may train. `labels` cover all samples.
 
-    `surplus` marks, by sensor, the readings that count as missing.
+    `surplus` marks, by sensor, the readings that count as missing. A step draws rows in proportion to `row_weights`.
     """
 
     config: NodeConfig
@@ -175,6 +175,7 @@ class TrainingSet:
     labels: Mapping[str, FloatArray]
     indices: RowIndices
     surplus: Mapping[str, NDArray[np.bool_]] = field(default_factory=dict)
+    row_weights: NDArray[np.float64] | None = None
 
     def find_trainable_rows(self, sensor: str) -> NDArray[np.bool_]:
         """Return whether each sample has a reading of `sensor` that may train."""
@@ -194,6 +195,7 @@ class TrainingSet:
         """Return the fraction of the rows with a reading of `sensor` that are behind its gradient.
 
         Where a few rows hold nearly all the targets' variance, as rare events do, only those and some more count.
+        Rows that are drawn with unequal weights count as their effective sample size.
         """
         rows = self.sensors[sensor]
         indices = self.indices[self.find_trainable_rows(sensor)[self.indices]]
@@ -206,6 +208,9 @@ class TrainingSet:
                 is_labelled |= has_label
         participation_ratio = float(errors.sum() ** 2 / max(errors @ errors, 1e-30))
         trained_count = min(int(is_labelled.sum()), participation_ratio / _MIN_PARTICIPATION_FRACTION)
+        if self.row_weights is not None and len(indices) and len(self.indices) > self.choose_row_count(self.get_cost()):
+            weights = self.row_weights[indices]
+            trained_count *= float(weights.mean() ** 2 / np.square(weights).mean())
         return trained_count / max(int(np.count_nonzero(rows.is_usable & ~self.surplus.get(sensor, np.False_))), 1)
 
     def count_timely_rows(self, cost: Cost) -> float:
@@ -241,7 +246,10 @@ class TrainingSet:
         probabilities = [len(indices) / max(len(self.indices), 1) for indices, _ in groups]
         indices, relative_cost = groups[rng.choice(len(groups), p=probabilities) if len(groups) > 1 else 0]
         row_count = max(int(max_row_count / relative_cost), min(max_row_count, LIMITS.min_fine_tuning_rows))
-        return indices if len(indices) <= row_count else rng.choice(indices, row_count, replace=False)
+        if len(indices) <= row_count:
+            return indices
+        weights = None if self.row_weights is None else self.row_weights[indices] / self.row_weights[indices].sum()
+        return rng.choice(indices, row_count, replace=False, p=weights)
 
     def load_batch(self, indices: RowIndices) -> Batch | None:
         """Return the rows at `indices` that have a trainable reading, or None if there are too few."""

@@ -94,7 +94,7 @@ class EncoderUpdate:
     withdrawn_count: int = 0
     readings: ReadingSet | None = None
     is_unlearned: bool = False
-    novelty: float = 0.0  # Of the rows that have arrived since the previous update (`progress.py`).
+    novelty: float = 0.0  # Of the rows that have arrived since the previous update (`novelty.py`).
     verdict: UpdateVerdict = UpdateVerdict.ACCEPTED  # `verification.py` sets this field and the next.
     error_ratio: float | None = None
 

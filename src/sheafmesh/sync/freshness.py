@@ -1,6 +1,6 @@
 """A holder's *freshness*: the fraction of what its labels teach that the served weights may not reflect yet.
 
-Each update adds the novelty of the rows that have arrived (`model/progress.py`), and the sum decays. The fleet's mean
+Each update adds the novelty of the rows that have arrived (`model/novelty.py`), and the sum decays. The fleet's mean
 sets the least rates of `plan.py`. Without new rows it reaches 0 and the served weights converge, since further steps on
 the same labels memorise them (journal/streams.md).
 """
@@ -21,7 +21,7 @@ class FreshnessParameters:
     decay_update_count: int = 16  # The time constant of the decay.
     min_freshness: float = 0.001  # A smaller value counts as 0.
     # The least freshness after a change whose novelty is unknown: a new holder, a lost fork, or edited samples.
-    change_freshness: float = 0.08
+    change_freshness: float = 0.05
     min_reliability_rise: float = 0.5  # Such a rise gives weight to labels that had hardly any, which is a change too.
 
 

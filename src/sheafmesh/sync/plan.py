@@ -28,7 +28,7 @@ class PlanParameters:
     # Above this mean lag of the holders, in entries, the rate is limited by its inverse square: lags have a long tail.
     full_rate_lag: float = 0.02
     min_lagging_rate: float = 0.008
-    min_lagging_freshness: float = 0.1  # The limit applies to an entry's freshness too, down to this value.
+    min_lagging_freshness: float = 0.07  # The limit applies to an entry's freshness too, down to this value.
 
     # At a rate of 1 in a fleet of `reference_weight`: the singular value of each side of a rank-1 step, and the decay.
     step_size: float = 0.58
@@ -46,8 +46,9 @@ class PlanParameters:
     averaged_step_count: int = 10
     small_fleet_label_count: int = 1000
     small_fleet_weight: int = 56
-    fresh_averaging_rate: float = 0.25  # At a freshness of 1.
-    # For the stored entries of release 0.3.0 and earlier, and of 0.4.0 and earlier.
+    fresh_averaging_rate: float = 0.4  # At a freshness of 1.
+    # For the entries of releases up to 0.3.0, and up to 0.4.0. A migration cannot remove them: every start replays
+    # the stored entries, and a peer that lags fetches and replays them too.
     legacy_averaged_step_count: int = 15
     legacy_min_averaging_rate_range: tuple[float, float] = (0.01, 0.03)
 

@@ -42,6 +42,8 @@ class ProgressParameters:
     settling_step_count: int = 24
     # A deletion of this fraction of a branch's labels releases the anchor although holders are absent.
     large_deletion_fraction: float = 0.2
+    # The least training fraction, over the fraction of the coverage that is fresh. The anchor lacks those labels.
+    fresh_training_ratio: float = 2.0
     weight_smoothing_step_count: int = 64
     # An entry's weight is at most this multiple of `mean_weight`.
     max_weight_ratio: float = 4.0
@@ -100,7 +102,8 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
 
     @property
     def training_fraction(self) -> float:
-        return self.anchoring.training_fraction
+        fresh_fraction = self.freshness * self.anchoring.present_percentages[-1] / 100
+        return max(self.anchoring.training_fraction, min(1.0, PARAMETERS.fresh_training_ratio * fresh_fraction))
 
     def record_labels(self, label_count: int) -> "Progress":
         """Return the state after any entry whose survey has `label_count`. Holders with spent budgets send no step."""

@@ -43,7 +43,7 @@ rest, and without them the leaves would elect sequencers of their own.
 
 The usual bound allows `2 / 0.4 = 5` budget-times of one copy. So six copies cannot fit it at the 0.7 bytes per parameter that it assumes, even at the whole
 budget. Sixteen leaves with 101,000 parameters need 16 x 41 kB, which is 20.5 whole budgets of the 24, and the hub's hellos, announcements and empty
-entries take 45% of each. From six leaves on, the bound is therefore one copy for each at half the budget. The tests of 6 to 8 leaves keep the usual bound.
+entries take about half of each. From six leaves on, the bound is therefore one copy for each at half the budget. The tests of 6 to 8 leaves keep the usual bound.
 
 Two causes of wasted copies are fixed too. Each figure is one simulated run.
 

@@ -1,0 +1,63 @@
+# Faulty nodes
+
+## Problem
+
+In release 0.4.0, a sequencer with a wrong matrix product took seven healthy nodes from 91 to 74 points, and they stayed there after its
+revocation. Each assumed that its own replay was wrong, and adopted the sequencer's snapshot. In lockstep, one holder with updates scaled
+by -10 cost 52 others 55 points. [docs/faulty-nodes.md](../docs/faulty-nodes.md) has the rules and the present figures.
+
+## Refuse, vote or clip
+
+These are the healthy holders' losses in points, in lockstep on the district's 52 radar holders, with each defence alone (means of three seeds).
+
+| fault | none | clip to twice the usual size | refuse | vote |
+| --- | --- | --- | --- | --- |
+| one holder, large random updates | 8.7 | 2.3 | 0.5 | 4.2 |
+| one holder, factor -10 | 54.8 | 26.2 | 0.5 | 3.8 |
+| one holder, factor -1 | 5.4 | 5.2 | 5.3 | 3.5 |
+| a fifth overstate their weight | 7.5 | 2.5 | 0.8 | 3.5 |
+| one relay, factor -10 | 44.2 | 21.3 | -0.2 | 1.6 |
+
+A clipped wrong sum keeps pulling, so receivers refuse. Refusal misses a negated update, and votes act only after the damage. Four sites
+reverted falsely 5 to 19 times in 150 rounds, so votes need 12 holders, and most small fleets have none. A node's checks of its own results fill both gaps: a
+defect rarely corrupts a result and its check alike. In the simulated district they found every faulty node before any hop refused a sum or any vote passed.
+
+## False findings
+
+The first version treated statistics as proofs. Each of these quarantined or reverted healthy nodes, or could have.
+
+**Harmful updates.** Four updates in six rounds that were worse than their negation meant a quarantine. Two healthy nodes with a frozen backbone met that
+at times. Their weights were constant, so one unlucky update repeated. Steps have a fixed norm, and these are the fractions of healthy
+updates that were worse by two standard errors (four nodes, 60 rounds, one seed):
+
+| fleet | than the start | than the negated update |
+| --- | --- | --- |
+| positions, 70 rows a node | 78% | 0% |
+| positions, 450 rows a node | 57% | 2% |
+| `district`, first 23 rounds | 0% | 0% |
+
+So no comparison at full length is a proof. A check of the backward pass by finite differences would be one, but it misses faults in the optimizer. Backtracking covers
+both, and costs nothing until an update is harmful. The check also runs in training mode with shared dropout, and without the changes of running
+statistics, so that it measures the loss that the steps lower.
+
+**Sizes.** A large holder takes up to 20 steps and a small one 4, so a correct update could exceed 4 times the fleet's usual size. Senders now scale theirs into range.
+
+**Complaints.** Three refusals by one neighbour quarantined a node, so one faulty receiver could silence all its children. It now takes two neighbours.
+
+**Weights.** A holder that downloaded a wrong snapshot counted as faulty. It now needs an earlier confirmed digest, and a second replay that fails.
+
+**Votes.** In fault-free seed 1007, a holder with up to 900 labels joined 13 with 60 to 150. Eleven of them got 7 to 21% worse on their own, memorised, rows, while the
+new one's error fell by 57%. That reverted the log. A revert now also needs a rise of 10% in the geometric mean over all labels. The
+cost is that a slower harm is left to the operator's order.
+
+**A wrong guess.** Votes seemed too weak to revert 14 holders. In fact the builder computed an entry's checks and did not store them, so no vote had ever run.
+
+## Two holders
+
+Two different digests have no majority. Following the sequencer is the original bug, and stopping the log would let one faulty node stop the other. So both keep their
+weights. A fault that began after the last snapshot makes its node's repeated replay differ from its own first one, which names it. A node that has always been
+wrong is consistent, and only the dispute is reported.
+
+## Fault seeds
+
+Drawing `faulty_compute` with a probability changed the schedules of seeds that regression tests name. Only seeds of 8 modulo 9 have it, and none of those was named.

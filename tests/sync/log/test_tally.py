@@ -58,7 +58,7 @@ def test_point_is_approved_if_at_most_half_are_worse(error_ratios, expected_inde
 
 
 def test_large_holder_that_gains_more_than_the_small_ones_forget_prevents_a_revert():
-    votes = create_votes([1.15] * 13)
+    votes = create_votes([1.3] * 13)
     assert is_revert_due(create_head(14), votes)
     assert not is_revert_due(create_head(14), votes.merge(VoteTally.create(20, 0.5, 400)))
 

@@ -255,7 +255,7 @@ class CheckParameters:
     harmful_error_ratio: float = 1.05
     revert_vote_fraction: float = 2 / 3
     # The geometric mean of that multiple over the voters' labels must exceed this too. One voter's part is bounded.
-    harmful_mean_error_ratio: float = 1.1
+    harmful_mean_error_ratio: float = 1.25
     max_error_ratio: float = 4.0
     max_vote_label_count: int = 1024
     # A revert needs the votes of half the holders, within this range. A few sites can all get worse by chance.

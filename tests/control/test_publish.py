@@ -223,3 +223,15 @@ def test_canary_runs_beside_the_stable_log_until_it_ends(fleet, command):
     if command == "abort":
         assert "of the aborted rollout" in fleet.run_command("publish fleet --via a/node.toml", 2)
     assert "no rollout to a group is open" in fleet.run_command("rollout abort fleet --via a/node.toml", 2)
+
+
+def test_feedback_and_its_calibration_outlast_a_change(fleet):
+    fleet.start_line({"a": "position"})
+    client, inputs = fleet.connect("a"), {"position": np.random.default_rng(0).random((30, 2))}
+    picks = [client.advise_beams("beam", inputs, request_id).scores.argmax(axis=1) for request_id in "xy"]
+    client.send_feedback("x", {"beam": picks[0]})
+    fleet.edit_fleet(budget_bytes=40_000)
+    fleet.run_command("publish fleet --via a/node.toml")
+    fleet.wait_for_manifest(1)
+    assert wait_until(lambda: client.advise_beams("beam", inputs)).beam_set.sum() == 30
+    assert wait_until(lambda: client.send_feedback("y", {"beam": picks[1]}))["added_count"] == 30

@@ -72,6 +72,13 @@ def test_retry_stores_nothing_and_undoes_no_deletion(node):
     assert client.send_feedback("retry", {"beam": POWERS[:2]})["previously_deleted_count"] == 2
 
 
+def test_row_without_two_different_powers_counts_as_unusable(node):
+    node.client.predict("beam", {"position": POSITIONS[:3]}, "flat")
+    answer = node.client.send_feedback("flat", {"beam": [{1: -61}, {1: -70, 2: -70}, {1: -70, 2: -71}]})
+    assert (answer["added_count"], answer["unusable_count"]) == (3, 2)
+    node.client.delete_samples(SampleSelection(ids=answer["sample_ids"]))
+
+
 def test_reused_id_is_refused(node):
     for row in range(2):
         node.client.predict("beam", {"position": POSITIONS[[row]]}, "reused")
@@ -94,6 +101,9 @@ def test_reused_id_is_refused(node):
         ({"labels": {"beam": [{"1": {"2": 3}}, [[1], 2]]}}, 400, "beam: row 0"),
         ({"labels": {"beam": [10**400, 1]}}, 400, "beam: row 0"),
         ({"labels": {"beam": [None, {}]}}, 400, "expected a label for at least one row"),
+        ({"labels": {"beam": [{"1": "-61", "2": -70}, None]}}, 400, "got '-61' for the index 1"),
+        ({"labels": {"beam": [True, 1]}}, 400, "row 0: got true"),
+        ({"labels": {"beam": 3}}, 400, "labels.beam = 3: expected a list"),
         ({"powers": []}, 400, "powers"),
     ],
 )

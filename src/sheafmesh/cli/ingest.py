@@ -18,7 +18,7 @@ from sheafmesh.cli.parameters import (
 from sheafmesh.config import load_node_config
 
 _NOTES = {
-    "unusable_count": "{} rows do not train: they have no label, or no reading without NaN and values beyond 1e12",
+    "unusable_count": "{} rows do not train: they lack a usable label, or a reading without NaN and values beyond 1e12",
     "extended_count": "{} stored samples gained the readings or labels that they lacked",
     "skipped_count": "{} rows were skipped, because they equal samples of another source",
     "evicted_count": "{} of the oldest samples were evicted",

@@ -13,6 +13,7 @@ from sheafmesh.storage.types import FloatArray, Readings
 MAX_AGE_SECONDS = 600.0
 MAX_LOG_BYTES = 64 * 2**20
 ENTRY_OVERHEAD_BYTES = 1536  # The Python objects of an entry, and of its arrays.
+_FLOAT32_BYTES = 4
 
 
 @dataclass(slots=True)
@@ -32,7 +33,7 @@ class RequestLog:
 
     def __init__(self, prediction_size: int) -> None:
         self._entries: OrderedDict[str, LoggedRequest] = OrderedDict()
-        self._prediction_row_bytes = prediction_size * np.dtype(np.float32).itemsize
+        self.prediction_size = prediction_size
         self._numbers, self._boot_id = count(), secrets.token_hex(8)
         self.size_bytes = 0
 
@@ -46,7 +47,7 @@ class RequestLog:
             return entry
         size_bytes = ENTRY_OVERHEAD_BYTES + 4 * len(request_id)
         for readings in inputs.values():
-            size_bytes += readings.nbytes + len(readings) * self._prediction_row_bytes
+            size_bytes += readings.nbytes + len(readings) * self.prediction_size * _FLOAT32_BYTES
         entry = self._entries[request_id] = LoggedRequest(next(self._numbers), now, inputs, size_bytes)
         self.size_bytes += size_bytes
         while self.size_bytes > MAX_LOG_BYTES:

@@ -30,6 +30,7 @@ from sheafmesh.runtime.http.predictions import PredictionService
 from sheafmesh.runtime.http.sample_routes import SampleRoutes
 from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
 from sheafmesh.runtime.samples.class_order import check_class_order
+from sheafmesh.serving.feedback_state import FeedbackState
 from sheafmesh.tasks import get_tasks
 
 MAX_PENDING_WRITES = 64
@@ -46,12 +47,14 @@ class _IndexQuery(Struct):
     ready: bool = False
 
 
-def build_application(driver: NodeDriver, service: PredictionService, guard: RequestGuard) -> web.Application:
+def build_application(
+    driver: NodeDriver, service: PredictionService, guard: RequestGuard, feedback_state: FeedbackState
+) -> web.Application:
     """Return the node's HTTP application. A route's name, up to a dot, is its label in the metrics."""
     inference = InferenceRoutes(driver, service)
     management = ManagementRoutes(driver, guard.metrics)
     samples = SampleRoutes(driver, management.get_write_slot)
-    feedback = FeedbackRoutes(driver, service, management.get_write_slot)
+    feedback = FeedbackRoutes(driver, feedback_state, management.get_write_slot)
     models = ModelRoutes(driver, management.get_write_slot)
     application = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[guard.build_middleware()])
     for suffix, path in (("latest", "/v2/models/{task}"), ("versioned", "/v2/models/{task}/versions/{version}")):

@@ -15,24 +15,25 @@ from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.middleware import build_json_response
-from sheafmesh.runtime.http.predictions import PredictionService
 from sheafmesh.runtime.http.tensors import check_json_size, parse_json
 from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.arrays import convert_column
 from sheafmesh.runtime.samples.class_order import check_class_order
 from sheafmesh.serving import request_log
+from sheafmesh.serving.feedback_state import FeedbackState
 from sheafmesh.serving.request_log import LoggedRequest
 from sheafmesh.storage.errors import SampleConflictError
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleBatch
-from sheafmesh.tasks import find_labelled_rows, get_tasks
+from sheafmesh.tasks import Task, find_labelled_rows, get_tasks
+from sheafmesh.tasks.beam.task import BeamTask
 
 
 class _Feedback(Section, frozen=True, kw_only=True):
     """`labels` has, by task, one item for each row of the request."""
 
     id: str
-    labels: Annotated[dict[str, list[Any]], Meta(min_length=1)]
+    labels: Annotated[dict[str, Any], Meta(min_length=1)]
     includes_best_beam: bool = False
 
 
@@ -40,9 +41,9 @@ class FeedbackRoutes:
     """The labelled rows become samples, in one transaction, and then calibrate the beam sets."""
 
     def __init__(
-        self, driver: NodeDriver, service: PredictionService, get_write_slot: Callable[[], asyncio.Semaphore]
+        self, driver: NodeDriver, state: FeedbackState, get_write_slot: Callable[[], asyncio.Semaphore]
     ) -> None:
-        self._driver, self._config, self._service = driver, driver.config, service
+        self._driver, self._config, self._state = driver, driver.config, state
         self._get_write_slot = get_write_slot
 
     async def add_feedback(self, request: web.Request) -> web.Response:
@@ -50,7 +51,7 @@ class FeedbackRoutes:
         check_class_order(self._config, request.query.get("class_order", ""))
         feedback = convert_table(parse_json(body), _Feedback, "request")
         entry = self._get_logged_request(feedback.id)
-        all_sample_ids = self._service.request_log.list_sample_ids(entry)
+        all_sample_ids = self._state.request_log.list_sample_ids(entry)
 
         def store_samples(store: Store) -> tuple[tuple[dict[str, Any], SampleBatch], SampleBatch | None]:
             batch = _convert_feedback(self._config, entry.inputs, feedback.labels)
@@ -70,11 +71,12 @@ class FeedbackRoutes:
 
         async with self._get_write_slot():
             answer, batch = await self._driver.run_on_node_loop(self._driver.add_samples(store_samples))
-        self._calibrate_beam_sets(entry, batch, feedback.includes_best_beam)
+        for task, labels in batch.labels.items():
+            self._state.calibrate_beam_sets(entry, task, labels, feedback.includes_best_beam)
         return build_json_response(answer)
 
     def _get_logged_request(self, request_id: str) -> LoggedRequest:
-        if (entry := self._service.request_log.get_request(request_id, read_node_seconds())) is None:
+        if (entry := self._state.request_log.get_request(request_id, read_node_seconds())) is None:
             raise web.HTTPNotFound(
                 text=f"id = {request_id!a:.80}: no recent prediction request had it; the node keeps those of the last "
                 f"{request_log.MAX_AGE_SECONDS:g} s since its start, up to {request_log.MAX_LOG_BYTES // 2**20} MiB"
@@ -85,34 +87,33 @@ class FeedbackRoutes:
             )
         return entry
 
-    def _calibrate_beam_sets(self, entry: LoggedRequest, batch: SampleBatch, includes_best_beam: bool) -> None:
-        """A partial sweep that may lack the best beam cannot show that a set has missed it. A row counts once."""
-        for task in self._service.calibrators.keys() & batch.labels.keys() & entry.predictions.keys():
-            labels, scores = batch.labels[task], entry.predictions[task]
-            is_usable = find_labelled_rows(labels) if includes_best_beam else ~np.isnan(labels).any(axis=1)
-            if len(rows := np.flatnonzero(is_usable & ~np.isnan(scores[:, 0]))):
-                self._service.calibrators[task].add_rows(scores[rows], labels[rows])
-                scores[rows] = np.nan
 
-
-def _convert_feedback(config: NodeConfig, inputs: Mapping[str, Any], labels: Mapping[str, list[Any]]) -> SampleBatch:
+def _convert_feedback(config: NodeConfig, inputs: Mapping[str, Any], labels: Mapping[str, Any]) -> SampleBatch:
     tasks, row_count = get_tasks(config), len(next(iter(inputs.values())))
     arrays: dict[str, NDArray[Any]] = {}
     for name, rows in labels.items():
         if name not in tasks:
             raise InputError(f"labels: {name!a:.80} is not one of this node's tasks: {', '.join(tasks)}")
+        if not isinstance(rows, list):
+            raise InputError(f"labels.{name} = {rows!a:.80}: expected a list with one item for each request row")
         if len(rows) != row_count:
             raise InputError(f"labels.{name}: {len(rows)} items, expected one for each of the {row_count} request rows")
-        size = tasks[name].label_size
-        arrays[name] = convert_column(name, [_expand_row(f"{name}: row {i}", row, size) for i, row in enumerate(rows)])
-    return batches.convert_samples(config, {**inputs, **arrays})
+        expanded = [_expand_row(f"{name}: row {index}", row, tasks[name]) for index, row in enumerate(rows)]
+        arrays[name] = convert_column(name, expanded)
+    # A reload may have removed a sensor since the request.
+    return batches.convert_samples(config, {name: inputs[name] for name in config.sensors if name in inputs} | arrays)
 
 
-def _expand_row(location: str, row: Any, label_size: int) -> Any:
+def _expand_row(location: str, row: Any, task: Task) -> Any:
     """Return an object of values by index as a list, with None for each index that it lacks."""
+    if isinstance(task, BeamTask) and isinstance(row, bool):
+        raise InputError(f"{location}: got {str(row).lower()}, expected a beam index or powers")
     if not isinstance(row, dict):
         return row
-    keys = dict.fromkeys(map(str, range(label_size)))
-    for key in row.keys() - keys:
-        raise InputError(f"{location}: got the key {key!a:.80}, expected an index from 0 to {label_size - 1}")
+    keys = dict.fromkeys(map(str, range(task.label_size)))
+    for key, value in row.items():
+        if key not in keys:
+            raise InputError(f"{location}: got the key {key!a:.80}, expected an index from 0 to {task.label_size - 1}")
+        if not isinstance(value, int | float | None):
+            raise InputError(f"{location}: got {value!a:.80} for the index {key}, expected a number")
     return [row.get(key) for key in keys]

@@ -18,13 +18,11 @@ from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.http import tensors
 from sheafmesh.runtime.http.batching import PredictionBatcher
 from sheafmesh.runtime.http.middleware import Reply
-from sheafmesh.runtime.samples.normalized_powers import list_beam_tasks
 from sheafmesh.serving import advice
-from sheafmesh.serving.beam_sets import BeamSetCalibrator
+from sheafmesh.serving.feedback_state import FeedbackState
 from sheafmesh.serving.outliers import ReferenceCache, SensorReference
-from sheafmesh.serving.request_log import LoggedRequest, RequestLog
+from sheafmesh.serving.request_log import LoggedRequest
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks import get_tasks
 
 ReplyCallback = Callable[[Reply | BaseException], None]
 
@@ -32,12 +30,11 @@ ReplyCallback = Callable[[Reply | BaseException], None]
 class PredictionService:
     """Belongs to the HTTP thread. It reads only `served` and `reading_sketches`, which are replaced atomically."""
 
-    def __init__(self, driver: NodeDriver) -> None:
+    def __init__(self, driver: NodeDriver, feedback: FeedbackState) -> None:
         self._node, self._config = driver.node, driver.config
         self._decoder = tensors.RequestDecoder(driver.config)
         self._batcher = PredictionBatcher(driver.config, lambda: driver.core_wait_rounds)
-        self.calibrators = {task: BeamSetCalibrator() for task in list_beam_tasks(driver.config)}
-        self.request_log = RequestLog(sum(get_tasks(driver.config)[task].output_size for task in self.calibrators))
+        self._feedback = feedback
         self._references = ReferenceCache(lambda: driver.reading_sketches)
         driver.on_new_model = partial(asyncio.get_running_loop().call_soon_threadsafe, self._load_served_model)
 
@@ -61,7 +58,11 @@ class PredictionService:
         self._batcher.check_capacity()
         request = self._decoder.decode_request(task, body, json_length)
         # A request that finds no model is logged too, so that a new node can learn from feedback alone.
-        entry = self.request_log.add_request(request.id, request.inputs, read_node_seconds()) if request.id else None
+        entry = (
+            self._feedback.request_log.add_request(request.id, request.inputs, read_node_seconds())
+            if request.id
+            else None
+        )
         served = served or self.get_served_model(task)
         sensors = set(list_trained_sensors(served.model.private, task, served.model.encoders))
         if sensors.isdisjoint(request.inputs):
@@ -76,11 +77,11 @@ class PredictionService:
         if options := request.advice_request:
             threshold, references = math.inf, {}
             if advice.BEAM_SET in options.outputs:
-                threshold = self.calibrators[task].get_threshold(options.target)
+                threshold = self._feedback.calibrators[task].get_threshold(options.target)
             if advice.IS_OUT_OF_DISTRIBUTION in options.outputs:
                 references = {name: item for name, item in self._references.get_references().items() if name in sensors}
             encode = partial(self._encode_advice, served, request, threshold, references)
-        if entry and task in self.calibrators:
+        if entry and task in self._feedback.calibrators:
             encode = partial(_log_and_encode, entry, task, encode)
         self._batcher.submit_request(served.model, request, callback, encode)
 
@@ -99,7 +100,7 @@ class PredictionService:
         return _encode_reply(served, request, values, outputs)
 
     def _load_served_model(self) -> None:
-        self.request_log.remove_expired_requests(read_node_seconds())
+        self._feedback.request_log.remove_expired_requests(read_node_seconds())
         if self._references.is_used:
             asyncio.get_running_loop().run_in_executor(None, self._references.refresh_references)
         if served := self._node.served:

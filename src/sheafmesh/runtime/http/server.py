@@ -22,6 +22,7 @@ from sheafmesh.runtime.http.middleware import RequestGuard
 from sheafmesh.runtime.http.predictions import PredictionService
 from sheafmesh.runtime.http.tensors import format_node_header
 from sheafmesh.runtime.tls import ServerCertificate
+from sheafmesh.serving.feedback_state import FeedbackState
 
 logger = logging.getLogger(__name__)
 
@@ -38,16 +39,15 @@ async def serve_http(
 
     The context's value replaces the driver. That closes the open connections, and new ones wait in the backlog.
     """
-    certificate = ServerCertificate(driver.config)
+    certificate, feedback = ServerCertificate(driver.config), FeedbackState()
     with open_listening_socket(driver.config.http_address) as listening_socket, ThreadPoolExecutor(1, "http") as thread:
 
         @asynccontextmanager
         async def serve_driver(driver: NodeDriver, agent: ManifestAgent | None) -> AsyncIterator[None]:
             stop_request: Future[None] = Future()
             with listening_socket.dup() as own_socket:
-                server = asyncio.get_running_loop().run_in_executor(
-                    thread, uvloop.run, _run_server(driver, agent, token, own_socket, certificate, stop_request)
-                )
+                coroutine = _run_server(driver, agent, token, own_socket, certificate, feedback, stop_request)
+                server = asyncio.get_running_loop().run_in_executor(thread, uvloop.run, coroutine)
                 server.add_done_callback(lambda _: driver.request_stop())
                 try:
                     yield
@@ -71,12 +71,14 @@ async def _run_server(
     token: str | None,
     listening_socket: socket.socket,
     certificate: ServerCertificate,
+    feedback: FeedbackState,
     stop_request: Future[None],
 ) -> None:
     guard = RequestGuard(token, NodeMetrics(driver), format_node_header(driver.config))
-    service = PredictionService(driver)
+    feedback.apply_config(driver.config)
+    service = PredictionService(driver, feedback)
     logger.addFilter(guard.filter_server_log)
-    application = build_application(driver, service, guard)
+    application = build_application(driver, service, guard, feedback)
     application.add_routes(list_control_routes(driver, agent))
     runner = web.AppRunner(
         application,

@@ -30,7 +30,7 @@ from sheafmesh.storage.sources import SampleKeys, Source
 from sheafmesh.storage.store import SampleReceipt
 from sheafmesh.storage.types import ClassList, FloatArray, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.tasks import Task, get_tasks
-from sheafmesh.tasks.beam.task import BeamTask
+from sheafmesh.tasks.beam.task import BeamTask, find_flat_rows
 from sheafmesh.tasks.classification import ClassificationTask
 
 MAX_BODY_BYTES = 16 * 2**20
@@ -109,7 +109,10 @@ def summarize_receipt(config: NodeConfig, batch: SampleBatch, receipt: SampleRec
     """Return the body of the answer to a `POST /v1/samples` request that held `batch`."""
     counts = receipt._asdict()
     del counts["needs_reload"]
-    unusable_count = int(np.count_nonzero(~find_trainable_rows(config, batch)))
+    labels = dict(batch.labels)
+    for task in list_beam_tasks(config).keys() & labels.keys():
+        labels[task] = np.where(find_flat_rows(labels[task])[:, None], np.nan, labels[task])
+    unusable_count = int(np.count_nonzero(~find_trainable_rows(config, SampleBatch(batch.inputs, labels))))
     return {"added_count": len(counts.pop("added")), "unusable_count": unusable_count, **counts}
 
 

@@ -76,7 +76,7 @@ class BeamTask(Task):
         Unmeasured powers are estimated. A row with one power on all measured beams, as in an outage, names no best
         beam and has no target.
         """
-        is_flat, is_partial = _find_flat_rows(labels), np.isnan(labels).any(axis=1)
+        is_flat, is_partial = find_flat_rows(labels), np.isnan(labels).any(axis=1)
         labels = complete_powers(np.where(is_flat[:, None], np.nan, labels) if is_flat.any() else labels)
         exponent = choose_exponent(labels[~is_flat])
         targets = labels if exponent == 1 else _normalize_powers(labels, exponent) ** np.float32(exponent)
@@ -99,7 +99,7 @@ class BeamTask(Task):
 
         In a partial sweep, the best beam is the best measured one, and an unmeasured pick is a miss of unknown loss.
         """
-        if (is_flat := _find_flat_rows(labels)).all():
+        if (is_flat := find_flat_rows(labels)).all():
             return {}
         predictions, labels = predictions[~is_flat], labels[~is_flat]
         picks = np.argsort(-predictions, axis=1, kind="stable")[:, :3]
@@ -116,7 +116,7 @@ class BeamTask(Task):
         return metrics
 
     def count_scored_rows(self, predictions: FloatArray, labels: FloatArray) -> int:
-        return int(np.count_nonzero(~_find_flat_rows(labels)))
+        return int(np.count_nonzero(~find_flat_rows(labels)))
 
 
 def _find_ambiguous_rows(powers: FloatArray) -> NDArray[np.bool_]:
@@ -134,7 +134,8 @@ def _compute_extremes(powers: FloatArray) -> tuple[FloatArray, FloatArray]:
     return np.fmin.reduce(powers, axis=1), np.fmax.reduce(powers, axis=1)
 
 
-def _find_flat_rows(labels: FloatArray) -> NDArray[np.bool_]:
+def find_flat_rows(labels: FloatArray) -> NDArray[np.bool_]:
+    """Return whether each row lacks two different powers, and so names no best beam."""
     minima, maxima = _compute_extremes(labels)
     return np.asarray(~(minima < maxima))
 

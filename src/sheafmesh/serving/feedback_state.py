@@ -1,0 +1,40 @@
+"""What a process remembers between predictions and their feedback. It outlasts a reload of the configuration."""
+
+import numpy as np
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.serving.beam_sets import BeamSetCalibrator
+from sheafmesh.serving.request_log import LoggedRequest, RequestLog
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks import find_labelled_rows, get_tasks
+from sheafmesh.tasks.beam.task import BeamTask
+
+
+class FeedbackState:
+    """The recent requests, and each beam task's calibrator. Only one thread may use it."""
+
+    def __init__(self) -> None:
+        self.request_log = RequestLog(0)
+        self.calibrators: dict[str, BeamSetCalibrator] = {}
+        self._beam_counts: dict[str, int] = {}
+
+    def apply_config(self, config: NodeConfig) -> None:
+        """Keep the calibrator of each task whose beam count stays."""
+        counts = {name: task.beam_count for name, task in get_tasks(config).items() if isinstance(task, BeamTask)}
+        self.calibrators = {
+            name: self.calibrators[name] if self._beam_counts.get(name) == count else BeamSetCalibrator()
+            for name, count in counts.items()
+        }
+        self._beam_counts, self.request_log.prediction_size = counts, sum(counts.values())
+
+    def calibrate_beam_sets(
+        self, entry: LoggedRequest, task: str, labels: FloatArray, includes_best_beam: bool
+    ) -> None:
+        """A partial sweep that may lack the best beam cannot show that a set has missed it. A row counts once."""
+        scores = entry.predictions.get(task)
+        if task not in self.calibrators or scores is None or scores.shape != labels.shape:
+            return
+        is_usable = find_labelled_rows(labels) if includes_best_beam else ~np.isnan(labels).any(axis=1)
+        if len(rows := np.flatnonzero(is_usable & ~np.isnan(scores[:, 0]))):
+            self.calibrators[task].add_rows(scores[rows], labels[rows])
+            scores[rows] = np.nan

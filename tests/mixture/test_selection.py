@@ -147,7 +147,7 @@ def test_promotion_waits_for_the_catch_up_and_a_pin_hides_it():
     waiting = run_rounds(observation, MeshState(is_catching_up=True), is_promoted=True, pinned_round=7)[-1]
     promoted = select_mixture(waiting, observation, MESH)
 
-    assert (waiting.has_current_weight, promoted.has_current_weight, promoted.slots) == (False, True, {})
+    assert (waiting.has_current_model, promoted.has_current_model, promoted.slots) == (False, True, {})
     assert waiting.sources == promoted.sources == (Source.PINNED,)
 
 

@@ -2,8 +2,11 @@
 
 import dataclasses
 
+import numpy as np
 import pytest
 
+from sheafmesh.model.network import NodeModel
+from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import LogEvidence
 from sheafmesh.node import local_model
 from sheafmesh.node.checkpoint import get_initial_weights
@@ -72,3 +75,18 @@ def test_local_joins_a_lost_branch_once_it_scores_about_as_well(start_node, monk
 
     assert served_models[-1].sources[0] == "local"
     assert min(lone.measure_accuracy(served.model) for served in served_models) >= accuracy - 2
+
+
+def test_current_model_without_weight_keeps_the_logs_encoders_and_is_not_run(start_node, monkeypatch):
+    lone = start_node("lost_branch")
+    model = lone.run_rounds(2)[-1].model
+    inputs = create_noisy_samples(lone.config, 50, seed=2).inputs
+    expected = Predictor(lone.config).predict(model.members[0].model, "beam", inputs)
+    modules, compute_outputs = set(), NodeModel.compute_outputs
+    monkeypatch.setattr(NodeModel, "compute_outputs", lambda *items: modules.add(items[0]) or compute_outputs(*items))
+
+    actual = Predictor(lone.config).predict(model, "beam", inputs)
+
+    np.testing.assert_allclose(actual, expected, atol=1e-5)
+    assert [len(module.members) for module in modules] == [0]
+    np.testing.assert_equal(dict(model.encoders), dict(lone.node._committed_result.training.model.encoders))

@@ -178,7 +178,7 @@ def _describe_model(status: dict[str, Any]) -> str:
     sources = status.get("served_sources", ())
     if "local" in sources:
         return "trained alone, since the shared encoders are worse on this node"
-    return "latest, blended with the one from before a switch" if "retained" in sources else "latest"
+    return "latest, mixed with a model from before a fork or a switch" if "retained" in sources else "latest"
 
 
 def _describe_faults(faults: dict[str, Any]) -> Iterator[str]:

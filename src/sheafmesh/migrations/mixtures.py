@@ -85,7 +85,7 @@ def upgrade_mixture(config: NodeConfig, stored: Mapping[str, bytes]) -> dict[str
         trained_source=old.trained_source,
         pinned_round=old.pinned_round,
         slots={slot_id: part.saved.slot for slot_id, part in enumerate(parts, 1)},
-        has_current_weight=not old.is_rollout_open,
+        has_current_model=not old.is_rollout_open,
         evidence=old.evidence,
         snapshot_age=list(SNAPSHOT_ORIGINS)[count - 1] if (count := len(_decode_members(stored))) else 0,
         pending_slots=decode(stored["ensemble/pending"], type=dict[int, int]) if "ensemble/pending" in stored else {},

@@ -99,6 +99,8 @@ class Slot(Struct, frozen=True, kw_only=True):
 class Selection(Struct, frozen=True, kw_only=True):
     """The choice of one round. The current model is SHARED or LOCAL, by `trained_source`. `slots` are by id.
 
+    The served value `has_current_model` as its base, except in a rollout in which that model has no weight.
+
     `history` has the encoders that rollouts have replaced, oldest first, with their evidence. `rollback_evidence` is
     set in a rollout back to one of those. `gains` are those that the node reports, and `final_gains` those with which
     it has ended a rollout. `snapshot_age` and `withdrawn_count` are those of `node/slots.py`, and `pending_slots` has
@@ -108,7 +110,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     trained_source: Source = Source.SHARED
     pinned_round: int | None = None
     slots: dict[int, Slot] = {}
-    has_current_weight: bool = True
+    has_current_model: bool = True
     evidence: dict[str, int] = {}
     snapshot_age: int = 0
     withdrawn_count: int = 0
@@ -143,7 +145,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     @property
     def is_frozen(self) -> bool:
         """Whether the node can serve without its logs."""
-        return self.pinned_round is not None or (self.is_rollout_open and not self.has_current_weight)
+        return self.pinned_round is not None or not self.has_current_model
 
 
 class Observation(Struct, frozen=True, kw_only=True):
@@ -201,20 +203,20 @@ def select_mixture(previous: Selection, observation: Observation, mesh: MeshStat
         selection = _advance_rollout(selection, selection.replaced_id, observation, mesh)
     is_open = selection.is_rollout_open
     has_current = not is_open or (observation.has_readings and not mesh.is_catching_up)
-    weights, has_current_weight = _stack_slots(selection, previous.slots, observation, mesh, has_current)
+    weights, has_current_model = _stack_slots(selection, previous.slots, observation, mesh, has_current)
     slots = {}
     for key, slot in selection.slots.items():
         is_idle = not is_open and not any(item[ALL_SENSORS] for item in weights[key].values())
         idle_round_count = previous.slots.get(key, slot).idle_round_count + 1 if is_idle else 0
         slots[key] = replace(slot, weights=weights[key], idle_round_count=idle_round_count)
     slots = {key: slot for key, slot in slots.items() if slot.idle_round_count < SETTLING_ROUND_COUNT}
-    return replace(selection, slots=slots, has_current_weight=has_current_weight)
+    return replace(selection, slots=slots, has_current_model=has_current_model or not is_open)
 
 
 def build_mixture(selection: Selection, current: ModelState, frozen: Mapping[int, ModelState]) -> ModelState:
-    """Return the model that serves without a pin. It omits each model that has no weight."""
+    """Return the model that serves without a pin. It omits each slot that has no weight."""
     members = [Member(frozen[key], slot.weights) for key, slot in selection.slots.items() if slot.has_weight]
-    base = current if selection.has_current_weight else members.pop().model if members else ModelState({}, {})
+    base = current if selection.has_current_model else members.pop().model if members else ModelState({}, {})
     return ModelState(base.encoders, base.private, base.config, tuple(members))
 
 
@@ -239,7 +241,7 @@ def change_encoders(previous: Selection, digests: Digests, replaced: Slot | None
         weights.setdefault(task, {})[subset] = 1 - sum(item.get(task, {}).get(subset, 0) for item in others)
     slots[replaced_id] = replace(slots[replaced_id], weights=weights)
     evidence = history[index][1] if index < len(history) else slots[replaced_id].evidence if is_withdrawal else None
-    return replace(selection, has_current_weight=False, history=history[:index], rollback_evidence=evidence)
+    return replace(selection, has_current_model=False, history=history[:index], rollback_evidence=evidence)
 
 
 def pool_rollout_gains(slot_id: int, observation: Observation, mesh: MeshState) -> dict[Case, Gain]:
@@ -296,7 +298,7 @@ def _stack_slots(
     rows to compare them on, a slot keeps its `stored` weight until its prior fades below that.
     """
     weights: dict[int, MemberWeights] = {key: {} for key in selection.slots}
-    has_current_weight, stacked_tasks, is_open = False, set(), selection.is_rollout_open
+    has_current_model, stacked_tasks, is_open = False, set(), selection.is_rollout_open
     for (task, subset), errors in observation.errors.items():
         slot_ids = observation.task_slot_ids[task]
         if not (indices := [index for index, key in enumerate(slot_ids) if key in weights]):
@@ -315,12 +317,12 @@ def _stack_slots(
         is_worse = any(total.get_gain(index).error_gain < 0 for index in replaced)
         may_serve = has_current and task in observation.current_tasks and not is_worse
         current, *frozen = compute_weights(total, prior, may_serve)
-        has_current_weight |= bool(current)
+        has_current_model |= bool(current)
         stacked_tasks.add(task)
         for index, weight in zip(indices, frozen, strict=True):
             weights[slot_ids[index]].setdefault(task, {})[subset] = float(weight)
     has_unstacked_task = not stacked_tasks or not stacked_tasks.issuperset(observation.current_tasks)
-    return weights, has_current_weight or (has_current and has_unstacked_task)
+    return weights, has_current_model or (has_current and has_unstacked_task)
 
 
 def _compute_prior(slot: Slot, observation: Observation) -> float:

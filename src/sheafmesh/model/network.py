@@ -4,7 +4,8 @@ Serving runs it and export traces it. Training runs the same parts one by one, s
 """
 
 from collections.abc import Collection, Mapping, Sequence
-from functools import partial
+from functools import partial, reduce
+from operator import add
 from typing import Any
 
 import numpy as np
@@ -53,6 +54,11 @@ class NodeModel(nn.Module):
         )
         self.sensors = list(encoders)
         self.tasks = {name: task for name, task in get_tasks(config).items() if name in tasks and name in private}
+        self._is_unweighted = bool(members) and all(
+            sum(_list_weights(item, name, encoders)[0][1] for item in members if _has_weight(item, name, encoders))
+            > 1 - 1e-6
+            for name in self.tasks
+        )
         self.variable_length_flags = [has_variable_length(config, sensor) for sensor in encoders]
         self.stages = nn.ModuleList(InputStage(config, name, private.get(get_state_key(name))) for name in encoders)
         self.encoders = nn.ModuleList(encoders.values())
@@ -88,13 +94,17 @@ class NodeModel(nn.Module):
         the outputs before `Task.convert_outputs` are appended to `intermediates`. Nothing writes to `inputs`.
         """
         intermediates = [] if intermediates is None else intermediates
+        if is_complete and self._is_unweighted:
+            changes = [member(inputs, None, intermediates, None) for member in self.members]
+            outputs = {name: reduce(add, (item[name] for item in changes if name in item)) for name in self.tasks}
+            return {name: task.convert_outputs(outputs[name]) for name, task in self.tasks.items()}
         outputs = self.compute_outputs(inputs, is_complete, intermediates)
         is_present = None
         if self.members and not is_complete:
             flags = zip(self.sensors, self.variable_length_flags, strict=True)
             is_present = torch.stack([_find_present_rows(inputs[sensor], flag) for sensor, flag in flags], 1)
-        for changes in [member(inputs, is_present, intermediates, outputs) for member in self.members]:
-            outputs |= {name: outputs[name] + change for name, change in changes.items()}
+        for item in [member(inputs, is_present, intermediates, outputs) for member in self.members]:
+            outputs |= {name: outputs[name] + change for name, change in item.items()}
         return {name: task.convert_outputs(outputs[name]) for name, task in self.tasks.items()}
 
     def compute_outputs(
@@ -197,9 +207,13 @@ class _Member(nn.Module):
             self._serves_complete_rows |= weights[0] > 0
 
     def forward(
-        self, inputs: dict[str, Tensor], is_present: Tensor | None, intermediates: list[Tensor], base: dict[str, Tensor]
+        self,
+        inputs: dict[str, Tensor],
+        is_present: Tensor | None,
+        intermediates: list[Tensor],
+        base: dict[str, Tensor] | None,
     ) -> dict[str, Tensor]:
-        """Return the weighted difference of its outputs from `base`. `is_present` is None if no reading is missing."""
+        """Return the weighted difference of its outputs from any `base`. `is_present` is None for complete rows."""
         if is_present is None and not self._serves_complete_rows:
             return {}
         changes, outputs = {}, self.model.compute_outputs(inputs, is_present is None, intermediates)
@@ -212,7 +226,7 @@ class _Member(nn.Module):
             if is_present is not None and self.model.sensors != self.sensors:
                 columns = [is_present[:, self.sensors.index(sensor)] for sensor in self.model.sensors]
                 weight = weight * torch.stack(columns, 1).float().amax(dim=1, keepdim=True)
-            changes[task] = weight * (outputs[task] - base[task])
+            changes[task] = weight * (outputs[task] - base[task] if base else outputs[task])
         return changes
 
 

@@ -319,7 +319,7 @@ def _remove_unusable_slots(config: NodeConfig, digests: Mapping[str, str], recor
             slots[key] = replace(slot, digests=usable)
     if slots.keys() == selection.slots.keys():
         return replace(selection, slots=slots)
-    return replace(selection, slots={}, has_current_weight=True, is_promoted=False, rollback_evidence=None)
+    return replace(selection, slots={}, has_current_model=True, is_promoted=False, rollback_evidence=None)
 
 
 def _freeze_current_model(

@@ -38,7 +38,7 @@ def refit_mixture(config: NodeConfig, stored: Checkpoint, model: ModelState, sam
         for key, slot in selection.slots.items()
         if slot.has_weight
     }
-    if selection.has_current_weight:
+    if selection.has_current_model:
         slot = Slot(round=stored.round, origin=Origin.DISCONTINUITY, digests={}, evidence=selection.evidence)
         saved = SavedModel.create(
             stored.round, describe_model(config, digests), ModelState(model.encoders, model.private)

@@ -1,6 +1,6 @@
 # A frozen parameter that only large batches or late steps change is not stored
 
-- State: open: If an encoder changes a parameter with `requires_grad=False` only for large batches or after some steps, its answers change after a restart and in an export; use a buffer.
+- State: fixed
 - Rank: 2
 - Promises: P29, P37, P104
 - Scripts: `frozen_state_needs_larger_batch`

@@ -464,6 +464,8 @@ class NodeClient:
         if response.status not in (http.client.OK, http.client.ACCEPTED):
             is_json = response.headers.get_content_type() == "application/json"
             reason = json.loads(content).get("error") if is_json else response.reason
+            if response.status == http.client.NOT_FOUND and reason in ("Not Found", "404: Not Found"):
+                reason = f"{reason}; the node has no route {path.partition('?')[0]}, so it may run an earlier release"
             raise NodeRequestError(f"{self.url} answered {response.status}: {reason}", response.status)
         return content, dict(response.headers)
 

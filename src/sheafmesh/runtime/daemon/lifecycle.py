@@ -12,7 +12,7 @@ from contextlib import AsyncExitStack, ExitStack, closing
 from functools import partial
 from pathlib import Path
 
-from sheafmesh.config import NodeConfig
+from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.migrations.database import open_store
@@ -65,7 +65,7 @@ class NodeLifecycle:
                     if self._trials.state.trial is None:
                         raise
                     logger.exception("node %s failed under a new manifest", self._config.id)
-                    self._trials.revert_trial(str(error) or type(error).__name__)
+                    self._trials.revert_trial(str(error) if isinstance(error, InputError) else repr(error))
                 needs_reload = self._has_config_file
 
     async def _run_driver(self, config: NodeConfig) -> bool:

@@ -78,9 +78,9 @@ class Relay:
         self.generator = random.Random(f"{context.random_seed}/{sensor}")
         self.store = ObjectStore(create_codec(context.layouts[sensor]))
         noise_rng = np.random.default_rng([context.secret_seed, modality])
-        self.accumulator = Accumulator(
-            self.store, fleet.max_stale_rounds, noise_rng, fleet.encoders[sensor].input_shape
-        )
+        # The log of another revision of the fleet has no definition here.
+        input_shape = fleet.encoders[sensor].input_shape if sensor in fleet.encoders else (1,)
+        self.accumulator = Accumulator(self.store, fleet.max_stale_rounds, noise_rng, input_shape)
         self._max_chunk_count = ceil((2 * self.store.codec.parameter_count + fleet.budget_bytes) / CHUNK_BYTES)
         self.flood = Flood(modality, self.state, channel, self.store, uploader, self.generator)
         self.downloader = Downloader(modality, self.state, channel, self.store, self.flood)

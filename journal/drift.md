@@ -1,5 +1,7 @@
 # Following a site that changes
 
+Since 0.5.0, [a change-point filter](drift-filter.md) replaces the residual head that is described here.
+
 ## Problem
 
 In `scenarios/drift.toml` the sites move halfway to new ones at round 100, and old samples keep their labels. A roadside

@@ -334,7 +334,7 @@ def _compute_prior(slot: Slot, observation: Observation) -> float:
     if slot.origin.is_snapshot:
         limit = FADING_EVIDENCE if slot.is_shared else min(limit, FADING_EVIDENCE)
     prior = min(limit / max(evidence, 1), 1) ** 2
-    if slot.origin.is_snapshot and 0 < slot.stored_weight < observation.stored_weight:
+    if slot.origin.is_snapshot and slot.is_shared and 0 < slot.stored_weight < observation.stored_weight:
         prior *= (slot.stored_weight / observation.stored_weight) ** LABEL_GROWTH_EXPONENT
     return prior
 

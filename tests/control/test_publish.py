@@ -108,6 +108,11 @@ def test_forged_older_and_oversized_manifests_are_refused(fleet):
     assert "round_seconds = 2.0 cannot be published" in fleet.run_command("publish fleet --via a/node.toml", 2)
     fleet.edit_fleet(round_seconds=0.5, budget_bytes=100)
     assert "node a: budget_bytes is 100" in fleet.run_command("publish fleet --via a/node.toml", 2)
+    fleet.edit_fleet(budget_bytes=32_000, settings={"encoder": {"sync": "gossip"}})
+    assert "settings.encoder.sync cannot be published" in fleet.run_command("publish fleet --via a/node.toml", 2)
+    fleet.edit_fleet(settings={})
+    fleet.run_command("enroll fleet inventory.csv --revoke a")
+    assert "node a is revoked" in fleet.run_command("publish fleet --via a/node.toml", 2)
     assert client.get_document() == documents[1]
     with pytest.raises(ValueError, match="compressed manifest exceed the limit"):
         nodes = {"a": {"peers": np.random.default_rng(0).bytes(2**18)}}

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 
+from sheafmesh.config import NodeConfig
 from sheafmesh.control.blobs import encode_blocks
 from sheafmesh.control.manifest import FleetRevision
 from sheafmesh.runtime.client import NodeClient
@@ -17,6 +18,12 @@ class ControlClient:
 
     def __init__(self, client: NodeClient) -> None:
         self._client = client
+
+    @property
+    def config(self) -> NodeConfig:
+        """The configuration with which the client was created."""
+        assert self._client.config is not None
+        return self._client.config
 
     def get_mesh_status(self) -> Any:
         """Return the parsed body of `GET /v1/mesh`."""

@@ -204,6 +204,10 @@ def read_registry(directory: Path) -> Registry:
 
 def load_authority(directory: Path, fleet: FleetDefinition) -> Authority:
     """Return the authority of the fleet `directory`, or raise `InputError`."""
+    if not (directory / AUTHORITY_FILENAME).exists():
+        raise InputError(
+            f"{directory / AUTHORITY_FILENAME} does not exist; name the fleet directory of `sheafmesh init`"
+        )
     authority = Authority(read_private_file(directory / AUTHORITY_FILENAME))
     if len(authority.seed) != KEY_BYTES or authority.public_key != fleet.authority_key:
         raise InputError(f"{directory / AUTHORITY_FILENAME} does not match authority_key in {FLEET_FILENAME}")

@@ -35,7 +35,7 @@ def publish_fleet(directory: Path, client: ControlClient, groups: Sequence[str] 
             _start_canary(directory, previous, revision, groups) if groups else _replace_stable(previous, revision)
         )
         tables = _read_node_tables(directory)
-        _validate_nodes(manifest, tables)
+        _validate_nodes(manifest, tables, client.config.settings.encoder.sync)
         return replace(manifest, nodes=_list_node_changes(directory, tables, previous.nodes))
 
     signed = _publish_manifest(directory, client, build_manifest, is_canary=bool(groups))
@@ -70,6 +70,8 @@ def _publish_manifest(
     """The previous manifest is the later of the directory's and the node's, since either may be behind."""
     fleet, path = load_fleet_definition(directory / enrollment.FLEET_FILENAME), directory / MANIFEST_FILENAME
     authority = enrollment.load_authority(directory, fleet)
+    if client.config.id in enrollment.read_registry(directory).list_retired_ids():
+        raise InputError(f"--via: node {client.config.id} is revoked or has left the inventory; use another node")
     if (descriptor := lock_directory(directory)) is None:
         raise InputError(f"{directory} is in use by another command")
     try:
@@ -128,7 +130,7 @@ def _read_node_tables(directory: Path) -> NodeTables:
     return {node_id: read_toml(path) for node_id, path in paths.items() if path.exists()}
 
 
-def _validate_nodes(manifest: FleetManifest, tables: NodeTables) -> None:
+def _validate_nodes(manifest: FleetManifest, tables: NodeTables, sync: str) -> None:
     """Refuse what a node would reject, as far as the fleet directory shows it."""
     fleets = {
         id(revision): replace(convert_table(revision.table, FleetDefinition, "manifest"), relayed_logs=revision.logs)
@@ -139,6 +141,8 @@ def _validate_nodes(manifest: FleetManifest, tables: NodeTables) -> None:
         try:
             config = convert_table(add_fleet_settings(table | {"fleet": fleet}, fleet), NodeConfig, "node.toml")
             validate_node_config(config)
+            if config.settings.encoder.sync != sync:
+                raise InputError(f"settings.encoder.sync cannot be published; the fleet runs with {sync!r}")
             verify_peers(config, config.peers)
         except ValueError as error:
             raise InputError(f"node {node_id}: {error}") from error

@@ -31,6 +31,14 @@ format is unchanged, so there is no migration step.
 Bold figures are worse than before. Four labels no longer suffice without a report. At the site with the largest position errors a rotation
 can need 16 labels or more. On eight tuning runs with drives, the worst losses were 4 for random labels and 6 for a stuck receiver; the cause of the 20.5 is unknown.
 
+On camera drives, with seed 101 alone, the scores after 1, 2, 4 and 8 drives were:
+
+| | 0.4.0 | filter |
+| --- | --- | --- |
+| rotation | 3, 5, 9, 96 | 4, 97, **5**, 96 |
+| with a report | 3, 5, 9, 96 | 96, 96, 97, 96 |
+| obstacle | 63, 63, 65, 92 | 63, 63, 65, **72** |
+
 A replay on half of the beam nodes of `benchmarks/drift_heads.py`, with ridge heads and one tuning seed, gives these beam points without; with a report:
 
 | | no drift | fraction 0.2 | fraction 0.5 | 3 codebooks | 2 labels a round | gradual |
@@ -68,5 +76,6 @@ Unless stated, these are replays on fixed encoders with tuning seeds.
 
 - A stuck receiver and an obstacle that leaves one beam are the same input. Protecting against the first delays the second.
 - Camera drives with under 16 earlier blocks get no protection from random labels, and lost up to 19 in the replay, as under 0.4.0.
+- On camera drives, a rotation's correction lapsed at 4 drives, and an obstacle was followed more slowly than under 0.4.0. Neither is diagnosed.
 - Beam indices still need 6 labels after a report.
 - `scenarios/drift.toml` was not run with the filter.

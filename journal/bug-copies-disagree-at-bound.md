@@ -51,3 +51,9 @@ The probe at the bound then passed, but others did not, and the fleet stayed les
 We then served each entry only from the round after its own. The test's copies stayed equal after one delayed entry, but differed
 after two. Steps stay as large, and seed 154's probes between two commits would still see one. A node with 60 labels scored
 73.8, 78.9 and 78.7 at rounds 5, 10 and 20, against 74.1, 79.9 and 81.1, in one run each. It was not kept.
+
+Fault-free `district` with seed 1 is at 0.173 at round 24 in the simulator. The harbour's links are down from round 20, and its holders fall five entries behind.
+One entry moves the outputs by 0.06 to 0.08 at that age, and one lidar entry moved them by 0.22, probably at a restart of the schedule. So serving the entry
+of two rounds ago would not help. We multiplied the averaging rate by (14 / step)^3 from step 14 on, down to 0.03. That gave 0.120 at round 24, left the peak
+of 0.173 at round 21, and cost 0.3 points at round 32. It was not kept. Still untried: a holder that misses entries could continue its average toward its last
+training weights, if the checkers allowed its served weights to differ from its entry's.

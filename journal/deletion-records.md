@@ -42,6 +42,13 @@ no gain in halving the weights, but it measured only the deleted site. Erasing a
 The absent site is back at 70 to 73 within 20 rounds of its holder's return, against 70 without erasing. The last row's seeds 1 and 3 had a round
 between the deletion and the new samples.
 
+On real processes the script then passed five times in a row, with 94 to 99 for the small node.
+
+## What the nodes serve
+
+`tests/node/test_unlearning.py` follows the served models. The absent holder scores 91 before the deletion, and 91 for 24 entries after its return, across a restart.
+Its retained model has learned the deleted labels, so it then leaves. The holder falls to 87, and had not regained those 4 points 8 rounds later. That is open.
+
 ## The bound
 
 With 12,000 holders, of which 2,000 delete in every round and 7 grow large, a survey's labels take under 200 bytes and a ledger under 150

@@ -40,7 +40,7 @@ from sheafmesh.testbed.simulator.workers import run_shards
 class RandomLearner:
     """Returns random deltas, and projections that use the sheaf's whole budget."""
 
-    def __init__(self, config, private, sheaf_state, seed, scheduler, live_score_record):
+    def __init__(self, config, private, sheaf_state, seed, scheduler, live_score_record, held_out_record):
         self._rng = np.random.default_rng(seed)
         self._sheaf_bytes = int(SHEAF_BUDGET_SHARE * config.fleet.budget_bytes)
 

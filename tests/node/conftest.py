@@ -5,7 +5,7 @@ from functools import cache
 import msgspec
 import pytest
 
-from sheafmesh.mixture import stacking
+from sheafmesh.mixture import selection, stacking
 from sheafmesh.mixture.records import store_selection
 from sheafmesh.mixture.selection import Origin, Selection, Slot
 from sheafmesh.model import served_head
@@ -60,5 +60,6 @@ def start_node(monkeypatch):
 
 @pytest.fixture
 def prior_weights(monkeypatch):
-    """Keep the weights at their priors, as on a node whose rows cannot tell the models apart."""
+    """Keep the weights even, as on a node whose rows and evidence cannot tell the models apart."""
+    monkeypatch.setattr(selection, "_compute_prior", lambda *_: 1.0)
     monkeypatch.setattr(stacking, "PRIOR_ROW_COUNT", 10**6)

@@ -21,7 +21,7 @@ def test_weights_equal_the_prior_without_rows():
 
 
 def test_many_rows_weight_independent_errors_by_their_precision():
-    weights = stack_models(draw_residuals([1, 1, 2**0.5], 20_000), np.array([1.0, 0, 0]))
+    weights = stack_models(draw_residuals([1, 1, 2**0.5], 20_000), np.full(3, 1 / 3))
 
     assert weights == pytest.approx([0.4, 0.4, 0.2], abs=0.01)
 
@@ -66,3 +66,10 @@ def test_gain_without_rows_changes_nothing():
     assert compute_weights(add_pooled_gains(own, [Gain()]), EVEN_PRIOR) == pytest.approx(
         compute_weights(own, EVEN_PRIOR)
     )
+
+
+@pytest.mark.parametrize(("deviation", "expected"), [(1.2, 0), (0.9, 0.55)])
+def test_model_whose_prior_has_faded_has_a_weight_only_if_it_is_better(deviation, expected):
+    weights = stack_models(draw_residuals([1, deviation], 5000), np.array([0.95, 0.05]))
+
+    assert weights[1] == pytest.approx(expected, abs=0.01)

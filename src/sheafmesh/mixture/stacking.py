@@ -88,12 +88,19 @@ def add_pooled_gains(own: ErrorModel, gains: Sequence[Gain]) -> ErrorModel:
 
 
 def compute_weights(errors: ErrorModel, prior: Array, has_current: bool = True) -> Array:
-    """Return the weights of all models. Each is 0 or at least `MIN_WEIGHT`, and the first is 0 unless `has_current`."""
+    """Return the weights of all models. Each is 0 or at least `MIN_WEIGHT`, and the first is 0 unless `has_current`.
+
+    A frozen model whose prior has faded gets a weight only if it is no worse than the current one.
+    """
     size = len(prior)
     matrix, vector = PRIOR_ROW_COUNT * np.eye(size), PRIOR_ROW_COUNT * prior
     matrix[1:, 1:] += errors.row_count * errors.curvatures
     vector[1:] -= errors.row_count * errors.slopes
-    indices = list(range(not has_current, size))
+    indices = [0] * has_current + [
+        index
+        for index in range(1, size)
+        if not has_current or prior[index] >= MIN_WEIGHT or errors.get_gain(index - 1).error_gain <= 0
+    ]
     weights = _minimize_on_simplex(matrix, vector, indices)
     while (is_small := (weights > 0) & (weights < MIN_WEIGHT)).any():
         indices.remove(int(np.where(is_small, weights, 1).argmin()))

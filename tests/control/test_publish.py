@@ -119,6 +119,16 @@ def test_forged_older_and_oversized_manifests_are_refused(fleet):
         sign_manifest(FleetManifest(stable=manifest.stable, nodes=nodes), 3, Authority.generate())
 
 
+def test_first_publication_of_an_earlier_fleet_has_its_edited_keys(fleet):
+    fleet.start_line({"a": "position"})
+    Path("fleet/baselines.json").unlink()
+    path = Path("fleet/nodes/a/node.toml")
+    path.write_text(path.read_text() + "\n[settings.storage]\nsample_limit_bytes = 5000000\n")
+    fleet.run_command("publish fleet --via a/node.toml")
+    fleet.wait_for_manifest(1)
+    assert load_node_config("a/node.toml").settings.storage.sample_limit_bytes == 5_000_000
+
+
 def test_change_that_cuts_a_node_off_reverts(fleet):
     fleet.start_line(dict.fromkeys("ab", "position"))
     path = Path("fleet/nodes/b/node.toml")

@@ -11,12 +11,17 @@ from sheafmesh.config.tables import convert_to_table
 from sheafmesh.storage.files import replace_file
 
 BASELINES_FILENAME = "baselines.json"
+# `enroll` always writes these from the inventory.
+_ENROLLED_KEYS = ("sensors", "tasks", "listen_address", "peers", "candidates")
 
 NodeTables = dict[str, dict[str, Any]]
 
 
 def keep_baselines(directory: Path, tables: Mapping[str, Any], node_filename: str) -> NodeTables:
-    """Return all baselines. A node that lacks one gets its present file, or else its table in `tables`."""
+    """Return all baselines. A new node's is its table in `tables`.
+
+    A node that an earlier release enrolled gets its present file, without the keys that may have been edited since.
+    """
     path = directory / BASELINES_FILENAME
     try:
         baselines = msgspec.json.decode(path.read_bytes(), type=NodeTables) if path.exists() else {}
@@ -25,6 +30,11 @@ def keep_baselines(directory: Path, tables: Mapping[str, Any], node_filename: st
     if new_ids := tables.keys() - baselines.keys():
         for node_id in sorted(new_ids):
             node_path = directory / "nodes" / node_id / node_filename
-            baselines[node_id] = read_toml(node_path) if node_path.exists() else convert_to_table(tables[node_id])
+            if node_path.exists():
+                baselines[node_id] = {
+                    key: value for key, value in read_toml(node_path).items() if key in _ENROLLED_KEYS
+                }
+            else:
+                baselines[node_id] = convert_to_table(tables[node_id])
         replace_file(path, msgspec.json.encode(baselines))
     return baselines

@@ -71,6 +71,17 @@ def test_deletion_of_all_labels_returns_to_the_initial_weights_also_for_a_holder
     assert replay_chain(replay.chain, None, codec, initial).replica.digest == replay.replica.digest
 
 
+def test_holder_that_skips_a_retraining_by_snapshot_drops_its_earlier_restore_points():
+    codec = FactorCodec(((12, 20), (1, 12)))
+    weights = generate_uniform_noise("trained", codec.parameter_count)
+    snapshot, progress = encode_exact_snapshot(weights), Progress(retraining_round=9)
+    base = Entry.create(EntryFields(index=20, snapshot_index=20, term_start_index=1, progress=progress))
+    earlier_point = RestorePoint((*base.id[:2], 4), 4, snapshot)
+    later_point = RestorePoint((*base.id[:2], 12), 12, snapshot, retraining_round=9)
+    replay = replay_chain(Chain((base,), snapshot), None, codec, weights, (earlier_point, later_point))
+    assert replay.points == (later_point,)
+
+
 def test_relearning_ends_after_24_entries_also_on_a_holder_that_contributes_nothing():
     tracker, update = DeletionTracker("radar", "a", {}, DeletionSet()), EncoderUpdate(np.zeros(1, np.float32), 60)
     states = []

@@ -12,7 +12,7 @@ import msgspec
 
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryId, Term
-from sheafmesh.sync.log.restore_points import RestorePoint, RestorePoints, add_point, find_point
+from sheafmesh.sync.log.restore_points import RestorePoint, RestorePoints, add_point, find_point, select_current_points
 from sheafmesh.sync.log.retraining import erase_weights
 from sheafmesh.sync.log.store import derive_basis
 from sheafmesh.sync.lowrank import FactorCodec
@@ -125,6 +125,7 @@ def replay_chain(
         offset, is_confirmed = 0, False
         replica = decode_snapshot(chain.snapshot, codec.layout) if chain.snapshot else Replica.create(initial_weights)
     points = tuple(point for point in points if chain.has_ancestor(point.entry_id))
+    points = select_current_points(points, chain.entries[offset])
     for parent, entry in zip(chain.entries[offset:], chain.entries[offset + 1 :], strict=False):
         checks = entry.fields.checks
         restored = find_point(points, checks.restored_index)
@@ -153,7 +154,8 @@ def replay_chain(
             replica = decode_snapshot(chain.snapshot, codec.layout)
         if checks.point_index == entry.index:
             snapshot = chain.snapshot if entry.is_snapshot else encode_snapshot(replica, codec.layout, chain.snapshot)
-            points = add_point(points, RestorePoint(entry.id, entry.fields.round, snapshot), checks.good_index)
+            point = RestorePoint(entry.id, entry.fields.round, snapshot, entry.fields.progress.retraining_round)
+            points = add_point(points, point, checks.good_index)
     return Replay(chain, replica, None, points, is_confirmed)
 
 

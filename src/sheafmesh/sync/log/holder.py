@@ -15,7 +15,7 @@ from sheafmesh.sync.log.lag import LagMeter
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.relay import Participant, Relay
-from sheafmesh.sync.log.restore_points import PointSummary, RevertState
+from sheafmesh.sync.log.restore_points import PointSummary, RevertState, select_current_points
 from sheafmesh.sync.log.rotation import compute_successor_score, is_handover_due
 from sheafmesh.sync.log.route import is_beyond_horizon
 from sheafmesh.sync.log.sequencer import Sequencer
@@ -171,7 +171,7 @@ class Holder(Participant):
         checks = self._weights.served_chain.tip.fields.checks
         points = tuple(
             PointSummary(point.round, point.entry_id, point.entry_index == checks.good_index)
-            for point in self._weights.points
+            for point in select_current_points(self._weights.points, self._state.position.head)
         )
         return RevertState(log_id, self._relay.revert_orders.get_next_round(time), checks.order_round, points)
 

@@ -9,16 +9,17 @@ from typing import NamedTuple
 
 import msgspec
 
-from sheafmesh.sync.log.entry import EntryId
+from sheafmesh.sync.log.entry import Entry, EntryId
 from sheafmesh.sync.log.parameters import CHECKS
 
 
 class RestorePoint(NamedTuple):
-    """The served weights after the entry `entry_id` of `round`."""
+    """The served weights after the entry `entry_id` of `round`, and that entry's `Progress.retraining_round`."""
 
     entry_id: EntryId
     round: int
     snapshot: bytes
+    retraining_round: int = 0
 
     @property
     def entry_index(self) -> int:
@@ -48,6 +49,11 @@ class RevertState(msgspec.Struct, frozen=True):
 def find_point(points: RestorePoints, entry_index: int) -> RestorePoint | None:
     """Return the point with `entry_index`, if there is one."""
     return next((point for point in points if point.entry_index == entry_index), None)
+
+
+def select_current_points(points: RestorePoints, entry: Entry) -> RestorePoints:
+    """Return the points since the last retraining before `entry`. Earlier weights have learned deleted labels."""
+    return tuple(point for point in points if point.retraining_round == entry.fields.progress.retraining_round)
 
 
 def add_point(points: RestorePoints, point: RestorePoint, good_index: int) -> RestorePoints:

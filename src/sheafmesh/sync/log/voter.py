@@ -12,7 +12,7 @@ from sheafmesh.sync.log.messages import RevertOrder
 from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.sync.log.ranges import compute_update_size
 from sheafmesh.sync.log.relay import Relay
-from sheafmesh.sync.log.restore_points import RestorePoints, find_point
+from sheafmesh.sync.log.restore_points import RestorePoints, find_point, select_current_points
 from sheafmesh.sync.log.tally import DigestTally, Tally, VoteTally, encode_size
 from sheafmesh.sync.snapshot import decode_snapshot
 
@@ -51,6 +51,7 @@ class Voter:
     def create_tally(self, points: RestorePoints, time: float) -> Tally:
         """Return the holder's votes. Those on entries that the head's branch lacks would displace the others'."""
         head, order = self._relay.state.position.head, self._relay.revert_orders.get_pending(time)
+        points = select_current_points(points, head)
         is_recent = 0 <= head.index - self._votes.entry_index < CHECKS.vote_interval
         return Tally(
             self._digests if self._digests.entry_key == (head.index, head.term_id) else DigestTally(),

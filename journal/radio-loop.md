@@ -53,6 +53,6 @@ deviation; the product uses the range between deciles, which markers such as (0,
 - The camera's coverage at 1 dB reaches 98.7%, above the target's 97%, and its unchanged stream needs as many beams as a fixed K. A set cannot have fewer than one beam.
 - The target's figures have a full sweep for every row. With a tenth, as in the example, sets adapt ten times as slowly, and stay wide for the first 1,000 frames or more.
 - Full sweeps that `is_out_of_distribution` triggers calibrate too, so hard rows count more than their share.
-- A shift along the road is flagged in only 27 to 51% of the rows at three sites, since those positions are known ones.
+- A shift of one standard deviation is flagged in only 27 to 51% of the rows at three sites, probably since it moves them along the road.
 - Each feedback request is its own transaction, and its rate was not measured. Samples from `POST /v1/samples` do not calibrate.
 - The reference needs a commit, so every row is flagged between a start or a reload and that commit.

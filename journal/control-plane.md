@@ -25,15 +25,18 @@ neighbour time for its own reload and an outage. A reload waits for the neighbou
 
 Rounds until 99% of `district` has 2.25 MB at 100 kbps, on seeds 1 and 2, by `benchmarks/control_plane.py`:
 
-| change, each on top of the kept ones | rounds | kept |
+| change | rounds | kept |
 | --- | --- | --- |
 | A sender serves its requests in turn | 110 and 147 | |
 | It serves the latest block first | 108 and 123 | yes |
-| A gap is requested again when the block's last chunk arrives | 76 and 89 | yes |
-| Timeouts of 0.1 to 0.4 rounds, for 0.25 to 1 | 71 and 83, with 5% more bytes | no: without a file budget, chunks are 0.25 rounds apart |
+| A gap is requested again when the block's last chunk arrives | 76 and 89 | no: reordering made it send chunks twice |
+| The same 0.025 rounds later, from the next source; from the same one | 88 and 105; 78 and 99 | the latter |
+| The immediate request, with timeouts of 0.1 to 0.4 rounds, for 0.25 to 1 | 71 and 83, with 5% more bytes | no: without a file budget, chunks are 0.25 rounds apart |
 | The same, and another source after each block | 73 and 85 | no |
 
 The guess that a source's fan-out was the limit was mostly wrong: waiting for lost chunks was. Now the busiest nodes send their whole file budget.
+
+45 MB at 12,000 nodes was not run: it is 500 million datagrams. Ten times the 164 rounds of 4.5 MB at 1,000 nodes, measured before the last change of the retry, would be 4.6 hours.
 
 ## What failed
 
@@ -42,6 +45,8 @@ neighbours could not decode. Only the engine now knows those logs.
 
 ## Open
 
+- `ingest` with a copy of a running node's `node.toml` writes beside that copy, with exit status 0.
+- An independent tester used about 10 processes. Nothing has run on 100.
 - The simulator and the fault search do not publish. `ManifestAgent` would need a core without I/O for that.
 - `enroll` still copies each weights file into every node's directory, although only holders need it.
 - Snapshots still have their own transfer.

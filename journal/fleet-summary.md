@@ -43,6 +43,8 @@ Then the previous wave stayed alive beside the next, and the root waited for 98%
 
 ## Open
 
+- The target is missed: the age reaches 13 rounds, and 3 of 13 waves at 12,000 nodes first lacked over a tenth of them. A part that carries a whole area waits at one failed link.
+  A short count also lowers the bar for the next wave. A standing tree, which the log's redesign needs anyway, would keep that area's last sum.
 - About 1% of the nodes, mostly buses, have no link in both directions when the wave passes.
 - A first request has no earlier count, so on lossy links it waits the full 8 rounds.
 - The simulator's scenarios cannot ask for a summary yet, so it is unmeasured beside training.

@@ -65,7 +65,7 @@ def test_sections_cross_five_hops_of_nodes_without_the_task_or_the_labels():
     assert poor.label_sections["beam"].shape == (3, 32)
 
 
-@pytest.mark.usefixtures("single_site_quorum")
+@pytest.mark.usefixtures("any_quorum")
 def test_data_rich_nodes_lose_nothing():
     nodes = [SheafNode(400, yaw=0.2), SheafNode(45), SheafNode(50, seed=1)]
     run_fleet(nodes)
@@ -214,7 +214,7 @@ def test_node_that_is_catching_up_relays_but_does_not_contribute():
     assert relayed.mass < decode_message(payload).projections[0].mass
 
 
-@pytest.mark.usefixtures("single_site_quorum")
+@pytest.mark.usefixtures("any_quorum")
 def test_side_that_is_cut_off_from_the_rich_sites_keeps_their_section_also_across_a_restart():
     poor, partial = SheafNode(POOR_LABEL_COUNT), SheafNode(seed=9)
     partial.set_samples(np.random.default_rng(0).uniform(-0.7, -0.2, 40))
@@ -227,7 +227,7 @@ def test_side_that_is_cut_off_from_the_rich_sites_keeps_their_section_also_acros
     assert poor.compute_error_ratio() < ratio + 0.03
 
 
-@pytest.mark.usefixtures("single_site_quorum")
+@pytest.mark.usefixtures("any_quorum")
 def test_noise_does_not_accumulate_where_no_contributor_has_labels():
     poor, partial = SheafNode(POOR_LABEL_COUNT), SheafNode(seed=9)
     partial.set_samples(np.random.default_rng(0).uniform(-0.7, -0.2, 40))

@@ -5,7 +5,7 @@
 - Promises: P91
 - Scripts: `route_logs_leave_unrestorable_samples`
 - Found by: a random search on the fix for journal/bug-equal-rows-of-two-files.md
-- Tests: `tests/storage/test_file_versions.py::test_repeated_file_is_no_correction_of_another_whose_unlabelled_rows_were_deleted`, `tests/storage/test_ambiguous_rows.py::test_repeat_of_short_files_that_matched_by_chance_adds_nothing`, `tests/storage/test_ambiguous_rows.py::test_growing_logs_of_a_fixed_route_store_no_row_twice`, `tests/storage/test_file_versions.py`
+- Tests: `tests/storage/test_sources.py`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P89, P91
 - Scripts: `upgrade_inserted_class_restores_deleted`, `appended_class_restores_wrong_labels`, `inserted_class_misses_relabelled_rows`
 - Found by: an independent model that tested upgrades
-- Tests: `tests/storage/test_earlier_label_sizes.py::test_file_from_before_an_appended_class_is_recognised_beside_a_later_one`, `tests/storage/test_earlier_classes.py`
+- Tests: `tests/storage/test_earlier_classes.py`, `tests/storage/test_earlier_classes.py`
 
 ## How it showed
 

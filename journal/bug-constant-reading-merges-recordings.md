@@ -5,7 +5,7 @@
 - Promises: P36, P97
 - Scripts: none
 - Found by: an independent model that tested format 4
-- Tests: `tests/storage/test_repeated_ingest.py::test_files_with_different_sensors_are_joined_only_by_unique_readings`
+- Tests: `tests/storage/test_repeated_ingest.py::test_files_with_different_sensors_are_joined_only_on_request`
 
 ## How it showed
 

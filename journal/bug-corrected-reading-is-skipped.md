@@ -5,7 +5,7 @@
 - Promises: P89
 - Scripts: none
 - Found by: an independent model that tested format 4
-- Tests: `tests/storage/test_repeated_ingest.py::test_value_that_a_deleted_sample_lacked_is_a_correction`
+- Tests: `tests/storage/test_repeated_ingest.py::test_value_that_a_deleted_sample_lacked_does_not_restore_it`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P36, P89
 - Scripts: `edited_route_log_restores_deleted`, `edited_route_log_grows_twice`, `edited_slow_log_restores_deleted`, `rolling_route_log_loses_new_rows`
 - Found by: an independent model that tested storage
-- Tests: `tests/storage/test_file_versions.py::test_log_of_exact_laps_adds_only_its_edited_and_later_rows`, `tests/storage/test_file_versions.py::test_log_of_exact_laps_is_recognised_after_another_version_has_added_rows`
+- Tests: `tests/storage/test_sources.py`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P103
 - Scripts: `equal_rows_of_two_files_are_merged`
 - Found by: the journal
-- Tests: `tests/storage/test_ambiguous_rows.py`, `tests/runtime/test_files_without_ids.py`
+- Tests: `tests/storage/test_sources.py`, `tests/runtime/test_files_without_ids.py`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P4, P5
 - Scripts: `late_site_is_never_learned`
 - Found by: an independent model that tested the fixes
-- Tests: `tests/node/test_late_site.py::test_labels_get_their_weight_if_a_local_encoder_can_predict_them`, `tests/node/test_late_site.py::test_labels_are_fresh_again_once_they_get_their_weight`
+- Tests: `tests/node/test_late_site.py::test_labels_get_their_weight_if_a_local_encoder_can_predict_them`, `tests/sync/test_freshness.py::test_labels_are_fresh_again_once_they_get_their_weight`
 
 ## How it showed
 

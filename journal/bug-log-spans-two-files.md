@@ -5,7 +5,7 @@
 - Promises: P89, P91
 - Scripts: `merged_log_with_missed_day_restores_rows`
 - Found by: an independent model that tested storage
-- Tests: `tests/storage/test_file_versions.py::test_rolling_log_that_spans_earlier_files_adds_only_its_new_rows`
+- Tests: `tests/storage/test_sources.py`
 
 ## How it showed
 

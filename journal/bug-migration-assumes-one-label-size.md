@@ -5,7 +5,7 @@
 - Promises: P89, P91, P98
 - Scripts: none
 - Found by: an independent model that tested upgrades
-- Tests: `tests/storage/test_earlier_label_sizes.py::test_file_from_before_an_appended_class_is_recognised_beside_a_later_one`
+- Tests: `tests/storage/test_earlier_classes.py`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P36, P103
 - Scripts: `rolling_log_after_excerpt_drops_rows`
 - Found by: an independent model that tested storage
-- Tests: `tests/storage/test_file_versions.py::test_new_idle_rows_are_not_taken_for_samples_that_the_file_has_lost`
+- Tests: `tests/storage/test_sources.py`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P90, P91
 - Scripts: `one_row_ingest_loads_all_histories`
 - Found by: an independent model that tested storage
-- Tests: `tests/storage/test_lookup_work.py::test_new_rows_at_a_constant_position_load_few_histories`
+- Tests: `tests/storage/test_lookup_work.py::test_new_rows_at_a_constant_position_take_few_statements`
 
 ## How it showed
 

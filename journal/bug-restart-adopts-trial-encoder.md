@@ -5,7 +5,7 @@
 - Promises: P141
 - Scripts: `restart_adopts_trial_encoder`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/mixture/test_selection.py`
+- Tests: `tests/mixture/test_selection.py`, `tests/mixture/test_rollout_limits.py`
 
 ## How it showed
 
@@ -24,3 +24,7 @@ the rollout does not take it.
 ## Cost
 
 A node that is restored from a backup made during the rollout serves its retained encoder for 10 more rounds.
+
+## What has returned
+
+The shortcut still needs a comparison in 0.5.0, but a disk that has served in the rollout takes it again. See [the review](test-review.md#weaker).

@@ -5,7 +5,7 @@
 - Promises: P4, P5
 - Scripts: none
 - Found by: a model that followed a lead on `_local_reliability`
-- Tests: `tests/node/test_late_site.py::test_labels_are_fresh_again_after_a_restart_while_their_weight_rises`
+- Tests: `tests/sync/test_freshness.py::test_labels_are_fresh_again_after_a_restart_while_their_weight_rises`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P36, P89, P98
 - Scripts: none
 - Found by: independent models that tested and reviewed format 4
-- Tests: `tests/storage/test_ambiguous_rows.py`, `tests/storage/test_store_model.py::test_store_equals_its_model`
+- Tests: `tests/storage/test_sources.py`, `tests/storage/test_store_model.py::test_store_equals_its_model`
 
 ## How it showed
 

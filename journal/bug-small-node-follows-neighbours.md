@@ -5,7 +5,7 @@
 - Promises: P174
 - Scripts: none
 - Found by: the replays in bug-rollout-ends-on-few-rows.md
-- Tests: `tests/mixture/test_selection.py`
+- Tests: `tests/mixture/test_selection.py`, `tests/mixture/test_rollout_limits.py`
 
 **How it showed.** Of 41 nodes with 12 labels, 4 lost 3.4 to 6.9 points at the switch. One with 300 lost 2.6. The test shows the rule's decision, not that loss.
 In `upgraded_trial_keeps_rejected_encoder` with `WIPE=1`, a neighbour with 450 labels measures no loss from a one-unit encoder. A wiped node with

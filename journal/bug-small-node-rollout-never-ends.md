@@ -5,7 +5,7 @@
 - Promises: P141
 - Scripts: none
 - Found by: `benchmarks.fleet_upgrade --seed 301`
-- Tests: `tests/mixture/test_selection.py`, `tests/mixture/test_selection.py::test_node_without_rows_follows_the_worst_of_its_encoders_on_nodes_with_one_sensor`
+- Tests: `tests/mixture/test_selection.py`, `tests/mixture/test_selection.py::test_node_without_rows_follows_the_worst_of_its_encoders_on_nodes_with_one_sensor`, `tests/mixture/test_rollout_limits.py`
 
 ## How it showed
 
@@ -29,3 +29,7 @@ run had rounds of 1 s.
 A node that adds a sensor reports two more gains. A small node whose only large neighbours have further sensors, or other tasks,
 still needs `promote` or a `validation_file`: their gain can be 0 for a useless encoder, as `second_sensor_hides_worse_encoder` shows.
 P141 also keeps a rollout open whose gain stays just under 0: in the failing run, one node stayed at -0.05 on a weight of 2,470.
+
+## What has returned
+
+The supplement for an added sensor is gone in 0.5.0, so the case that showed this bug needs `promote` again. See [the review](test-review.md#weaker).

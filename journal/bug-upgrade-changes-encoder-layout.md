@@ -5,7 +5,7 @@
 - Promises: P104, P152, P155
 - Scripts: `upgrade_changes_encoder_layout`
 - Found by: an independent model that tested upgrades
-- Tests: `tests/model/test_reshaped_buffers.py::test_cache_has_a_slot_but_never_enters_an_update`
+- Tests: `tests/migrations/test_encoders.py::test_cache_has_a_slot_but_never_enters_an_update`
 
 **How it showed.** After an upgrade from 0.3.0 with no file changed: "cannot build the earlier radar encoder".
 

@@ -5,7 +5,7 @@
 - Promises: P89, P152
 - Scripts: `upgrade_step_loses_samples`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/storage/test_repeated_ingest.py::test_value_that_a_deleted_sample_lacked_is_a_correction`
+- Tests: `tests/storage/test_repeated_ingest.py::test_value_that_a_deleted_sample_lacked_does_not_restore_it`
 
 ## How it showed
 

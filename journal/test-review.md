@@ -338,7 +338,50 @@ The documents now describe the behaviour, which is intended.
 | A task without labels keeps its last head (P88's exception). | It answers 503, as P28 says. A real node of each release showed that. |
 | A blend lasts at least 10 rounds (P31). | There is none if the encoders hardly moved. It ends once the new model is significantly better, or has far more evidence and does not seem worse. |
 
-## 0.5.0, awaiting review
+## 0.5.0
+
+A model that wrote none of the changes read those since 20a7c9b to existing tests, checkers and `guarantees.md`. It ran only the tests that it
+restored. Nobody has checked its replacements. Changes in [the authors' list](#the-authors-list) that the next two tables do not name are as
+strict, or follow a changed rule and are as strict under it.
+
+### Weaker
+
+| check | change | evidence |
+| --- | --- | --- |
+| The end of a rollout | 0.4.0 required a gain of at least 0, a 95% bound of -2 points, and no significant loss on own rows. A mean of -2 points now suffices, with at most 5% more squared error. | Gains have no margins, so those tests cannot be restored. An own loss of 9 points on 50 rows yields to a neighbour's gain of 20: an expected failure in `test_rollout_limits.py`. |
+| `test_reboot_does_not_shorten_a_rollout_...` | Deleted. | An expected failure: after a reboot with an outdated disk, one passing round ends the rollout, not 10. |
+| `test_addition_to_other_sensors_only_confirms_a_gain` | Deleted. | An expected failure: a small node that adds a sensor needs `promote` again. |
+| The `reconvergence` bound at a hub | 84 rounds for 16 leaves, from 24. | It grows from six leaves on, although the tests of 6 to 8 meet the usual bound. The test of 16 allows 67 rounds. |
+| Promise 4 (not listed) | It newly exempts an outage of two rounds in a log's first 30 entries, in any fleet. | Fault-free `district` reaches 0.173, against 0.05. The checker's threshold is unchanged. Not compared with 0.4.0. |
+| Random labels, in `test_drift.py` and `test_drift_durability.py` | Up to 20 or 10 older rows may change. | Requiring none passes under three CPU settings, and fails with `ATEN_CPU_CAPABILITY=default`. Not restored. |
+| "adapter of version 2" in `test_answer_paths.py` (not listed) | Deleted. | An earlier fleet's adapter that mixes rows is now refused. The changelog names only the checks of `strict_input`. |
+| `test_new_file_without_a_removed_task_is_stored` (not listed) | The new file needs a declaration. | The changelog says so. The refusal loses nothing. |
+| Choices of a substitute, and `test_only_a_significant_loss_reaches_...` (not listed) | Three unit tests are deleted. | Only the simulations of `test_replaced_logs.py` cover fetched slots. |
+| `test_withdrawn_labels_stop_counting_...` | 30 steps, from 17. | After 17, the ledger has 380 of 397 labels. |
+| Fourier features of `x / 500` | An expected failure. | Such an encoder is neither refused nor given raw readings. |
+| `single_site_quorum`, and a quorum of 2 in `test_section_traffic.py` (not listed) | Tests of sections run below the default quorum. | Those with one sender need it. `test_quorum.py` covers fragments under the default. |
+
+### Restored
+
+| check | now |
+| --- | --- |
+| Concurrent, interrupted and evicting ingests without ids, deleted with the file matching | `test_partial_ingests.py` passes. |
+| A node that is significantly worse on 50 rows does not follow a gain of 5 points | It passes, in `test_rollout_limits.py`. |
+| The expected failure on two rows | Again an expected failure, in the same file. |
+| Three tests of accuracy in `test_coupling.py` | They also pass under the default quorum. |
+
+### As strict, and not listed
+
+The `budget` checker also limits files, to 0 bytes without `file_budget_bytes`. An event exempts only the nodes that it affects. The digest of a
+served model covers its members. No fault seed that a test of 0.4.0 names gains a `faulty_compute` event. A migration is interrupted at each kind
+of statement for four releases, in place of each statement for one. The model in `test_sources.py` replaces about 60 tests of file matching.
+
+### Awaiting review
+
+Added tests, other than as replacements; `create_fleet.py` and `old_formats.py`; whether `tests/cli/test_upgrade.py` replaces the test that the list
+names; the benchmarks' pass conditions; and the testbed's samples and references.
+
+### The authors' list
 
 | old test | new test | why |
 | --- | --- | --- |

@@ -47,7 +47,10 @@ statistics, so that it measures the loss that the steps lower.
 **Weights.** A holder that downloaded a wrong snapshot counted as faulty. It now needs an earlier confirmed digest, and a second replay that fails.
 
 **Votes.** In fault-free seed 1007, a holder with up to 900 labels joined 13 with 60 to 150. Eleven of them got 7 to 21% worse on their own, memorised, rows, while the
-new one's error fell by 57%. That reverted the log. A revert now also needs a rise of 10% in the geometric mean over all labels. The
+new one's error fell by 57%. That reverted the log. A revert now also needs a rise in the geometric mean over all labels.
+
+With 10% for that rise, one of the 120 fleets of seeds 2000 to 2119 still reverted, and none had a quarantine or a refusal. In seed 2089, 16 small holders got 10.4% worse
+when a partition cut off the large one. The limit is now 25%, with which seeds 2089 and 2120 have no finding. The other 119 were not repeated. The
 cost is that a slower harm is left to the operator's order.
 
 **A wrong guess.** Votes seemed too weak to revert 14 holders. In fact the builder computed an entry's checks and did not store them, so no vote had ever run.
@@ -61,3 +64,17 @@ wrong is consistent, and only the dispute is reported.
 ## Fault seeds
 
 Drawing `faulty_compute` with a probability changed the schedules of seeds that regression tests name. Only seeds of 8 modulo 9 have it, and none of those was named.
+
+## Cost
+
+With the checks off, `district` has the same scores at rounds 7 and 8 (seed 201). At 5a19e9b5 it reached its target in 13, 12 and 12 rounds (seeds 201 to 203),
+against 12, 11 and 11 under 0.4.0. The cause of that round is not known.
+
+## Open
+
+- **Fault seed 143 fails `convergence`.** One of two camera holders is quarantined while the other is wiped. A likely cause is that the quarantined one appends
+  no entry, so the wiped one cannot finish catching up. Empty entries from a quarantined holder may fix it. The other 31 seeds of 8 modulo 9 up to 287 pass.
+- **Fault seed 700165 failed `replica` at ed362c3f:** two nodes served different weights for one entry, with no faulty node. It passed in one later run. The cause was
+  not found, so the bug may only be hidden.
+- Each `district` case has one seed. A faulty rooftop costs 0.8 to 0.9 points, so other seeds may exceed 1.
+- The four alert rules have not run in Prometheus.

@@ -1,90 +1,103 @@
 # One rule for the served model
 
-State: designed and simulated, but not in the product. The branch `stacking-mixture`, based on c316acf, has the source
-without a migration, tests or docs. Only [the withdrawal of encoders](#a-withdrawn-encoder-stays-withdrawn) is on main.
+State: in the product. [The served model](../docs/mixture.md) has the rule. This page has the reasons, the measurements and what is open.
 
 ## Problem
 
-Three mechanisms decide what a node serves: earlier models, the blend after a lost fork, and rollouts. Each makes a discrete choice
-on too few held-out rows. A fork's loser [discards a better model](bug-fork-loser-discards-better-model.md), and a small node
-[keeps a worse one](bug-earlier-models-withhold-gain.md).
+Three mechanisms decided what a node served: earlier models, the blend after a lost fork, and rollouts. Each made a discrete choice
+on too few held-out rows. A fork's loser [discarded a better model](bug-fork-loser-discards-better-model.md), a blend
+[ended on the worse branch](bug-blend-ends-on-worse-branch.md), and a rollout [hid the loss of one sensor](bug-rollout-hides-single-sensor-loss.md).
 
-## Design
+## Options
 
-A node serves a weighted mean of its current model and at most two frozen ones. A *slot* holds one frozen model, whose heads are refitted
-when the samples change. For each task and subset of sensors, the weights w ≥ 0 with sum 1 minimise
+These are replays of recorded simulations, on seeds that were not used for tuning. "Better" and "worse" are rollouts to such an encoder.
 
-    |Σ w[k] · residuals[k]|² + 5 · |w − prior|²
+| rule | of 30 small fleets, those that drop over 2 points | lidar | cameras | `district` | better | worse |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 0 | 53.0 | 97.2 | 85.7 | 71.3 | 74.4 |
+| The current model alone | 8 | 53.4 | 96.5 | 86.0 | 75.2 | 51.9 |
+| **Stacking, three models** | 0 | 53.1 | 97.4 | 85.5 | 74.6 | 74.9 |
+| Stacking with `local` as a fourth | 1 | 53.2 | 96.9 | 84.8 | 74.5 | 75.2 |
+| Exponential weights | 8 | 53.4 | 96.8 | 84.2 | 75.2 | 75.0 |
+| Cross-validated heads | 1 | 28.4 | 90.3 | 77.6 | 74.7 | 75.2 |
 
-on held-out rows. The errors are scaled so that the least one equals the number of independent rows. The neighbours' rows count as at most 30
-of the node's own. A weight under 0.1 becomes 0, and that model is then left out of the served one.
+Exponential weights select on noise. Cross-validation rewards encoders that have memorised the folds.
 
-| a model is frozen | prior, where the current model has 1 | it leaves |
-| --- | --- | --- |
-| In its 6th and 12th round of training, if it has stepped weights | min(1, 2000 / evidence)² | After 10 rounds without weight, or once the labels have doubled |
-| Before a lost fork, or a switch between `shared` and `local` | 1, and less before round 12 | After 10 rounds without weight |
-| At a change of encoders | 1, and the current model has 0 | Once the new encoders are as good for 10 rounds on 100 pooled rows, also with each replaced sensor alone; at a promotion; at a rollback |
-
-The first two kinds also leave once a fifth of the node's samples has been deleted or relabelled.
-
-| module on the branch | job |
-| --- | --- |
-| `mixture/stacking.py` | The rule, as pure functions. |
-| `mixture/pool.py` | Pools four half-precision values per comparison with the neighbours. |
-| `mixture/selection.py`, `records.py` | The durable choice, its transition, and the checkpoint keys. |
-| `mixture/comparison.py` | Residuals of several models, and the choice of `shared` or `local`. |
-| `node/slots.py`, `frozen_model.py` | When a model is frozen, and the refit of its heads. |
-| `node/replaced_logs.py` | Fetches the replaced encoder for a node that lost its disk in a rollout. |
-
-`ModelState.members` replaces `blend` and the members inside `private`. A member has its own configuration, so one module mixes
-encoders of different definitions, and a serving process needs only that value.
-
-Decisions:
+## Decisions
 
 - **Statistics are pooled per slot, not as one matrix.** Neighbours hold different slots. With the weight v on a frozen model, the error changes by
   2 · slope · v + curvature · v². Those two are pooled. The correlation of two frozen models needs no labels, so it comes from the node's own rows.
 - **A node keeps reporting a slot that has left,** with decaying rows. Otherwise a large node's evidence vanishes just when it is decisive.
 - **Rollouts still end by themselves.** Stacking gives two equal encoders half of the weight each, forever.
 - **The transfer of replaced logs stays.** Without it, a node that is wiped in a rollout to a worse encoder serves that encoder or nothing.
-- **The backup of earlier models beside `identity_file` goes.** Its cost to a wiped small node is not measured.
+- **The backup of snapshots beside `identity_file` stays.** No peer has those entries, and they hold up to two thirds of a small node's weight.
+- **A return to an earlier definition withdraws all later ones.** As an ordinary rollout, it let a canary keep its more accurate encoder and announce it,
+  so that its neighbours fetched it. A node now remembers the encoders that rollouts have replaced, and `fleet.earlier-*.toml` gives a wiped node the same order.
+
+## What the product needed beyond the replays
+
+Each row is one change, with the simulated case that showed it.
+
+| first version | what went wrong | change |
+| --- | --- | --- |
+| Plain stacking in a rollout | A one-unit encoder got weight, since averaging lowers the squared error. | No weight while it is worse. |
+| A rollout compares with the replaced model | That was an untrained winner beside a lost branch. The rollout ended, and the score fell from 93 to 45. | It compares with the better of the two. |
+| The mean over the replaced sensors' gains | One good encoder ended the rollout of a bad one. | The worst one counts. |
+| Own and pooled rows are added | 41 rows return through a relay, and counted as over 100. | Pooled rows count only beyond that echo. |
+| A prior of 1 for `local` after a switch | A node with 10 labels kept it beside a log with 200. | The prior fades with the ratio of the evidence. |
+| Weights stay while there are no rows | The same node never left its first weights. | They only stay below the fading prior. |
+| Every slot's gain is reported | A node's datagrams depended on its `local` model. | Nothing is reported about that, or about under five rows. |
+| A frozen model takes all local steps | A wiped node with 12 labels fell from 44.1 to 33.0. | The steps are scaled as for `shared`: 42.2. |
+| A slot with all of the weight becomes the base | The served encoders differed from the log without being private (fault seed 81100). | The current model stays the base, and is skipped. |
+| Any slot may get weight | See the next table. | A faded slot must be the better model. |
+
+`district` on seeds 5 and 6, with each variant applied to the same models and rows. Brackets give the mean number of slots with a weight.
+
+| variant | round 10 | round 16 | round 29 |
+| --- | --- | --- | --- |
+| Plain stacking | 80.9, 82.3 (0.9) | 83.0, 85.4 (1.7) | 84.84, 86.70 (1.4) |
+| **A faded slot must be better** | 80.9, 82.3 (0.8) | 83.0, 85.4 (1.3) | 84.91, 86.77 (0.8) |
+| A prior of 15 rows | 80.8, 82.3 (0.8) | 82.9, 85.5 (1.4) | 84.89, 86.83 (1.0) |
+| Neighbours count as 100 rows | 80.9, 82.2 (1.0) | 82.9, 85.1 (1.8) | 84.67, 86.53 (1.4) |
+| The current model alone | 81.3, 82.5 | 83.4, 85.7 | 84.93, 86.79 |
+
+So the mixture costs 0.2 to 0.4 points while the log still learns, and 0.02 at round 29. Those two seeds also chose the variant.
+
+**Wrong guesses.** Fault seeds 90482 and 6502 looked like losses of a fork. In both, all of the node's models fell together, since the drift correction had
+replaced its labels. No weight can notice that. A small node beside a large one with another task once scored as well as alone, but only
+through a switch to `local` in its last round.
 
 ## Measurements
 
-All are simulations, of 0.4.0 and of the branch. No constant was tuned on these seeds.
+All are simulations. They ran before a snapshot's prior faded with the fleet's labels, and before the last two rows of the table of changes.
+They also include other changes since 0.4.0. The earlier figures are recorded ones, from docs/performance.md and a run of `district`, and were not repeated.
 
-| check | 0.4.0 | branch |
+| check | earlier | with the mixture |
 | --- | --- | --- |
-| Fault seed 81018 | depends on the CPU | passes, on a CPU where 0.4.0's expected failure did not show either |
-| Fault seed 90482 | fails | fails |
-| `fault_seeds.py --first-seed 130000 --seed-count 96` | not run | 0 of 96 finished seeds fail |
-| `long_faults.py --no-faults --first-seed 120000` | 1 of 40 fails (120021, by 9.5 points) | 0 of 8 finished seeds fail |
-| Real cameras, seed 201, round 30 | 97.4 | 97.3 |
-| Real lidar, the same | 52.5 | not run |
-| `district`, the same | 85.9 | not run |
-| Lines in `src` | | 615 fewer |
+| Real cameras, seeds 201 to 203, round 25 | 97.4, 97.8, 97.7 | 97.4, 97.5, 96.8 |
+| Real lidar, the same seeds, round 50 | 52.7, 52.5, 52.5 | 52.2, 48.6, 52.9 |
+| `district`, seed 201, round 30 | 85.9 | 85.5 |
+| The ray-traced city | | not run |
+| Fault seeds from 160000 | | 2 of 123 fail. Both have findings of `replica`, and pass at aa6fd9f8. |
+| Fault seeds 81018, 90482, 6502 and 700583 | the first two fail | pass |
+| Fault-free fleets from 150000 that break a promise | 3 of 100 other fleets | 0 of 34 |
+| Their nodes that exceed the bound beside promise 5 | | 0 of 174; the largest loss is 4.2 points |
 
-The scores are from `benchmarks.targets` with one seed, so they show no difference. No part of the design was measured by itself.
+The loss of 3.9 points on lidar's seed 202 has no known cause.
 
-**A wrong guess.** Fault seed 90482 was taken for the loss of a fork. Its node is cut off from round 2, and the schedule has no drift. In round 31
-the drift correction replaces its beam labels, and its score falls from 43.5 to 21.4. Every slot is refitted on the corrected labels, and the
-held-out rows are corrected too, so no weight can notice. This belongs to the drift detection.
+## Open
 
-## Remaining steps
-
-1. Rebase the branch. `node/checkpoint.py`, `core.py`, `saved_model.py` and `stored_logs.py` have changed since.
-2. Migrate checkpoints, pins and saved models. With members of total weight m, a blend's earlier half gets (1 − m) / 2, and a rollout's retained
-   model takes the current one's share. The stored choice may have more than two slots until its first trained round, so predictions can stay equal.
-3. Remove a slot when its log retrains after another holder's deletion, but keep it until the log has relearned this node's labels.
-4. Port the tests of `tests/node` that import the deleted modules, and rewrite the docs on the served model, earlier models and rollouts.
-5. Check a bound beside promise 5: with m independent held-out rows, 95% of nodes end at most max(2, 20 / √(m + 5)) points below their best model.
-
-## A withdrawn encoder stays withdrawn
-
-Restoring the earlier definition after a finished rollout opened an ordinary rollout, so a canary with a more accurate encoder kept it. It also
-announced that encoder as retained. Its neighbours had the canary's definition in a `fleet.earlier-*.toml`, fetched the encoder, and served it too.
-
-Now a return to an earlier definition withdraws all later ones:
-
-- A node remembers the encoders that any rollout has replaced, not only a promotion. It returns to them, whatever they score, once their logs have half of the
-  withdrawn ones' evidence. Until then it serves the withdrawn encoders, but does not announce them.
-- A definition that `fleet.earlier-*.toml` shows as withdrawn is never fetched. A later change to it is a new rollout, and is compared.
+- These tests fail at eb0be2e6. The causes marked as likely were not confirmed.
+  - Fault seed 995: a node ends 18 points below its score of round 8.
+  - `test_no_answer_is_worse_after_a_change_or_its_reversal[local-added_task]`: a loss of 2.9 points, where 2 are allowed.
+  - `test_wrong_model_in_a_single_round_is_found`: the checker misses the planted model. Likely the slots still answer correctly beside it.
+  - `test_wiped_node_serves_the_earlier_encoder_...` and `test_disk_that_is_restored_with_its_clock_...`: the node does not return to `shared` alone and in sync.
+    Likely a slot keeps a weight after it has lost its `entry_ids`.
+  - `test_linked_node_learns_a_class_that_arrives_later` still passes `blend` to `ModelState`.
+  - `test_small_node_scores_as_well_as_without_its_neighbours_mistake` is a strict expected failure that now passes. It missed by 0.9 points at an earlier commit.
+- The counts above are far below the 1,000 fault seeds and 200 fault-free fleets that would support the promise.
+- A slot without weight costs nothing in a prediction. Until it leaves after 10 rounds, it is still refitted when samples arrive, since the weights need its residuals.
+- A lost branch that is as good as the winner keeps half of the weight without a time limit, and `encoders_in_sync` stays false meanwhile.
+- A rollout ends on thresholds for the pooled gain, which has no margin. Only a node's own rows or those of equal nodes end the rollout of an added sensor.
+- `local` is still chosen by a test, and is no member of the mixture. That keeps [a small node worse than alone](bug-worse-than-alone.md).
+- Heads, normalisation and fusion parameters are still one dictionary, `ModelState.private`. Only the members have become typed fields.

@@ -11,7 +11,8 @@
 
 The promise outranks the gain. Nodes first gossip which sites can contribute (`sheaf/quorum.py`), and send no section of heads
 without three. So an area with one or two contributing sites loses the whole gain of those sections: 24 points in the case below.
-The cost of limiting each contribution to the third largest was not measured on whole scenarios or real recordings.
+With the quorum, `sheaf_sites.py codebooks` gains 7.0 points of top-1 on four real sites, at 20 labels in the recorded order (seeds 101 to 103).
+An earlier commit gained 6.4 without it (seeds 101 to 104). That is no controlled comparison, and the cost on whole scenarios is unmeasured.
 
 ## How it showed
 

@@ -1,18 +1,93 @@
 # Privacy on label streams
 
-## Spending 25% a round
+## Problem
 
-The 20 nodes of `label-stream`, simulated for 60 rounds with the training code of release 0.4.0. Cells are the percentage of the
-gap closed on seeds 1, 2 and 3.
+In a new district of 20 nodes with 10 to 30 labels each, and 0.2 to 5 more a round (`label-stream`), release 0.4.0 needed 55 rounds or more to
+close 90% of the gap to central training. With `encoder.privacy=off` it needed 12. The target is 20, with no larger budget.
 
-| variant | round 10 | 20 | 40 | 60 | rounds to the target |
-| --- | --- | --- | --- | --- | --- |
-| 8%, the default | 20, 21, 5 | 78, 78, 70 | 89, 87, 80 | 89, 88, 85 | not reached on any |
-| 25% | 41, 42, 30 | 87, 84, 69 | 91, 81, 72 | 90, 87, 81 | 55, not reached, not reached |
-| `encoder.privacy=off` | 77, 82, 69 | 97, 98, 94 | 102, 89, 88 | 101, 92, 84 | 13, 55, not reached |
+Removing the noise from one place at a time showed where it hurts. In lockstep at round 17, from 69.5 points, 100 times the SNR on the first
+layer's input side gains 1.7. On all other sides together it gains 0.5, and no noise at all gains 2.5.
 
-Faster spending recovers a third of the loss at round 10, but is behind on two seeds at round 40. No attack was run on it.
+## Decision
 
-Without any noise, two seeds pass the target and then fall below it. So masked sums alone cannot hold the target from round 20,
-and the step schedule must change first. The likely cause is the served average, which slows with the step count while labels
-still arrive. Noise costs 19 to 24% of the gap at round 20, so masks may still be needed afterwards.
+1. **A Wiener filter** on the first layer's input side (`sync/denoising.py`). It is a function of noisy factors, so it costs no budget.
+   The quantiser's error used to hide a little more, 9 to 12% of the variance, and shrinks with the filtered factor. So 12.5% is added before the filter.
+2. **Faster spending while samples arrive:** 8% of the remaining budget, plus three times the fraction of the samples that are new, up to 30%. An archive spends as before.
+3. **A higher limit on the weight decay** in a log's first 8 entries, 0.195 in place of 0.125. A small fleet's steps are small beside the random initial weights.
+4. **A snapshot's prior fades as the fleet's labels grow.** The mixture kept the models of rounds 6 and 12 on small nodes, whose own labels hardly change.
+
+## What each change gains
+
+Mean points on seeds 1 to 4, on which all was tuned. The target is about 72.3 at round 20. Differences under 0.5 are noise. Simulated:
+
+| code | round 10 | 15 | 20 |
+| --- | --- | --- | --- |
+| before the step schedule followed new labels | 54.2 | 63.2 | 67.8 |
+| with that schedule | 54.7 | 63.8 | 70.0 |
+| the same with `encoder.privacy=off` | 63.3 | 69.5 | 72.5 |
+| the same, spending 25% always | 57.4 | 65.9 | 70.8 |
+| with changes 1 and 2 | 59.7 | 68.6 | 72.5 |
+| then with the stacked mixture | 58.7 | 67.4 | 71.1 |
+| then with change 4 | 59.3 | 68.8 | 72.8 |
+| then with change 3, at a limit of 0.24 | 62.7 | 69.5 | 73.2 |
+
+In lockstep (`benchmarks/lockstep.py`), at rounds 10 and 17. The filter here estimates its spectrum from one factor:
+
+| variant | round 10 | 17 |
+| --- | --- | --- |
+| spending 25% | 61.0 | 69.5 |
+| **and the filter** | 62.3 | 71.2 |
+| the filter, spending 8% / 40% | 59.7 / 63.1 | 69.4 / 71.1 |
+| a filter along the flat reading, without its shape | 62.4 | 70.5 |
+| a filter that also shrinks the signal | 62.7 | 70.6 |
+| a filter that knows the clean spectrum (unsafe) | 64.2 | 71.7 |
+| no filter, and no contribution that spends under 0.5 | 59.2 | 69.4 |
+| no filter, and a decay of at most 0.06 | 58.4 | 67.5 |
+| no filter, and unflattened singular values / a momentum of 0.5 / a residual that keeps 0.7 | 60.4 / 60.5 / 60.1 | 70.0 / 69.0 / 69.6 |
+
+Half weight at an SNR of 1 or 0.05, in place of 0.25, each lost 0.8 at round 20 in the simulator. Fewer, less noisy contributions gain nothing.
+
+On an archive, with 16 nodes of 15 to 70 samples, in lockstep at round 40: 63.9 before, 66.3 with the filter, 66.9 once its spectrum is averaged over
+factors, and 68.6 with a decay limit of 0.24. Holders with unlimited budgets send what they sent before. The limit of 0.195 is a cautious choice that was not measured by itself.
+
+The filter needs a first layer that is linear in the reading. The real cameras and lidar use CNNs and gain nothing from it, so **its gain is measured on synthetic sensors only.**
+
+## Results
+
+`label-stream`, simulated for 40 rounds with default settings and all four changes, on seeds that tuned nothing:
+
+| seed | rounds to the target | gap closed at round 10, % | 20 | 40 |
+| --- | --- | --- | --- | --- |
+| 301 | 12 | 74 | 105 | 108 |
+| 302 | 17 | 57 | 97 | 110 |
+| 303 | 19 | 59 | 93 | 100 |
+
+**The strongest attack exceeds its limit of 0.1 on small holders, and change 2 adds to that.** These are the gains of unrolled inversion with 1,500
+iterations, on seeds 101 and 102 (`python -m benchmarks.reading_privacy.review --situation stream`). A stream is scored on its oldest samples.
+
+| leaf | spending | gain |
+| --- | --- | --- |
+| 25 samples and 5 more a round, for 20 rounds, radar; camera | faster | mean 0.07; 0.07 |
+| 25 radar samples and 1 more a round, for 30 rounds | faster | mean **0.16**, at worst 0.17 |
+| the same | 8% | 0.07, **0.16** |
+| an archive of 54 radar samples | 8% | 0.10, **0.13** |
+| the same, in release 0.4.0 | 8% | 0.08, **0.14** |
+
+So the budget was already too large near 50 samples, where [earlier runs](reading-privacy-review.md) gained 0.06 to 0.08 with more iterations. The cause of that difference is
+unknown. Two seeds are few, but the rounds above cannot be claimed at equal privacy.
+
+## Not built
+
+- **A budget for each sample.** The oldest samples of a stream have been in every update, so their own budget would bind first. They would then have to stop
+  training, and the budget falls with the square of the rows that remain. That is stricter than one account, so it cannot gain rounds. It was not measured.
+- **Masked sums.** In a lockstep prototype, masks for each branch gained nothing. A fleet-wide pool gained 2.6 points at round 20, about what changes 1 and 2 gain,
+  for sums two to three times as large that no relay could check. They were not evaluated further.
+
+## Open
+
+- Recalibrate the budget for 25 to 60 samples against unrolled inversion, on more seeds and sensors. A stream's oldest samples probably need a charge for the
+  exposure that they had among few rows.
+- Measure `label-stream` without change 2. It gained about 1.8 points in lockstep, which is more than the margin of seeds 302 and 303.
+- `drift-small` was not run to its end, and its reduced test is still an expected failure.
+- The default `python -m benchmarks.reading_privacy` was not run again, nor any attack on noisy static scenes or on lidar and positions.
+- `district` and the real recordings were not trained with changes 3 and 4 alone.

@@ -87,7 +87,6 @@ class EncoderLog:
 
     def build_contribution(self, index: int, update: EncoderUpdate) -> PartialSum | None:
         """Return the holder's factor, if its privacy budget allows one."""
-        self.accounts[index].record_update(update)
         snr = math.inf if self.options.no_privacy else self.accounts[index].compute_snr(update, self.basis)
         has_contributed, freshness = self.accounts[index].exposure > 0, self.freshness[index].record_update(update)
         self.labels = self.labels.merge(LabelSummary.from_update(update, snr, has_contributed, freshness=freshness))

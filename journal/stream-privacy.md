@@ -12,7 +12,7 @@ layer's input side gains 1.7. On all other sides together it gains 0.5, and no n
 
 1. **A Wiener filter** on the first layer's input side (`sync/denoising.py`). It is a function of noisy factors, so it costs no budget.
    The quantiser's error used to hide a little more, 9 to 12% of the variance, and shrinks with the filtered factor. So 12.5% is added before the filter.
-2. **Faster spending while samples arrive:** 8% of the remaining budget, plus three times the fraction of the samples that are new, up to 30%. An archive spends as before.
+2. **Faster spending while samples arrive:** 8% of the remaining budget, plus three times the fraction of the samples that are new, up to 30%. **This was removed again,** since it [leaks more](#results).
 3. **A higher limit on the weight decay** in a log's first 8 entries, 0.195 in place of 0.125. A small fleet's steps are small beside the random initial weights.
 4. **A snapshot's prior fades as the fleet's labels grow.** The mixture kept the models of rounds 6 and 12 on small nodes, whose own labels hardly change.
 

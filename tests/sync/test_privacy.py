@@ -88,23 +88,3 @@ def test_the_noise_seed_depends_on_the_secret_key_and_on_the_boot_id():
     identity = Authority(bytes(32)).issue_identity("a", bytes(range(32)))
     identities = identity, replace(identity, secret_key=bytes(32))
     assert len({item.derive_secret_seed(boot_id) for item in identities for boot_id in (bytes(8), b"12345678")}) == 4
-
-
-def spend_stream(sample_counts):
-    """Return the fraction of the budget that is spent after each update, whose labels are `sample_counts`."""
-    account, fractions = PrivacyAccount(), []
-    for sample_count in sample_counts:
-        account.record_update(update := EncoderUpdate(np.zeros(1, np.float32), sample_count))
-        account.charge_contribution(account.compute_snr(update, BASIS), BASIS)
-        fractions.append(account.exposure / compute_budget(sample_count))
-    return fractions
-
-
-def test_an_archive_spends_at_the_base_fraction():
-    assert spend_stream([60] * 10)[-1] == pytest.approx(1 - (1 - PARAMETERS.spending_fraction) ** 10)
-
-
-def test_a_stream_spends_most_of_its_budget_as_it_grows_and_never_more():
-    fractions = spend_stream([*range(25, 105, 4), *[105] * 100])
-    assert fractions[19] > 0.7
-    assert max(fractions) <= 1

@@ -5,7 +5,6 @@ the gradient, depends on the number of samples and on the *exposure*: the signal
 factors, summed over all rounds. Fresh noise therefore protects nothing by itself. A holder has a lifetime budget of
 exposure, which grows with its distinct samples. Each contribution spends a fraction of what remains, and gets the
 Gaussian noise that this amount allows. An encoder learns most in its first rounds, where the noise is then lowest.
-The fraction is larger while samples arrive, since they refill the budget.
 
 The budget is calibrated against attacks, and is not differential privacy. journal/reading-privacy.md has the figures.
 """
@@ -31,10 +30,6 @@ class PrivacyParameters:
     # From this many samples on there is no budget, so that a holder with a stream of samples contributes for ever.
     unlimited_sample_count: int = 350
     spending_fraction: float = 0.08
-    # That fraction grows by this multiple of the fraction of the samples that are new, up to the maximum.
-    new_sample_spending_ratio: float = 3.0
-    max_spending_fraction: float = 0.3
-    new_sample_update_count: int = 4  # The mean number of updates for which a sample is new.
     # A contribution that may spend less exposure than this is not sent.
     min_charge: float = 0.06
     max_snr: float = 8.0
@@ -70,14 +65,7 @@ class PrivacyAccount:
 
     def __init__(self, exposure: float = 0.0) -> None:
         self.exposure = self._durable_exposure = self._reserved_exposure = exposure
-        self._next_charge = self._new_sample_count = 0.0
-        self._sample_count: int | None = None
-
-    def record_update(self, update: EncoderUpdate) -> None:
-        """Count the samples that have arrived. Call it once for each update, before `compute_snr`."""
-        added_count = 0 if self._sample_count is None else update.label_count - self._sample_count
-        retained_count = self._new_sample_count * (1 - 1 / PARAMETERS.new_sample_update_count)
-        self._new_sample_count, self._sample_count = max(0.0, retained_count + added_count), update.label_count
+        self._next_charge = 0.0
 
     def reserve_exposure(self) -> float:
         """Return the exposure for a commit to store. Call `confirm_reservation` if that commit succeeds."""
@@ -91,9 +79,8 @@ class PrivacyAccount:
 
     def compute_snr(self, update: EncoderUpdate, basis: Basis) -> float:
         """Return the SNR that the budget allows `update` on `basis`, or 0. The next commit reserves its charge."""
-        increase = PARAMETERS.new_sample_spending_ratio * self._new_sample_count / max(update.label_count, 1)
-        fraction = min(PARAMETERS.spending_fraction + increase, PARAMETERS.max_spending_fraction)
-        charge, cost = fraction * (compute_update_budget(update) - self.exposure), _compute_cost(basis)
+        charge = PARAMETERS.spending_fraction * (compute_update_budget(update) - self.exposure)
+        cost = _compute_cost(basis)
         snr = min(charge / cost, PARAMETERS.max_snr) if charge >= PARAMETERS.min_charge else 0.0
         self._next_charge = snr * cost
         return snr

@@ -81,7 +81,6 @@ class Contributor:
             self.feedback = ErrorFeedback(self._store.codec)  # Its residual is of the earlier readings.
             if not self._ledger.account.exposure:
                 self._contributions.clear_contributions()
-        self._ledger.account.record_update(update)
         snr = self.compute_snr(update, chain.tip)
         # A wiped holder's labels may be those that the log has lost, so only unlearned ones count.
         masked_weight = self._masking.record_update(update.label_count, chain.tip, is_at_head) * update.is_unlearned

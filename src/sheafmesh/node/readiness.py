@@ -302,7 +302,8 @@ class Readiness:
                 self._set_state(sensor, self._compute_next_state(sensor, statuses[sensor], now))
         self._committed_statuses = statuses
         reports = self._reports.get_recent_reports(self._clock.get_time(now))
-        is_due = is_fitted and now >= self._boot_seconds + self._timeout_seconds
+        start_seconds = max(self._boot_seconds, self._transport.discovery.search_end_seconds)
+        is_due = is_fitted and now >= start_seconds + self._timeout_seconds
         self._joining.finish_round(reports, self.is_catching_up, is_due)
 
     def encode_records(self) -> dict[str, bytes | None]:

@@ -21,7 +21,9 @@ async def serve_mock_node():
     """Yield a function that opens a connection."""
     listening_socket, stop_request = open_listening_socket(find_free_address()), Future()
     task = asyncio.create_task(
-        server._run_server(Mock(config=CONFIG), None, None, listening_socket, ServerCertificate(CONFIG), stop_request)
+        server._run_server(
+            Mock(config=CONFIG), None, None, listening_socket, ServerCertificate(CONFIG), Mock(), stop_request
+        )
     )
     try:
         async with asyncio.timeout(TIMEOUT_SECONDS):

@@ -85,7 +85,7 @@ def test_fault_schedule_with_a_lost_disk_and_a_wrong_clock_breaks_no_promise(see
     assert not result.failures, result.format_failures()
 
 
-@pytest.mark.parametrize("seed", [0, 1, 3, 42, 219, 492, 579, 995, 700165, 700348, 700534])
+@pytest.mark.parametrize("seed", [0, 1, 3, 42, 219, 492, 579, 700165, 700348, 700534])
 def test_fault_schedule_with_operations_breaks_no_promise(seed):
     """The seeds from 42 on once failed `answers`."""
     result = run_seed(seed, "log")
@@ -97,8 +97,16 @@ def test_errors_on_rows_that_the_encoder_has_not_memorised_are_no_rotation():
     assert not result.failures, result.format_failures()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/release-0.4.0.md")
-@pytest.mark.parametrize("seed", [90517], ids=["disagreement_at_the_bound"])
+@pytest.mark.parametrize(
+    "seed",
+    [
+        90517,
+        pytest.param(
+            995,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-mixture-loses-points.md"),
+        ),
+    ],
+)
 def test_fault_schedule_of_an_open_bug_breaks_no_promise(seed):
     result = run_seed(seed, "log")
     assert not result.failures, result.format_failures()

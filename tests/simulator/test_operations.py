@@ -86,12 +86,15 @@ def test_correction_that_does_not_reach_the_trainer_is_found(list_failure_kinds,
 def test_wrong_model_in_a_single_round_is_found(list_failure_kinds, monkeypatch):
     finish_commit = Node.finish_commit
 
+    def reverse_weights(model):
+        encoders = {sensor: np.flip(weights).copy() for sensor, weights in model.encoders.items()}
+        members = tuple(member._replace(model=reverse_weights(member.model)) for member in model.members)
+        return dataclasses.replace(model, encoders=encoders, members=members)
+
     def serve_round_22_with_reversed_weights(node, now):
         finish_commit(node, now)
         if node.served and node.served.round == 22:
-            encoders = {sensor: np.flip(weights).copy() for sensor, weights in node.served.model.encoders.items()}
-            model = dataclasses.replace(node.served.model, encoders=encoders)
-            node.served = dataclasses.replace(node.served, model=model)
+            node.served = dataclasses.replace(node.served, model=reverse_weights(node.served.model))
 
     monkeypatch.setattr(Node, "finish_commit", serve_round_22_with_reversed_weights)
     assert "answers" in list_failure_kinds()

@@ -42,7 +42,7 @@ def test_record_depends_on_the_seed_and_not_on_the_worker_count(tmp_path):
     assert single.observations.scores == sharded.observations.scores != reseeded.observations.scores
     assert single.observations.process_events == sharded.observations.process_events
     for name, table in single.tables.items():
-        assert len(table)
+        assert len(table) or name == "file_sent"  # The run publishes no file.
         assert np.array_equal(np.unique(table, axis=0), np.unique(sharded.tables[name], axis=0)), name
 
 

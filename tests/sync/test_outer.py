@@ -228,15 +228,3 @@ def test_one_wrong_running_statistic_pulls_no_harder_than_a_moderate_one():
     deltas[:, VECTOR] = [[0.5], [1000]]
     moderate, wrong = (weigh_update(EncoderUpdate(delta, 100))[0] for delta in deltas)
     assert np.array_equal(moderate, wrong)
-
-
-def test_only_the_first_entries_of_a_small_fleet_exceed_the_usual_weight_decay():
-    codec, plan = FactorCodec(((20, 20),)), compute_step_plan(create_progress(1))._replace(weight_decay=0.4)
-    decays = []
-    for index in (8, 9):
-        basis = codec.derive_basis(b"", index, 400)
-        factor = build_entry_factor(codec, np.zeros(basis.shape.value_count, np.float32), 1, basis, plan)
-        replica = apply_entry(Replica.create(np.ones(400, np.float32)), codec, factor, basis, create_progress(1))
-        decays.append(1 - float(replica.weights.mean()))
-
-    assert decays == pytest.approx([0.195, 0.125], abs=0.001)

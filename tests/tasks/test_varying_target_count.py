@@ -1,5 +1,7 @@
 """A user's task whose number of targets follows from its labels."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 import torch
@@ -7,7 +9,8 @@ from msgspec.structs import replace
 
 from sheafmesh.config import TaskDefinition
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.model.state import ModelState, TrainingPlan
+from sheafmesh.model.state import Member, ModelState, TrainingPlan
+from sheafmesh.model.validation import ALL_SENSORS
 from sheafmesh.node.learner import JobInput, Learner
 from sheafmesh.node.saved_model import select_private
 from sheafmesh.storage.types import SampleBatch
@@ -56,6 +59,7 @@ def test_linked_node_learns_a_class_that_arrives_later():
         models.append(result.training.model)
 
     private = select_private(CONFIG, CONFIG.sensors, dict(models[-1].private))
-    predictions = Predictor(CONFIG).predict(ModelState(encoders, private, blend=models[0]), "level", samples.inputs)
+    member = Member(dataclasses.replace(models[0], config=CONFIG), {"level": {ALL_SENSORS: 0.5}})
+    predictions = Predictor(CONFIG).predict(ModelState(encoders, private, members=(member,)), "level", samples.inputs)
 
     assert np.mean(predictions == labels) > 0.9

@@ -218,6 +218,8 @@ class _Member(nn.Module):
             return {}
         changes, outputs = {}, self.model.compute_outputs(inputs, is_present is None, intermediates)
         for index, task in enumerate(outputs):
+            if base and outputs[task].shape[1] != base[task].shape[1]:
+                continue  # The task has gained a target since this member's head was fitted.
             weights = self.get_buffer(f"weights_{index}")
             weight = weights[:1]
             if is_present is not None:

@@ -7,11 +7,12 @@ cost trains while its node commits every round. Times are fractions of a round s
 import concurrent.futures
 import time
 from collections.abc import Callable
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 from sheafmesh.model.parameters import LIMITS, STEPS
 
 # Takes one local step and returns its FLOPs, or returns None if no step is due.
+ResultT = TypeVar("ResultT")
 StepFunction = Callable[[], float | None]
 
 
@@ -29,6 +30,9 @@ class Scheduler(Protocol):
 
     def record_work(self, flops: float) -> None:
         """Account for work that the job has done itself."""
+
+    def run_training_passes(self, function: Callable[[], ResultT]) -> ResultT | None:
+        """Call `function` where the steps run. Return None if a step is in progress, or if it takes over a round."""
 
     def get_time(self) -> float:
         """Return the time."""
@@ -56,6 +60,9 @@ class NominalScheduler:
 
     def record_work(self, flops: float) -> None:
         self._time += flops / self._round_flops
+
+    def run_training_passes(self, function: Callable[[], ResultT]) -> ResultT | None:
+        return function()
 
     def get_time(self) -> float:
         return self._time
@@ -100,6 +107,17 @@ class ThreadScheduler:
 
     def record_work(self, flops: float) -> None:
         """The clock has measured it."""
+
+    def run_training_passes(self, function: Callable[[], ResultT]) -> ResultT | None:
+        if not all(future.done() for future in self._futures):
+            return None
+        results: list[ResultT] = []
+        future = self._executor.submit(lambda: results.append(function()))
+        if concurrent.futures.wait([future], self._round_seconds).not_done:
+            self._futures.append(future)
+            return None
+        future.result()
+        return results[0]
 
     def get_time(self) -> float:
         return (time.monotonic() - self._start_seconds) / self._round_seconds

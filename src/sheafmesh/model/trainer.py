@@ -55,7 +55,7 @@ class Trainer:
         self._head_trainer = HeadTrainer(config)
         self._rng = np.random.default_rng(seed)
         self._optimizer = LocalOptimizer(self._rng)
-        self._verifier = UpdateVerifier(seed)
+        self._verifier = UpdateVerifier(seed, scheduler)
         self._embeddings = EmbeddingCache(config)
         self._stepped = SteppedEmbeddings(config)
         self._sensors: dict[str, SensorRows] = {}

@@ -10,6 +10,7 @@ therefore backtracks, as a line search does. Correct steps descend once they are
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import torch
@@ -18,6 +19,7 @@ from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.gradients import run_training_pass
 from sheafmesh.model.objective import compute_row_errors
 from sheafmesh.model.rows import SensorBatch, TrainingSet
+from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.isolation import USER_ERRORS
@@ -41,7 +43,8 @@ ForwardPass = Callable[[FloatArray, SensorBatch, int], FloatArray]
 class UpdateVerifier:
     """Adds `verdict` and `error_ratio` to one node's updates."""
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, scheduler: Scheduler | None = None) -> None:
+        self._scheduler = scheduler
         self._rng = np.random.default_rng([seed, 1])
         self._remaining_skip_counts: Counter[str] = Counter()
         self._failure_counts: Counter[str] = Counter()
@@ -63,7 +66,9 @@ class UpdateVerifier:
             self._remaining_skip_counts[sensor] -= 1
             return update
         # The comparison with the negated delta cancels the loss's curvature.
-        errors = self._compute_errors(samples, sensor, (start_weights + delta, start_weights - delta), _run_training)
+        weights = (start_weights + delta, start_weights - delta)
+        compute_errors = partial(self._compute_errors, samples, sensor, weights, _run_training)
+        errors = self._scheduler.run_training_passes(compute_errors) if self._scheduler else compute_errors()
         if errors is None or errors[0].sum() <= errors[1].sum():
             self._remaining_skip_counts[sensor] = VERIFICATION_INTERVAL - 1
         if errors is None or not _is_significantly_worse(errors):

@@ -52,7 +52,8 @@ that reached nobody already served after 1.5 rounds. Now so does one whose neigh
 | A marker from `enroll`, which the first start removes | Not built: those files bring it back. |
 | **The first, and every live neighbour confirms that it has not seen the node before** | 5 bytes in the neighbours' hellos during the catch-up. A bus that is set up again among new neighbours still passes. |
 
-The node serves from the timeout on, so a fast catch-up is awaited as before. A leaf with 400 labels joins a log of 80 entries and 101,000 parameters, on seeds 101 to 103:
+The node serves from the timeout on, and only if the snapshots take longer than that at the whole budget. Without that condition, a bus with
+256 candidates answered from entry 7 of 30 of a small log. A leaf with 400 labels joins a log of 80 entries and 101,000 parameters, on seeds 101 to 103:
 
 | budget | first answer | caught up, the first answer before | accuracy at first | once caught up |
 | --- | --- | --- | --- | --- |

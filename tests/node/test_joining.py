@@ -11,7 +11,7 @@ START_ROUND = 20
 
 def start_leaf_without_downloads(has_served, has_external_record=False):
     """Return a hub's leaf that starts with an empty disk and 400 labels, and the link model's own method."""
-    simulation = create_star(2)
+    simulation = create_star(2, {"hidden_sizes": [280, 280]}, budget_bytes=6400)
     hub, leaf = simulation.hosts.values()
     store_site_samples(hub, 1000)
     if not has_served:
@@ -38,7 +38,7 @@ def test_new_node_serves_its_own_model_from_the_timeout_until_it_has_caught_up()
     assert all(model and not model.is_in_sync for model in list_served_models(simulation, leaf, 34))
     assert not leaf.get_status().encoders["radar"].is_in_sync
     simulation.links.transmit_datagram = transmit_datagram
-    assert all(list_served_models(simulation, leaf, 44))
+    assert all(list_served_models(simulation, leaf, 64))
     assert leaf.get_status().encoders["radar"].is_in_sync
 
 
@@ -52,4 +52,4 @@ def test_identity_that_has_run_before_catches_up_first(has_served, has_external_
     simulation.hosts[0].restart_process()
     assert not any(list_served_models(simulation, leaf, START_ROUND + 2 * TIMEOUT_ROUNDS))
     simulation.links.transmit_datagram = transmit_datagram
-    assert min(wait_until_ready(simulation, [leaf], 12)) > START_ROUND
+    assert min(wait_until_ready(simulation, [leaf], 30)) > START_ROUND

@@ -48,7 +48,7 @@ from sheafmesh.node.joining import JOINING_RECORD, JoiningState
 from sheafmesh.node.replaced_logs import ServedLogs
 from sheafmesh.node.reports import MAX_RADIUS_HOPS, Claim, ReportTable, Subject
 from sheafmesh.node.rounds import decode_mesh_round
-from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
+from sheafmesh.sync.bound import compute_least_transfer_rounds, compute_reconvergence_bound_rounds
 from sheafmesh.sync.engine import EncoderStatus, SyncEngine
 
 _OUTDATED_RECORD = "outdated"
@@ -142,6 +142,8 @@ class Readiness:
         has_only_guests = bool(config.max_guest_links) and not config.peers and not config.candidates
         self._is_disk_servable = history.is_disk_intact and not self._was_disk_outdated and not has_only_guests
         self._may_be_cut_off = self._is_disk_servable
+        transfer_rounds = compute_least_transfer_rounds(config.fleet, get_layouts(config.fleet))
+        self._is_catch_up_slow = transfer_rounds > READINESS.timeout_rounds
         self._joining = JoiningState(config.id, records, history)
         self.is_disk_outdated = self._was_disk_outdated or not self._is_disk_current()
         self.rollout_evidence: Mapping[str, int] = {}
@@ -303,7 +305,7 @@ class Readiness:
         self._committed_statuses = statuses
         reports = self._reports.get_recent_reports(self._clock.get_time(now))
         start_seconds = max(self._boot_seconds, self._transport.discovery.search_end_seconds)
-        is_due = is_fitted and now >= start_seconds + self._timeout_seconds
+        is_due = self._is_catch_up_slow and is_fitted and now >= start_seconds + self._timeout_seconds
         self._joining.finish_round(reports, self.is_catching_up, is_due)
 
     def encode_records(self) -> dict[str, bytes | None]:

@@ -1,64 +1,33 @@
 # Bugs since 0.3.0
 
-Of 343 bugs, 289 are fixed and 54 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 349 bugs, 326 are fixed, 2 are closed otherwise, and 21 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
 | --- | --- | --- |
-| 2 | [A backup that is restored while its node is cut off can bring the deleted labels' branch back](bug-cut-off-backup-undoes-deletion.md) | open: a node that is restored from before another's deletion, and starts cut off, can win with the encoder that learned the deleted labels, until the deleting node is up. |
-| 2 | [A change that leaves one best beam for all users is not corrected](bug-constant-new-labels.md) | given up: If an obstacle leaves one best beam for all users, the old labels are not corrected, and the node follows only once the new ones outweigh them or they are deleted. |
-| 2 | [A few random labels can agree on a turn](bug-few-random-labels-agree.md) | given up: In about 2% of cases, 4 to 8 random new labels agree on a turn by chance, which turns the older labels until later ones refute it. |
-| 2 | [A file that joins two growing logs can store rows of the second again](bug-joined-logs-restore-deleted-rows.md) | open: Without an `id` column, a file that joins several growing logs with held or discrete readings can store rows of the last one again, deleted ones included; ingest each log as its own file. |
-| 2 | [A fork's loser discards a better model that its held-out rows cannot tell from the winner's](bug-fork-loser-discards-better-model.md) | open: a node with several hundred labels that loses a fork to a much larger, unlike site can fall by 9 to 17 points, and stay up to 10 below its best. |
-| 2 | [A fork's loser ends its blend although the winning branch is worse for it](bug-blend-ends-on-worse-branch.md) | open: a node with a few hundred labels that loses a fork can settle 7 points below its best score, because its held-out rows cannot show that its own branch was better. |
-| 2 | [A frozen parameter that only large batches or late steps change is not stored](bug-probe-misses-frozen-state.md) | open: If an encoder changes a parameter with `requires_grad=False` only for large batches or after some steps, its answers change after a restart and in an export; use a buffer. |
+| 1 | [A node loses points that release 0.4.0 kept](bug-mixture-loses-points.md) | open: Under one fault schedule a node ends 18 points below its earlier score, and a node that trains alone loses 2.9 when a task is added. |
+| 1 | [Two holders compute different weights for one entry](bug-replicas-differ.md) | open: In about 3 of 25 fault schedules at one commit, two holders had different weights at the same entry; the cause is unknown. |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | given up: a node with few labels can score less than it would alone: the ray-traced city's worst tenth by 5.3 points in the latest run and 9.4 in an earlier one, and one node with 12 labels by 23 F1 points. |
-| 2 | [A node that deleted samples under an earlier release reports a false score after the upgrade](bug-upgrade-keeps-inflated-score.md) | given up: A node that deleted samples under 0.2.0 or 0.3.0 still scores and compares rollouts on some trained rows, which only its wider margin shows; give it a `validation_file`. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | given up: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
-| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits; one of 1,000 fault schedules costs a node 19. |
+| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
+| 2 | [A rollout ends on weaker evidence than in release 0.4.0](bug-rollout-rule-is-weaker.md) | open: A rollout can end with a mean loss of up to 2 points, or despite a node's own significant loss; after a reboot it can end in one round; and a small node that adds a sensor needs `promote`. |
 | 2 | [A small node keeps earlier models that had barely trained, or had trained on deleted labels](bug-earlier-models-withhold-gain.md) | open: After a neighbour has replaced many wrong samples, a small node can still score 10 to 46 points less 150 rounds later than without that mistake. |
-| 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | given up: After a neighbour's antenna has really turned, one outlier can turn an unchanged node's labels, usually until its next label arrives. |
-| 2 | [After a second deletion, a backup from before the first brings the deleted labels' branch back](bug-second-deletion-lets-backup-win.md) | open: after two large deletions with a restart between them, another node's backup from before the first can win with the encoder that learned the deleted labels, until the deleting node is up. |
-| 2 | [An encoder's threshold in physical units is applied to normalised readings](bug-threshold-gets-normalised.md) | given up: An encoder that compares its readings with a constant in physical units, such as a range in metres, can score far lower unless it sets `normalization = "none"`. |
-| 2 | [An upgraded fleet gets some fixes only when its operator turns them on](bug-existing-fleet-keeps-old-rules.md) | given up: An upgraded fleet still reads positive dB as linear powers, and mishandles some encoders, until it sets `strict_input` and `format_version = 4` as the changelog says. |
+| 2 | [A wiped holder does not catch up beside a quarantined one](bug-quarantined-holder-stalls-log.md) | open: If one of two holders is in quarantine and the other is wiped, their encoders may not converge. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
-| 2 | [Labels from one small area mislead the correction for an obstacle](bug-local-labels-mislead-correction.md) | open: While the newest labels all come from one small area, the correction for an obstacle can lapse, or return after the obstacle is removed; delete the samples from before the change. |
-| 2 | [Noisy repeats of many static scenes earn a privacy budget (K14)](bug-unrecognised-static-scenes.md) | given up: A neighbour may rebuild static scenes if there are 15 or more with noise as large as their differences, and a repeated scene that the encoder needs, such as the only idle one beside events. |
-| 2 | [One restart on a cut-off side makes its own deletion count against the fleet](bug-restart-in-partition-shares-deletion.md) | open: if a cut-off group ingests and deletes more labels than the fleet has, and one of its nodes restarts or pauses in between, it wins the fork while the fleet's main holder is down. |
-| 2 | [Rare spikes keep a clamped logarithm from being centred](bug-spikes-prevent-logarithm-unit.md) | given up: An encoder that clamps an uncentred logarithm learns poorly if over 1% of its rows have high peaks, and loses the height of rarer peaks; centre the logarithm in the encoder. |
-| 2 | [Rows without ids that an earlier release deleted return after a task is removed](bug-old-tombstones-hash-whole-rows.md) | given up: A file without ids whose rows were all deleted before 0.4.0 returns if its first ingest after the upgrade has fewer arrays, and any row deleted then can return if it lacks a late label, so ingest such files once before changing the node. |
-| 2 | [Sections give away the head of a node that has all of an area's labels (K16)](bug-sections-reveal-only-head.md) | given up: if one node has all of an area's labels, a neighbour with a few labels gets as good a head from its sections; `sheaf.mode=off` prevents that. |
-| 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: a hub must send each leaf its own snapshot, so more than five or six leaves that lose a fork together agree after the bound. |
-| 2 | [Token ids are normalised if another branch has the first layer](bug-later-tokens-get-normalised.md) | given up: Clamped token ids are normalised if the encoder applies another layer first; give them their own sensor, or set `normalization = "none"`. |
-| 3 | [A CSV row with a surplus cell is stored shifted if its last cell is empty](bug-empty-last-cell-hides-shift.md) | open: A CSV row with one cell too many, such as an R row name or a thousands separator, can be stored shifted if its last cell is empty or omitted. |
-| 3 | [A MATLAB file of single points can become one sample](bug-matlab-single-points-become-one-cloud.md) | open: A MATLAB array of clouds with one point each is read as one sample if it has as many rows as the node has beams. |
-| 3 | [A filtered log that grows brings its deleted rows back](bug-filtered-log-restores-deleted-rows.md) | open: Without an `id` column, a deleted log with few distinct rows can be stored again if it is filtered and then grows. |
+| 2 | [Two outdated nodes answer before the timeout](bug-outdated-pair-serves-early.md) | open: Two nodes that were down for 30 rounds, and restart cut off from the fleet, answer from their outdated disks before the timeout. |
 | 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | given up: While someone replays introductions from ever new addresses or ports, a node may admit no new guest and find no peer that has moved; links that are up keep working. |
+| 3 | [A frozen model keeps its weight after a catch-up](bug-slot-outlasts-catch-up.md) | open: After a restored or wiped node has caught up, it can keep averaging with its earlier model, so `encoders_in_sync` stays false. |
 | 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | open: If a node has too little CPU for `round_seconds`, as `late_round_fraction` shows, it commits, heals and answers after a start later than promised. |
-| 3 | [A label that is corrected to a class added before 0.4.0 can be taken for the old one](bug-correction-looks-like-inserted-class.md) | given up: If a class was added before 0.4.0, rows from before it that are corrected to a neighbouring class can count as unchanged, and their deleted originals then as corrected, so first repeat the original file, and use `samples relabel` for stored ones and `--restore-deleted` for deleted ones. |
-| 3 | [A log of up to 6 entries loses to any older log, even one without labels](bug-new-log-loses-to-empty-log.md) | open: a log with at most 6 entries loses to an older one that has fewer labels, and its first steps are taken again. |
-| 3 | [A log whose thinned copy was ingested first stores those rows again](bug-thinned-log-is-stored-twice.md) | open: Without an `id` column, a log with recurring rows is stored whole after a thinned copy of it, so the rows of that copy are stored twice. |
-| 3 | [A node that restarts at once with a corrected wall clock catches up first](bug-corrected-clock-delays-readiness.md) | given up: A node that restarts at once, but with a wall clock that was set forward by over 4 rounds, answers 503 for 3 to 6 rounds. |
 | 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | given up: A node with too few labels to compare encoders ends a rollout on its neighbours' gain, and lost up to 7 points, or 28 with a one-unit encoder; a `validation_file` prevents that. |
 | 3 | [A relabelling succeeds before its erasure if the disk fails in between](bug-relabelling-outlasts-disk.md) | given up: If the disk fails for 30 s or the node stops just after a relabelling, the answer is 200 with `erasure_error`, and the old label stays on the disk until the node can erase it. |
-| 3 | [A revocation whose write fails gets an error, but applies](bug-failed-revocation-applies.md) | given up: A revocation that gets 503 or 507 is enforced and spread all the same, and stored once the disk allows. |
-| 3 | [A rollout ends although requests with only the replaced sensor get worse](bug-rollout-hides-single-sensor-loss.md) | open: on a node with redundant sensors, a rollout can switch to a far worse encoder, which shows only in requests without the other sensor; a `validation_file` with only the replaced sensor prevents it. |
-| 3 | [A valid CSV file with a column of `None` is refused](bug-none-column-refuses-csv.md) | given up: A CSV file is refused if most rows omit a last note, and one that has it also has a number in an ignored column of `None`. |
-| 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bug-export-waits-for-refit.md) | given up: After a deletion or relabelling, `export` refuses a stopped node until it has run for a round, and a model that was pinned before it until `unpin`. |
-| 3 | [Buses with a wired peer do not rejoin through a node that has candidates](bug-equal-roots-stay-apart.md) | given up: Buses that have filled their slots with each other, one of them with a wired peer without `candidates`, rejoin only through a node that has no `candidates`. |
+| 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bug-export-waits-for-refit.md) | given up: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`. |
 | 3 | [Deletions beside a writer that keeps the disk full use up the reserve](bug-deletions-drain-reserve.md) | given up: While another program takes all free disk space, 160 or more deletions can use up `node.reserve`; deletions then get 507, and an outdated node answers 503 after a restart until space is freed. |
-| 3 | [New rows that replace the end of a log are taken for the removed ones](bug-replaced-end-loses-rows.md) | open: Without an `id` column, if the last rows of a log that was trimmed, cut or edited before are cut off and new ones appended, the new rows that equal removed ones are not stored. |
-| 3 | [One label after a neighbour's report gives an imprecise turn](bug-one-label-gives-imprecise-turn.md) | open: After a neighbour's report, a single new label restores only 15 to 41 of about 80 beam points in a third of the cases. |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
-| 3 | [The thinned first laps of a log of exact laps are stored again](bug-thinned-laps-are-stored-again.md) | open: Without an `id` column, if the first laps of a log whose laps are exactly equal are thinned, those rows are stored again, deleted ones included. |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | given up: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
-| 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | given up: If the labels are beam indices, a turned antenna is corrected only after 6 or more new ones, even with a neighbour's report. |
-| 3 | [User code that needs long readings of variable length is refused](bug-minimum-length-refused.md) | given up: With a variable length, an encoder that fails on 64 points or an adapter that fails on 8 is refused with an error; pad or cut the readings inside it. |
-| 3 | [Without ids, a new file that could be a version of an earlier one loses its equal rows](bug-equal-files-are-one-recording.md) | given up: Without an `id` column, a new file loses the rows that it shares with an earlier one if it could be a copy, part, continuation or edit of it, as a short file of a discrete sensor or a rolling log of exact laps can. |
-| 3 | [Without ids, deleted rows of a discrete sensor return in a file that is unlike their own](bug-subset-of-discrete-file-returns.md) | given up: Without an `id` column, deleted rows with few distinct values are stored again in a file that a new recording could equal by chance, such as a random subset or a rolling log whose overlap has few changes. |
 | 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%. |
 | 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, looks up indices after a branch on them, packs its sequences, or has a sparse attribute. |
-| 3 | [`held_out_score` stays too high after an upgrade from 0.1.0 through a later release](bug-score-after-indirect-upgrade.md) | given up: On a node that was upgraded from 0.1.0 to 0.2.0 or 0.3.0, `held_out_score` is too high while the encoders remember the samples of 0.1.0. |
+| 3 | [A valid CSV file with a column of `None` is refused](bug-none-column-refuses-csv.md) | closed as a limit: a short row does not show which cell it lacks, so every ragged row is refused. |
+| 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | a limit, stated in docs/drift.md: If the labels are beam indices, a turned antenna is corrected only after 6 or more new ones, even with a neighbour's report. |
 | 1 | [A branch that loses to a log with four times its evidence is discarded uncompared](bug-lost-fork-skips-blend.md) | fixed |
 | 1 | [A change of the fleet discards the better half of a served blend](bug-change-discards-blend.md) | fixed |
 | 1 | [A class that is added after another was removed inherits its samples](bug-added-class-inherits-labels.md) | fixed |
@@ -145,9 +114,11 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [Two equal branches across a slow path stay forked](bug-equal-branches-never-converge.md) | fixed |
 | 1 | [Undoing a rollout replaces a `local` model with the worse `shared` one](bug-reversal-drops-local-model.md) | fixed |
 | 1 | [`retained` and `local` models ignore a neighbour's report of an antenna turn](bug-rotation-reports-skip-candidates.md) | fixed |
+| 2 | [A backup that is restored while its node is cut off can bring the deleted labels' branch back](bug-cut-off-backup-undoes-deletion.md) | fixed |
 | 2 | [A bus asks a candidate only at the address to which it last followed it](bug-candidate-keeps-obsolete-address.md) | fixed |
 | 2 | [A bystander's backup, or a holder that leaves at a deletion, brings the deleted labels' branch back](bug-backup-undoes-deletion.md) | fixed |
 | 2 | [A change soon after a reboot opens no rollout](bug-change-after-reboot-skips-rollout.md) | fixed |
+| 2 | [A change that leaves one best beam for all users is not corrected](bug-constant-new-labels.md) | fixed |
 | 2 | [A cleared inventory cell keeps its value](bug-enroll-keeps-cleared-cells.md) | fixed |
 | 2 | [A copy from an earlier release gets every label wrong after classes were reordered](bug-migration-ignores-class-order.md) | fixed |
 | 2 | [A database that lost acknowledged writes is used without an error (K2)](bug-unsynced-watermark.md) | fixed |
@@ -155,10 +126,15 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A deletion moves the held-out blocks onto trained rows](bug-deletion-inflates-score.md) | fixed |
 | 2 | [A failed erasure makes an answer false, is not retried, or holds up a start](bug-erasure-failures.md) | fixed |
 | 2 | [A false turn after a report outlasts the next labels](bug-outlier-outlasts-next-label.md) | fixed |
+| 2 | [A few random labels can agree on a turn](bug-few-random-labels-agree.md) | fixed |
 | 2 | [A file from before a class was inserted under an earlier release is not recognised](bug-class-inserted-before-upgrade.md) | fixed |
+| 2 | [A file that joins two growing logs can store rows of the second again](bug-joined-logs-restore-deleted-rows.md) | fixed |
 | 2 | [A fixed terminal among scattered, noisy vehicles is no scene](bug-noisy-vehicles-hide-fixed-terminal.md) | fixed |
 | 2 | [A fleet table in `node.toml` gets `format_version` 3 by default](bug-inline-fleet-changes-format-version.md) | fixed |
 | 2 | [A flipped bit in a time of arrival lets a deletion by age remove a new sample](bug-damaged-arrival-time.md) | fixed |
+| 2 | [A fork's loser discards a better model that its held-out rows cannot tell from the winner's](bug-fork-loser-discards-better-model.md) | fixed |
+| 2 | [A fork's loser ends its blend although the winning branch is worse for it](bug-blend-ends-on-worse-branch.md) | fixed |
+| 2 | [A frozen parameter that only large batches or late steps change is not stored](bug-probe-misses-frozen-state.md) | fixed |
 | 2 | [A holder that deleted samples and left hides another holder's deletion](bug-departed-holder.md) | fixed |
 | 2 | [A link counts as up although one direction is lost, or all its datagrams are stale](bug-link-up-without-delivery.md) | fixed |
 | 2 | [A log's new idle rows are taken for samples that it no longer has](bug-new-rows-replace-trimmed-samples.md) | fixed |
@@ -168,6 +144,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A model that is exported after a deletion holds the deleted positions (K18)](bug-export-holds-deleted-readings.md) | fixed |
 | 2 | [A module with both a task and an encoder is imported without a seed](bug-task-import-is-unseeded.md) | fixed |
 | 2 | [A new district that wins a fork answers 503 at the heal](bug-fork-winner-stops-answering.md) | fixed |
+| 2 | [A node that deleted samples under an earlier release reports a false score after the upgrade](bug-upgrade-keeps-inflated-score.md) | fixed |
 | 2 | [A node that is down turns a report's checks off](bug-absent-nodes-disable-checks.md) | fixed |
 | 2 | [A node that is wiped during a rollout does not regain the fleet's training of the retained encoder](bug-wiped-node-loses-fleet-training.md) | fixed |
 | 2 | [A node that left with a wrong file wins a fork while the fleet's main holder is down](bug-briefly-shared-deletion-wins-fork.md) | fixed |
@@ -200,6 +177,8 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A zero-initialised branch from a hook in frozen layers never trains](bug-frozen-cache-hides-side-branch.md) | fixed |
 | 2 | [Adding a missing label counts as a withdrawal](bug-added-labels-count-as-withdrawn.md) | fixed |
 | 2 | [After a class is added, relabelled samples stop training](bug-corrected-labels-keep-old-size.md) | fixed |
+| 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | fixed |
+| 2 | [After a second deletion, a backup from before the first brings the deleted labels' branch back](bug-second-deletion-lets-backup-win.md) | fixed |
 | 2 | [After a swap of all sensors and a new `embedding_size`, every prediction gets 500](bug-sensor-swap-keeps-old-fusion-size.md) | fixed |
 | 2 | [After a task is removed, a node refuses its own files](bug-archive-with-removed-task.md) | fixed |
 | 2 | [After an outage of one sensor, its requests get 503](bug-sensor-outage.md) | fixed |
@@ -212,9 +191,11 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [An encoder that derives tensors from its weights in evaluation mode served outdated ones](bug-evaluation-cache-is-outdated.md) | fixed |
 | 2 | [An encoder that divides by a trainable scale gets normalised readings](bug-trainable-scale-gets-normalised-readings.md) | fixed |
 | 2 | [An encoder whose last layer starts at zero answers at chance](bug-zero-output-layer-never-learns.md) | fixed |
+| 2 | [An encoder's threshold in physical units is applied to normalised readings](bug-threshold-gets-normalised.md) | fixed |
 | 2 | [An ingest across a slow link always times out](bug-slow-link-ingest.md) | fixed |
 | 2 | [An output without recent labels is answered as 0](bug-output-without-recent-labels.md) | fixed |
 | 2 | [An unusable pin of release 0.2.0 prevents the start after the upgrade](bug-legacy-pin-prevents-start.md) | fixed |
+| 2 | [An upgraded fleet gets some fixes only when its operator turns them on](bug-existing-fleet-keeps-old-rules.md) | fixed |
 | 2 | [An upgraded node exits at every start if its encoder has a buffer that training reshapes](bug-upgrade-changes-encoder-layout.md) | fixed |
 | 2 | [An upgraded node exits at every start if its encoder has an empty buffer that training fills](bug-earlier-layout-prevents-start.md) | fixed |
 | 2 | [An upgraded node refuses linear powers or an adapter that release 0.3.0 took](bug-upgrade-refuses-validation-file.md) | fixed |
@@ -229,11 +210,13 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [Encoders that await their retraining become earlier models](bug-earlier-models-keep-wrong-labels.md) | fixed |
 | 2 | [Holders that spent their privacy budgets on a lost branch count as evidence of the winner](bug-spent-holders-inflate-evidence.md) | fixed |
 | 2 | [Ids from Parquet, MATLAB and savetxt are lost or changed](bug-file-ids-changed.md) | fixed |
+| 2 | [Labels from one small area mislead the correction for an obstacle](bug-local-labels-mislead-correction.md) | fixed |
 | 2 | [Labels from the strip beside an obstacle cancel its correction](bug-adjacent-rows-cancel-correction.md) | fixed |
 | 2 | [Lossy leaves of one hub lower the level of nodes on lossless links](bug-endless-congestion.md) | fixed |
 | 2 | [MATLAB files of one sample, or with complex readings, are misread or refused](bug-matlab-misread.md) | fixed |
 | 2 | [Malformed requests flood the log, and can put the token there](bug-malformed-http-in-log.md) | fixed |
 | 2 | [New frames of noisy static scenes renew the privacy budget](bug-noisy-scenes-renew-budget.md) | fixed |
+| 2 | [Noisy repeats of many static scenes earn a privacy budget (K14)](bug-unrecognised-static-scenes.md) | fixed |
 | 2 | [On a nearly full disk, a large deletion takes effect but never removes its rows](bug-deletion-cannot-free-full-disk.md) | fixed |
 | 2 | [One deletion stops the commits of a node with a costly encoder](bug-deletion-recomputes-embeddings.md) | fixed |
 | 2 | [One extreme label ruins a regression head](bug-extreme-regression-label.md) | fixed |
@@ -241,18 +224,24 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [One fast oscillator makes current disks look outdated](bug-clock-drift-delays-restart.md) | fixed |
 | 2 | [One huge label of a user's task stopped the encoder's training for all tasks](bug-large-target-stops-training.md) | fixed |
 | 2 | [One long point cloud took over a gigabyte in a prediction](bug-long-reading-memory.md) | fixed |
+| 2 | [One restart on a cut-off side makes its own deletion count against the fleet](bug-restart-in-partition-shares-deletion.md) | fixed |
+| 2 | [Rare spikes keep a clamped logarithm from being centred](bug-spikes-prevent-logarithm-unit.md) | fixed |
 | 2 | [Repeats of a few exact states of 24 or more values train once](bug-few-wide-states.md) | fixed |
 | 2 | [Rows that get the bias in a rollout are not counted](bug-prior-row-count-ignores-rollout.md) | fixed |
+| 2 | [Rows without ids that an earlier release deleted return after a task is removed](bug-old-tombstones-hash-whole-rows.md) | fixed |
+| 2 | [Sections give away the head of a node that has all of an area's labels (K16)](bug-sections-reveal-only-head.md) | fixed |
 | 2 | [Setting `power_unit` makes pinned and saved models unusable](bug-power-unit-disables-pin.md) | fixed |
 | 2 | [Shuffled copies of samples degrade the model, while the status says 100](bug-shuffled-duplicates.md) | fixed |
 | 2 | [Stored models depend on the path and the presence of a weights file](bug-stored-models-need-weights-files.md) | fixed |
 | 2 | [The client pads a short reading, and refuses valid ones](bug-client-guesses-shapes.md) | fixed |
 | 2 | [The exported model differed from the node, or could not be written](bug-export-differs-from-node.md) | fixed |
 | 2 | [The idle timeout closes connections with a request in progress](bug-idle-timeout-closes-requests.md) | fixed |
+| 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | fixed |
 | 2 | [The reserve does not cover an outdated start, or one beside another writer](bug-reserve-does-not-cover-start.md) | fixed |
 | 2 | [The sections of a fork's losers lower the winners' scores](bug-losers-sections-misdirect-winners.md) | fixed |
 | 2 | [The status scores only one half of a served blend](bug-status-scores-half-of-blend.md) | fixed |
 | 2 | [The unit of a logarithm moves a radar's peaks into the encoder's clamp](bug-logarithm-unit-reaches-clamp.md) | fixed |
+| 2 | [Token ids are normalised if another branch has the first layer](bug-later-tokens-get-normalised.md) | fixed |
 | 2 | [Two recordings with different sensors are merged if their common reading is constant](bug-constant-reading-merges-recordings.md) | fixed |
 | 2 | [Under a steady stream of corrections no model is saved](bug-steady-corrections-stop-model-saving.md) | fixed |
 | 2 | [Without ids, rows of files with different arrays can be paired wrongly](bug-rows-without-ids-are-ambiguous.md) | fixed |
@@ -263,16 +252,23 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [enroll undoes a revocation](bug-enroll-forgets-revocation.md) | fixed |
 | 2 | [status --fleet calls healthy nodes late while others time out](bug-slow-poll-reports-late.md) | fixed |
 | 3 | [--external-partitions puts two areas on one machine](bug-external-partition-shares-host.md) | fixed |
+| 3 | [A CSV row with a surplus cell is stored shifted if its last cell is empty](bug-empty-last-cell-hides-shift.md) | fixed |
+| 3 | [A MATLAB file of single points can become one sample](bug-matlab-single-points-become-one-cloud.md) | fixed |
 | 3 | [A backup that is copied over a killed node's directory is refused as corrupt](bug-stale-log-after-restore.md) | fixed |
 | 3 | [A budget under about 5,800 bytes silently turns beam sections off](bug-small-budget-disables-sheaf.md) | fixed |
 | 3 | [A bus's second node without candidates counts as stationary](bug-bus-leaf-stops-search.md) | fixed |
 | 3 | [A column of only empty labels is refused for a task with several values](bug-empty-label-column-refused.md) | fixed |
 | 3 | [A deletion during a rollout lowers a small node's score](bug-deletion-in-rollout-lowers-score.md) | fixed |
 | 3 | [A fast clock that restarts during a conflict moves its neighbours](bug-restarted-fast-clock-moves-fleet.md) | fixed |
+| 3 | [A filtered log that grows brings its deleted rows back](bug-filtered-log-restores-deleted-rows.md) | fixed |
+| 3 | [A label that is corrected to a class added before 0.4.0 can be taken for the old one](bug-correction-looks-like-inserted-class.md) | fixed |
+| 3 | [A log of up to 6 entries loses to any older log, even one without labels](bug-new-log-loses-to-empty-log.md) | fixed |
+| 3 | [A log whose thinned copy was ingested first stores those rows again](bug-thinned-log-is-stored-twice.md) | fixed |
 | 3 | [A model that is exported in the rollout of an added sensor refuses that sensor](bug-export-refuses-added-sensor.md) | fixed |
 | 3 | [A node exits at its start if the disk refuses every write](bug-start-needs-a-writable-disk.md) | fixed |
 | 3 | [A node that an earlier release promoted on trial keeps the rejected encoder after the change is undone](bug-upgraded-trial-keeps-rejected-encoder.md) | fixed |
 | 3 | [A node that is upgraded for a second time takes its current disk for an outdated one](bug-second-upgrade-waits-for-catch-up.md) | fixed |
+| 3 | [A node that restarts at once with a corrected wall clock catches up first](bug-corrected-clock-delays-readiness.md) | fixed |
 | 3 | [A node that returns to a TLS fleet serves plain HTTP](bug-returning-node-lacks-tls.md) | fixed |
 | 3 | [A node whose address changes keeps its default HTTP port](bug-moved-node-keeps-http-port.md) | fixed |
 | 3 | [A node whose peer list was emptied reports being in sync](bug-empty-peer-list-in-sync.md) | fixed |
@@ -290,6 +286,8 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [A restart into a rollout stalls commits for about 3 rounds](bug-restart-into-rollout-stalls.md) | fixed |
 | 3 | [A restart returns dropped earlier models from a stale backup](bug-stale-backup-returns-earlier-models.md) | fixed |
 | 3 | [A reused id with another sensor and an equal label is merged in place of a conflict](bug-reused-id-merges-samples.md) | fixed |
+| 3 | [A revocation whose write fails gets an error, but applies](bug-failed-revocation-applies.md) | fixed |
+| 3 | [A rollout ends although requests with only the replaced sensor get worse](bug-rollout-hides-single-sensor-loss.md) | fixed |
 | 3 | [A rollout ends on rows that cannot exclude a loss](bug-rollout-ends-on-few-rows.md) | fixed |
 | 3 | [A sensor or task named `file` cannot be exported or sent](bug-array-named-file.md) | fixed |
 | 3 | [A sequencer whose link fails for two rounds at a time keeps its role](bug-short-outages-delay-handover.md) | fixed |
@@ -307,15 +305,18 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [An exported file accepts only the sizes of its example](bug-export-fixes-sizes.md) | fixed |
 | 3 | [An infinite buffer or a reentrant checkpoint stops training, and a sparse buffer is refused](bug-encoder-state-stops-training.md) | fixed |
 | 3 | [An interrupted enroll leaves an empty secret](bug-empty-secret.md) | fixed |
+| 3 | [Buses with a wired peer do not rejoin through a node that has candidates](bug-equal-roots-stay-apart.md) | fixed |
 | 3 | [Class names in a `StringDType` array are refused](bug-variable-width-strings-refused.md) | fixed |
 | 3 | [Distinct rows that resemble white noise lift the limit on a scene's weight](bug-isotropic-rows-hide-scene-weight.md) | fixed |
 | 3 | [During an erasure, an export takes a running node for a stopped one](bug-export-takes-node-for-stopped.md) | fixed |
 | 3 | [Each ingest on a node without labels sends the sections again](bug-unlabelled-ingest-floods-sections.md) | fixed |
 | 3 | [Equal rows without ids in different files are stored once (K21)](bug-equal-rows-of-two-files.md) | fixed |
+| 3 | [New rows that replace the end of a log are taken for the removed ones](bug-replaced-end-loses-rows.md) | fixed |
 | 3 | [No alert fires for an isolated node that has only guests](bug-guest-host-isolation-alert.md) | fixed |
 | 3 | [Numbered columns of lists are stored transposed if the reading is square](bug-list-columns-transposed.md) | fixed |
 | 3 | [One NaN discards a whole reading or power vector without a note](bug-nan-discards-values-silently.md) | fixed |
 | 3 | [One failing row makes the client's `evaluate` score nothing](bug-client-evaluation-fails-for-one-row.md) | fixed |
+| 3 | [One label after a neighbour's report gives an imprecise turn](bug-one-label-gives-imprecise-turn.md) | fixed |
 | 3 | [One large response delays all small ones](bug-large-response-blocks-loop.md) | fixed |
 | 3 | [One node's fast clock moves the fleet's round after it is corrected](bug-unconfirmed-round-moves-fleet.md) | fixed |
 | 3 | [One unreadable token or certificate aborts status --fleet](bug-one-file-aborts-fleet-status.md) | fixed |
@@ -336,14 +337,19 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [The rollout of a node with few labels and a rare set of sensors never ends](bug-small-node-rollout-never-ends.md) | fixed |
 | 3 | [The status reports encoders in sync while commits fail](bug-status-in-sync-without-commits.md) | fixed |
 | 3 | [The status scores a blend that the node does not serve](bug-status-scores-declined-blend.md) | fixed |
+| 3 | [The thinned first laps of a log of exact laps are stored again](bug-thinned-laps-are-stored-again.md) | fixed |
 | 3 | [Threads overwrote each other's activations in a hook's global table](bug-global-hook-table-races.md) | fixed |
 | 3 | [Three valid CSV files are refused](bug-valid-csv-refused.md) | fixed |
+| 3 | [User code that needs long readings of variable length is refused](bug-minimum-length-refused.md) | fixed |
+| 3 | [Without ids, a new file that could be a version of an earlier one loses its equal rows](bug-equal-files-are-one-recording.md) | fixed |
+| 3 | [Without ids, deleted rows of a discrete sensor return in a file that is unlike their own](bug-subset-of-discrete-file-returns.md) | fixed |
 | 3 | [`POST /v1/revocations` takes more than 1 MiB of JSON](bug-revocations-ignore-json-limit.md) | fixed |
 | 3 | [`encoders_in_sync` is true while a model from `local` or a lost branch gives part of the answer](bug-sync-flag-ignores-earlier-models.md) | fixed |
 | 3 | [`export` fails for a task that predicts an integer index](bug-export-fails-for-index-task.md) | fixed |
 | 3 | [`export` refuses a running node after a deletion, and a pin that predates the deleted sample](bug-export-refused-after-deletion.md) | fixed |
 | 3 | [`export` writes no file for an encoder that reads a size or a value in Python](bug-export-cannot-trace-python-reads.md) | fixed |
 | 3 | [`held_out_score` is too high for samples that trained under release 0.1.0](bug-score-after-first-release.md) | fixed |
+| 3 | [`held_out_score` stays too high after an upgrade from 0.1.0 through a later release](bug-score-after-indirect-upgrade.md) | fixed |
 | 3 | [`holder_count` stays up to 2 too high after holders leave](bug-holder-count-stays-high.md) | fixed |
 | 3 | [`status --watch` calls a node down after its certificate is renewed](bug-watch-keeps-old-certificate.md) | fixed |
 | 3 | [`sys.exit` in an encoder stopped the node for one request](bug-encoder-exit-stops-node.md) | fixed |

@@ -52,3 +52,6 @@ neighbours could not decode. Only the engine now knows those logs.
 - Snapshots still have their own transfer.
 - A node that is deployed afresh during a published rollout has no `fleet.earlier-*.toml` unless `enroll` wrote one.
 - Nothing shrinks `nodes` in the manifest. At 256 KiB the operator must redeploy the nodes, and delete `baselines.json` and the manifests.
+- A node that has pinned the canary's model keeps it after `rollout abort`, without a warning.
+- One node stayed in a rollout for 450 rounds with a positive gain and no `required_action`.
+- Two nodes whose readings changed from metres to a unit box, with eight changes of encoder, stayed at 40% for 1,200 rounds, mostly on frozen models. The cause is unknown.

@@ -78,3 +78,5 @@ against 12, 11 and 11 under 0.4.0. The cause of that round is not known.
   not found, so the bug may only be hidden.
 - Each `district` case has one seed. A faulty rooftop costs 0.8 to 0.9 points, so other seeds may exceed 1.
 - The four alert rules have not run in Prometheus.
+
+A holder verifies its update on the steps' thread, and skips the passes while a step is in progress. So an encoder whose steps always outlast the round gets only the check of its norm.

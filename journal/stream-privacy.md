@@ -91,3 +91,5 @@ unknown. Two seeds are few, but the rounds above cannot be claimed at equal priv
 - `drift-small` was not run to its end, and its reduced test is still an expected failure.
 - The default `python -m benchmarks.reading_privacy` was not run again, nor any attack on noisy static scenes or on lidar and positions.
 - `district` and the real recordings were not trained with changes 3 and 4 alone.
+
+Change 3, the higher initial weight decay, is undone: with it a private encoder came within 0.118 of what a test limits to 0.1. `label-stream` is unmeasured without changes 2 and 3.

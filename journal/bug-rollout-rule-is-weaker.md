@@ -7,3 +7,6 @@
 ## What is known
 
 The mixture's pooled gain has no margin. This returns parts of `rollout-ends-on-few-rows`, `restart-adopts-trial-encoder` and `small-node-rollout-never-ends`.
+
+A node that is restored from its first rounds during a rollout can also serve the new encoder in its mixture at once, depending on the run
+(`tests/node/test_retained_snapshots.py::test_disk_from_the_first_rounds_also_replaces_an_encoder_that_the_rollout_leaves_unchanged`). That is not diagnosed.

@@ -20,6 +20,7 @@ from sheafmesh.testbed.simulator.operation_schedule import (
     draw_operations,
 )
 from sheafmesh.testbed.sizing import MIN_PARAMETER_COUNT
+from tests.model.support import remove_kernel_heads
 
 GROUP = {"node_count": 1, "sensor_sets": ["radar"], "task_sets": ["beam"], "sample_count_range": [500, 500]}
 
@@ -89,7 +90,8 @@ def test_wrong_model_in_a_single_round_is_found(list_failure_kinds, monkeypatch)
     def reverse_weights(model):
         encoders = {sensor: np.flip(weights).copy() for sensor, weights in model.encoders.items()}
         members = tuple(member._replace(model=reverse_weights(member.model)) for member in model.members)
-        return dataclasses.replace(model, encoders=encoders, members=members)
+        # A kernel head has stepped weights of its own, which would hide the reversed ones.
+        return dataclasses.replace(remove_kernel_heads(model), encoders=encoders, members=members)
 
     def serve_round_22_with_reversed_weights(node, now):
         finish_commit(node, now)

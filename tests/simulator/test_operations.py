@@ -91,7 +91,8 @@ def test_wrong_model_in_a_single_round_is_found(list_failure_kinds, monkeypatch)
         encoders = {sensor: np.flip(weights).copy() for sensor, weights in model.encoders.items()}
         members = tuple(member._replace(model=reverse_weights(member.model)) for member in model.members)
         # A kernel head has stepped weights of its own, which would hide the reversed ones.
-        return dataclasses.replace(remove_kernel_heads(model), encoders=encoders, members=members)
+        private = remove_kernel_heads(model).private
+        return dataclasses.replace(model, encoders=encoders, private=private, members=members)
 
     def serve_round_22_with_reversed_weights(node, now):
         finish_commit(node, now)

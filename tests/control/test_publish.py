@@ -1,9 +1,11 @@
 """`publish`, `rollout` and `status --mesh` on real processes."""
 
+import http.client
 import importlib
 import json
 import shutil
 import threading
+from contextlib import closing
 from pathlib import Path
 
 import numpy as np
@@ -65,6 +67,28 @@ def test_change_reaches_running_stopped_and_wiped_nodes_while_they_answer(fleet)
     assert load_node_config("d/node.toml").settings.sheaf.mode == "off"
     expected = {"node_count": 4, "manifest_versions": {"1": 4}}.items()
     wait_until(lambda: expected <= fleet.get_mesh_status("d").items())
+
+
+def test_connections_stay_open_during_a_reload(fleet):
+    fleet.start_line({"a": "position"})
+    config = load_node_config("a/node.toml")
+    tensor = {"name": "position", "shape": [1, 2], "datatype": "FP32", "data": [0.5, 0.5]}
+    prediction_connection, status_connection = (http.client.HTTPConnection(config.http_address) for _ in range(2))
+
+    def request_budget_bytes():
+        prediction_connection.request("POST", "/v2/models/beam/infer", json.dumps({"inputs": [tensor]}))
+        assert "outputs" in json.load(prediction_connection.getresponse())
+        status_connection.request("GET", "/v1/status")
+        return json.load(status_connection.getresponse())["budget_bytes"]
+
+    with closing(prediction_connection), closing(status_connection):
+        assert request_budget_bytes() != 40_000
+        sockets = prediction_connection.sock, status_connection.sock
+        fleet.edit_fleet(budget_bytes=40_000)
+        fleet.run_command("publish fleet --via a/node.toml")
+        fleet.wait_for_manifest(1)
+        assert request_budget_bytes() == 40_000
+        assert sockets == (prediction_connection.sock, status_connection.sock)
 
 
 def test_added_node_is_linked_and_a_stopped_one_is_named(fleet):

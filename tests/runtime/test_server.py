@@ -11,7 +11,6 @@ import uvloop
 
 from sheafmesh.runtime.http import batching, server
 from sheafmesh.runtime.http.listener import ConnectionLimits, open_listening_socket
-from sheafmesh.runtime.tls import ServerCertificate
 from tests.runtime.support import TIMEOUT_SECONDS, find_free_address
 from tests.support import CONFIG
 
@@ -20,11 +19,8 @@ from tests.support import CONFIG
 async def serve_mock_node():
     """Yield a function that opens a connection."""
     listening_socket, stop_request = open_listening_socket(find_free_address()), Future()
-    task = asyncio.create_task(
-        server._run_server(
-            Mock(config=CONFIG), None, None, listening_socket, ServerCertificate(CONFIG), Mock(), stop_request
-        )
-    )
+    http_server = server.HttpServer(Mock(config=CONFIG), None, None)
+    task = asyncio.create_task(http_server.run_until_stopped(listening_socket, stop_request))
     try:
         async with asyncio.timeout(TIMEOUT_SECONDS):
             yield partial(asyncio.open_connection, *listening_socket.getsockname())

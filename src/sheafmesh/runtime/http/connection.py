@@ -53,6 +53,11 @@ class PredictionEndpoint:
         self.transports: set[asyncio.Transport] = set()
         self.parse_head = lru_cache(MAX_CACHED_HEADS)(self._parse_head)
 
+    def replace_service(self, tasks: Collection[str], service: PredictionService) -> None:
+        """Give all later requests, also of open connections, to `service`."""
+        self._tasks, self.service = tasks, service
+        self.parse_head.cache_clear()
+
     def create_protocol(self) -> asyncio.Protocol:
         """Return the protocol of a new connection."""
         return _PredictionConnection(self)

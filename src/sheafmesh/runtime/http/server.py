@@ -5,7 +5,7 @@ import logging
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import AsyncExitStack, asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing
 
 import uvloop
 from aiohttp import web
@@ -37,71 +37,82 @@ async def serve_http(
 ) -> AsyncIterator[DriverSwitch]:
     """Serve the node's API on a new thread for the duration of the context. If that thread fails, the node stops.
 
-    The context's value replaces the driver. That closes the open connections, and new ones wait in the backlog.
+    The context's value replaces the driver. Connections stay open, and requests in progress end on the earlier driver.
     """
-    certificate, feedback = ServerCertificate(driver.config), FeedbackState()
+    server, stop_request = HttpServer(driver, agent, token), Future[None]()
     with open_listening_socket(driver.config.http_address) as listening_socket, ThreadPoolExecutor(1, "http") as thread:
+        runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
+        http_loop = runner.get_loop()
 
-        @asynccontextmanager
-        async def serve_driver(driver: NodeDriver, agent: ManifestAgent | None) -> AsyncIterator[None]:
-            stop_request: Future[None] = Future()
-            with listening_socket.dup() as own_socket:
-                coroutine = _run_server(driver, agent, token, own_socket, certificate, feedback, stop_request)
-                server = asyncio.get_running_loop().run_in_executor(thread, uvloop.run, coroutine)
-                server.add_done_callback(lambda _: driver.request_stop())
-                try:
-                    yield
-                finally:
-                    stop_request.set_result(None)
-                    await server
+        def run_server() -> None:
+            with runner:
+                runner.run(server.run_until_stopped(listening_socket, stop_request))
 
-        async with AsyncExitStack() as current_server:
+        async def switch_driver(driver: NodeDriver, agent: ManifestAgent | None) -> None:
+            await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(server.switch_driver(driver, agent), http_loop))
 
-            async def switch_driver(driver: NodeDriver, agent: ManifestAgent | None) -> None:
-                await current_server.aclose()
-                await current_server.enter_async_context(serve_driver(driver, agent))
-
-            await switch_driver(driver, agent)
+        result = asyncio.get_running_loop().run_in_executor(thread, run_server)
+        result.add_done_callback(lambda _: server.driver.request_stop())
+        try:
             yield switch_driver
+        finally:
+            stop_request.set_result(None)
+            await result
 
 
-async def _run_server(
-    driver: NodeDriver,
-    agent: ManifestAgent | None,
-    token: str | None,
-    listening_socket: socket.socket,
-    certificate: ServerCertificate,
-    feedback: FeedbackState,
-    stop_request: Future[None],
-) -> None:
-    guard = RequestGuard(token, NodeMetrics(driver), format_node_header(driver.config))
-    feedback.apply_config(driver.config)
-    service = PredictionService(driver, feedback)
-    logger.addFilter(guard.filter_server_log)
-    application = build_application(driver, service, guard, feedback)
-    application.add_routes(list_control_routes(driver, agent))
-    runner = web.AppRunner(
-        application,
-        access_log=None,
-        logger=logger,
-        auto_decompress=False,
-        shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
-    )
-    await runner.setup()
-    assert runner.server is not None
-    watchdog = asyncio.create_task(feed_watchdog(driver))
-    try:
-        endpoint = PredictionEndpoint(driver.config.tasks, service, guard, runner.server)
-        listener = HttpListener(
-            listening_socket,
-            endpoint.create_protocol,
-            certificate.get_context,
-            ConnectionLimits(),
-            endpoint.list_active_descriptors,
+class HttpServer:
+    """Owns the connections, and passes each request to the application of the current driver."""
+
+    _application: web.Server
+
+    def __init__(self, driver: NodeDriver, agent: ManifestAgent | None, token: str | None) -> None:
+        self.driver, self._agent = driver, agent
+        self._certificate, self._feedback = ServerCertificate(driver.config), FeedbackState()
+        self._guard = RequestGuard(token, NodeMetrics(driver), format_node_header(driver.config))
+
+    async def run_until_stopped(self, listening_socket: socket.socket, stop_request: Future[None]) -> None:
+        """Accept connections until `stop_request` is done."""
+        server = web.Server(
+            lambda request: self._application.request_handler(request),
+            request_factory=lambda *arguments: self._application.request_factory(*arguments),
+            access_log=None,
+            logger=logger,
+            auto_decompress=False,
         )
-        with closing(endpoint), closing(listener):
-            await asyncio.wrap_future(stop_request)
-    finally:
-        watchdog.cancel()
-        await runner.cleanup()
-        logger.removeFilter(guard.filter_server_log)
+        runner = web.ServerRunner(server, shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS)
+        await runner.setup()
+        endpoint = PredictionEndpoint(self.driver.config.tasks, await self._start_application(), self._guard, server)
+        self._endpoint = endpoint
+        logger.addFilter(self._guard.filter_server_log)
+        try:
+            listener = HttpListener(
+                listening_socket,
+                endpoint.create_protocol,
+                self._certificate.get_context,
+                ConnectionLimits(),
+                endpoint.list_active_descriptors,
+            )
+            with closing(endpoint), closing(listener):
+                await asyncio.wrap_future(stop_request)
+        finally:
+            self._watchdog.cancel()
+            await runner.cleanup()
+            logger.removeFilter(self._guard.filter_server_log)
+
+    async def switch_driver(self, driver: NodeDriver, agent: ManifestAgent | None) -> None:
+        """Answer all later requests from `driver`."""
+        self._watchdog.cancel()
+        self.driver, self._agent, self._guard.metrics = driver, agent, NodeMetrics(driver)
+        self._endpoint.replace_service(driver.config.tasks, await self._start_application())
+
+    async def _start_application(self) -> PredictionService:
+        self._feedback.apply_config(self.driver.config)
+        service = PredictionService(self.driver, self._feedback)
+        application = build_application(self.driver, service, self._guard, self._feedback)
+        application.add_routes(list_control_routes(self.driver, self._agent))
+        runner = web.AppRunner(application)  # It never owns a connection, so it needs no cleanup.
+        await runner.setup()
+        assert runner.server is not None
+        self._application = runner.server
+        self._watchdog: asyncio.Task[None] = asyncio.create_task(feed_watchdog(self.driver))
+        return service

@@ -40,12 +40,12 @@ PLAIN_BATCH_ROWS = 32
 SPLITS = {"validation": 1, "test": 2}
 
 
-def load_samples(directory, split, row_count=None):
+def load_samples(directory, split, row_count=None, image_size=IMAGE_SIZE):
     data = np.load(directory / "data.npz")
     rows = np.flatnonzero(data["split"] == split)
     rows = rows[np.linspace(0, len(rows) - 1, row_count or len(rows)).astype(int)]
     planes = torch.tensor(data["image"][rows]).movedim(3, 1)
-    return nn.functional.interpolate(planes, IMAGE_SIZE, mode="bilinear").movedim(1, 3).numpy(), data["power"][rows]
+    return nn.functional.interpolate(planes, image_size, mode="bilinear").movedim(1, 3).numpy(), data["power"][rows]
 
 
 def score_predictions(scores, powers):

@@ -170,12 +170,22 @@ class StorageSettings(Section, frozen=True, kw_only=True):
     buffer_limit_bytes: PositiveInt = 256 * 2**20
 
 
+class ComputeSettings(Section, frozen=True, kw_only=True):
+    """Where the encoders train."""
+
+    device: Annotated[str, Meta(pattern=r"^(cpu|cuda(:[1-9]?[0-9])?)\Z")] = "cpu"
+    # More threads shorten the passes of a large CNN, but take cores from the predictions, and small encoders gain
+    # nothing. Raise it on a host with spare cores. See journal/devices.md.
+    thread_count: Annotated[int, Meta(ge=1, le=256)] = 1
+
+
 class Settings(Section, frozen=True, kw_only=True):
     """The values that `--set KEY=VALUE` overrides."""
 
     encoder: EncoderSettings = field(default_factory=EncoderSettings)
     sheaf: SheafSettings = field(default_factory=SheafSettings)
     storage: StorageSettings = field(default_factory=StorageSettings)
+    compute: ComputeSettings = field(default_factory=ComputeSettings)
 
 
 class Peer(Section, frozen=True, kw_only=True):

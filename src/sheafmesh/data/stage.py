@@ -94,7 +94,7 @@ class InputStage(nn.Module):
             return adapted.float()
         if self._normalized_columns is None:
             return normalize_values(adapted, self.state)
-        columns = torch.tensor(self._normalized_columns)
+        columns = torch.tensor(self._normalized_columns, device=adapted.device)
         return adapted.float().index_copy(-1, columns, normalize_values(adapted.index_select(-1, columns), self.state))
 
     def forward(self, readings: Tensor) -> Tensor:

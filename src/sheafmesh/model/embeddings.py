@@ -103,7 +103,7 @@ class _SensorEmbeddings:
             unsketched = positions[~self.values[positions, -1].any(axis=1)]
             if len(unsketched) and not self._is_variable_length:
                 sketches = sketch_rows(rows.load_inputs(indices[unsketched]).nan_to_num(), values.shape[2])
-                self.values[unsketched, -1] = sketches.numpy()
+                self.values[unsketched, -1] = sketches.cpu().numpy()
             add_failure(part[~is_finite], "the outputs are not finite")
 
     def _move_outdated_rows(self, old: FloatArray, new: FloatArray, is_outdated: NDArray[np.bool_]) -> None:
@@ -230,4 +230,4 @@ def _embed_rows(rows: SensorRows, weights: FloatArray, indices: RowIndices) -> F
         outputs, hidden = run_encoder(run, encoder.module, encoder.prototype.last_layer)
     if outputs.shape != (expected_shape := (len(indices), rows.embedding_size)):
         raise EncoderError(f"the outputs have shape {tuple(outputs.shape)}, expected {expected_shape}")
-    return torch.cat([stack_embeddings([outputs]), hidden[:, None]], dim=1).numpy()
+    return torch.cat([stack_embeddings([outputs]), hidden[:, None]], dim=1).cpu().numpy()

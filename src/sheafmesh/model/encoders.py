@@ -17,13 +17,14 @@ import torch
 from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
-from sheafmesh.config import FleetDefinition
+from sheafmesh.config import FleetDefinition, NodeConfig
 from sheafmesh.config.schema import FLEET_FORMAT_VERSION
 from sheafmesh.data.module_copy import copy_module, get_layer
 from sheafmesh.data.stage import copy_tensor
 from sheafmesh.model.cnn import build_image_encoder
 from sheafmesh.model.declarations import has_changed
 from sheafmesh.model.dense import is_plain_mlp
+from sheafmesh.model.device import Vector, download_vector, move_prototype
 from sheafmesh.model.layout import split_complex_tensor
 from sheafmesh.model.manifest import get_state_tensors
 from sheafmesh.model.mlp import build_mlp_encoder
@@ -46,6 +47,7 @@ __all__ = [
     "get_encoder",
     "get_encoder_layout",
     "get_prototype",
+    "verify_encoders",
 ]
 
 MAX_CACHED_ENCODERS = 32
@@ -70,13 +72,13 @@ class Encoder:
         ]
         self.has_buffers = len(self.parameters) < len(self._slots)
         self.is_plain_mlp = is_plain_mlp(self.module, prototype.weight_map)
-        self._bound_weights: FloatArray | None = None
+        self._bound_weights: Vector = None
         self._bound_views: list[Tensor] = []
         self._factors: tuple[Tensor, Tensor]
         self._reset_names = [name for name, storage in prototype.buffers.items() if storage == "reset"]
         self._has_trained = False
 
-    def bind(self, weights: FloatArray, is_training: bool = False) -> None:
+    def bind(self, weights: Vector, is_training: bool = False) -> None:
         """Give the module the tensors that `weights` stand for. The module never writes to `weights`."""
         if weights is self._bound_weights and not is_training and not self.module.training:
             return
@@ -88,7 +90,8 @@ class Encoder:
         if is_training and not self._has_trained:
             separate_frozen_parameters(self.module)
             self._has_trained = True
-        array = np.require(weights, np.float32, ["C", "W"])
+        array = weights if isinstance(weights, Tensor) else np.require(weights, np.float32, ["C", "W"])
+        array = torch.as_tensor(array, device=self.prototype.device)
         views = self.prototype.weight_map.get_views(array)
         for slot, layer, view in zip(self._slots, self._layers, views, strict=True):
             tensor = slot.decode_values(view)
@@ -122,9 +125,9 @@ class Encoder:
         chunks = features.tensor_split(min(-(-len(features) // chunk_rows), len(features) // 2))
         return torch.cat([checkpoint(run, chunk, use_reentrant=False) for chunk in chunks])
 
-    def flatten_gradients(self, gradients: Iterator[Tensor]) -> FloatArray:
-        """Take the gradients of `self.parameters`, and return that of the flat vector. It is zero for buffers."""
-        flat = np.empty_like(self.prototype.initial_weights)
+    def flatten_gradients(self, gradients: Iterator[Tensor]) -> Vector:
+        """Take the gradients of `self.parameters`, and return that of the bound vector. It is zero for buffers."""
+        flat = torch.empty(len(self._bound_weights), device=self.prototype.device)
         for slot, view in zip(self._slots, self.prototype.weight_map.get_views(flat), strict=True):
             if not slot.is_parameter:
                 view.zero_()
@@ -142,7 +145,7 @@ class Encoder:
                 # Inputs after a ReLU have a common mean, so a row's mean shifts all outputs, which fixed statistics
                 # do not undo (gradient centralisation, Yong et al., 2020).
                 view.sub_(view.mean(dim=tuple(range(1, view.ndim)), keepdim=True))
-        return flat
+        return self._convert_vector(flat)
 
     def restore_constants(self) -> list[str]:
         """Undo the changes of training passes to frozen parameters and constant buffers, and return their names."""
@@ -158,9 +161,9 @@ class Encoder:
                 tensor.data = initial_state[name].detach().clone()
         return changed_names
 
-    def read_buffer_changes(self) -> FloatArray:
+    def read_buffer_changes(self) -> Vector:
         """Return how the training passes since `bind` have changed the flat vector."""
-        changes = np.zeros_like(self.prototype.initial_weights)
+        changes = torch.zeros(len(self._bound_weights), device=self.prototype.device)
         views = self.prototype.weight_map.get_views(changes)
         for slot, layer, view, bound_view in zip(self._slots, self._layers, views, self._bound_views, strict=True):
             is_unused = slot.path in self.prototype.manifest.rules.unused_slots
@@ -168,7 +171,10 @@ class Encoder:
             # A momentum copy is a frozen layer, whose parameters another layer changes.
             if not slot.is_parameter and (layer.training or isinstance(tensor, nn.Parameter)) and not is_unused:
                 torch.sub(slot.encode_tensor(tensor), bound_view, out=view)
-        return changes
+        return self._convert_vector(changes)
+
+    def _convert_vector(self, flat: Tensor) -> Vector:
+        return flat if isinstance(self._bound_weights, Tensor) else download_vector(flat)
 
 
 def _has_global_hook_state(module: nn.Module) -> bool:
@@ -183,14 +189,21 @@ def _run_exclusively(forward: Callable[[Tensor], Tensor], inputs: Tensor) -> Ten
         return forward(inputs)
 
 
-def get_encoder(fleet: FleetDefinition, sensor: str) -> Encoder:
+def get_encoder(fleet: FleetDefinition, sensor: str, device: str = "cpu") -> Encoder:
     """Return the calling thread's encoder for `sensor`. Raise `ValueError` if its definition is unusable."""
-    return _create_encoder(_encode_cache_key(fleet, sensor), threading.get_ident())
+    return _create_encoder(_encode_cache_key(fleet, sensor), device, threading.get_ident())
 
 
-def get_prototype(fleet: FleetDefinition, sensor: str) -> Prototype:
+def get_prototype(fleet: FleetDefinition, sensor: str, device: str = "cpu") -> Prototype:
     """Return what all threads' encoders for `sensor` share. Raise `ValueError` if its definition is unusable."""
-    return _build_prototype(_encode_cache_key(fleet, sensor))
+    return _build_prototype(_encode_cache_key(fleet, sensor), device)
+
+
+def verify_encoders(config: NodeConfig) -> None:
+    """Raise `InputError` if the node's `compute.device` is missing, or if one of its encoders cannot train there."""
+    if (device := config.settings.compute.device) != "cpu":
+        for sensor in config.sensors:
+            get_prototype(config.fleet, sensor, device)
 
 
 def get_encoder_layout(fleet: FleetDefinition, sensor: str) -> EncoderLayout:
@@ -212,13 +225,16 @@ def _encode_cache_key(fleet: FleetDefinition, sensor: str) -> bytes:
 
 
 @functools.lru_cache(MAX_CACHED_ENCODERS)
-def _create_encoder(cache_key: bytes, thread_id: int) -> Encoder:
-    return Encoder(_build_prototype(cache_key))
+def _create_encoder(cache_key: bytes, device: str, thread_id: int) -> Encoder:
+    return Encoder(_build_prototype(cache_key, device))
 
 
 @functools.lru_cache(MAX_CACHED_ENCODERS)
-def _build_prototype(cache_key: bytes) -> Prototype:
+def _build_prototype(cache_key: bytes, device: str) -> Prototype:
     source = msgspec.msgpack.decode(cache_key, type=EncoderSource)
+    if device != "cpu":
+        with torch.random.fork_rng(devices=()):
+            return move_prototype(_build_prototype(cache_key, "cpu"), device, source.create_example())
     if inherited := source.definition.inherited:
         with suppress(ValueError):  # An edited definition is a new encoder, which inherits nothing.
             prototype = build_prototype(msgspec.structs.replace(source, rules=inherited.rules))

@@ -78,9 +78,9 @@ class FrozenSplit:
                 return leaf
             shape = (len(features) * leaf.shape[0], *leaf.shape[1:])
             if leaf.kind is _Kind.NO_ROWS:
-                return torch.empty(0, *shape[1:], dtype=leaf.dtype)
+                return features.new_empty(0, *shape[1:], dtype=leaf.dtype)
             if leaf.kind is _Kind.NAN:
-                return torch.tensor(torch.nan).to(leaf.dtype).expand(shape)
+                return torch.tensor(torch.nan).to(features.device, leaf.dtype).expand(shape)
             start, offset = offset, offset + torch.Size(leaf.shape).numel()
             return features[:, start:offset].to(leaf.dtype, copy=True).reshape(shape)
 

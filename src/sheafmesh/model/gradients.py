@@ -8,6 +8,7 @@ import torch
 
 from sheafmesh.model.augmentation import add_pixel_noise
 from sheafmesh.model.dense import BackwardPass, run_mlp_pass
+from sheafmesh.model.device import Vector
 from sheafmesh.model.objective import Mask, compute_loss
 from sheafmesh.model.rows import Batch, SensorBatch
 from sheafmesh.storage.types import FloatArray
@@ -19,9 +20,9 @@ class Gradients(NamedTuple):
     `buffer_changes` are flat vectors that are zero but for the running statistics, for the encoders that have any.
     """
 
-    encoders: dict[str, FloatArray]
+    encoders: dict[str, Vector]
     fusions: list[FloatArray]
-    buffer_changes: dict[str, FloatArray]
+    buffer_changes: dict[str, Vector]
     loss: float
 
 
@@ -34,7 +35,7 @@ class TrainingPass(NamedTuple):
 
 
 def compute_gradients(
-    weights: Mapping[str, FloatArray], batches: Sequence[Batch], fusions: Sequence[FloatArray]
+    weights: Mapping[str, Vector], batches: Sequence[Batch], fusions: Sequence[FloatArray]
 ) -> Gradients:
     """Run one forward and backward pass. Each batch has its own heads, and its node's fusion parameters.
 
@@ -73,7 +74,7 @@ def compute_gradients(
     )
 
 
-def run_training_pass(weights: FloatArray, parts: Sequence[SensorBatch]) -> TrainingPass:
+def run_training_pass(weights: Vector, parts: Sequence[SensorBatch]) -> TrainingPass:
     """Run the encoder in training mode on one sensor's `parts`."""
     encoder = parts[0].source.get_encoder()
     parts = [
@@ -89,8 +90,9 @@ def run_training_pass(weights: FloatArray, parts: Sequence[SensorBatch]) -> Trai
         outputs = torch.cat([encoder.resume_pass(part.features, chunk_rows) for part in parts])
     else:
         outputs = encoder.resume_pass(torch.cat([part.features for part in parts]), chunk_rows)
+    outputs = outputs.cpu()
 
-    def run_backward_pass(gradient: FloatArray) -> FloatArray:
+    def run_backward_pass(gradient: FloatArray) -> Vector:
         product = (outputs * torch.from_numpy(gradient)).sum()  # `grad_outputs` would import SymPy, which takes 1 s.
         try:
             # A reentrant checkpoint refuses `autograd.grad`, and a global constant may have a graph of its own.

@@ -23,7 +23,8 @@ def sketch_rows(values: Tensor, size: int) -> Tensor:
     values = values.flatten(1)
     if (value_count := values.shape[1]) <= size:
         return functional.pad(values, (0, size - value_count))
-    padded = functional.pad(values * torch.from_numpy(_draw_signs(value_count)), (0, -value_count % size))
+    signs = torch.from_numpy(_draw_signs(value_count))
+    padded = functional.pad(values * (signs.to(values.device) if values.is_cuda else signs), (0, -value_count % size))
     return padded.reshape(-1, padded.shape[1] // size, size).sum(dim=1)
 
 

@@ -25,7 +25,7 @@ from sheafmesh.data.module_copy import get_layer
 from sheafmesh.model.factorization import Factorization
 from sheafmesh.model.manifest import is_within
 from sheafmesh.model.parameters import SCALES
-from sheafmesh.model.state import EncoderLayout, count_parameters, list_matrix_sizes, split_matrices
+from sheafmesh.model.state import EncoderLayout, count_parameters, list_matrix_sizes
 from sheafmesh.storage.types import FloatArray
 
 _MIN_VARIANCE = 1e-12
@@ -78,14 +78,14 @@ class WeightMap:
     slots: tuple[Slot, ...]
     layout: EncoderLayout
 
-    def get_views(self, weights: FloatArray) -> list[Tensor]:
+    def get_views(self, weights: FloatArray | Tensor) -> list[Tensor]:
         """Return each slot's part of `weights`, in the shape of its tensor."""
-        flat = torch.from_numpy(weights)
+        flat = torch.as_tensor(weights)
         return [flat.as_strided(*geometry) for geometry in self._view_geometries]
 
-    def get_mixing_view(self, weights: FloatArray) -> Tensor:
+    def get_mixing_view(self, weights: FloatArray | Tensor) -> Tensor:
         """Return the mixing factor in `weights`, for a map with a factorised slot."""
-        return torch.from_numpy(split_matrices(weights, self.layout)[-1])
+        return torch.as_tensor(weights)[-math.prod(self.layout[-1]) :].view(self.layout[-1])
 
     @cached_property
     def _view_geometries(self) -> list[tuple[torch.Size, tuple[int, ...], int]]:

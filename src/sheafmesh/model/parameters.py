@@ -11,6 +11,9 @@ class WorkLimits:
 
     # The speed of one core, for sizing and for the simulator. A real node stops at the deadlines below instead.
     nominal_flops_per_second: float = 5e10
+    # An embedded GPU's speed over that core's, and its memory for activations over `chunk_activation_bytes`.
+    device_speed_ratio: float = 40.0
+    device_memory_ratio: float = 32.0
     # The round's job waits this long for the local steps, and refreshes embeddings until the second deadline.
     step_deadline_rounds: float = 0.15
     embedding_deadline_rounds: float = 0.3

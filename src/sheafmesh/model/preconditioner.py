@@ -6,12 +6,14 @@
 3. The singular values are raised to a small power, since a fixed background dominates the gradient.
 """
 
+from typing import Any
+
 import numpy as np
 import torch
 
+from sheafmesh.model.device import Vector, upload_vector
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.state import EncoderLayout, split_matrices
-from sheafmesh.storage.types import FloatArray
 
 _EPSILON = 1e-30
 
@@ -19,14 +21,14 @@ _EPSILON = 1e-30
 class Preconditioner:
     """Holds the momentum and the columns' second moments. With an empty `layout`, it applies only the momentum."""
 
-    def __init__(self, layout: EncoderLayout) -> None:
+    def __init__(self, layout: EncoderLayout, device: str = "cpu") -> None:
         self._layout = layout
-        self._momentum: FloatArray | None = None
-        self._second_moments = [np.zeros(column_count, np.float32) for _, column_count in layout]
+        self._momentum: Vector = None
+        self._second_moments = [upload_vector(np.zeros(count, np.float32), device) for _, count in layout]
 
-    def transform_gradient(self, gradient: FloatArray, is_last_step: bool) -> None:
+    def transform_gradient(self, gradient: Vector, is_last_step: bool) -> None:
         """Replace `gradient`, whose norm is 1, by the step's direction."""
-        momentum = gradient.copy() if self._momentum is None else STEPS.momentum * self._momentum + gradient
+        momentum = gradient + (0 if self._momentum is None else STEPS.momentum * self._momentum)
         gradient += STEPS.momentum * momentum
         self._momentum = None if is_last_step else momentum
         for matrix, moments in zip(split_matrices(gradient, self._layout), self._second_moments, strict=True):
@@ -35,18 +37,19 @@ class Preconditioner:
                 _flatten_spectrum(matrix)
 
 
-def _equalize_columns(matrix: FloatArray, moments: FloatArray) -> None:
+def _equalize_columns(matrix: Vector, moments: Vector) -> None:
     """Update `moments` and `matrix` in place. The norm of `matrix` is unchanged."""
-    squares = np.einsum("ij,ij->j", matrix, matrix)
+    library: Any = torch if isinstance(matrix, torch.Tensor) else np
+    squares = library.einsum("ij,ij->j", matrix, matrix)
     moments *= STEPS.second_moment_decay
     moments += squares
     gains = 1 / (moments + STEPS.column_damping * moments.mean() + _EPSILON)
-    matrix *= np.sqrt(gains * (squares.sum() / (squares @ gains + _EPSILON)))
+    matrix *= library.sqrt(gains * (squares.sum() / (squares @ gains + _EPSILON)))
 
 
-def _flatten_spectrum(matrix: FloatArray) -> None:
+def _flatten_spectrum(matrix: Vector) -> None:
     """The largest singular value is unchanged."""
-    side = torch.from_numpy(matrix if matrix.shape[0] <= matrix.shape[1] else matrix.T)
+    side = torch.as_tensor(matrix if matrix.shape[0] <= matrix.shape[1] else matrix.T)
     eigenvalues, vectors = (part.float() for part in torch.linalg.eigh((side @ side.T).double()))
     ratios = eigenvalues.clamp(min=0) / eigenvalues[-1].clamp(min=_EPSILON)
     gains = (ratios + STEPS.spectrum_damping) ** ((STEPS.spectrum_exponent - 1) / 2)

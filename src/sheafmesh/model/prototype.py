@@ -103,6 +103,7 @@ class Prototype:
     is_user_code: bool = True
     needs_second_row: bool = False
     is_inherited: bool = False  # It has the rules of an earlier release.
+    device: str = "cpu"  # Of `module`, `initial_state` and the anchors.
 
     @property
     def is_fine_tuned(self) -> bool:

@@ -57,8 +57,11 @@ class SensorRows:
         self.has_user_code = has_user_code(config, sensor)
         self._readings = samples.inputs.get(sensor, np.empty((0, 1), np.float32))
         self._create_stage = partial(InputStage, config, sensor, self.state)
+        self._prototype = get_prototype(config.fleet, sensor, config.settings.compute.device)
+        self.device = self._prototype.device
         self._stage = self._create_stage()
-        self._prototype = get_prototype(config.fleet, sensor)
+        if self._stage.state is not None:
+            self._stage.state = self._stage.state.to(self.device)
         self.lengths = get_lengths(self._readings) if sensor in samples.inputs else np.zeros(len(samples), np.intp)
         self._mean_length = max(float(self.lengths.sum(where=self.is_usable)) / max(self.is_usable.sum(), 1), 1)
         self._stage_cost, length_factor = _get_stage_cost(config, sensor, self._mean_length)
@@ -83,7 +86,7 @@ class SensorRows:
 
     def get_encoder(self) -> Encoder:
         """Return the calling thread's encoder."""
-        return get_encoder(self._fleet, self._sensor)
+        return get_encoder(self._fleet, self._sensor, self.device)
 
     def count_flops(self, indices: RowIndices) -> float:
         """Return the cost of a forward pass on the rows at `indices`, with the features that are cached now."""
@@ -141,10 +144,11 @@ class SensorRows:
         readings = torch.from_numpy(pad_readings(self._readings[indices]))
         with torch.no_grad():
             if self._stage.adapter is None:
-                return cast(Tensor, self._stage(readings))
+                return cast(Tensor, self._stage(readings.to(self.device)))
             chunk_rows = self._stage_cost.scale_rows(readings.shape[1] / self._mean_length).get_chunk_rows()
             stage = self._create_stage()  # Threads must not share an adapter, which may keep tensors in attributes.
-            return torch.cat([stage(chunk).clone() for chunk in torch.split(readings, chunk_rows)])
+            chunks = (stage.adapt_readings(chunk).to(self.device) for chunk in torch.split(readings, chunk_rows))
+            return torch.cat([self._stage.normalize_readings(chunk).clone() for chunk in chunks])
 
 
 class SensorBatch(NamedTuple):

@@ -17,6 +17,7 @@ import numpy as np
 
 from sheafmesh.model.cost import BACKWARD_COST_RATIO
 from sheafmesh.model.declarations import describe_undeclared_state
+from sheafmesh.model.device import Vector, compute_norm, download_vector, upload_vector
 from sheafmesh.model.encoders import get_encoder, get_prototype
 from sheafmesh.model.failures import EncoderError, isolate_failures
 from sheafmesh.model.gradients import compute_gradients, run_training_pass
@@ -51,8 +52,8 @@ class LocalOptimizer:
         self._samples: TrainingSet
         self._row_count = self._remaining_step_count = 0
         self._full_batch: tuple[TrainingSet, Batch | None] | None = None
-        self._start_weights: dict[str, FloatArray] = {}
-        self._weights: dict[str, FloatArray] = {}
+        self._start_weights: dict[str, Vector] = {}
+        self._weights: dict[str, Vector] = {}
         self._deltas: dict[str, FloatArray] = {}
         self._preconditioners: dict[str, Preconditioner] = {}
         self._last_error = ""
@@ -70,6 +71,7 @@ class LocalOptimizer:
 
         `step_scales` are factors on the norm of some sensors' steps in a new series.
         """
+        weights = {sensor: upload_vector(values, samples.sensors[sensor].device) for sensor, values in weights.items()}
         with self._lock:
             moved = {sensor: weights[sensor] + delta for sensor, delta in self._subtract_start_weights().items()}
             self._start_weights, self._weights = dict(weights), {**weights, **moved}
@@ -103,8 +105,9 @@ class LocalOptimizer:
         faulty_sensors = self._restore_constants(samples) if self._remaining_step_count == 1 else []
         with self._lock:
             self._remaining_step_count -= 1
-            moved = {sensor: np.add(step, self._weights[sensor], out=step) for sensor, step in steps.items()}
-            self._weights = self._weights | moved
+            for sensor in steps:
+                steps[sensor] += self._weights[sensor]
+            self._weights = self._weights | steps
             if fusion_gradient is not None:
                 self.fusion = (1 - STEPS.fusion_decay) * self.fusion - STEPS.fusion_learning_rate * fusion_gradient
             if not self._remaining_step_count:
@@ -118,26 +121,26 @@ class LocalOptimizer:
         return deltas
 
     def _compute_step(
-        self, batch: Batch, weights: Mapping[str, FloatArray], fusion: FloatArray
-    ) -> tuple[dict[str, FloatArray], FloatArray | None]:
+        self, batch: Batch, weights: Mapping[str, Vector], fusion: FloatArray
+    ) -> tuple[dict[str, Vector], FloatArray | None]:
         """Return each encoder's step and the gradient of `fusion`. Raise `EncoderError` if a step is not finite."""
         gradients, steps = compute_gradients(weights, [batch], [fusion]), {}
         for sensor, gradient in gradients.encoders.items():
-            norm, buffer_change = float(np.linalg.norm(gradient)), gradients.buffer_changes.get(sensor)
-            if not np.isfinite(norm) or not (buffer_change is None or np.isfinite(buffer_change).all()):
+            norm, buffer_change = float(compute_norm(gradient)), gradients.buffer_changes.get(sensor)
+            if not np.isfinite(norm) or not (buffer_change is None or np.isfinite(compute_norm(buffer_change))):
                 raise EncoderError(f"the gradient or the running statistics of encoder {sensor} are not finite")
             if norm > 0:
                 gradient /= norm
                 self._precondition_gradient(sensor, gradient)
-                gradient *= -STEPS.step_norm * self._step_scales.get(sensor, 1.0) / np.linalg.norm(gradient)
-                steps[sensor] = gradient if buffer_change is None else np.add(gradient, buffer_change, out=gradient)
+                gradient *= float(-STEPS.step_norm * self._step_scales.get(sensor, 1.0) / compute_norm(gradient))
+                steps[sensor] = gradient if buffer_change is None else gradient + buffer_change
         return steps, gradients.fusions[0]
 
-    def _precondition_gradient(self, sensor: str, gradient: FloatArray) -> None:
+    def _precondition_gradient(self, sensor: str, gradient: Vector) -> None:
         if sensor not in self._preconditioners:
             prototype = get_prototype(self._samples.config.fleet, sensor)
             layout = prototype.weight_map.layout if prototype.is_convolutional else ()
-            self._preconditioners[sensor] = Preconditioner(layout)
+            self._preconditioners[sensor] = Preconditioner(layout, self._samples.sensors[sensor].device)
         self._preconditioners[sensor].transform_gradient(gradient, is_last_step=self._remaining_step_count == 1)
 
     def _restore_constants(self, samples: TrainingSet) -> list[str]:
@@ -152,14 +155,15 @@ class LocalOptimizer:
         return faulty_sensors
 
     def _finish_series(self, faulty_sensors: Collection[str]) -> None:
-        for sensor, delta in self._subtract_start_weights().items():
+        for sensor, difference in self._subtract_start_weights().items():
+            delta = download_vector(difference)
             weight_map = get_prototype(self._samples.config.fleet, sensor).weight_map
-            weight_map.limit_statistics(self._start_weights[sensor], delta)
+            weight_map.limit_statistics(download_vector(self._start_weights[sensor]), delta)
             if np.isfinite(delta).all() and sensor not in faulty_sensors:
                 self._deltas[sensor] = np.multiply(delta, STEPS.delta_scale, out=delta)
         self._start_weights, self._weights, self._full_batch = {}, {}, None
 
-    def _subtract_start_weights(self) -> dict[str, FloatArray]:
+    def _subtract_start_weights(self) -> dict[str, Vector]:
         return {
             sensor: weights - self._start_weights[sensor]
             for sensor, weights in self._weights.items()
@@ -174,7 +178,7 @@ class LocalOptimizer:
         return self._full_batch[1]
 
     def _handle_failure(
-        self, samples: TrainingSet, indices: RowIndices, weights: Mapping[str, FloatArray], error: BaseException
+        self, samples: TrainingSet, indices: RowIndices, weights: Mapping[str, Vector], error: BaseException
     ) -> None:
         """Exclude the rows on which an encoder fails. If there are none, the fault is in a task or its labels."""
         self._full_batch = None
@@ -187,7 +191,7 @@ class LocalOptimizer:
             _logger.error("node %s skips training steps that fail", samples.config.id, exc_info=error)
 
 
-def _verify_rows(rows: SensorRows, weights: FloatArray, indices: RowIndices) -> None:
+def _verify_rows(rows: SensorRows, weights: Vector, indices: RowIndices) -> None:
     """Raise an exception if the encoder cannot train on the rows at `indices`."""
     indices = np.resize(indices, max(len(indices), 2))  # Batch normalisation needs a second row.
     outputs, run_backward_pass, changes = run_training_pass(weights, [SensorBatch(rows, rows.load_features(indices))])

@@ -112,13 +112,15 @@ def _run_training(weights: FloatArray, part: SensorBatch, seed: int) -> FloatArr
     """Return the outputs whose loss the local steps lower. Passes with one `seed` share their dropout and noise."""
     with torch.random.fork_rng(devices=()):
         torch.default_generator.manual_seed(seed)
+        if part.features.is_cuda:
+            torch.cuda.manual_seed_all(seed)
         return run_training_pass(weights, [part]).outputs
 
 
 def _run_evaluation(weights: FloatArray, part: SensorBatch, seed: int) -> FloatArray:
     encoder = part.source.get_encoder()
     encoder.bind(weights)
-    return encoder.resume_pass(part.features, len(part.features)).numpy()
+    return encoder.resume_pass(part.features, len(part.features)).cpu().numpy()
 
 
 def _remove_buffer_changes(delta: FloatArray, samples: TrainingSet, sensor: str) -> FloatArray:

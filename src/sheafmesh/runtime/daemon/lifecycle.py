@@ -12,11 +12,14 @@ from contextlib import AsyncExitStack, ExitStack, closing
 from functools import partial
 from pathlib import Path
 
+import torch
+
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.migrations.database import open_store
 from sheafmesh.migrations.fleets import upgrade_config
+from sheafmesh.model.encoders import verify_encoders
 from sheafmesh.runtime.daemon.driver import POLL_INTERVAL_SECONDS, NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
@@ -70,6 +73,8 @@ class NodeLifecycle:
 
     async def _run_driver(self, config: NodeConfig) -> bool:
         """Return whether another driver must follow."""
+        torch.set_num_threads(config.settings.compute.thread_count)
+        verify_encoders(config)
         with ExitStack() as resources:
             store = resources.enter_context(open_store(config))
             link_timeout_seconds = LINK_TIMEOUT_ROUNDS * config.fleet.round_seconds

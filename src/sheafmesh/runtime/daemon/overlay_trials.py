@@ -11,6 +11,7 @@ from sheafmesh.config.overlay import Overlay, OverlayState, Rejection, Trial
 from sheafmesh.control.manifest import FleetRevision
 from sheafmesh.data.adapters import get_adapter
 from sheafmesh.migrations.fleets import upgrade_config
+from sheafmesh.model.encoders import verify_encoders
 from sheafmesh.node.definition import compute_encoder_digests, compute_log_digests
 from sheafmesh.node.limits import verify_peers
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
@@ -44,6 +45,7 @@ class OverlayTrials:
         if config.settings.encoder.sync != running.settings.encoder.sync:
             raise InputError("settings.encoder.sync cannot be published, since neighbours must agree on it")
         get_tasks(config)
+        verify_encoders(config)
         verify_peers(config, config.peers)
         for sensor in config.adapters:
             get_adapter(config, sensor)

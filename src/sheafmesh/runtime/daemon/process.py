@@ -6,7 +6,6 @@ import sys
 import threading
 from pathlib import Path
 
-import torch
 import uvloop
 
 from sheafmesh.allocator import configure_allocator
@@ -38,7 +37,6 @@ def run_node(config: NodeConfig, identity: Identity | None = None, config_path: 
     validate_node_config(config)
     reserve_descriptors(MAX_CONNECTIONS)
     configure_allocator()
-    torch.set_num_threads(1)
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_SECONDS)
     try:
         identity = identity or load_identity(config.identity_file)

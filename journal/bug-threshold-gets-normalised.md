@@ -5,7 +5,7 @@
 - Promises: P100, P104
 - Scripts: `thresholds_and_tokens_get_normalised`
 - Found by: an independent model that tested the clients and connectors
-- Tests: `tests/model/test_declarations.py::test_encoder_that_converts_its_input_is_recognised`, `tests/migrations/test_declarations.py::test_ambiguous_encoder_is_refused`
+- Tests: `tests/model/test_declarations.py::test_encoder_that_converts_its_input_is_recognised`, `tests/model/test_required_declarations.py::test_ambiguous_encoder_is_refused`
 
 ## Resolution
 

@@ -13,14 +13,12 @@ named `running_covariance` was stored as a logarithm.
 | Require `normalization` of every custom encoder | Not built: it would refuse the frozen datasets' `model.toml`. |
 | Defaults, with probes that only refuse | Built, in `model/`. By itself it refused 2 of the 23 reproductions of 0.4.0's bugs in user code: one encoder divides by 100, and one checks the range of its input. |
 | A comparison that only an `if` reads is no threshold | Built. It admits the second. |
-| `migrations/declarations.py` supplies what 0.4.0's manual promised, where the module alone shows it | Built. It admits the first, and the manual's own example of `pretrained_weights`. |
+| Supply to new fleets what 0.4.0's manual promised, where the module alone shows it | Built (88 lines) and deleted. It admitted the first, but a changed probe would have renamed a running fleet's logs. |
 | New digests for upgraded encoders | Not built: every log, privacy account and saved model would need new keys. |
 | `inherited`: the earlier digest, while the manifest is unchanged | Chosen. Nodes convert independently and agree. |
 | A fixed rule for a zero output layer: the last weight, if it is zero | Not built: it also hits a residual branch that starts at zero. `reinitialized_weights` declares it. |
 
-The fourth row departs from "a probe may refuse, but never choose". Refusing `x / 255` breaks a documented program and gains its
-author nothing. The choice never depends on readings, is logged, is part of the hash, and yields to any declaration. Every case in
-which 0.4.0 was wrong is refused. Deleting that module and its call restores the strict rule.
+A probe chooses only in the migration of formats 1 to 4. A new fleet whose encoder has `x / 255` is refused with the line to add.
 
 ## Wrong guesses
 
@@ -52,4 +50,5 @@ logarithm, a moving average and a zero output layer) kept their accuracy within 
   with a logarithm or a gain in format 4. `sheafmesh upgrade` on a trained node's directory resolves both.
 - A changed constant is logged, but not in the status. The checkpoint has the manifests of the trained encoders, and only the digests of
   pinned and retained ones.
-- The loader still drops `strict_input` from earlier files, and `sync/plan.py` keeps the averaging rates of earlier entries, which a replay needs.
+- The loader drops `strict_input` from earlier files, and reads a missing `format_version` as 2. These two lines cannot move to `migrations`,
+  which takes the loaded definition as its input.

@@ -472,3 +472,10 @@ No second reader has checked these.
 | `test_linked_node_learns_a_class_that_arrives_later` | A member with half of the weight replaces the blend. |
 | `test_record_depends_on_the_seed_and_not_on_the_worker_count` | The new table of file bytes may be empty. |
 | Seed 90517; `test_small_node_scores_as_well_as_without_its_neighbours_mistake` | No longer expected failures. Their bugs stay open. |
+
+## 0.5.0, awaiting review
+
+| old test | new test | why |
+| --- | --- | --- |
+| Four tests of supplied declarations in `migrations/test_declarations.py`; `test_upgrade_writes_the_declarations_that_a_new_fleet_lacks` | `model/test_required_declarations.py`; `test_new_fleet_is_refused_until_it_has_its_declarations`. Two cases of `test_answer_paths.py` declare their zero weights. | No probe chooses for a fleet of format 5. Each case is refused with its key. |
+| The reproduction `equal_rows_of_two_files_are_merged` | `test_daily_files_of_a_discrete_sensor_are_refused_whole_and_then_stored_whole` | Equal readings in a second file need `--equal-rows`. |

@@ -17,7 +17,7 @@ from sheafmesh.node.definition import compute_encoder_digests, describe_model
 from sheafmesh.storage.types import Commit, SampleBatch
 
 FRAME = Frame(np.full((1, 1), 5.0), np.full((1, 1), 3.0)).encode_state()
-FIRST_STEP = {"factory": "tests.migrations.test_declarations:FirstStep"}
+FIRST_STEP = {"factory": "tests.model.test_required_declarations:FirstStep"}
 LOGARITHM, SCALE = (FIRST_STEP | {"arguments": {"kind": kind}} for kind in ("logarithm", "scale"))
 PLAIN = {"factory": "tests.model.idioms:Plain"}
 
@@ -96,12 +96,13 @@ def test_unit_of_a_logarithm_must_be_given_if_no_node_has_stored_it(run_command)
     assert (encoder.normalization, encoder.input_scale) == ("none", 1024)
 
 
-def test_upgrade_writes_the_declarations_that_a_new_fleet_lacks(run_command):
-    node_path = enroll_fleet(run_command, SCALE)
-    digests = compute_encoder_digests(upgrade_config(load_node_config(node_path)).fleet)
+def test_new_fleet_is_refused_until_it_has_its_declarations(run_command):
+    table = tomllib.loads((path := Path("fleet/fleet.toml")).read_text())
+    table["encoders"]["radar"] |= SCALE
+    path.write_text(tomli_w.dumps(table))
 
-    run_command("upgrade fleet")
+    assert "Converted 0 files" in run_command("upgrade fleet")
+    assert 'declare normalization = "none"' in run_command("enroll fleet inventory.csv", 2)
 
-    fleet = load_node_config(node_path).fleet
-    assert fleet.encoders["radar"].normalization == "none"
-    assert compute_encoder_digests(fleet) == digests
+    config = load_node_config(enroll_fleet(run_command, {"normalization": "none"}))
+    assert upgrade_config(config) == config

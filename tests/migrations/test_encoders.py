@@ -15,9 +15,9 @@ from sheafmesh.model.encoders import Encoder, get_encoder_layout, get_prototype
 from sheafmesh.model.prototype import EncoderSource
 from sheafmesh.node.saved_model import save_model
 from sheafmesh.storage.types import Commit
-from tests.migrations.test_declarations import FirstStep
 from tests.model.idioms import ZeroOutputLayer, build_config
 from tests.model.test_manifest import Preprocessing
+from tests.model.test_required_declarations import FirstStep
 from tests.node.lone_node import INPUT_SIZE, LONE_CONFIG, LoneNode, change_fleet
 
 PROBE_ROW_COUNT = 2  # Of the last pass before release 0.3.0 computed the layout.

@@ -143,6 +143,17 @@ def test_identical_recordings_are_stored_once_for_each_name():
     assert store.add_samples(Source("c", equal_rows="skip"), batch).skipped_count == 3
 
 
+def test_daily_files_of_a_discrete_sensor_are_refused_whole_and_then_stored_whole():
+    store, days = MemoryStore(), [range(start, start + 82) for start in range(0, 820, 82)]
+    store.add_samples(Source("day-0"), build_file(days[0], "discrete"))
+    for index, numbers in enumerate(days[1:], start=1):
+        with pytest.raises(AmbiguousSampleError, match="--equal-rows=store with --source"):
+            store.add_samples(Source(f"day-{index}"), build_file(numbers, "discrete"))
+        assert store.manifest.sample_count == numbers.start
+        store.add_samples(Source(f"day-{index}", True, equal_rows="store"), build_file(numbers, "discrete"))
+    assert list_numbers(store) == list(range(820))
+
+
 @pytest.mark.parametrize(("name", "error_type"), [("a", SampleConflictError), ("b", AmbiguousSampleError)])
 def test_writer_between_the_comparison_and_the_insertion_is_noticed(name, error_type):
     store, batch = MemoryStore(), build_file([1, 2, 3])

@@ -1,5 +1,6 @@
 import pytest
 
+from sheafmesh.migrations.logs import create_averaging_rule
 from sheafmesh.sync.plan import compute_step_plan, limit_freshness
 from sheafmesh.sync.progress import FRESHNESS_UNITS, UNITS, Progress
 
@@ -9,7 +10,8 @@ def create_plan(step_count, lag=0.0):
 
 
 def compute_averaging_rate(step_count, label_count, entry_capacity=1.0):
-    progress = Progress(step_count, round(UNITS * label_count**0.5), scaled_mean_weight=40 * UNITS)
+    root, rule = round(UNITS * label_count**0.5), create_averaging_rule(None)
+    progress = Progress(step_count, root, scaled_mean_weight=40 * UNITS, averaging_rule=rule)
     return compute_step_plan(progress, entry_capacity=entry_capacity).averaging_rate
 
 
@@ -59,7 +61,8 @@ def test_stored_entries_without_freshness_keep_their_averaging_rate():
 
 @pytest.mark.parametrize(("fresh_percentage", "expected_rate"), [(100, 0.01), (37, 0.37 * 0.01), (0, 2.38e-7)])
 def test_stored_entries_of_release_0_4_0_keep_their_averaging_rate(fresh_percentage, expected_rate):
-    progress = Progress(1_000, 10 * UNITS, scaled_mean_weight=40 * UNITS, fresh_percentage=fresh_percentage)
+    rule = create_averaging_rule(fresh_percentage)
+    progress = Progress(1_000, 10 * UNITS, scaled_mean_weight=40 * UNITS, averaging_rule=rule)
 
     assert compute_step_plan(progress).averaging_rate == pytest.approx(expected_rate)
 

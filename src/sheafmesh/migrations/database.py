@@ -10,7 +10,10 @@ Every sample keeps its id and its sequence. None belongs to a source, since no v
 
 import re
 import sqlite3
+import zlib
+from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 import msgspec
 
@@ -130,7 +133,17 @@ class _SampleMigration:
         self._convert_tombstones()
         if self._version < 4:
             self._count_totals()
+        if self._manifest.has_stale_sketches is None:
+            self._manifest.has_stale_sketches = not self._has_erasure_marker()
         self._manifest.id_formats = tuple(sorted(filter(None, self._id_formats)))
+
+    def _has_erasure_marker(self) -> bool:
+        """Release 0.3.0 kept in a file the `withdrawn_sample_count` of its latest complete erasure of sketches."""
+        marker = b"%d" % self._manifest.withdrawn_sample_count
+        with suppress(OSError):
+            content = Path(self._config.data_directory, "models.erased").read_bytes()
+            return content == zlib.crc32(marker).to_bytes(4) + marker
+        return False
 
     def _convert_histories(self) -> None:
         for row in self._execute("SELECT rowid, checksum, value FROM old_histories"):

@@ -1,6 +1,5 @@
 """The probes with which releases up to 0.4.0 chose an encoder's pretrained layers and shared buffers."""
 
-import math
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
 
@@ -8,20 +7,15 @@ import torch
 from torch import Tensor, nn
 
 from sheafmesh.config.schema import BufferStorage
-from sheafmesh.model.declarations import has_trained_spectrum
+from sheafmesh.model.declarations import has_other_distribution, has_trained_spectrum, sample_values
 from sheafmesh.model.manifest import STATISTICS_STORAGE, get_state_tensors, is_within
 from sheafmesh.model.prototype import copy_for_training, separate_frozen_parameters
 from sheafmesh.tasks.isolation import USER_ERRORS
 
-_MIN_SAMPLE_SIZE, _MAX_SAMPLE_SIZE = 256, 2**14
-_CRITICAL_VALUE = 2.3
-_BOUND_TOLERANCE = 0.05
-_MAX_UNIFORM_PEAK_RATIO = 1.9
-
 
 def sample_matrices(module: nn.Module) -> dict[Tensor, Tensor]:
     """Return sorted values of each parameter of two or more axes."""
-    return {tensor: _sample_values(tensor) for tensor in module.parameters() if tensor.ndim >= 2 and tensor.numel()}
+    return {tensor: sample_values(tensor) for tensor in module.parameters() if tensor.ndim >= 2 and tensor.numel()}
 
 
 def find_pretrained_modules(module: nn.Module, factory_values: Mapping[Tensor, Tensor]) -> tuple[str, ...]:
@@ -31,15 +25,15 @@ def find_pretrained_modules(module: nn.Module, factory_values: Mapping[Tensor, T
     for name, layer in reversed(list(module.named_modules())):
         following_names.append(name)
         if matrices := [tensor for tensor in layer.parameters(recurse=False) if tensor in factory_values]:
-            if names or any(is_trained_matrix(matrix, factory_values[matrix]) for matrix in matrices):
+            if names or any(_is_trained_matrix(matrix, factory_values[matrix]) for matrix in matrices):
                 names.update(following_names)
             following_names.clear()
     return tuple(_list_covering_names(module, names.union(following_names))) if names else ()
 
 
-def is_trained_matrix(matrix: Tensor, factory_values: Tensor) -> bool:
+def _is_trained_matrix(matrix: Tensor, factory_values: Tensor) -> bool:
     """Return whether `matrix` has another spectrum or distribution than the factory's random values."""
-    return has_trained_spectrum(matrix) or _has_other_distribution(matrix, factory_values)
+    return has_trained_spectrum(matrix) or has_other_distribution(matrix, factory_values)
 
 
 def _list_covering_names(module: nn.Module, layer_names: Collection[str]) -> Iterator[str]:
@@ -55,22 +49,6 @@ def _list_covering_names(module: nn.Module, layer_names: Collection[str]) -> Ite
             yield from dict(layer.named_parameters(name, recurse=False)) | dict(
                 layer.named_buffers(name, recurse=False)
             )
-
-
-def _sample_values(tensor: Tensor) -> Tensor:
-    return tensor.detach().real.flatten()[:: tensor.numel() // _MAX_SAMPLE_SIZE + 1].float().sort().values
-
-
-def _has_other_distribution(tensor: Tensor, expected: Tensor) -> bool:
-    """Apply the Kolmogorov-Smirnov test. A uniform initialisation also has bounds, which any training crosses."""
-    values = _sample_values(tensor)
-    if len(values) < _MIN_SAMPLE_SIZE:
-        return False
-    rank_differences = torch.searchsorted(values, values) - torch.searchsorted(expected, values)
-    bound = float(expected.abs().max())
-    is_uniform = bound < _MAX_UNIFORM_PEAK_RATIO * float(expected.std())
-    exceeds_bound = is_uniform and float(values.abs().max()) > (1 + _BOUND_TOLERANCE) * bound
-    return exceeds_bound or int(rank_differences.abs().max()) > _CRITICAL_VALUE * math.sqrt(2 * len(values))
 
 
 @torch.no_grad()

@@ -15,7 +15,6 @@ from sheafmesh.data.loading import load_training_samples
 from sheafmesh.data.normalization import fit_input_state
 from sheafmesh.data.stage import get_state_key
 from sheafmesh.migrations.database import open_store_reader
-from sheafmesh.migrations.declarations import complete_encoder
 from sheafmesh.migrations.definitions import declare_mixed_columns
 from sheafmesh.migrations.encoders import UpgradedEncoder, describe_state, upgrade_encoder
 from sheafmesh.model.declarations import describe_dependences
@@ -49,7 +48,7 @@ def upgrade_fleet(fleet: FleetDefinition, scalings: Scalings) -> FleetDefinition
     Raise `InputError` if an encoder cannot be built, or if its scaling is not evident and not given.
     """
     if fleet.format_version == FLEET_FORMAT_VERSION:
-        return replace(fleet, encoders={sensor: complete_encoder(fleet, sensor) for sensor in fleet.encoders})
+        return fleet
     try:
         encoders = {sensor: _upgrade_fleet_encoder(fleet, sensor, scalings) for sensor in fleet.encoders}
     except ValueError as error:

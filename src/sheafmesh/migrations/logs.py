@@ -16,7 +16,7 @@ from sheafmesh.sync.log.deletion_tracker import TrackerRecord, get_tracker_key
 from sheafmesh.sync.log.deletions import Deletion
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
 from sheafmesh.sync.log.ledger import Credit, Ledger
-from sheafmesh.sync.progress import UNITS, Progress
+from sheafmesh.sync.progress import UNITS, AveragingRule, Progress
 
 # The fields of version 4, in their stored order. Versions 2 and 3 stored a prefix of them.
 _ENTRY_FIELDS = """index origin parent parent_digest round term term_start_index sequencer successor weight progress
@@ -60,11 +60,19 @@ def _convert_entry(data: bytes, parent: Entry | None) -> Entry:
     fields = dict(zip(_ENTRY_FIELDS.split(), msgspec.msgpack.decode(data), strict=False))
     progress = dict(zip(_PROGRESS_FIELDS.split(), fields["progress"], strict=False))
     fields["ledger"] = _create_ledger(fields | progress)
+    progress["averaging_rule"] = create_averaging_rule(progress.get("fresh_percentage"))
     fields["progress"] = [progress.get(field.name, field.default) for field in msgspec.structs.fields(Progress)]
     if parent is not None:
         fields["parent"] = parent.hash
     converted = EntryFields(**{name: fields[name] for name in EntryFields.__struct_fields__ if name in fields})
     return Entry.decode(msgspec.msgpack.encode(converted))
+
+
+def create_averaging_rule(fresh_percentage: int | None) -> AveragingRule:
+    """Return the rule of an entry of release 0.4.0, or of an earlier release, which has no `fresh_percentage`."""
+    if fresh_percentage is None:
+        return AveragingRule(step_count=15, base_rate=0.01, max_rate=0.03, rate_factor=1.0)
+    return AveragingRule(step_count=10, base_rate=0.01, max_rate=0.03, rate_factor=fresh_percentage / 100)
 
 
 def _create_ledger(fields: Mapping[str, Any]) -> Ledger:

@@ -5,12 +5,13 @@ next commit, in one transaction. Each step returns records of a later form uncha
 """
 
 from collections.abc import Callable, Mapping
+from pathlib import Path
 
 import msgspec
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.migrations.definitions import upgrade_definitions, upgrade_record
-from sheafmesh.migrations.early_records import move_private_encoders, upgrade_early_records
+from sheafmesh.migrations.early_records import PIN_FILENAME, move_private_encoders, upgrade_early_records
 from sheafmesh.migrations.first_logs import upgrade_first_logs
 from sheafmesh.migrations.held_out import derive_held_out_record, remove_markers, remove_pinned_markers
 from sheafmesh.migrations.logs import upgrade_logs
@@ -44,6 +45,16 @@ def upgrade_checkpoint(config: NodeConfig, checkpoint: Checkpoint, samples: Samp
 def upgrade_saved_model(config: NodeConfig, record: bytes) -> bytes:
     """Return the content of a `round-N.model` file in the current format."""
     return move_members(upgrade_record(config, remove_markers(move_private_encoders(record))))
+
+
+def upgrade_saved_arrays(record: bytes) -> bytes:
+    """Convert only the heads of a `round-N.model` file, which needs no encoder factory."""
+    return move_members(remove_markers(record))
+
+
+def delete_converted_files(data_directory: Path) -> None:
+    """Delete the files whose content a commit of the converted checkpoint has stored."""
+    (data_directory / PIN_FILENAME).unlink(missing_ok=True)
 
 
 def upgrade_backup(config: NodeConfig, backup: bytes) -> list[SavedSlot]:

@@ -28,6 +28,10 @@ MIN_CLAMP_BOUND = 1e-3
 # probability below exp(-t^2 / 2), and in practice far below.
 TRAINED_SPECTRUM_MARGIN = 3.0
 _POWER_ITERATION_COUNT = 20
+_MIN_SAMPLE_SIZE, _MAX_SAMPLE_SIZE = 256, 2**14
+_CRITICAL_VALUE = 2.3
+_BOUND_TOLERANCE = 0.05
+_MAX_UNIFORM_PEAK_RATIO = 1.9
 _ARITHMETIC_NAMES = ("add", "sub", "mul", "div")
 _CLAMP_NAMES = ("clamp", "clamp_min", "clamp_max", "hardtanh", "minimum", "maximum")
 _COMPARISON_NAMES = ("lt", "le", "gt", "ge", "eq", "ne", "bucketize", "searchsorted")
@@ -192,19 +196,39 @@ def draw_initial_weight(weight: Tensor) -> Tensor:
         return nn.init.kaiming_uniform_(values, math.sqrt(5)) if weight.ndim > 1 else values
 
 
-def verify_new_layers(module: nn.Module) -> None:
-    """Raise `DeclarationError` if a layer that trains has been trained before."""
+def verify_new_layers(module: nn.Module, initial_module: nn.Module) -> None:
+    """Raise `DeclarationError` if a trainable layer has been trained before. `initial_module` has no weights file."""
     names = [
         name
-        for name, layer in module.named_modules()
-        for parameter in layer.parameters(recurse=False)
-        if parameter.requires_grad and (has_trained_statistics(layer) or has_trained_spectrum(parameter))
+        for (name, layer), initial_layer in zip(module.named_modules(), initial_module.modules(), strict=False)
+        for parameter, initial in zip(layer.parameters(False), initial_layer.parameters(False), strict=False)
+        if parameter.requires_grad
+        if has_trained_statistics(layer)
+        or has_trained_spectrum(parameter)
+        or (parameter.ndim > 1 and has_other_distribution(parameter, sample_values(initial)))
     ]
     if names:
         raise DeclarationError(
             f"pretrained_modules: the weights of {list(dict.fromkeys(names))!r:.200} are not random; "
             "declare pretrained_modules with the names of the pretrained submodules, or pretrained_modules = []"
         )
+
+
+def sample_values(tensor: Tensor) -> Tensor:
+    """Return a sorted sample of the values of `tensor`."""
+    return tensor.detach().real.flatten()[:: tensor.numel() // _MAX_SAMPLE_SIZE + 1].float().sort().values
+
+
+def has_other_distribution(tensor: Tensor, expected: Tensor) -> bool:
+    """Apply the Kolmogorov-Smirnov test. A uniform initialisation also has bounds, which any training crosses."""
+    values = sample_values(tensor)
+    if len(values) < _MIN_SAMPLE_SIZE:
+        return False
+    rank_differences = torch.searchsorted(values, values) - torch.searchsorted(expected, values)
+    bound = float(expected.abs().max())
+    is_uniform = bound < _MAX_UNIFORM_PEAK_RATIO * float(expected.std())
+    exceeds_bound = is_uniform and float(values.abs().max()) > (1 + _BOUND_TOLERANCE) * bound
+    return exceeds_bound or int(rank_differences.abs().max()) > _CRITICAL_VALUE * math.sqrt(2 * len(values))
 
 
 def has_trained_statistics(layer: nn.Module) -> bool:

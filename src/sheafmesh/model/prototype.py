@@ -138,7 +138,9 @@ def verify_prototype(source: EncoderSource, prototype: Prototype) -> None:
     other_module = build_prototype(source).module if prototype.is_user_code else None
     with source.guard_build():
         if definition.pretrained_modules is None and (prototype.is_user_code or definition.pretrained_weights):
-            declarations.verify_new_layers(module)
+            declarations.verify_new_layers(
+                module, create_module(source)[0] if definition.pretrained_weights else module
+            )
         if other_module is None:
             return
         verify_independent_rows(copy_module(module), example := source.create_example())

@@ -76,7 +76,7 @@ class Manifest(msgspec.Struct):
     needs_vacuum: bool = False  # Free pages may hold samples that were removed without `secure_delete`.
     withdrawn_sample_count: int = 0  # Of all deletions and relabellings so far. All reactions to them follow from it.
     erased_sample_count: int = 0  # Of the withdrawn samples, those of which the database's files hold no old copy.
-    # Whether saved models may hold sketches of withdrawn samples. None if version 3 recorded that in a file.
+    # Whether saved models may hold sketches of withdrawn samples. It is None only before a migration.
     has_stale_sketches: bool | None = None
     # The first round whose model was fitted after the latest withdrawal, or None until that is committed.
     first_refitted_round: int | None = 0

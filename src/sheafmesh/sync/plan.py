@@ -47,10 +47,6 @@ class PlanParameters:
     small_fleet_label_count: int = 1000
     small_fleet_weight: int = 56
     fresh_averaging_rate: float = 0.4  # At a freshness of 1.
-    # For the entries of releases up to 0.3.0, and up to 0.4.0. A migration cannot remove them: every start replays
-    # the stored entries, and a peer that lags fetches and replays them too.
-    legacy_averaged_step_count: int = 15
-    legacy_min_averaging_rate_range: tuple[float, float] = (0.01, 0.03)
 
 
 PARAMETERS = PlanParameters()
@@ -120,12 +116,7 @@ def _compute_averaging_rate(progress: Progress, entry_capacity: float) -> float:
     scale = max(1.0, progress.evidence / PARAMETERS.small_fleet_label_count, size * size) / entry_capacity
     step_count = max(progress.step_count, count)
     averaged_step_count, min_rate = PARAMETERS.averaged_step_count, PARAMETERS.fresh_averaging_rate * progress.freshness
-    if progress.scaled_freshness is None:
-        lowest_rate, highest_rate = PARAMETERS.legacy_min_averaging_rate_range
-        min_rate = min(scale * lowest_rate, highest_rate)
-        if progress.fresh_percentage is None:
-            averaged_step_count = PARAMETERS.legacy_averaged_step_count
-        else:
-            min_rate *= progress.fresh_percentage / 100
+    if rule := progress.averaging_rule:
+        averaged_step_count, min_rate = rule.step_count, min(scale * rule.base_rate, rule.max_rate) * rule.rate_factor
     decline = min(1.0, scale * averaged_step_count / step_count)
     return max(count / step_count * decline * decline, min_rate)

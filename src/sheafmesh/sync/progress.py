@@ -66,6 +66,18 @@ def advance_root(scaled_root: int, label_count: int) -> int:
     return scaled_root + int(UNITS * growth)
 
 
+_Rate = Annotated[float, msgspec.Meta(ge=0, le=1)]
+
+
+class AveragingRule(msgspec.Struct, array_like=True, frozen=True):
+    """Replaces the step plan's constants for the served average, so that a migrated entry replays bit for bit."""
+
+    step_count: _Count
+    base_rate: _Rate
+    max_rate: _Rate
+    rate_factor: _Rate
+
+
 class Progress(msgspec.Struct, array_like=True, frozen=True):
     """The state after an entry. A *step* is an entry with a factor."""
 
@@ -78,15 +90,14 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     last_stored_weight: _Count = 0
     known_stored_weight: _Count = 0  # The greatest with which the branch has trained.
     anchoring: Anchoring = Anchoring()
-    fleet_weight: _Count = 0  # `known_stored_weight` for the step plan. It is 0 in the entries of release 0.2.0.
-    # The weight of the holders with changed labels. It is read only to replay the entries of release 0.4.0.
-    fresh_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] | None = None
+    fleet_weight: _Count = 0  # `known_stored_weight` for the step plan.
+    averaging_rule: AveragingRule | None = None
     reliable_percentage: _Count = 0  # The holders' weight over their stored weight, as the schedule has trained.
     retraining_round: _Count = 0  # Of the latest entry at which a deletion restarted the training.
     # That entry moved the weights this far back to the initial ones.
     erased_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0
-    # The holders' mean by weight (`freshness.py`). It is None in the entries of earlier releases.
-    scaled_freshness: Annotated[int, msgspec.Meta(ge=0, le=FRESHNESS_UNITS)] | None = None
+    # The holders' mean by weight (`freshness.py`).
+    scaled_freshness: Annotated[int, msgspec.Meta(ge=0, le=FRESHNESS_UNITS)] = 0
 
     @property
     def evidence(self) -> float:
@@ -98,7 +109,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
 
     @property
     def freshness(self) -> float:
-        return (self.scaled_freshness or 0) / FRESHNESS_UNITS
+        return self.scaled_freshness / FRESHNESS_UNITS
 
     @property
     def training_fraction(self) -> float:
@@ -152,7 +163,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     def record_freshness(self, fresh_weight: int, holder_weight: int) -> "Progress":
         """Return the state after a step whose survey has these weights."""
         scaled_freshness = min(FRESHNESS_UNITS, math.ceil(fresh_weight / max(1, holder_weight)))
-        return replace(self, fresh_percentage=None, scaled_freshness=scaled_freshness)
+        return replace(self, averaging_rule=None, scaled_freshness=scaled_freshness)
 
     def record_reliability(self, holder_weight: int, stored_weight: int) -> "Progress":
         """Return the state after a step whose survey has these weights. One that lacks many holders changes nothing."""

@@ -15,7 +15,6 @@ from sheafmesh.config import (
     apply_overrides,
 )
 from sheafmesh.mesh.identity import Authority, Identity
-from sheafmesh.migrations.fleets import upgrade_fleet
 from sheafmesh.model.state import count_parameters
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.limits import verify_budget
@@ -116,7 +115,6 @@ class Deployment:
         """Take the encoders and tasks from `model.toml`, and set `scenario.parameter_count` to the encoders' size."""
         self.fleet = msgspec.structs.replace(self.fleet, **{key: getattr(dataset.model, key) for key in MODEL_KEYS})
         try:
-            self.fleet = upgrade_fleet(self.fleet, {})
             parameter_count = sum(map(count_parameters, get_layouts(self.fleet).values()))
         except ValueError as error:
             raise InputError(f"{dataset.directory / 'model.toml'}: {error}") from error

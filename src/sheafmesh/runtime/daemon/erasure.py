@@ -39,7 +39,7 @@ class Erasure:
             try:
                 has_rows = self._store.continue_deletion()
             finally:
-                self._store.erase_sketches(lambda: self._archive.erase_sketches(self._store.manifest))
+                self._store.erase_sketches(self._archive.erase_sketches)
         except CorruptStorageError:
             raise
         except StorageError as error:

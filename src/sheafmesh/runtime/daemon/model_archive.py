@@ -9,18 +9,13 @@ from typing import NamedTuple
 import msgspec
 
 from sheafmesh.config import InputError, NodeConfig
-from sheafmesh.migrations.early_records import PIN_FILENAME
-from sheafmesh.migrations.held_out import remove_markers
-from sheafmesh.migrations.mixtures import move_members
-from sheafmesh.migrations.models import upgrade_saved_model
+from sheafmesh.migrations.models import delete_converted_files, upgrade_saved_arrays, upgrade_saved_model
 from sheafmesh.node.definition import ModelDefinition
 from sheafmesh.node.saved_model import PinnedModel, SavedModel, decode_saved_model, save_model
 from sheafmesh.node.status import ServedModel
 from sheafmesh.storage.files import PRIVATE_MODE, replace_file, sync_path
-from sheafmesh.storage.schema import Manifest, translate_errors
+from sheafmesh.storage.schema import translate_errors
 
-# Release 0.3.0 kept here the store's `withdrawn_sample_count` at the latest complete erasure of sketches.
-_LEGACY_ERASURE_FILENAME = "models.erased"
 _CHECKSUM_BYTES = 4
 
 
@@ -67,24 +62,21 @@ class ModelArchive:
         count = min(max(LIMITS.max_total_bytes // len(record), LIMITS.min_model_count), LIMITS.max_model_count)
         for round_number in set(rounds) - set(select_rounds(rounds, count)):
             self._get_path(round_number).unlink()
-        (self._directory / PIN_FILENAME).unlink(missing_ok=True)  # A commit has replaced it by now.
+        delete_converted_files(self._directory)
 
-    def erase_sketches(self, manifest: Manifest) -> None:
+    def erase_sketches(self) -> None:
         """Remove the kernel heads, which hold sketches of readings and their labels, and the damaged files.
 
         Raise `StorageError` if the disk fails.
         """
         with translate_errors(str(self._directory)):
-            marker_path, marker = self._directory / _LEGACY_ERASURE_FILENAME, b"%d" % manifest.withdrawn_sample_count
-            if manifest.has_stale_sketches is None and marker_path.exists() and _read_file(marker_path) == marker:
-                return
             for path in self._directory.glob("round-*.new"):  # A crash has interrupted `add_model`.
                 path.unlink()
             for path in map(self._get_path, self._list_rounds()):
                 if (record := _read_file(path)) is None:
                     path.unlink()
                     continue
-                saved = decode_saved_model(move_members(remove_markers(record)))
+                saved = decode_saved_model(upgrade_saved_arrays(record))
                 erased = msgspec.msgpack.encode(saved.remove_kernel_heads())
                 if erased != record:
                     status = path.stat()

@@ -353,10 +353,9 @@ def _write_node_files(
 
 def _describe_logs(fleet: FleetDefinition) -> dict[str, RelayedLog]:
     """An earlier format is converted by building its encoders, so its nodes need them all."""
-    from sheafmesh.migrations.fleets import upgrade_fleet
     from sheafmesh.node.definition import describe_logs  # Imports PyTorch.
 
-    return describe_logs(upgrade_fleet(fleet, {})) if fleet.format_version == FLEET_FORMAT_VERSION else {}
+    return describe_logs(fleet) if fleet.format_version == FLEET_FORMAT_VERSION else {}
 
 
 def _copy_weights(path: Path, node_directory: Path, sensor: str) -> str:

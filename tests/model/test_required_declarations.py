@@ -1,4 +1,4 @@
-"""An encoder table that follows the manual of release 0.4.0 gets its evident declarations, and no guessed one."""
+"""An encoder table that lacks a declaration is refused with the line to add. No probe supplies one."""
 
 import numpy as np
 import pytest
@@ -28,10 +28,13 @@ def get_definition(encoder, **fields):
 
 
 @pytest.mark.parametrize("kind", ["scale", "tokens"])
-def test_scaling_and_tokens_get_raw_readings_and_the_log_of_that_declaration(kind):
-    configs = [build_config(FirstStep, normalization=value, arguments={"kind": kind}) for value in (None, "none")]
+def test_scaling_and_tokens_are_refused_until_they_declare_raw_readings(kind):
+    with pytest.raises(ValueError, match='declare normalization = "none"'):
+        get_definition(FirstStep, arguments={"kind": kind})
 
-    assert configs[0] == configs[1]
+    fleet = build_config(FirstStep, normalization="none", arguments={"kind": kind}).fleet
+
+    assert not get_prototype(fleet, "sensor").manifest.scaling.is_normalized
 
 
 @pytest.mark.parametrize(
@@ -43,9 +46,8 @@ def test_ambiguous_encoder_is_refused(encoder, kind):
 
 
 def test_zero_output_layer_is_refused_without_its_declaration_and_trains_with_it():
-    config = build_config(ZeroOutputLayer)
+    config = build_config(ZeroOutputLayer, reinitialized_weights=("last.weight",))
     definition = config.fleet.encoders["sensor"]
-    assert definition.reinitialized_weights == ("last.weight",)
     fleets = [
         replace(config.fleet, encoders={"sensor": replace(definition, reinitialized_weights=names)})
         for names in (None, (), ("first.weight",), ("absent",))
@@ -62,12 +64,13 @@ def test_zero_output_layer_is_refused_without_its_declaration_and_trains_with_it
     assert np.abs(weights - get_prototype(config.fleet, "sensor").initial_weights).max() > 1e-3
 
 
-def test_trained_layers_of_a_weights_file_are_pretrained_but_not_its_new_projection(tmp_path):
+def test_refusal_names_the_trained_layers_of_a_weights_file_but_not_its_new_projection(tmp_path):
     torch.manual_seed(0)
     state = Plain((6, 80), 16).state_dict() | {"first.weight": 0.2 * torch.randn(24, 1) * torch.randn(80)}
     safetensors.torch.save_file(state, path := str(tmp_path / "weights.safetensors"))
 
-    assert get_definition(Plain, shape=(6, 80), pretrained_weights=path).pretrained_modules == ("first",)
+    with pytest.raises(ValueError, match=r"pretrained_modules: the weights of \['first'\]"):
+        get_definition(Plain, shape=(6, 80), pretrained_weights=path)
 
 
 class TableEncoder(nn.Module):
@@ -117,10 +120,10 @@ class CovarianceEncoder(Plain):
         return super().forward(readings @ getattr(self, self.name))
 
 
-def test_changing_buffer_is_shared_unless_its_name_made_it_a_logarithm():
-    assert get_definition(CovarianceEncoder, arguments={"name": "moments"}).buffers == {"moments": "shared"}
-    with pytest.raises(ValueError, match='"running_covariance" = "shared"'):
-        get_definition(CovarianceEncoder, arguments={"name": "running_covariance"})
+@pytest.mark.parametrize("name", ["moments", "running_covariance"])
+def test_undeclared_changing_buffer_is_refused(name):
+    with pytest.raises(ValueError, match=f'"{name}" = "shared"'):
+        get_definition(CovarianceEncoder, arguments={"name": name})
 
 
 @pytest.mark.parametrize("name", ["moments", "running_covariance", "variance"])

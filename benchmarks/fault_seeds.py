@@ -19,7 +19,7 @@ if __name__ == "__main__":
     parser = create_parser(__doc__)
     parser.add_argument("--engine", choices=("log", "gossip", "none"), default="log")
     parser.add_argument("--no-operations", action="store_true", help="draw no rollouts, pins or other changes")
+    parser.add_argument("--publications", action="store_true", help="draw published settings, encoders and canaries")
     arguments = parser.parse_args()
-    search_seeds(
-        arguments, partial(run_seed, engine=arguments.engine, has_operations=not arguments.no_operations), draw_scenario
-    )
+    options = {"has_operations": not arguments.no_operations, "has_publications": arguments.publications}
+    search_seeds(arguments, partial(run_seed, engine=arguments.engine, **options), draw_scenario)

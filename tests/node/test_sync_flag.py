@@ -14,10 +14,10 @@ def test_model_is_not_in_sync_after_a_pause_although_no_timer_has_run():
     simulation = create_line(["radar"] * 2)
     simulation.run_until(8)
     host = simulation.hosts[0]
-    assert host.node.served.is_in_sync_at(host._read_clock())
+    assert host.node.served.is_in_sync_at(host.read_clock())
     host.pause_process()
     simulation.run_until(10)
-    assert not host.node.served.is_in_sync_at(host._read_clock())
+    assert not host.node.served.is_in_sync_at(host.read_clock())
 
 
 def test_host_whose_last_guest_has_left_is_not_in_sync():

@@ -21,7 +21,7 @@ def test_promotion_in_the_round_of_a_deletion_of_all_samples_is_refused(monkeypa
         item.restart_process()
     run_round(simulation, 17)
     assert host.get_status().rollout and host.node.find_promotion_obstacle() is None
-    monkeypatch.setattr(driver, "read_node_seconds", host._read_clock)
+    monkeypatch.setattr(driver, "read_node_seconds", host.read_clock)
     instance = AsyncMock(node=host.node)
     instance._wait_for_request_commit.side_effect = lambda: run_round(simulation, 18)
 

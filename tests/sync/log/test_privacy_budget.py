@@ -42,7 +42,7 @@ def test_a_node_that_has_never_had_a_peer_trains_on_few_samples():
 def test_a_node_stays_protected_after_its_peers_are_removed():
     simulation = create_fleet(10, 10)
     run_round(simulation, 3)
-    simulation.hosts[0].node.set_peers([], simulation.hosts[0]._read_clock())
+    simulation.hosts[0].node.set_peers([], simulation.hosts[0].read_clock())
     assert measure_movement(simulation, 4, 20) == 0
 
 

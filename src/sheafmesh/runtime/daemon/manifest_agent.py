@@ -4,15 +4,17 @@ import asyncio
 import importlib
 import logging
 import random
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from math import inf
 from pathlib import Path
+from typing import Any, NamedTuple, Protocol
 
-from sheafmesh.config import InputError
+from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.control.blobs import BLOCK_BYTES, Blob
 from sheafmesh.control.manifest import SignedManifest, verify_document
+from sheafmesh.node.core import Node
 from sheafmesh.node.status import ManifestStatus
-from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
 from sheafmesh.runtime.errors import ConflictError
@@ -41,15 +43,38 @@ class AgentParameters:
 AGENT = AgentParameters()
 
 
+class AgentDriver(Protocol):
+    """What an agent needs of a `NodeDriver`. `stopped` is a future."""
+
+    node: Node
+    config: NodeConfig
+    stopped: Any
+
+    def update_node(self, function: Callable[[], object]) -> None: ...
+
+    def verify_running(self) -> None: ...
+
+    def request_successor(self) -> None: ...
+
+
+class AgentEnvironment(NamedTuple):
+    """The clock, the threads and the random numbers, which the simulator replaces."""
+
+    read_seconds: Callable[[], float] = read_node_seconds
+    run_blocking: Callable[..., Awaitable[Any]] = asyncio.to_thread
+    rng: random.Random = random.SystemRandom()
+
+
 class ManifestAgent:
     """Belongs to one driver. When the overlay changes, it requests that driver's successor."""
 
-    def __init__(self, driver: NodeDriver, trials: OverlayTrials) -> None:
+    def __init__(self, driver: AgentDriver, trials: OverlayTrials, environment: AgentEnvironment | None = None) -> None:
+        self._read_seconds, self._run_blocking, self._rng = environment or AgentEnvironment()
         self._driver = driver
         self._trials = trials
         self._control = driver.node.control
         self._distributor = self._control.distributor
-        self._start_seconds = read_node_seconds()
+        self._start_seconds = self._read_seconds()
         self._first_link_rounds = inf
         self._stored_manifest = trials.files.read_manifest()
         self._seen_manifest: SignedManifest | None = None
@@ -65,15 +90,19 @@ class ManifestAgent:
     async def run_until_stopped(self) -> None:
         """Follow the node's latest manifest."""
         while not self._driver.stopped.done():
-            try:
-                await self._follow_manifest()
-            except OSError as error:
-                self._record_failure(f"cannot write the published files: {error}")
-            self._update_status()
-            if self._needs_restart:
-                self._driver.request_successor()
+            await self.poll_manifest()
             interval_seconds = AGENT.poll_interval_rounds * self._driver.config.fleet.round_seconds
             await asyncio.wait([self._driver.stopped], timeout=interval_seconds)
+
+    async def poll_manifest(self) -> None:
+        """Take the step that is due toward the latest manifest."""
+        try:
+            await self._follow_manifest()
+        except OSError as error:
+            self._record_failure(f"cannot write the published files: {error}")
+        self._update_status()
+        if self._needs_restart:
+            self._driver.request_successor()
 
     async def add_document(self, document: bytes) -> None:
         """Store and spread a manifest. Raise `InputError` if it is forged, and `ConflictError` if it is older."""
@@ -85,7 +114,7 @@ class ManifestAgent:
         except OSError as error:
             raise select_error_type(error)(f"cannot store the manifest: {error}") from error
         self._driver.verify_running()
-        self._driver.update_node(lambda: self._control.add_manifest(manifest, read_node_seconds()))
+        self._driver.update_node(lambda: self._control.add_manifest(manifest, self._read_seconds()))
         self._update_status()
 
     def list_files(self) -> list[Blob]:
@@ -101,18 +130,18 @@ class ManifestAgent:
             for index, start in enumerate(range(0, len(data), BLOCK_BYTES), first_index):
                 if index >= blob.stored_count:
                     blob.append_block(data[start : start + BLOCK_BYTES])
-            await asyncio.to_thread(self._trials.files.sync_blob, blob.info)
+            await self._run_blocking(self._trials.files.sync_blob, blob.info)
         except ValueError as error:
             raise InputError(str(error)) from error
         except OSError as error:
             raise select_error_type(error)(f"cannot store file {file_id}: {error}") from error
 
     def _get_age_rounds(self) -> float:
-        return (read_node_seconds() - self._start_seconds) / self._driver.config.fleet.round_seconds
+        return (self._read_seconds() - self._start_seconds) / self._driver.config.fleet.round_seconds
 
     async def _follow_manifest(self) -> None:
         state, manifest = self._trials.state, self._distributor.manifest
-        if self._first_link_rounds == inf and self._control.has_live_peers(read_node_seconds()):
+        if self._first_link_rounds == inf and self._control.has_live_peers(self._read_seconds()):
             self._first_link_rounds = self._get_age_rounds()
         if manifest and manifest is not self._seen_manifest:
             await self._prepare_manifest(manifest)
@@ -123,7 +152,7 @@ class ManifestAgent:
                 await self._apply_manifest(manifest)
             except ValueError as error:
                 self._record_failure(str(error))
-        elif state.applied and state.applied.is_promoted and self._driver.node.get_status(read_node_seconds()).rollout:
+        elif state.applied and state.applied.is_promoted and self._driver.node.get_status(self._read_seconds()).rollout:
             self._driver.update_node(self._driver.node.finish_rollout)
 
     def _is_unapplied(self, manifest: SignedManifest) -> bool:
@@ -136,21 +165,21 @@ class ManifestAgent:
     async def _store_manifest(self, manifest: SignedManifest) -> None:
         async with self._store_lock:
             if self._stored_manifest is None or self._stored_manifest.header < manifest.header:
-                await asyncio.to_thread(self._trials.files.write_manifest, manifest)
+                await self._run_blocking(self._trials.files.write_manifest, manifest)
                 self._stored_manifest = manifest
 
     async def _prepare_manifest(self, manifest: SignedManifest) -> None:
         await self._store_manifest(manifest)
         if missing := [blob for blob in self.list_files() if not blob.is_complete]:
             infos = [blob.info for blob in missing]
-            await asyncio.to_thread(self._trials.files.import_files, infos, self._list_weights_paths())
+            await self._run_blocking(self._trials.files.import_files, infos, self._list_weights_paths())
             for blob in missing:
                 blob.verify_blocks()
         if self._trials.state.trial is None:
             self._trials.files.delete_unused_files(self._distributor.list_blobs(), self._list_weights_paths())
         self._seen_manifest, self._failure, self._progress = manifest, None, None
         self._handover_deadline = self._get_age_rounds() + AGENT.handover_timeout_rounds
-        self._apply_rounds = self._get_age_rounds() + random.uniform(0, AGENT.max_stagger_rounds)
+        self._apply_rounds = self._get_age_rounds() + self._rng.uniform(0, AGENT.max_stagger_rounds)
 
     def _list_weights_paths(self) -> list[Path]:
         config, applied = self._driver.config, self._trials.state.applied
@@ -165,23 +194,23 @@ class ManifestAgent:
     async def _judge_trial(self, had_links: bool) -> None:
         applied, has_links = self._trials.state.applied, self._first_link_rounds < inf
         assert applied is not None
-        if (has_links or not had_links) and self._driver.node.get_status(read_node_seconds()).counters.get("commits"):
-            await asyncio.to_thread(self._trials.accept_overlay, applied)
+        if (has_links or not had_links) and self._driver.node.get_status(self._read_seconds()).counters.get("commits"):
+            await self._run_blocking(self._trials.accept_overlay, applied)
         elif had_links and not has_links and self._get_age_rounds() > AGENT.trial_timeout_rounds:
             reason = f"no link was up for {AGENT.trial_timeout_rounds:g} rounds under it"
-            await asyncio.to_thread(self._trials.revert_trial, reason, True)
+            await self._run_blocking(self._trials.revert_trial, reason, True)
             self._needs_restart = True
 
     async def _is_attempt_due(self, manifest: SignedManifest) -> bool:
         age_rounds, rejection = self._get_age_rounds(), self._trials.state.rejection
         if rejection and rejection.manifest_id == manifest.header.encode_id():
             if rejection.is_cut_off and not rejection.is_final and self._is_relinked(rejection.attempt_count):
-                await asyncio.to_thread(self._trials.finalize_rejection)
+                await self._run_blocking(self._trials.finalize_rejection)
                 return False
             if rejection.is_final or age_rounds < AGENT.retry_interval_rounds * 2 ** (rejection.attempt_count - 1):
                 return False
         is_handed_over = age_rounds >= self._handover_deadline or not self._control.has_lagging_peers(
-            read_node_seconds()
+            self._read_seconds()
         )
         return age_rounds >= self._apply_rounds and is_handed_over
 
@@ -191,25 +220,25 @@ class ManifestAgent:
 
     async def _apply_manifest(self, manifest: SignedManifest) -> None:
         trials, config = self._trials, self._driver.config
-        overlay, infos = build_overlay(manifest, await asyncio.to_thread(trials.load_config, None))
+        overlay, infos = build_overlay(manifest, await self._run_blocking(trials.load_config, None))
         if manifest is not self._distributor.manifest:
             return
         blobs = [self._distributor.transfer.get_blob(info) for info in infos]
         if not all(blob.is_complete for blob in blobs):
             fraction = sum(blob.stored_count for blob in blobs) / sum(info.block_count for info in infos)
             self._progress = self._distributor.transfer.write_error or f"{fraction:.0%} of the weights have arrived"
-            self._apply_rounds = self._get_age_rounds() + random.uniform(0, AGENT.max_stagger_rounds)
+            self._apply_rounds = self._get_age_rounds() + self._rng.uniform(0, AGENT.max_stagger_rounds)
             return
         for blob in blobs:
-            await asyncio.to_thread(trials.files.write_weights_file, blob.info, blob.iterate_content())
+            await self._run_blocking(trials.files.write_weights_file, blob.info, blob.iterate_content())
         importlib.invalidate_caches()  # A missing factory may have been installed since the last attempt.
         revision = manifest.decode_content().get_revision(config.id)
-        if not await asyncio.to_thread(trials.verify_overlay, overlay, revision, config):
-            await asyncio.to_thread(trials.accept_overlay, overlay)
+        if not await self._run_blocking(trials.verify_overlay, overlay, revision, config):
+            await self._run_blocking(trials.accept_overlay, overlay)
         elif not self._driver.stopped.done():
             rejection = trials.state.rejection
             had_links = self._first_link_rounds < inf or bool(rejection and rejection.is_cut_off)
-            await asyncio.to_thread(trials.begin_trial, overlay, had_links)
+            await self._run_blocking(trials.begin_trial, overlay, had_links)
             logger.info("node %s reloads its configuration for manifest %d", config.id, overlay.version)
             self._needs_restart = True
         self._failure = self._progress = None

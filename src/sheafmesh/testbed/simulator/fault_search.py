@@ -27,6 +27,7 @@ from sheafmesh.testbed.simulator.log_invariants import LogInvariants
 from sheafmesh.testbed.simulator.observer import combine_observers
 from sheafmesh.testbed.simulator.operation_schedule import OperatedDeployment, Operations, draw_operations
 from sheafmesh.testbed.simulator.operator_client import Operator
+from sheafmesh.testbed.simulator.publisher import PublishedDeployment, Publisher
 from sheafmesh.testbed.simulator.recording import RecordingObserver
 from sheafmesh.testbed.simulator.runner import start_record
 from sheafmesh.testbed.simulator.seed_search import SeedResult, run_to_end
@@ -75,25 +76,38 @@ class _FaultObserver(RecordingObserver):
         return self._captured_round <= time < self._captured_round + 1
 
 
-def run_seed(seed: int, engine: str, overrides: Sequence[str] = (), has_operations: bool = True) -> SeedResult:
-    """Simulate the seed's schedule under `encoder.sync=engine`, with default settings except for `overrides`."""
+def run_seed(
+    seed: int, engine: str, overrides: Sequence[str] = (), has_operations: bool = True, has_publications: bool = False
+) -> SeedResult:
+    """Simulate the seed's schedule under `encoder.sync=engine`, with default settings except for `overrides`.
+
+    With `has_publications`, published manifests take the place of the other operations.
+    """
     result = SeedResult(seed)
     scenario = draw_scenario(seed)
     # Under gossip, neighbours with different encoders cannot link, so there are no rollouts.
     operations = draw_operations(scenario) if has_operations and engine == "log" else Operations()
-    deployment = OperatedDeployment(scenario, [f"encoder.sync={engine}", *overrides], operations)
-    result.coverage.update(f"operation.{kind}" for kind in operations.list_kinds())
+    overrides = [f"encoder.sync={engine}", *overrides]
     result.coverage.update(f"event.{event.kind}" for event in scenario.events)
     with tempfile.TemporaryDirectory() as directory:
-        output_directory = Path(directory)
+        output_directory = Path(directory, "record")
+        published = PublishedDeployment(scenario, overrides, Path(directory)) if has_publications else None
+        deployment = published or OperatedDeployment(scenario, overrides, operations)
+        result.coverage.update(
+            f"operation.{kind}" for kind in (published.kinds if published else operations.list_kinds())
+        )
+        operations = deployment.operations
         start_record(deployment, "fault-schedule", output_directory)
         recording, serving = _FaultObserver(deployment, output_directory, result), ServingInvariants()
         log = LogInvariants(deployment, deployment.list_fleets()) if engine == "log" else None
         operator = Operator(deployment)
-        observer = combine_observers(recording, serving, operator, *([log] if log else []))
+        publisher = Publisher(published, operator.acknowledgement_times) if published else None
+        observer = combine_observers(recording, serving, operator, *filter(None, (log, publisher)))
         simulation = Simulation(deployment, observer, timing=ErraticTiming(deployment.scenario.parameter_count))
         link_faults = inject_faults(simulation, scenario)
         operator.schedule_operations(simulation)
+        if publisher:
+            publisher.simulation = simulation
         if not run_to_end(simulation, recording, result):
             return result
         result.failures += serving.failures + operator.failures
@@ -104,6 +118,9 @@ def run_seed(seed: int, engine: str, overrides: Sequence[str] = (), has_operatio
         revoked_nodes = {operations.revocation.node} if operations.revocation else set()
         waiting_nodes = peerless_nodes - operations.discovering_nodes | revoked_nodes
         change_times = operations.rollout.install_times if operations.rollout else ()
+        if publisher:
+            result.failures += publisher.failures
+            change_times, link_faults = publisher.change_times, link_faults + publisher.list_faults()
         run = Run([output_directory], waiting_nodes, change_times, recording.interrupted_commits)
         _check_run(
             run, link_faults + list_faults(run) + operations.list_faults(operator.acknowledgement_times), log, result

@@ -112,12 +112,12 @@ class Host:
 
     def get_status(self) -> NodeStatus | None:
         """Return the node's status, or None if it is down or paused."""
-        return self.node.get_status(self._read_clock()) if self.node and not self.is_paused else None
+        return self.node.get_status(self.read_clock()) if self.node and not self.is_paused else None
 
     def is_answering_in_sync(self) -> bool:
         """Return whether an answer would now have `encoders_in_sync`."""
         served = self.node.served if self.node and not self.is_paused else None
-        return served is not None and served.is_in_sync_at(self._read_clock())
+        return served is not None and served.is_in_sync_at(self.read_clock())
 
     def start_process(self) -> None:
         """Boot from the disk, unless the process is running."""
@@ -129,7 +129,7 @@ class Host:
         self.config = deployment.build_node_config(self.index)
         config = deployment.build_node_config(self.index, deployment.build_peers(self.index, time, format_address))
         identity, checkpoint = deployment.get_identity(self.index), self.store.load_checkpoint()
-        boot_id, now = self._rng.randbytes(8), self._read_clock()
+        boot_id, now = self._rng.randbytes(8), self.read_clock()
         self.node = Node(
             config,
             identity,
@@ -251,7 +251,8 @@ class Host:
         if len(self._backlog) < SOCKET_BUFFER_DATAGRAMS:
             self._run_step(deliver_datagram)
 
-    def _read_clock(self) -> float:
+    def read_clock(self) -> float:
+        """Return the monotonic seconds that the process sees."""
         self._now = max(self._now, self._origin_seconds + self._environment.time * self._seconds_per_round)
         return self._now
 
@@ -267,7 +268,7 @@ class Host:
         if self.is_paused:
             self._backlog.append(step)
             return
-        self._read_clock()
+        self.read_clock()
         try:
             step(self.node)
             if self.node is not None:  # The step may have stopped the process.

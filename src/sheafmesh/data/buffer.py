@@ -2,6 +2,7 @@
 
 import hashlib
 from bisect import bisect_right
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -13,9 +14,11 @@ from sheafmesh.data.clusters import SceneClusters, estimate_scene_count, find_sc
 from sheafmesh.data.column import Column
 from sheafmesh.data.duplicates import Digests, find_copied_rows, rank_rows
 from sheafmesh.data.held_out import HeldOutState, Sequences
+from sheafmesh.data.normalization import compute_input_statistics
 from sheafmesh.data.reading_sets import ReadingSet
 from sheafmesh.data.scenes import Indices, find_first_rows, find_scenes
 from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE, compute_row_digests, compute_sketches
+from sheafmesh.data.units import find_outdated_readings, remove_readings
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
@@ -59,6 +62,7 @@ class _SensorIndex:
         self.distinct_count = self.uncounted_row_count = 0
         self.clusters = SceneClusters()
         self.reading_set: ReadingSet | None = None
+        self.is_outdated = np.zeros(0, np.bool_)  # Of all buffered rows, while `SampleBuffer._rows` is set.
 
     def find_present_rows(self) -> NDArray[np.bool_]:
         return np.asarray(~np.isnan(self.sketches.values[:, :1]).all(axis=1))
@@ -95,6 +99,7 @@ class SampleBuffer:
         """Return the rows that train. It is the same object until samples are added."""
         if self._rows is None:
             self._evict_rows()
+            self._mark_outdated_readings()
             self._rows = self._select_training_rows()
         return self._rows
 
@@ -124,7 +129,7 @@ class SampleBuffer:
         """Return the number of labelled readings of `sensor`, in which all repeats of a scene count once."""
         self.get_rows()
         index = self._indexes[sensor]
-        rows = np.flatnonzero(index.find_present_rows())
+        rows = np.flatnonzero(index.find_present_rows() & ~index.is_outdated)
         if index.uncounted_row_count > RECOUNT_FRACTION * len(rows):
             sketches = index.sketches.values[rows]
             index.clusters = find_scene_clusters(sketches, self._label_sketches.values[rows])
@@ -217,6 +222,13 @@ class SampleBuffer:
             self._keep_rows(kept)
         self._scenes = scenes[kept]
 
+    def _mark_outdated_readings(self) -> None:
+        for sensor, index in self._indexes.items():
+            compute_statistics = partial(compute_input_statistics, self._config, sensor, self._columns[sensor].values)
+            is_outdated = find_outdated_readings(index.sketches.values, self._label_sketches.values, compute_statistics)
+            index.uncounted_row_count += abs(int(is_outdated.sum()) - int(index.is_outdated.sum()))
+            index.is_outdated = is_outdated
+
     def _select_training_rows(self) -> TrainingRows:
         keys = self._reading_digests.values + self._occurrences.values * retention.GOLDEN_INCREMENT
         groups = self._scenes
@@ -230,11 +242,17 @@ class SampleBuffer:
         sketches = [index.sketches.values for index in self._indexes.values()]
         is_copy = find_copied_rows(self._reading_digests.values, self._label_digests.values, samples, sketches)
         ranks = retention.rank_proportionally(2 * groups + is_copy, self._label_digests.values, keys)
-        kept = np.flatnonzero((ranks < MAX_SCENE_ROWS) & ~is_copy)
+        is_current = np.any([item.find_present_rows() & ~item.is_outdated for item in self._indexes.values()], axis=0)
+        kept = np.flatnonzero((ranks < MAX_SCENE_ROWS) & ~is_copy & is_current)
         samples = samples if len(kept) == len(ranks) else samples.select_rows(kept)
         scenes = find_first_rows(self._scenes[kept])
         counts = self.added_row_count, self._replaced_row_count
         sketches = sketches if len(kept) == len(ranks) else [values[kept] for values in sketches]
+        for position, (sensor, index) in enumerate(self._indexes.items()):
+            if (is_outdated := index.is_outdated[kept]).any():
+                readings = remove_readings(samples.inputs[sensor], is_outdated)
+                samples = SampleBatch({**samples.inputs, sensor: readings}, samples.labels)
+                sketches[position] = remove_readings(sketches[position], is_outdated)
         copy_counts = np.bincount(find_first_rows(self._reading_digests.values)[is_copy], minlength=len(keys))[kept]
         sequences, evicted_row_count = self._sequences.values[kept], counts[0] - counts[1] - len(keys)
         self.held_out = self.held_out.update_rows(sequences, keys[kept], evicted_row_count)

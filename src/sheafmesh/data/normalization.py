@@ -54,26 +54,14 @@ def fit_input_state(
 
     The state is None if the readings reach the encoder unchanged. The flags are those of `frames.choose_frame`.
     """
-    definition = config.fleet.encoders[sensor]
-    scaling, input_shape = definition.get_scaling(), definition.input_shape
+    scaling = config.fleet.encoders[sensor].get_scaling()
     scale_state = None if scaling.scale == 1 else encode_scale(scaling.scale)
     if state is not None and scale_state is not None and np.array_equal(state, scale_state):
         scale_state = state
     if not scaling.is_normalized:
         return scale_state
-    rows, inputs = _sample_inputs(
-        InputStage(config, sensor),
-        samples.inputs[sensor],
-        np.arange(len(samples)) if rows is None else rows,
-        has_variable_length(config, sensor),
-        input_shape,
-    )
-    if scaling.raw_columns and len(rows):
-        inputs = inputs[..., list_normalized_columns(definition)]
-        input_shape = (*input_shape[:-1], inputs.shape[-1])
-    values = _thin_values(inputs.numpy(), frames.list_feature_axes(input_shape)).astype(np.float64)
-    is_usable = find_usable_readings(values, input_shape[0] == VARIABLE_LENGTH)
-    rows, values = rows[is_usable], values[is_usable]
+    rows = np.arange(len(samples)) if rows is None else rows
+    rows, values, input_shape = _sample_values(config, sensor, samples.inputs[sensor], rows)
     if not len(values):
         return state
     get_targets = partial(_compute_targets, config, samples.labels, rows)
@@ -85,6 +73,31 @@ def fit_input_state(
         return scale_state
     state = frame.encode_state()
     return state if scaling.scale == 1 else np.concatenate([state, np.full_like(state[:1], scaling.scale)])
+
+
+def compute_input_statistics(
+    config: NodeConfig, sensor: str, readings: Readings, rows: NDArray[np.intp]
+) -> Statistics | None:
+    """Return the statistics behind a frame for `rows`, or None if the sensor has no frame or no usable reading."""
+    if not config.fleet.encoders[sensor].get_scaling().is_normalized:
+        return None
+    _, values, input_shape = _sample_values(config, sensor, readings, rows)
+    return frames.choose_statistics(values, input_shape) if len(values) else None
+
+
+def _sample_values(
+    config: NodeConfig, sensor: str, readings: Readings, rows: NDArray[np.intp]
+) -> tuple[NDArray[np.intp], Float64Array, Sequence[int]]:
+    """Return some usable `rows`, some of their values that are normalised, and the shape of all those of a row."""
+    definition = config.fleet.encoders[sensor]
+    input_shape, stage = definition.input_shape, InputStage(config, sensor)
+    rows, inputs = _sample_inputs(stage, readings, rows, has_variable_length(config, sensor), input_shape)
+    if definition.get_scaling().raw_columns and len(rows):
+        inputs = inputs[..., list_normalized_columns(definition)]
+        input_shape = (*input_shape[:-1], inputs.shape[-1])
+    values = _thin_values(inputs.numpy(), frames.list_feature_axes(input_shape)).astype(np.float64)
+    is_usable = find_usable_readings(values, input_shape[0] == VARIABLE_LENGTH)
+    return rows[is_usable], values[is_usable], input_shape
 
 
 def _refine_statistics(

@@ -50,6 +50,7 @@ class SceneParameters:
     noise_quantile: float = 0.85
     min_resting_row_count: int = 256
     min_stationary_row_count: int = 1_024
+    stop_split_count: int = 2  # Such a run may consist of 2 to this power stops.
 
 
 PARAMETERS = SceneParameters()
@@ -164,9 +165,25 @@ def _mark_resting_runs(points: Matrix, labels: Matrix, peaks: Indices) -> None:
             if (
                 variance < PARAMETERS.max_variance_ratio * other_variance
                 and smooth_variance < PARAMETERS.constant_variance_ratio * other_variance
-                and (is_stationary or _are_labels_independent(points[run], labels[run]))
             ):
-                peaks[run] = run.start
+                residuals = _subtract_stop_means(points[run], labels[run], PARAMETERS.stop_split_count * is_stationary)
+                is_constant = residuals.var(axis=0).sum() < PARAMETERS.constant_variance_ratio * other_variance
+                if (is_stationary and is_constant) or _are_labels_independent(points[run], residuals):
+                    peaks[run] = run.start
+
+
+def _subtract_stop_means(points: Matrix, labels: Matrix, split_count: int) -> Matrix:
+    """Return `labels` less their mean in each part that `split_count` bisections of `points` leave.
+
+    The readings of a few stops explain none of that. Those of a road in a smaller unit still do.
+    """
+    residuals: Matrix = labels - labels.mean(axis=0)
+    if split_count:
+        points = points - points.mean(axis=0)
+        is_above = points @ np.linalg.svd(points.T @ residuals, full_matrices=False)[0][:, 0] > 0
+        for part in filter(np.any, (is_above, ~is_above)):
+            residuals[part] = _subtract_stop_means(points[part], labels[part], split_count - 1)
+    return residuals
 
 
 def _list_resting_runs(values: Matrix) -> Iterator[slice]:

@@ -1,0 +1,109 @@
+"""A sensor whose unit or origin changes while its earlier readings are still stored."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.config import EncoderDefinition
+from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.data.readings import find_usable_readings
+from sheafmesh.data.scenes import find_scenes
+from sheafmesh.data.units import remove_readings
+from sheafmesh.model.encoders import create_initial_weights
+from sheafmesh.model.trainer import Trainer
+from sheafmesh.storage.ragged import build_ragged
+from sheafmesh.storage.types import SampleBatch
+from sheafmesh.testbed.scoring import score_model
+from tests.data.support import build_config
+
+CONFIG = replace(build_config((2,)), beam_count=32)
+UNIT_CHANGES = [(0.02, 0), (1e-6, 0), (1000, 0), (1, 30), (1e-4, 48)]
+
+
+def draw_samples(row_count, seed, factor=1, offset=0):
+    positions = np.random.default_rng(seed).uniform((-1, 0.5), (1, 1), (row_count, 2))
+    beams = (np.arctan2(positions[:, 1], positions[:, 0]) / np.pi * 32).astype(int)
+    return SampleBatch({"sensor": positions * factor + offset}, {"beam": np.eye(32, dtype=np.float32)[beams]})
+
+
+def list_training_sequences(*batches):
+    buffer = SampleBuffer(CONFIG)
+    for batch in batches:
+        buffer.add_samples(batch)
+        buffer.get_rows()
+    return buffer.get_rows().sequences
+
+
+@pytest.mark.parametrize(("factor", "offset"), UNIT_CHANGES)
+def test_node_scores_as_well_as_one_that_only_knows_the_new_unit(factor, offset):
+    encoders, scores = {"sensor": create_initial_weights(CONFIG.fleet, "sensor")}, []
+    for earlier_batches in ([draw_samples(1000, 0)], []):
+        trainer, private = Trainer(CONFIG, 0), {}
+        for batch in (*earlier_batches, draw_samples(150, 1, factor, offset)):
+            trainer.add_samples(batch)
+            private = (model := trainer.train_round(encoders, private, None).model).private
+        scores.append(score_model(CONFIG, model, draw_samples(1000, 2, factor, offset)).points)
+
+    assert scores[0] > scores[1] - 5 > 65
+
+
+@pytest.mark.parametrize(("factor", "offset"), UNIT_CHANGES)
+def test_readings_train_again_when_their_unit_returns(factor, offset):
+    batches = draw_samples(600, 0), draw_samples(200, 1, factor, offset), draw_samples(10, 2)
+
+    assert list_training_sequences(*batches[:2]).min() >= 595
+    assert np.isin(np.arange(595), list_training_sequences(*batches)).all()
+
+
+@pytest.mark.parametrize("label_kind", ["random", "constant", "two_beams"])
+@pytest.mark.parametrize(("factor", "offset"), UNIT_CHANGES)
+def test_glitch_or_stop_displaces_no_reading(factor, offset, label_kind):
+    readings = draw_samples(200, 1, factor, offset).inputs["sensor"]
+    beams = {
+        "random": np.random.default_rng(2).integers(32, size=200),
+        "constant": np.full(200, 7),
+        "two_beams": 7 + (readings[:, 0] > offset),
+    }[label_kind]
+    other = SampleBatch({"sensor": readings}, {"beam": np.eye(32, dtype=np.float32)[beams]})
+
+    assert np.isin(np.arange(590), list_training_sequences(draw_samples(600, 0), other)).all()
+
+
+@pytest.mark.parametrize(("factor", "offset"), [(0.25, 0), (4, 0), (1, 2)])
+def test_shift_that_one_frame_resolves_displaces_no_reading(factor, offset):
+    assert len(list_training_sequences(draw_samples(600, 0), draw_samples(200, 1, factor, offset))) == 800
+
+
+def test_other_sensor_keeps_its_readings_and_its_sample_count():
+    encoders = {**CONFIG.fleet.encoders, "other": EncoderDefinition(input_shape=(2,))}
+    buffer = SampleBuffer(replace(CONFIG, fleet=replace(CONFIG.fleet, encoders=encoders), sensors=tuple(encoders)))
+    for row_count, seed, factor in ((600, 0, 1), (200, 1, 0.01)):
+        batch = draw_samples(row_count, seed)
+        readings = batch.inputs["sensor"]
+        buffer.add_samples(SampleBatch({"sensor": factor * readings, "other": readings}, batch.labels))
+        buffer.count_distinct_samples("sensor")
+
+    assert [find_usable_readings(buffer.samples.inputs[sensor]).sum() for sensor in encoders] == [200, 800]
+    assert buffer.count_distinct_samples("sensor") <= 200 < buffer.count_distinct_samples("other")
+
+
+@pytest.mark.parametrize(
+    "readings", [np.ones((3, 4, 2), np.uint8), build_ragged([np.ones((4, 2)), *np.ones((2, 3, 2))])]
+)
+def test_removed_readings_are_missing(readings):
+    remaining = remove_readings(readings, np.array([False, True, False]))
+
+    assert find_usable_readings(remaining).tolist() == [True, False, True]
+
+
+@pytest.mark.parametrize("row_count", [1500, 6000])
+def test_road_in_a_smaller_unit_is_no_single_scene(row_count):
+    earlier, later = draw_samples(1200, 0, 20), draw_samples(row_count, 1, 1, 12)
+    powers = np.exp(-np.square(np.arange(32) - earlier.labels["beam"].argmax(axis=1, keepdims=True)) / 12)
+    readings = np.concatenate([earlier.inputs["sensor"], later.inputs["sensor"]])
+
+    scenes = find_scenes(
+        np.arange(len(readings), dtype=np.uint64), [readings], np.concatenate([powers, later.labels["beam"]])
+    )
+
+    assert len(np.unique(scenes)) == len(readings)

@@ -55,6 +55,11 @@ cost is that a slower harm is left to the operator's order.
 
 **A wrong guess.** Votes seemed too weak to revert 14 holders. In fact the builder computed an entry's checks and did not store them, so no vote had ever run.
 
+## Deletion counts
+
+No hop checked a survey's deleted labels or its holders' reports, although a deleted weight restarts the schedule and erases weights. They now have the same
+limits as stored labels. A wrong count within those limits is a deletion that the holder could have made, and is believed.
+
 ## Two holders
 
 Two different digests have no majority. Following the sequencer is the original bug, and stopping the log would let one faulty node stop the other. So both keep their
@@ -72,10 +77,6 @@ against 12, 11 and 11 under 0.4.0. The cause of that round is not known.
 
 ## Open
 
-- **Fault seed 143 fails `convergence`.** One of two camera holders is quarantined while the other is wiped. A likely cause is that the quarantined one appends
-  no entry, so the wiped one cannot finish catching up. Empty entries from a quarantined holder may fix it. The other 31 seeds of 8 modulo 9 up to 287 pass.
-- **Fault seed 700165 failed `replica` at ed362c3f:** two nodes served different weights for one entry, with no faulty node. It passed in one later run. The cause was
-  not found, so the bug may only be hidden.
 - Each `district` case has one seed. A faulty rooftop costs 0.8 to 0.9 points, so other seeds may exceed 1.
 - The four alert rules have not run in Prometheus.
 

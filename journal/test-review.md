@@ -467,7 +467,7 @@ No second reader has checked these.
 
 | test | change |
 | --- | --- |
-| Seed 995, `local-added_task`, `test_disk_age_is_known_...[30-False]`, and the last assertions of three tests of restored and wiped nodes | **Weaker:** they passed in 0.4.0, and are now expected failures of open bugs. |
+| Seed 995, `local-added_task`, and the last assertions of three tests of restored and wiped nodes | **Weaker:** they passed in 0.4.0, and are now expected failures of open bugs. |
 | `test_wrong_model_in_a_single_round_is_found` | The planted bug also reverses the members' weights, and removes the kernel heads. |
 | `test_linked_node_learns_a_class_that_arrives_later` | A member with half of the weight replaces the blend. |
 | `test_record_depends_on_the_seed_and_not_on_the_worker_count` | The new table of file bytes may be empty. |

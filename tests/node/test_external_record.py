@@ -118,19 +118,37 @@ def test_cut_off_node_catches_up_first_if_it_reaches_a_later_log_before_the_time
     assert not any(list_served_models(simulation, host, 38))
 
 
-@pytest.mark.parametrize(
-    ("downtime_rounds", "is_current"),
-    [
-        (1, True),
-        pytest.param(
-            30,
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-outdated-pair-serves-early.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_cut_off_nodes_keep_serving_if_they_reach_a_later_log_after_the_timeout(node_count):
+    simulation = create_line(["radar"] * (1 + node_count))
+    _, *hosts = simulation.hosts.values()
+    simulation.run_until(4.8)
+    for host in hosts:
+        host.kill_process()
+    cut_link(simulation, 0, 1)
+    simulation.run_until(16.1)
+    for host in hosts:
+        host.start_process()
+    simulation.run_until(16.1 + TIMEOUT_ROUNDS)
+    simulation.blocked_links = set()
+    assert all(list_served_models(simulation, hosts[0], 28))
+    assert hosts[0].get_status().encoders["radar"].is_in_sync
+
+
+def test_outdated_nodes_that_reach_the_fleet_only_through_each_other_catch_up_first():
+    simulation = create_line(["radar"] * 5, sample_count=48)
+    _, *hosts = simulation.hosts.values()
+    simulation.run_until(4.8)
+    for host in hosts:
+        host.kill_process()
+    simulation.run_until(30)
+    entry_index = simulation.hosts[0].get_status().encoders["radar"].entry_index
+    for host in hosts:
+        host.start_process()
+    assert min(wait_until_ready(simulation, hosts, 12)) >= entry_index
+
+
+@pytest.mark.parametrize(("downtime_rounds", "is_current"), [(1, True), (30, False)])
 def test_disk_age_is_known_while_mesh_time_leads_every_wall_clock(downtime_rounds, is_current):
     simulation = create_line(["radar"] * 3)
     hosts = [simulation.hosts[1], simulation.hosts[2]]

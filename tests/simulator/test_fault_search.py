@@ -92,6 +92,11 @@ def test_fault_schedule_with_operations_breaks_no_promise(seed):
     assert not result.failures, result.format_failures()
 
 
+def test_wiped_holder_converges_with_a_quarantined_one():
+    result = run_seed(143, "log")
+    assert not result.failures, result.format_failures()
+
+
 def test_errors_on_rows_that_the_encoder_has_not_memorised_are_no_rotation():
     result = run_seed(90482, "log")
     assert not result.failures, result.format_failures()

@@ -276,8 +276,9 @@ class Readiness:
             for sensor in sensors
             if is_fleet_connected or Subject(sensor) in attested
         }
+        is_timed_out = now >= self._boot_seconds + self._timeout_seconds
         for sensor in sensors:
-            if attestation := self._reports.get_live_attestation(Subject(sensor), time):
+            if not is_timed_out and (attestation := self._reports.get_live_attestation(Subject(sensor), time)):
                 served_index = self._committed_statuses[sensor].entry_index or 0
                 self._is_cut_off &= served_index >= attestation.value - READINESS.max_lag_entries
             if self._states[sensor] is EncoderState.PROVISIONAL and self._is_superseded(sensor, attested, now):
@@ -394,7 +395,12 @@ class Readiness:
         return status.is_in_sync and served_index >= min_index
 
     def _is_outage_shared(self, now: float) -> bool:
-        """Return whether the neighbours have reported, and know of no verified holder and of no later entries."""
+        """Return whether the neighbours have reported, and know of no verified holder and of no later entries.
+
+        Clocks that have resumed at their disks' last round show no outage. Those nodes wait for the fleet's time.
+        """
+        if self._clock.get_time(self._boot_seconds) <= (self._stored_round or 0) + READINESS.max_downtime_rounds:
+            return False
         elapsed_rounds = (now - self._boot_seconds) / self._config.fleet.round_seconds
         if not (self._is_disk_servable and READINESS.contact_rounds <= elapsed_rounds < READINESS.timeout_rounds):
             return False

@@ -1,10 +1,14 @@
 import dataclasses
 
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.sync import outer
 from sheafmesh.sync.engine import Fault
 from sheafmesh.sync.log import builder
+from sheafmesh.sync.log.deletions import Deletion
+from sheafmesh.sync.log.labels import DeletedLabels
+from sheafmesh.sync.log.ledger import Credit
 from sheafmesh.sync.log.messages import Complaint
 from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.sync.log.tally import Revert
@@ -180,3 +184,48 @@ def test_trace_names_the_holder_whose_own_check_misses_its_negated_updates():
     del sequencer._choose_revert
     run_round(simulation, 22)
     assert get_faults(simulation) == {faulty_index: Fault.OPPOSED_SUM}
+
+
+def test_wiped_holder_catches_up_with_a_quarantined_one_and_becomes_the_sequencer():
+    event = {"kind": "faulty_compute", "round_range": [4, 60], "targets": ["n"], "factor": 30, "role": "holder"}
+    simulation = create_fleet(2, "line", event=[event | {"fraction": 0.5}])
+    run_round(simulation, 10)
+    (faulty_index,) = get_faults(simulation)
+    old_head, host = get_relay(simulation, faulty_index).state.position.head, simulation.hosts[1 - faulty_index]
+    host.replace_disk()
+    simulation.run_until(24)
+    digest = get_holder(simulation, faulty_index)._weights.trained.replica.digest
+    run_round(simulation, 28)
+    assert get_holder(simulation, faulty_index)._weights.trained.replica.digest == digest
+    host.start_process()
+    run_round(simulation, 38)
+    assert list(get_faults(simulation)) == [faulty_index]
+    assert host.node.served is not None
+    assert get_holder(simulation, host.index)._follower.chain.has_ancestor(old_head.id)
+    assert {(item.sequencer, item.is_in_sync) for item in get_encoder_statuses(simulation).values()} == {
+        (host.id, True)
+    }
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"deleted": DeletedLabels(weight=5000, label_count=10)},
+        {"deleted": DeletedLabels(weight=7, label_count=10**6)},
+        {"deleted": DeletedLabels(weight=7, label_count=10, pooled_count=1000)},
+        {"reports": (Credit(Deletion(2**20), present_count=10**6),)},
+        {"reports": (Credit(Deletion(2**20, 5, remaining_count=10**6), present_count=48),)},
+    ],
+)
+def test_survey_with_a_deletion_count_out_of_range_is_refused_and_erases_nothing(changes):
+    simulation = create_fleet(3, "line")
+    run_round(simulation, 6)
+    faulty_index = 2 if get_sequencer_index(simulation) == 0 else 0
+    contributor = get_holder(simulation, faulty_index)._contributor
+    summarize_labels = contributor.summarize_labels
+    contributor.summarize_labels = lambda *arguments: replace(summarize_labels(*arguments), **changes)
+    run_round(simulation, 11)
+    fields = get_relay(simulation, 1).state.position.head.fields
+    assert get_findings(simulation, 1).refused_peers == (simulation.hosts[faulty_index].id,)
+    assert fields.progress.retraining_round == 0
+    assert fields.ledger.get_credit(2**20) is fields.ledger.pool

@@ -1,8 +1,8 @@
 """When a node stops working on a log, because its own results have failed a check.
 
 Invariants:
-- A quarantined node sends no contribution and no vote, and appends no entry. It still relays entries, and sums
-  unless those are what failed.
+- A quarantined node sends no contribution and no vote, and appends only empty entries, with which it resigns. It
+  still relays entries, and sums unless those are what failed.
 - A quarantine ends by itself. One that follows soon after another is twice as long, so a lasting fault costs little.
 """
 

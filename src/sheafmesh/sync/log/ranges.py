@@ -8,6 +8,7 @@ import numpy as np
 from sheafmesh.data.buffer import MAX_BUFFERED_ROWS
 from sheafmesh.model.state import EncoderLayout, split_matrices
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.log.labels import DeletedLabels
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.sync.log.tally import decode_size
@@ -56,11 +57,20 @@ def find_sum_violation(size: float, weight: int, contributor_count: int, size_le
 def find_survey_violation(statistics: SubtreeStatistics) -> str | None:
     """Return which count of a survey its holders cannot have, or None."""
     labels, tally, holder_count = statistics.labels, statistics.tally, statistics.holder_count
-    max_weight = math.isqrt(_MAX_HOLDER_LABEL_COUNT) * holder_count
+    max_weight = math.ceil(math.sqrt(_MAX_HOLDER_LABEL_COUNT)) * holder_count
+    deleted = labels.deleted or DeletedLabels()
     limits = (
         ("label_count", labels.label_count, _MAX_HOLDER_LABEL_COUNT * holder_count),
         ("stored_weight", labels.stored_weight, max_weight),
         ("holder_weight", labels.holder_weight, max_weight),
+        ("spent_weight", labels.spent_weight, max_weight),
+        ("masked_weight", labels.masked_weight, max_weight),
+        ("deleted.weight", deleted.weight, max_weight),
+        ("deleted.label_count", deleted.label_count, _MAX_HOLDER_LABEL_COUNT * holder_count),
+        ("deleted.pooled_count", deleted.pooled_count, deleted.label_count),
+        ("report count", len(labels.reports), holder_count),
+        *(("present_count", item.present_count, _MAX_HOLDER_LABEL_COUNT) for item in labels.reports),
+        *(("remaining_count", item.deletion.remaining_count, _MAX_HOLDER_LABEL_COUNT) for item in labels.reports),
         ("digest count", sum(count for _, count in tally.digests.counts), tally.digests.voter_count),
         ("voter_count", max(tally.digests.voter_count, tally.votes.voter_count, tally.size_count), holder_count),
         ("worse_count", tally.votes.worse_count, tally.votes.voter_count),

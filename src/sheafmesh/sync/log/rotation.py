@@ -23,6 +23,7 @@ def compute_successor_score(position: FloodPosition, contributor_count: int, lab
     """Return the score of a holder whose subtree has these counts. The greatest in the statistics is the successor's.
 
     Labels draw the role toward the districts beyond the horizon. Their surveys arrive in bursts, which the
-    contributions of this round correct.
+    contributions of this round correct. Even a leaf is better than a resigning sequencer that takes no steps.
     """
-    return position.depth**2 * contributor_count * label_count * link_count
+    min_score = int(position.head.fields.is_resigning and not position.head.fields.weight)
+    return max(min_score, position.depth**2 * contributor_count * label_count * link_count)

@@ -37,7 +37,7 @@ class Sequencer:
 
     def get_timer(self) -> float:
         """Return when `append_if_due` next has work."""
-        append_time = max(self.election.append_time, self._relay.quarantine.end_time, self._replaced_until)
+        append_time = max(self.election.append_time, self._replaced_until)
         return append_time if self._relay.state.is_at_head else inf
 
     def restart_timeout(self, time: float) -> None:
@@ -113,13 +113,15 @@ class Sequencer:
         self._deferred_count = self._deferred_count + 1 if is_deferred else 0
         outage_entry_count = self._outage_entry_count
         is_outage = self._update_outage(statistics, total.weight if total else 0)
-        self._builder.is_outage = is_outage and role is Role.SEQUENCER
+        # No other holder may be able to append, so a quarantined one appends empty entries until it has a successor.
+        is_quarantined = relay.quarantine.get_fault(time) is not None
+        self._builder.is_outage = is_quarantined or (is_outage and role is Role.SEQUENCER)
         self._builder.revert = revert = self._choose_revert(statistics.tally, time) if role is Role.SEQUENCER else None
         if self._builder.is_outage or revert is not None:
             total = None
         has_outage_ended = not self._outage_entry_count and outage_entry_count < ELECTION.max_partition_timeout_rounds
         # One empty entry can come from a single lost survey.
-        self._builder.is_resigning = has_outage_ended and outage_entry_count > 1
+        self._builder.is_resigning = is_quarantined or (has_outage_ended and outage_entry_count > 1)
         digest = statistics.tally.digests.find_majority(position.head)
         self._builder.lead_entry_count = relay.rivals.take_missing_lead()
         build_entry = partial(self._builder.build_entry, position.head, digest, role is not Role.SEQUENCER)

@@ -26,6 +26,7 @@ class Network:
         self.draw_delays = lambda: [0.0]  # One extra delay for each copy of a datagram that arrives.
         self.path_delays = {}  # Replaces `draw_delays` for a sender id and a destination address.
         self.clock_error_seconds = 0.0  # Of the wall clock of each node that is started.
+        self.max_datagram_bytes = 1200  # Larger datagrams are dropped.
         self.history, self.sent_bytes = [], Counter()
         self._in_flight, self._boot_count = [], 0
 
@@ -44,7 +45,7 @@ class Network:
             self._in_flight = [item for item in self._in_flight if item[0] > self.now]
             ids_by_address = {self.addresses[node_id]: node_id for node_id in self.nodes}
             for sender, source, data, address in arrivals:
-                receiver = ids_by_address.get(address)
+                receiver = ids_by_address.get(address) if len(data) <= self.max_datagram_bytes else None
                 if receiver is not None and frozenset((sender, receiver)) not in self.blocked_pairs:
                     self.nodes[receiver].receive_datagram(data, self.now, self.relay_address or source)
             for node_id, node in self.nodes.items():

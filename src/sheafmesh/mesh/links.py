@@ -21,6 +21,7 @@ from sheafmesh.config import FleetDefinition, Peer
 from sheafmesh.mesh import wire
 from sheafmesh.mesh.clock import ClockState
 from sheafmesh.mesh.identity import Identity, LinkKeys, derive_link_keys, is_certified
+from sheafmesh.mesh.mtu import PathMtu
 from sheafmesh.mesh.paths import HELLO_TIMEOUT_ROUNDS, LINK_TIMEOUT_ROUNDS, Path
 from sheafmesh.mesh.refusals import RefusalError
 from sheafmesh.mesh.ticks import PeerClock, compute_max_age_rounds, compute_tick
@@ -82,6 +83,7 @@ class Link:
     peer_time: float = -inf
     peer_clock: PeerClock | None = None
     replay_windows: dict[bytes, ReplayWindow] = field(default_factory=dict)
+    mtu: PathMtu = field(default_factory=PathMtu)
 
 
 class Delivery(NamedTuple):

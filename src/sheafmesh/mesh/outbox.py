@@ -25,6 +25,7 @@ class Item(NamedTuple):
     frames: Sequence[wire.Frame]
     expiry: float
     has_introduction: bool = False
+    max_datagram_bytes: int = wire.MAX_DATAGRAM_BYTES  # Other items join its datagram up to this size.
 
     @property
     def byte_count(self) -> int:
@@ -132,7 +133,7 @@ class Outbox:
         first = self._remove_item(priority, 0)
         frames, byte_count = list(first.frames), self._overhead_bytes + first.byte_count
         for source in (priority, Priority.SHEAF):
-            limit_bytes = min(self._network_header_bytes + wire.MAX_DATAGRAM_BYTES, self.window.get_free_bytes(source))
+            limit_bytes = min(self._network_header_bytes + first.max_datagram_bytes, self.window.get_free_bytes(source))
             queue, index = self._queues[source], 0
             while index < min(len(queue), _COALESCE_SEARCH_LENGTH):
                 item = queue[index]

@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import count
 from math import floor
@@ -29,6 +29,7 @@ _ADDRESS_SEPARATOR = "@"
 # Files are paced at this multiple of their budget's mean rate, and take at most this share of the uplink.
 _FILE_RATE_FACTOR = 1.5
 _FILE_UPLINK_SHARE = 0.5
+_LINK_FRAME_TYPES = {wire.FrameType.PATH, wire.FrameType.ROOT, wire.FrameType.FRAGMENT, wire.FrameType.PADDING}
 
 
 class Transport:
@@ -97,7 +98,11 @@ class Transport:
             raise ValueError(f"a payload of {len(frame[1])} bytes exceeds {wire.MAX_PAYLOAD_BYTES}")
         link = self.link_table.links.get(peer_id)
         if link is not None and link.keys is not None and self.is_exchanging(now):
-            outbox.enqueue_item(Item(peer_id, (frame,), self._clock.get_seconds(expiry_time)), priority)
+            expiry_seconds = self._clock.get_seconds(expiry_time)
+            for part in link.mtu.split_frame(frame):
+                outbox.enqueue_item(
+                    Item(peer_id, (part,), expiry_seconds, False, link.mtu.max_datagram_bytes), priority
+                )
 
     def receive_frames(
         self, data: bytes, now: float, source_address: str | None = None
@@ -129,10 +134,20 @@ class Transport:
         if delivery.is_stale:
             limit_rounds = self._fleet.max_stale_rounds
             raise RefusalError("stale", f"a datagram from peer {peer_id!r} may be more than {limit_rounds} rounds old")
-        for frame_type, payload in frames:
-            if frame_type is wire.FrameType.REVOCATION:
-                self.revocations.receive_payload(peer_id, payload, now)
-        return peer_id, [frame for frame in frames if frame[0] not in (wire.FrameType.REVOCATION, wire.FrameType.ROOT)]
+        link = self.link_table.links[peer_id]
+        link.mtu.largest_received_bytes = max(link.mtu.largest_received_bytes, len(data))
+        return peer_id, list(self._handle_link_frames(link, frames, now))
+
+    def _handle_link_frames(self, link: Link, frames: Sequence[wire.Frame], now: float) -> Iterator[wire.Frame]:
+        """Reassemble the fragments, and yield the frames that the transport does not consume."""
+        for frame in frames:
+            match link.mtu.receive_fragment(frame[1]) if frame[0] is wire.FrameType.FRAGMENT else frame:
+                case (wire.FrameType.REVOCATION, payload):
+                    self.revocations.receive_payload(link.peer.id, payload, now)
+                case (wire.FrameType.MTU, payload):
+                    link.mtu.receive_report(payload, now / self._fleet.round_seconds)
+                case (frame_type, payload) if frame_type not in _LINK_FRAME_TYPES:
+                    yield frame_type, payload
 
     def has_hellos_due(self, now: float) -> bool:
         """Return whether `queue_hellos` must be called."""
@@ -147,7 +162,7 @@ class Transport:
         """
         time = self._clock.get_time(now)
         hellos, self._requested_hellos = self._requested_hellos, []
-        link_requests = []
+        link_requests, mtu_reports = [], {}
         if now >= self._hello_at:
             self._hello_at = self._clock.get_seconds(floor(time - _HELLO_PHASE + 0.25) + 1 + _HELLO_PHASE)
             self._extra_hello_counts.clear()
@@ -155,9 +170,13 @@ class Transport:
             self.discovery.release_links(now)
             link_requests = self.discovery.select_candidates(now)
             hellos = [(peer_id, False) for peer_id in self.link_table.links] + hellos
-            for moved in self.link_table.links.values():
-                if moved.path.address != moved.peer.address and not self.link_table.is_up(moved, now):
-                    self._send_probe(moved, moved.peer.address, True, now)
+            for peer_id, active in self.link_table.links.items():
+                mtu_reports[peer_id] = active.mtu.take_report()
+                if self.link_table.is_up(active, now):
+                    for probe in active.mtu.take_probes():
+                        self.outbox.enqueue_item(Item(peer_id, (probe,), self._hello_at, False, 0), Priority.BULK)
+                elif active.path.address != active.peer.address:
+                    self._send_probe(active, active.peer.address, True, now)
         root_payload = self.discovery.roots.encode_payload(now)
         for peer_id in dict(hellos):
             link = self.link_table.links.get(peer_id)
@@ -167,15 +186,19 @@ class Transport:
                     wire.FrameType.READINESS: report if self.link_table.is_up(link, now) else b"",
                     wire.FrameType.REVOCATION: self.revocations.digest_payload,
                     wire.FrameType.ROOT: root_payload if self.discovery.roots.is_announced(link) else b"",
+                    wire.FrameType.MTU: mtu_reports.get(peer_id, b""),
                     **control,
                 }
                 has_frames = (peer_id, False) in hellos and link.is_established and self.is_exchanging(now)
                 frames = [frame for frame in payloads.items() if frame[1] and has_frames]
                 needs_introduction = (peer_id, True) in hellos or self.link_table.needs_introduction(link, now)
-                item = Item(peer_id, frames, now + self._fleet.round_seconds, needs_introduction)
-                if item.byte_count > wire.MAX_DATAGRAM_BYTES - wire.ENVELOPE_BYTES:
-                    item = item._replace(frames=())
-                self.outbox.enqueue_item(item, Priority.CONTROL)
+                max_bytes = link.mtu.max_datagram_bytes
+                item = Item(peer_id, frames, now + self._fleet.round_seconds, needs_introduction, max_bytes)
+                is_oversized = item.byte_count > max_bytes - wire.ENVELOPE_BYTES
+                self.outbox.enqueue_item(item._replace(frames=()) if is_oversized else item, Priority.CONTROL)
+                for frame in frames if is_oversized else ():
+                    if len(frame[1]) <= wire.MAX_PAYLOAD_BYTES:
+                        self.send_frame(peer_id, frame, Priority.CONTROL, time + 1, now)
         for destination in map(_ADDRESS_SEPARATOR.join, link_requests):
             self.outbox.enqueue_item(Item(destination, (), now + self._fleet.round_seconds, True), Priority.CONTROL)
 
@@ -191,6 +214,7 @@ class Transport:
                 return None
             time, clock_state = self._clock.get_time(now), self._clock.get_announced_state(now)
             datagram = self.link_table.seal_datagram(link, frames, time, clock_state, has_introduction, now, is_file)
+            link.mtu.record_sent_datagram(len(datagram))
             return datagram, address or link.path.address
 
         if now >= self.revocations.timer:

@@ -77,6 +77,9 @@ class FrameType(IntEnum):
     MANIFEST = 8
     BLOB = 9
     SURVEY = 10
+    MTU = 11
+    FRAGMENT = 12
+    PADDING = 13
 
 
 Frame = tuple[FrameType, bytes]

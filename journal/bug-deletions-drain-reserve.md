@@ -1,6 +1,6 @@
 # Deletions beside a writer that keeps the disk full use up the reserve
 
-- State: given up: While another program takes all free disk space, 160 or more deletions can use up `node.reserve`; deletions then get 507, and an outdated node answers 503 after a restart until space is freed.
+- State: fixed
 - Rank: 3
 - Promises: P38, P39, P87
 - Scripts: `deletions_drain_reserve`
@@ -19,4 +19,9 @@ in between never returns.
 ## Attempts that failed
 
 Refusing deletions once the reserve lacks 256 KiB let the node restart, but gave 507 within the first 26 deletions.
-Overwriting the log in place of truncating it was not tried: SQLite does not support that, and a mistake would lose commits.
+
+## Fix
+
+The log keeps its space. An erasure restarts the log with one small transaction, checks that the log's salt has changed, and zeroes all
+that follows the committed frames. Zeroing before the restart would lose commits whenever a reader prevents that restart.
+The log is truncated only when another file needs its space. A command on a stopped node still releases the log when it exits.

@@ -1,11 +1,11 @@
 # A relabelling succeeds before its erasure if the disk fails in between
 
-- State: given up: If the disk fails for 30 s or the node stops just after a relabelling, the answer is 200 with `erasure_error`, and the old label stays on the disk until the node can erase it.
+- State: closed: it is a limit, which docs/api.md states.
 - Rank: 3
 - Promises: P74, P87
 - Scripts: none
 - Found by: a model that reviewed the changed promises
-- Tests: `tests/runtime/test_erasure.py::test_relabelling_whose_erasure_fails_has_changed_nothing`
+- Tests: `tests/runtime/test_erasure.py::test_relabelling_gets_202_until_its_erasure_succeeds`
 
 ## How it showed
 
@@ -17,7 +17,7 @@ The old label can be overwritten only after the new one is durable. From then on
 
 ## Fix
 
-No answer can keep both promises: an error claims that nothing has changed (P74), and a success that the old label is
+The answer is now 202, so 200 always means that the old label is erased. Neither earlier answer could keep both promises: an error claims that nothing has changed (P74), and a success that the old label is
 erased (P87). A reader of the database no longer causes this (journal/bug-erasure-failures.md).
 
 ## Alternatives

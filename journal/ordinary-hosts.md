@@ -18,8 +18,23 @@ These had no reproduction; `tests/runtime/test_lifecycle.py` checks them on real
 - **The 32-bit counter.** At 2^31 datagrams the process starts a new driver, as for a manifest. A new boot id inside a live node would need its own protocol.
 - **The watchdog** is fed through both event loops. It ignores the training thread: a slow job would otherwise be killed in every start.
 
+## A small path MTU
+
+Behind a relay that dropped packets above 1,124 bytes, the link stayed up and no full chunk arrived. With reports in the hellos
+(`mesh/mtu.py`), the follower was out of sync in 4 of 25 rounds after the MTU fell (real processes, one run).
+
+| option | outcome |
+| --- | --- |
+| A setting | Not built: the operator of 12,000 links does not know each path. |
+| The free header flag | Not built: one bit cannot tell 1,100 bytes from 1,200. |
+| A field in every datagram | Not built: a hello's 4 bytes per round suffice. |
+| Padded probes on every link | Not built: 1.2 kB for each link and test. Real traffic is the probe, until it fails. |
+
+## A read-only root
+
+The node already ran. `export` failed, since PyTorch's compiler needs a temporary directory at its import, and so would any encoder that imports it.
+SQLite needs one to convert an earlier database. Both now fall back to the node's volume (`tests/runtime/test_read_only_root.py`).
+
 ## Open
 
-- A small path MTU. A receiver could report the largest datagram that it has heard, and the sender fragment above that. One header flag is free, and
-  cannot tell 1,100 bytes from 1,200, so this needs a field in every datagram.
-- CPU quotas and a read-only root are untested.
+- CPU quotas are untested.

@@ -2,9 +2,11 @@
 
 import asyncio
 import errno
+import http.client
+import io
 import shutil
 import threading
-from contextlib import ExitStack, asynccontextmanager, closing, suppress
+from contextlib import ExitStack, asynccontextmanager, closing
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -20,6 +22,7 @@ from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.evaluation import load_exportable_model
 from sheafmesh.runtime.http.server import serve_http
 from sheafmesh.runtime.ingestion import StoppedNode
+from sheafmesh.runtime.samples.archives import write_npz
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError, StorageFullError
 from sheafmesh.storage.reader import open_reader
@@ -169,14 +172,24 @@ def test_relabelling_waits_for_a_reader_that_began_after_its_check(config, monke
     assert manifest.erased_sample_count == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed disk allows neither the erasure nor a rollback")
-def test_relabelling_whose_erasure_fails_has_changed_nothing(config, monkeypatch):
-    monkeypatch.setattr(erasure, "ERASURE_TIMEOUT_SECONDS", 0)
-    monkeypatch.setattr(DiskStore, "continue_deletion", Mock(side_effect=StorageError("disk I/O error")))
-    with suppress(StorageError):
-        relabel_stopped_node(config)
-    with DiskStore(config) as store:
-        assert store.manifest.erased_sample_count == store.manifest.withdrawn_sample_count
+def test_relabelling_gets_202_until_its_erasure_succeeds(config, monkeypatch):
+    def relabel_sample():
+        write_npz(body := io.BytesIO(), {"id": np.array(SAMPLE_IDS[:1]), "beam": np.ones((1, 4))})
+        with closing(http.client.HTTPConnection(config.http_address)) as connection:
+            connection.request("PATCH", "/v1/samples", body.getvalue())
+            return (response := connection.getresponse()).status, b"erasure_error" in response.read()
+
+    async def relabel_twice():
+        async with run_driver(config) as driver, serve_http(driver, None):
+            with monkeypatch.context() as faults:
+                faults.setattr(erasure, "ERASURE_TIMEOUT_SECONDS", 0)
+                faults.setattr(DiskStore, "continue_deletion", Mock(side_effect=StorageError("disk I/O error")))
+                assert await asyncio.to_thread(relabel_sample) == (202, True)
+                assert (driver.manifest.withdrawn_sample_count, driver.manifest.erased_sample_count) == (1, 0)
+            assert await asyncio.to_thread(relabel_sample) == (200, False)
+            assert driver.manifest.erased_sample_count == 1
+
+    asyncio.run(relabel_twice())
 
 
 def list_sketches(model):

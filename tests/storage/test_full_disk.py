@@ -4,7 +4,6 @@ import os
 import shutil
 import subprocess
 import sys
-from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -81,8 +80,8 @@ def start_beside_a_writer_that_takes_all_free_space(directory):
 
 
 def delete_beside_a_writer_that_takes_the_log_space(directory):
-    def empty_log(store, empty_original=disk.DiskStore._empty_log):
-        empty_original(store)
+    def empty_log(store, *arguments, empty_original=disk.DiskStore._empty_log):
+        empty_original(store, *arguments)
         fill_disk(directory)
 
     with open_store(directory) as store:
@@ -90,8 +89,7 @@ def delete_beside_a_writer_that_takes_the_log_space(directory):
         store.write_commit(build_commit(0, 100_000))
         disk.DiskStore._empty_log = empty_log
         for sample_id in store.load_sample_ids():
-            with suppress(StorageFullError):
-                store.delete_samples(SampleSelection(ids=[sample_id]))
+            assert store.delete_samples(SampleSelection(ids=[sample_id])) == 1
         assert (directory / RESERVE_FILENAME).stat().st_size >= 400_000
 
 
@@ -127,10 +125,7 @@ def serve_after_the_reserve_has_run_out(directory):
         ingest_a_file_that_fits_only_once,
         delete_all_samples,
         commit_until_the_node_serves,
-        pytest.param(
-            delete_beside_a_writer_that_takes_the_log_space,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="released space can be taken"),
-        ),
+        delete_beside_a_writer_that_takes_the_log_space,
         reorder_classes,
         start_beside_a_writer_that_takes_all_free_space,
         serve_after_the_reserve_has_run_out,

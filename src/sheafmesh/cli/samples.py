@@ -71,20 +71,17 @@ def export_samples(
 ) -> None:
     """Write samples to a file that ingest, evaluate and relabel read."""
     from sheafmesh.migrations.database import open_store_reader
-    from sheafmesh.runtime.samples.batches import encode_export
-    from sheafmesh.storage.files import write_output_file
+    from sheafmesh.runtime.samples.export import write_export
+    from sheafmesh.storage.files import open_output_file
 
     config = load_node_config(config_path)
     if output_path.suffix.lower() != ".npz":
         raise InputError(f"--output {output_path}: expected a name that ends in .npz")
     with report_errors(), open_store_reader(config) as reader:
-        names = (*config.sensors, *config.tasks)
-        sample_ids, batch = reader.export_samples(_build_selection(ids, since, until), array_names=names)
-        class_lists = reader.load_manifest().class_lists
-    if not sample_ids:
-        raise InputError("no stored sample is selected")
-    write_output_file(output_path, encode_export(config, sample_ids, batch, class_lists))
-    print(f"Wrote {len(sample_ids)} samples of node {config.id} to {output_path}.")
+        selection, names = _build_selection(ids, since, until), (*config.sensors, *config.tasks)
+        with reader.open_samples(selection, names) as (manifest, read_samples), open_output_file(output_path) as file:
+            row_count = write_export(file, config, read_samples, manifest.class_lists)
+    print(f"Wrote {row_count} samples of node {config.id} to {output_path}.")
 
 
 @app.command("delete")

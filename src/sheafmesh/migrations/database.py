@@ -131,6 +131,7 @@ class _SampleMigration:
             self._convert_histories()
         self._move_samples({} if self._version > 3 else self._record_classes())
         self._convert_tombstones()
+        self._manifest.indexed_sequence = self._manifest.last_sequence
         if self._version < 4:
             self._count_totals()
         if self._manifest.has_stale_sketches is None:

@@ -22,6 +22,7 @@ from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.prototype import EncoderSource
 from sheafmesh.node.definition import ModelDefinition, compute_encoder_digest
 from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.files import ensure_temporary_directory
 from sheafmesh.storage.schema import DATABASE_FILENAME
 from sheafmesh.tasks.isolation import is_user_factory
 
@@ -82,6 +83,7 @@ def upgrade_config(config: NodeConfig) -> NodeConfig:
 
     An inherited encoder keeps the scaling under which this node's stored model was fitted.
     """
+    ensure_temporary_directory(Path(config.identity_file).parent)
     import_user_modules(config)
     fleets = (config.fleet, *config.earlier_fleets)
     has_inherited = any(encoder.inherited for encoder in config.fleet.encoders.values())

@@ -4,7 +4,8 @@ A transaction commits only once the database file has room for its pages, so the
 emptied. A commit that fails after its frames were written is removed from the log before the error is reported.
 
 Only opening the database, the commits of a node that does not serve yet, and deletions may use the reserved space
-(`reserve.py`). They return the log's space to the reserve, so a start costs only the growth of the database.
+(`reserve.py`). The log keeps what it takes, since another program could take released space, until another file
+needs it.
 
 If the disk refuses the writes that opening needs, the store is read-only, and each write first tries to open it again.
 
@@ -30,7 +31,7 @@ from sheafmesh.storage.errors import (
     StorageError,
     StorageFullError,
 )
-from sheafmesh.storage.files import PRIVATE_MODE, lock_directory, sync_path
+from sheafmesh.storage.files import PRIVATE_MODE, ensure_temporary_directory, lock_directory, sync_path
 from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import (
@@ -66,6 +67,7 @@ class DiskStore(Store):
         with ExitStack() as cleanup:
             with schema.translate_errors(str(self._path)):
                 cleanup.callback(os.close, _lock_data_directory(self._path.parent))
+                ensure_temporary_directory(self._path.parent)
                 watermark = read_watermark(self._path.parent)
                 self._prepare_file(watermark)
                 self._reserve = Reserve(self._path.parent)
@@ -81,17 +83,16 @@ class DiskStore(Store):
                 logger.warning("the database is read-only until the disk accepts a write: %s", error)
             super().__init__(self._connection, str(self._path), dict.fromkeys(get_class_names(config), ()))
             with schema.translate_errors(self._location):
-                problem = self._connection.execute("PRAGMA integrity_check(1)").fetchone()[0]
-                if problem != "ok":
-                    raise CorruptStorageError(" ".join(problem.split()))
+                self._check_structure(reads_values=self._stored_version != schema.FORMAT_VERSION)
             self.check_manifest(watermark, config)
             self.manifest = self.load_manifest()
             if self._stored_version != schema.FORMAT_VERSION:
                 self._write_with_reserve(partial(self._run_migration, migrate))
             if not self.manifest.owner:
                 self._write_with_reserve(partial(self._update_manifest, owner=describe_owner(config)))
-            with self._begin_transaction():
+            with self._begin_transaction() as manifest:
                 self._check_totals()
+                self._check_sample_count(manifest)
             self._write_with_reserve(partial(self._apply_class_names, get_class_names(config)))
             if self.manifest.needs_vacuum:
                 self._vacuum_database()
@@ -114,7 +115,10 @@ class DiskStore(Store):
         try:
             for _ in range(RESERVED_RETRY_COUNT):
                 with suppress(StorageFullError):
-                    return write()
+                    try:
+                        return write()
+                    except DatabaseGrowthError:
+                        self._refill_reserve()
                 self._ensure_writable()
                 with suppress(StorageFullError):
                     step_bytes = self._reserve.size_bytes // RESERVED_RETRY_COUNT
@@ -122,7 +126,7 @@ class DiskStore(Store):
             return write()
         finally:
             self._uses_reserve = False
-            self._refill_reserve()
+            self._reserve.allocate_space()
 
     def begin_deletion(self, selection: SampleSelection) -> int:
         """Delete the selected samples, if necessary with the reserved space, and return their number."""
@@ -142,9 +146,9 @@ class DiskStore(Store):
             return True
         if self.manifest.erased_sample_count < (withdrawn_count := self.manifest.withdrawn_sample_count):
             with schema.translate_errors(self._location):
-                self._empty_log()
-                self._reserve.allocate_space()
+                self._empty_log("RESTART")
                 scrub_table(self._connection, self._descriptor, "samples")
+                self._erase_log()
             self._write_with_reserve(partial(self._update_manifest, erased_sample_count=withdrawn_count))
         return False
 
@@ -152,12 +156,15 @@ class DiskStore(Store):
         """Raise `ActiveReaderError` if a reader would block an erasure. That shows only after a write."""
         self._update_manifest()
         with schema.translate_errors(self._location):
-            self._empty_log()
+            self._empty_log("RESTART")
 
     def erase_sketches(self, rewrite_models: Callable[[], None]) -> None:
         """Call `rewrite_models` if saved models may hold sketches of withdrawn samples. It may use the reserve."""
         if self.manifest.has_stale_sketches is not False:
             try:
+                self._reserve.retry_write(rewrite_models)
+            except StorageFullError:
+                self._refill_reserve()
                 self._reserve.retry_write(rewrite_models)
             finally:
                 self._reserve.allocate_space()
@@ -266,12 +273,20 @@ class DiskStore(Store):
             for name, value in fields.items():
                 setattr(manifest, name, value)
 
-    def _empty_log(self) -> None:
-        """Move the log's pages to the database, and truncate it. Waiting for a reader would delay the commits."""
+    def _erase_log(self) -> None:
+        """Overwrite a log that `_empty_log` has restarted. Another program could take the space of a truncated one."""
+        old_header = self._log.read_header()
+        self._write_with_reserve(self._update_manifest)
+        if old_header.frame_count and self._log.read_header().salt == old_header.salt:
+            raise ActiveReaderError(f"{self._location}: another process is reading the write-ahead log")
+        self._log.erase_unused_frames()
+
+    def _empty_log(self, mode: str = "TRUNCATE") -> None:
+        """Move the log's pages to the database, in checkpoint `mode`. Waiting for a reader would delay commits."""
         self._ensure_writable()
         self._connection.execute("PRAGMA busy_timeout = 0")
         try:
-            if self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
+            if self._connection.execute(f"PRAGMA wal_checkpoint({mode})").fetchone()[0]:
                 raise ActiveReaderError(f"{self._location}: another process is reading the write-ahead log")
         finally:
             self._connection.execute(f"PRAGMA busy_timeout = {round(1000 * BUSY_TIMEOUT_SECONDS)}")

@@ -3,7 +3,12 @@
 import fcntl
 import os
 import secrets
+import sqlite3
+import tempfile
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
+from typing import IO
 
 PRIVATE_MODE = 0o600
 
@@ -28,29 +33,51 @@ def lock_directory(directory: Path) -> int | None:
     return descriptor
 
 
+def ensure_temporary_directory(fallback_directory: Path) -> None:
+    """Give PyTorch and SQLite `fallback_directory` if the process has no writable one, as under a read-only root."""
+    try:
+        tempfile.gettempdir()
+    except FileNotFoundError:
+        if os.access(fallback_directory, os.W_OK):
+            os.environ["TMPDIR"] = name = str(fallback_directory.resolve())
+            with closing(sqlite3.connect(":memory:")) as connection:  # SQLite has read the environment already.
+                connection.execute("PRAGMA temp_store_directory = '{}'".format(name.replace("'", "''")))
+
+
 def replace_file(path: Path, content: bytes, mode: int = 0o666) -> None:
     """Write `path` so that a concurrent reader, or one after a power loss, finds the old content or the new."""
-    _write_and_rename(path.with_suffix(".new"), path, content, mode)
+    with _open_replacement(path.with_suffix(".new"), path, mode) as file:
+        file.write(content)
 
 
 def write_output_file(path: Path, content: bytes) -> None:
+    """Write `content` through `open_output_file`."""
+    with open_output_file(path) as file:
+        file.write(content)
+
+
+@contextmanager
+def open_output_file(path: Path) -> Iterator[IO[bytes]]:
     """Replace a file that the user names, durably and with `PRIVATE_MODE`. No other file in its directory changes."""
-    if path.exists() and not path.is_file():  # A pipe or a device.
-        path.write_bytes(content)
+    if path.exists() and not path.is_file():
+        with path.open("wb") as device:
+            yield device
         return
     path = path.resolve()
     try:
-        _write_and_rename(path.with_name(f".sheafmesh-{secrets.token_hex(8)}.new"), path, content, PRIVATE_MODE)
+        with _open_replacement(path.with_name(f".sheafmesh-{secrets.token_hex(8)}.new"), path, PRIVATE_MODE) as file:
+            yield file
         sync_path(path.parent)
     except OSError as error:
         raise OSError(error.errno, error.strerror, str(path)) from error
 
 
-def _write_and_rename(temporary_path: Path, path: Path, content: bytes, mode: int) -> None:
+@contextmanager
+def _open_replacement(temporary_path: Path, path: Path, mode: int) -> Iterator[IO[bytes]]:
     temporary_path.unlink(missing_ok=True)
     try:
         with os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
-            file.write(content)
+            yield file
             file.flush()
             os.fsync(file.fileno())
         temporary_path.replace(path)

@@ -3,7 +3,7 @@
 import math
 import os
 import sqlite3
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from functools import cache
 from pathlib import Path
@@ -15,6 +15,7 @@ from sheafmesh.config import NodeConfig, Peer
 from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import Permutations, permute_labels, update_class_lists
 from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, StorageError, UnknownSampleError
+from sheafmesh.storage.files import ensure_temporary_directory
 from sheafmesh.storage.fingerprints import Layout, get_class_names
 from sheafmesh.storage.ragged import pad_readings
 from sheafmesh.storage.sample_encoding import StackedSize, StoredSample, decode_sample, encode_samples, stack_samples
@@ -117,11 +118,21 @@ class StoreReader:
         """Count the rows that have the id of a stored sample, or without ids the readings of one that was stored."""
         if not isinstance(keys, Source):
             return sum(map(set(self.load_sample_ids()).__contains__, keys))
-        table, layout, row_count = HistoryTable(self._connection), Layout(batch.inputs, {}, {}), 0
-        with self._begin_transaction() as manifest:
+        layout, row_count = Layout(batch.inputs, {}, {}), 0
+        with (
+            self._begin_transaction() as manifest,
+            closing(connect_database("", schema.CREATE_SAMPLE_TABLES)) as scratch,
+        ):
+            tables = HistoryTable(self._connection), HistoryTable(scratch)
+            scratch.execute("BEGIN")
+            for history in tables[0].iterate_originals(manifest.indexed_sequence, manifest.last_sequence):
+                tables[1].index_readings(history, manifest.sensor_sets)
             for sample in map(decode_sample, encode_samples(batch)):
                 rows = (layout.compute_fingerprint(sample, flag) for flag in {False, manifest.has_rounded_readings})
-                row_count += any(any(table.find_equal_samples(row, manifest.sensor_sets, None)) for row in rows)
+                matches = (
+                    table.find_equal_samples(row, manifest.sensor_sets, None) for row in rows for table in tables
+                )
+                row_count += any(map(any, matches))
         return row_count
 
     def load_samples(self) -> SampleBatch:
@@ -150,6 +161,29 @@ class StoreReader:
                     raise SelectionSizeError(len(sample_ids))
                 sample_ids.append(sample_id)
         return sample_ids, stack_samples(samples)
+
+    @contextmanager
+    def open_samples(
+        self, selection: SampleSelection, array_names: Sequence[str]
+    ) -> Iterator[tuple[schema.Manifest, Callable[[], Iterator[tuple[str, StoredSample]]]]]:
+        """Yield the manifest and a function that reads the selected ids and samples, all from one transaction."""
+
+        def read_samples() -> Iterator[tuple[str, StoredSample]]:
+            query = f"SELECT id, checksum, value FROM samples WHERE {condition} ORDER BY rowid"
+            for row in self._connection.execute(query, parameters):
+                yield row[0], self._decode_row(*row).select_arrays(array_names)
+
+        output_error = None
+        with self._begin_transaction() as manifest:
+            self._check_sample_count(manifest)
+            self._check_label_order(manifest)
+            condition, parameters = self._build_condition(selection)
+            try:
+                yield manifest, read_samples
+            except OSError as error:  # The transaction would report it as a fault of the database.
+                output_error = error
+        if output_error:
+            raise output_error
 
     def list_samples(self, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT) -> list[SampleSummary]:
         """Describe a page of the selected samples."""
@@ -225,6 +259,23 @@ class StoreReader:
         if row_count != manifest.sample_count:
             raise CorruptStorageError(f"table samples has {row_count} rows, expected {manifest.sample_count}")
 
+    def _check_structure(self, reads_values: bool) -> None:
+        """Verify the B-trees and the indexes. Unless it `reads_values`, it skips the overflow pages of the samples."""
+        execute = self._connection.execute
+        tables = [
+            row[0] for row in execute("SELECT name FROM sqlite_master WHERE type = 'table' AND name != 'samples'")
+        ]
+        # The check of sqlite_master includes the free list. SQLite before 3.33 checks every table for any argument.
+        is_partial = not reads_values and sqlite3.sqlite_version_info >= (3, 33)
+        for argument in ("sqlite_master", *tables) if is_partial else (1,):
+            if (problem := execute(f"PRAGMA integrity_check({argument})").fetchone()[0]) != "ok":
+                raise CorruptStorageError(" ".join(problem.split()))
+        query = (
+            "SELECT rowid FROM samples AS a NOT INDEXED WHERE rowid IS NOT (SELECT rowid FROM samples WHERE id = a.id)"
+        )
+        if is_partial and (row := execute(f"{query} LIMIT 1").fetchone()):
+            raise CorruptStorageError(f"row {row[0]} of table samples is missing from the index of ids")
+
     def _check_totals(self) -> None:
         """Verify the times of arrival and `pending_deletions`, which have no checksums of their own."""
         manifest = read_manifest(self._connection)
@@ -289,6 +340,7 @@ def open_reader(
     if not path.exists():
         raise StorageError(f"{path} does not exist")
     with schema.translate_errors(str(path)):
+        ensure_temporary_directory(path.parent)
         watermark = read_watermark(path.parent)
         if os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists():
             connection = connect_database(f"{path.as_uri()}?mode=ro")

@@ -1,7 +1,7 @@
 """A sample as the value of a database row. Equal samples give equal bytes, whatever their dtype and padding."""
 
 import math
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Collection, Container, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -19,6 +19,10 @@ class StoredArray(NamedTuple):
     shape: tuple[int, ...]
     data: bytes
     dtype_index: int = FLOAT32_INDEX
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return STORED_DTYPES[self.dtype_index]
 
     def decode_values(self) -> Readings:
         """Return a read-only view of the values."""
@@ -124,22 +128,28 @@ class StackedSize:
 
 def stack_samples(samples: Sequence[StoredSample], padded_sensors: Container[str] = ()) -> SampleBatch:
     """Return a batch without the names that no sample has. Uneven readings are ragged, except in `padded_sensors`."""
-    inputs, labels = _stack_columns([row.inputs for row in samples]), _stack_columns([row.labels for row in samples])
-    for task, rows in labels.items():
-        if is_ragged(rows) and len(sizes := sorted(set(map(len, rows)) - {0})) > 1:  # Padding would read as no label.
-            raise StorageError(f"{task} has labels of {sizes[0]} to {sizes[-1]} values; select the samples of one size")
+    inputs = _stack_columns([row.inputs for row in samples], is_label=False)
+    labels = _stack_columns([row.labels for row in samples], is_label=True)
     for sensor, rows in inputs.items():
         if sensor in padded_sensors or not is_ragged(rows):
             inputs[sensor] = narrow_readings(pad_readings(rows))
     return SampleBatch(inputs, {task: pad_readings(rows) for task, rows in labels.items()})
 
 
-def _stack_columns(samples: Sequence[Mapping[str, StoredArray]]) -> dict[str, Readings]:
+def verify_shapes(name: str, shapes: Collection[tuple[int, ...]], is_label: bool) -> None:
+    """Raise `StorageError` unless the distinct `shapes` fit into one array. A padded label would read as no label."""
+    first, last = min(shapes), max(shapes)
+    if len({shape[1:] for shape in shapes}) > 1:
+        raise StorageError(f"{name} has shapes from {first} to {last}; select the samples of one")
+    if is_label and first != last:
+        raise StorageError(f"{name} has labels of {first[0]} to {last[0]} values; select the samples of one size")
+
+
+def _stack_columns(samples: Sequence[Mapping[str, StoredArray]], is_label: bool) -> dict[str, Readings]:
     columns = {}
     for name in sorted({name for arrays in samples for name in arrays}):
         shapes = sorted({arrays[name].shape for arrays in samples if name in arrays})
-        if len({shape[1:] for shape in shapes}) > 1:
-            raise StorageError(f"{name} has shapes from {shapes[0]} to {shapes[-1]}; select the samples of one")
+        verify_shapes(name, shapes, is_label)
         missing_row = np.empty((0, *shapes[0][1:]), np.uint8)
         rows = [arrays[name].decode_values() if name in arrays else missing_row for arrays in samples]
         columns[name] = np.array(rows) if len({row.shape for row in rows}) == 1 else build_ragged(rows)

@@ -121,6 +121,13 @@ class HistoryTable:
             raise CorruptStorageError(f"table histories lacks row {sequence}")
         return _decode_history(schema.verify_row("histories", sequence, *row))
 
+    def iterate_originals(self, after_sequence: int, last_sequence: int) -> Iterator[SampleHistory]:
+        """Yield the histories in a range of sequences that are not aliases."""
+        query = "SELECT rowid, checksum, value FROM histories WHERE rowid > ? AND rowid <= ?"
+        for row in self._execute(query, (after_sequence, last_sequence)):
+            if not (history := _decode_history(schema.verify_row("histories", *row))).is_alias:
+                yield history
+
     def find_stored(self, sample_id: str) -> SampleHistory | None:
         """Return the history of the row of the table `samples` that has `sample_id`."""
         row = self._execute("SELECT rowid FROM samples WHERE id = ?", (sample_id,)).fetchone()

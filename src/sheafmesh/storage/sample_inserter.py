@@ -148,7 +148,6 @@ class SampleInserter(SampleWriter):
     def _add_sample(self, sample_id: str, row: Row) -> Outcome:
         history = self._create_history(sample_id)
         history.add_row(row.fingerprints[False])
-        self._histories.index_readings(history, self._manifest.sensor_sets)
         self._insert_row(history, sample_id, row.value)
         self.inserted_sequences.append(history.sequence)
         return Outcome.ADDED
@@ -207,6 +206,7 @@ class SampleInserter(SampleWriter):
             return
         self._histories.save_history(history)
         if history.inputs != old_inputs and not history.is_alias:
-            self._histories.unindex_readings(history, old_inputs)
-            self._histories.index_readings(history, self._manifest.sensor_sets)
+            if history.sequence <= self._manifest.indexed_sequence:
+                self._histories.unindex_readings(history, old_inputs)
+                self._histories.index_readings(history, self._manifest.sensor_sets)
             self._manifest.unhashed_deletion_count -= not old_inputs and not history.eviction_index

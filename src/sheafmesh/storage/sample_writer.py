@@ -43,6 +43,13 @@ class SampleWriter:
             if removed_bytes > step_fraction * DELETION_STEP_BYTES:
                 break
 
+    def extend_reading_index(self, last_sequence: int) -> None:
+        """Let `find_equal_samples` find the samples up to `last_sequence`."""
+        manifest = self._manifest
+        for history in self._histories.iterate_originals(manifest.indexed_sequence, last_sequence):
+            self._histories.index_readings(history, manifest.sensor_sets)
+        manifest.indexed_sequence = min(last_sequence, manifest.last_sequence)
+
     def relabel_sample(self, sample_id: str, labels: Mapping[str, StoredArray | None], class_names: ClassNames) -> bool:
         """Replace the labels of the tasks in `labels`, where None removes one, and return whether any changed."""
         sample_id = self._histories.resolve_id(sample_id)

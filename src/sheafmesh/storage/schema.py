@@ -88,6 +88,9 @@ class Manifest(msgspec.Struct):
     pending_permutations: dict[str, list[int]] = {}  # Of the labels of the samples after `permuted_sequence`.
     permuted_sequence: int = 0
     last_sequence: int = 0
+    # The table `readings` covers the samples up to here. Its keys are random, so each one costs a page of writes.
+    # Only rows without ids need it, so only they extend it.
+    indexed_sequence: int = 0
     arrival_checksum_sum: int = 0
 
     @property

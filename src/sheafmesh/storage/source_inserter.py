@@ -48,6 +48,7 @@ class SourceInserter(SampleInserter):
         """Insert each row of a resolved `source`. The checks repeat, since another writer may have come between."""
         assert source.source_id is not None
         first_index, initial_sequence = source.first_row_index or 0, self._manifest.last_sequence
+        self.extend_reading_index(initial_sequence)
         for row in self.iterate_rows():
             sample_id = format_row_id(source.source_id, first_index + row.number)
             if histories := self._histories.find_all(sample_id):
@@ -62,6 +63,7 @@ class SourceInserter(SampleInserter):
                 yield self._add_sample(sample_id, row)
         if self._manifest.last_sequence > initial_sequence:
             self._save_source(source, first_index + len(self._batch))
+            self.extend_reading_index(self._manifest.last_sequence)
 
     def _load_source(self, name: str) -> tuple[int, int]:
         """Return the id and the row count of the latest source of `name`."""

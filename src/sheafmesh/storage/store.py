@@ -31,6 +31,7 @@ from sheafmesh.storage.sources import RowComparison, SampleKeys, Source, resolve
 from sheafmesh.storage.types import Commit, FloatArray, SampleBatch, SampleSelection
 
 RETAINED_COMMIT_COUNT = 1024
+INDEX_STEP_ROW_COUNT = 8192
 
 
 class SampleReceipt(NamedTuple):
@@ -143,8 +144,18 @@ class Store(StoreReader):
             needs_reload=Outcome.EXTENDED in outcomes or Outcome.RESTORED in outcomes,
         )
 
+    def extend_reading_index(self) -> bool:
+        """Index more of the samples with ids for `compare_rows`, in one short transaction. Return False if all are."""
+        if is_incomplete := self.manifest.indexed_sequence < self.manifest.last_sequence:
+            with self._begin_write() as manifest:
+                last_sequence = manifest.indexed_sequence + INDEX_STEP_ROW_COUNT
+                SampleWriter(self._connection, manifest).extend_reading_index(last_sequence)
+        return is_incomplete
+
     def compare_rows(self, source: Source, batch: SampleBatch) -> RowComparison:
         """Compare a part of a file without ids with the known samples, for `sources.resolve_source`."""
+        while self.extend_reading_index():
+            pass
         with self._begin_transaction() as manifest:
             return SourceInserter(self._connection, manifest, batch, self._class_names).compare_rows(source)
 

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import replace
+from http import HTTPStatus
 from typing import Annotated, Any, TypeVar
 
 from aiohttp import web
@@ -91,9 +92,10 @@ class SampleRoutes:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
         check_class_order(self._config, query.class_order)
         source = query.build_source()
+        if has_source := query.derive_ids or source != Source():
+            await self._complete_reading_index(request)
 
         def store_samples(store: Store) -> tuple[dict[str, int], Any]:
-            has_source = query.derive_ids or source != Source()
             keys, batch = batches.decode_samples(self._config, body, source if has_source else None)
             receipt = store.add_samples(keys, batch, self._config.settings.storage, time.time(), query.restore_deleted)
             samples = None if receipt.needs_reload else receipt.added
@@ -147,6 +149,7 @@ class SampleRoutes:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
         check_class_order(self._config, query.class_order)
         source = query.build_source()
+        await self._complete_reading_index(request)
 
         def compare_part(store: Store) -> RowComparison:
             return store.compare_rows(source, batches.decode_samples(self._config, body, source)[1])
@@ -166,13 +169,25 @@ class SampleRoutes:
         body, headers = await self._read_store(export_page)
         return web.Response(body=body, content_type="application/octet-stream", headers=headers)
 
+    async def _complete_reading_index(self, request: web.Request) -> None:
+        """Commits run between the steps, of which there are many after a long stream of samples with ids."""
+
+        async def run_steps() -> None:
+            while await self._driver.read_store(Store.extend_reading_index):
+                pass
+
+        if self._driver.manifest.indexed_sequence < self._driver.manifest.last_sequence:
+            async with self._get_write_slot():
+                await wait_with_keep_alive(request, self._driver.run_on_node_loop(run_steps()))
+
     async def _withdraw_samples(
         self, request: web.Request, withdraw: Callable[[], Coroutine[None, None, dict[str, object]]]
     ) -> web.Response:
         """Answer with the result of `withdraw`, which runs on the node's loop."""
         async with self._get_write_slot():
             result = await wait_with_keep_alive(request, self._driver.run_on_node_loop(withdraw()))
-            return build_json_response({**result, "sample_count": self._driver.manifest.sample_count})
+            status = HTTPStatus.ACCEPTED if "erasure_error" in result else HTTPStatus.OK
+            return build_json_response({**result, "sample_count": self._driver.manifest.sample_count}, status)
 
     async def _read_store(self, read: Callable[[Store], ResultT]) -> ResultT:
         async with self._get_write_slot():

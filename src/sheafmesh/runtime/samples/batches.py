@@ -4,6 +4,7 @@ import io
 import math
 import re
 import time
+import zipfile
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Any
@@ -16,7 +17,7 @@ from sheafmesh.data.readings import find_trainable_rows
 from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.runtime.samples.archives import VALUES_SUFFIX, read_npz, unpack_arrays, write_npz
 from sheafmesh.runtime.samples.arrays import convert_readings, pad_missing_rows
-from sheafmesh.runtime.samples.class_order import apply_class_order, write_class_order
+from sheafmesh.runtime.samples.class_order import apply_class_order, encode_class_comment
 from sheafmesh.runtime.samples.normalized_powers import (
     NORMALIZED_SUFFIX,
     convert_beam_labels,
@@ -67,12 +68,9 @@ def encode_export(
     labels = batch.labels or {name: np.full((row_count, task.label_size), np.nan, np.float32)}
     arrays = {**inputs, **mark_normalized_labels(config, labels, only_decibels=True)}
     write_npz(buffer := io.BytesIO(), {"id": np.array(sample_ids, dtype=str), **arrays})
-    class_names = dict(get_class_names(config))
-    for name, rows in labels.items():
-        if len(class_names.get(name, ())) not in (0, size := rows.shape[1]):  # Unknown classes get an empty name.
-            stored_names = (item.names for item in (class_lists or {}).get(name, ()) if len(item.names) == size)
-            class_names[name] = next(stored_names, ("",) * size)
-    write_class_order(buffer, class_names)
+    label_sizes = {name: rows.shape[1] for name, rows in labels.items()}
+    with zipfile.ZipFile(buffer, "a") as archive:
+        archive.comment = encode_class_comment(config, label_sizes, class_lists or {})
     return buffer.getvalue()
 
 

@@ -2,7 +2,7 @@
 
 import zipfile
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import IO, Any
 
 import numpy as np
@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.storage.fingerprints import ClassNames, get_class_names, hash_values
+from sheafmesh.storage.types import ClassList
 
 # In an export's ZIP comment, so that every member is still an array with one row per sample.
 _COMMENT_PREFIX = "sheafmesh classes of "
@@ -37,17 +38,23 @@ def check_class_order(config: NodeConfig, class_order: str) -> None:
             )
 
 
-def write_class_order(archive_file: IO[bytes], class_names: ClassNames) -> None:
-    """Record in an `.npz` archive the classes that the columns of its labels stand for."""
+def encode_class_comment(
+    config: NodeConfig, label_sizes: Mapping[str, int], class_lists: Mapping[str, Sequence[ClassList]]
+) -> bytes:
+    """Return the comment of an `.npz` archive, with the classes that the columns of its labels stand for."""
+    class_names = dict(get_class_names(config))
+    for name, size in label_sizes.items():
+        if len(class_names.get(name, ())) not in (0, size):  # Unknown classes get an empty name.
+            stored_names = (item.names for item in class_lists.get(name, ()) if len(item.names) == size)
+            class_names[name] = next(stored_names, ("",) * size)
     lines = [f"{_COMMENT_PREFIX}{task}:{','.join(_hash_names(names))}" for task, names in class_names.items() if names]
-    with zipfile.ZipFile(archive_file, "a") as archive:
-        archive.comment = "\n".join(lines).encode()
+    return "\n".join(lines).encode()
 
 
 def apply_class_order(
     archive_file: IO[bytes], arrays: Mapping[str, NDArray[Any]], class_names: ClassNames
 ) -> dict[str, NDArray[Any]]:
-    """Return the `arrays` of an archive, with the labels of `write_class_order` in the order of `class_names`."""
+    """Return the `arrays` of an archive, with the labels of `encode_class_comment` in the order of `class_names`."""
     with zipfile.ZipFile(archive_file) as archive:
         lines = dict(line.partition(":")[::2] for line in archive.comment.decode(errors="replace").splitlines())
     arrays = dict(arrays)

@@ -76,6 +76,31 @@ iterations, on seeds 101 and 102 (`python -m benchmarks.reading_privacy.review -
 So the budget was already too large near 50 samples, where [earlier runs](reading-privacy-review.md) gained 0.06 to 0.08 with more iterations. The cause of that difference is
 unknown. Two seeds are few, but the rounds above cannot be claimed at equal privacy.
 
+## The leak near 50 samples
+
+Gains of unrolled inversion with 1,500 iterations on 54 radar samples, seed 102, which was the worst. Points are those of `label-stream` in lockstep, seeds 1 and 2.
+
+| SNR, as a multiple of the charge: first input side / other input sides / output sides | gain | round 10 | 17 |
+| --- | --- | --- | --- |
+| 1 / 1 / 4, as in 0.4.0 | 0.12 | 62.3 | 71.1 |
+| 0.5 / 0.5 / 2, half the budget | 0.04 | 58.5 | 69.4 |
+| 0.5 / 1 / 4 | 0.09 | | |
+| 1 / 0.25 / 4 | 0.08 | | |
+| **1 / 1 / 1** | 0.05 | 60.1 | 71.0 |
+
+Wrong guess since 0.2.0: that an output side reveals little because its rows are not in the span of the readings.
+
+A stream's oldest 25 samples still gained too much. They are in every update, and the first updates had few other rows. An exact budget for each sample
+would add up `charge / budget`, which silences a stream after about 40 rounds, until it has 350 samples. The account takes `charge / budget^(1 - p)`:
+
+| 25 samples, and then | `p` = 1, as in 0.4.0 | 0.5 | **0.25** |
+| --- | --- | --- | --- |
+| 1 a round for 30 rounds: radar 102; camera 101, 102 | 0.074; 0.071, 0.070 | | |
+| 1 a round for 100 rounds: radar 102 | 0.104 | 0.109 | 0.076 |
+| 0.2 a round for 200 rounds: camera 101, 102, 103; radar 103 | | 0.067, 0.090, 0.113; 0.035 | |
+
+A median of 25 readings varies by 0.02 between draws, even for an attack that knows nothing.
+
 ## Not built
 
 - **A budget for each sample.** The oldest samples of a stream have been in every update, so their own budget would bind first. They would then have to stop

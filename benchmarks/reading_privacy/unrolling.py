@@ -1,7 +1,7 @@
 """Maximum a posteriori inversion of the default MLP's factors, through the node's local steps and error feedback.
 
 `inversion` matches one gradient and weighs all rounds equally. This estimator repeats the node's computation, and
-weighs each side of each factor by its signal-to-noise ratio (SNR), which a peer can derive from the public schedule.
+weighs each factor by its signal-to-noise ratio (SNR), which a peer can derive from the public schedule.
 """
 
 import math
@@ -21,7 +21,6 @@ from benchmarks.reading_privacy.inversion import (
 )
 from benchmarks.reading_privacy.unmixing import Matrix
 from sheafmesh.model.parameters import STEPS
-from sheafmesh.sync import privacy
 from sheafmesh.sync.feedback import RESIDUAL_DECAY
 
 
@@ -85,7 +84,7 @@ class UnrolledModel:
                     whitening = self._whitenings[matrix_index, is_input]
                     observed = torch.from_numpy(observed_sides[side]) @ whitening
                     cosine = functional.cosine_similarity((predicted @ whitening).flatten(), observed.flatten(), dim=0)
-                    noise = 1 / (item.snr * (1 if is_input else privacy.PARAMETERS.output_snr_ratio))
+                    noise = 1 / item.snr
                     precision = math.sqrt(1 + noise) / (noise + self._parameters.model_error)
                     total = total + observed.numel() * precision * cosine
             totals.append(total)

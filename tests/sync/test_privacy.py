@@ -42,10 +42,10 @@ def test_the_snr_of_all_contributions_sums_to_at_most_the_budget(sample_count):
     assert PARAMETERS.min_charge <= snrs[-1] <= snrs[0] <= PARAMETERS.max_snr
 
 
-def test_samples_that_arrive_one_by_one_earn_no_more_than_all_at_once():
+def test_samples_that_arrive_one_by_one_earn_a_third_of_the_budget_of_all_at_once():
     account = PrivacyAccount()
     total = sum(sum(spend_budget(account, sample_count)) for sample_count in range(1, 101))
-    assert 0.9 * compute_budget(100) < total <= compute_budget(100)
+    assert 0.25 * compute_budget(100) < total <= 0.35 * compute_budget(100)
 
 
 def test_samples_that_do_not_train_earn_no_budget():
@@ -73,7 +73,7 @@ def test_every_side_of_every_matrix_gets_noise_at_the_snr():
     noises = [add_noise(factor, 0.25, CODEC, BASIS, rng) - factor for _ in range(50)]
     mean_squares = [side for part in CODEC.split_factor(np.square(noises).mean(axis=0), BASIS.shape) for side in part]
     snrs = [np.square(side).mean() / mean_square.mean() for side, mean_square in zip(sides, mean_squares, strict=True)]
-    assert snrs == pytest.approx([0.25 * PARAMETERS.output_snr_ratio, 0.25] * 2 + [0.25], rel=0.1)
+    assert snrs == pytest.approx([0.25] * 5, rel=0.1)
     assert np.array_equal(add_noise(factor, inf, CODEC, BASIS, rng), factor)
 
 

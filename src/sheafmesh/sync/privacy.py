@@ -30,11 +30,11 @@ class PrivacyParameters:
     # From this many samples on there is no budget, so that a holder with a stream of samples contributes for ever.
     unlimited_sample_count: int = 350
     spending_fraction: float = 0.08
+    # The part of a spent budget's growth that can be spent too. With 0.5, a stream's oldest readings gain over 0.1.
+    growth_fraction: float = 0.25
     # A contribution that may spend less exposure than this is not sent.
     min_charge: float = 0.06
     max_snr: float = 8.0
-    # The output side `A` of a factor has no rows in the span of the inputs, and gets this multiple of the SNR.
-    output_snr_ratio: float = 4.0
     # The SNR at which a contribution has half its weight, and at which half its labels count as present on a branch.
     half_weight_snr: float = 0.25
     half_label_snr: float = 0.05
@@ -59,17 +59,22 @@ def compute_budget(sample_count: float) -> float:
 class PrivacyAccount:
     """The `exposure` that a holder has spent on one encoder with its present readings (`exposure.py`).
 
+    A charge reveals more of a reading the fewer others train with it, and a stream's oldest readings are in every
+    update. So `exposure ** p` grows by `charge / budget ** (1 - p)`, where `p` is `PARAMETERS.growth_fraction`. Under
+    a constant budget the charges sum to that budget, and a stream can spend the fraction `p` of what its budget grows.
+
     A contribution leaves before its round's commit. So each commit stores the exposure including the next charge, and
     `limit_snr` allows only what is stored. A start counts all that is stored as spent.
     """
 
     def __init__(self, exposure: float = 0.0) -> None:
         self.exposure = self._durable_exposure = self._reserved_exposure = exposure
-        self._next_charge = 0.0
+        self._next_charge, self._budget = 0.0, math.inf
 
     def reserve_exposure(self) -> float:
         """Return the exposure for a commit to store. Call `confirm_reservation` if that commit succeeds."""
-        self._reserved_exposure = self.exposure + self._next_charge
+        # A new node contributes twice before its second commit, since it trains before the log's first entry.
+        self._reserved_exposure = self._add_charge(self._next_charge * (1 if self.exposure else 2))
         self._durable_exposure = min(self._durable_exposure, self._reserved_exposure)
         return self._reserved_exposure
 
@@ -79,7 +84,8 @@ class PrivacyAccount:
 
     def compute_snr(self, update: EncoderUpdate, basis: Basis) -> float:
         """Return the SNR that the budget allows `update` on `basis`, or 0. The next commit reserves its charge."""
-        charge = PARAMETERS.spending_fraction * (compute_update_budget(update) - self.exposure)
+        self._budget = compute_update_budget(update)
+        charge = PARAMETERS.spending_fraction * self.compute_remaining_budget()
         cost = _compute_cost(basis)
         snr = min(charge / cost, PARAMETERS.max_snr) if charge >= PARAMETERS.min_charge else 0.0
         self._next_charge = snr * cost
@@ -87,13 +93,31 @@ class PrivacyAccount:
 
     def limit_snr(self, snr: float, basis: Basis) -> float:
         """Return as much of `snr` as a durable reservation covers, or 0."""
-        reserved = self._durable_exposure - self.exposure
+        reserved = self._compute_charge(self._durable_exposure)
         return min(snr, reserved / _compute_cost(basis)) if reserved >= PARAMETERS.min_charge else 0.0
 
     def charge_contribution(self, snr: float, basis: Basis) -> float:
         """Spend the exposure of one factor on `basis`, and return it."""
-        self.exposure += (charge := snr * _compute_cost(basis))
+        self.exposure = self._add_charge(charge := snr * _compute_cost(basis))
         return charge
+
+    def compute_remaining_budget(self) -> float:
+        """Return the sum of all further charges that the samples of the last `compute_snr` allow."""
+        return self._compute_charge(self._budget)
+
+    def _add_charge(self, charge: float) -> float:
+        """Return the exposure after `charge`."""
+        if not charge or self._budget == math.inf:
+            return self.exposure + charge
+        power = PARAMETERS.growth_fraction
+        return math.pow(self.exposure**power + charge / self._budget ** (1 - power), 1 / power)
+
+    def _compute_charge(self, exposure: float) -> float:
+        """Return the charge that leads to `exposure`."""
+        if self._budget == math.inf:
+            return exposure - self.exposure
+        power = PARAMETERS.growth_fraction
+        return float(self._budget ** (1 - power) * (exposure**power - self.exposure**power))
 
 
 def compute_update_budget(update: EncoderUpdate) -> float:
@@ -112,12 +136,14 @@ def compute_present_fraction(snr: float) -> float:
 
 
 def add_noise(factor: Factor, snr: float, codec: FactorCodec, basis: Basis, rng: np.random.Generator) -> Factor:
-    """Return `factor` plus Gaussian noise. It is scaled to each side of each matrix, so no layer is left bare."""
+    """Return `factor` plus Gaussian noise at `snr` on each side of each matrix.
+
+    An output side has no rows in the span of the inputs, but inversion learns as much from it.
+    """
     noise = rng.standard_normal(len(factor), np.float32)
     for sides, noise_sides in zip(*(codec.split_factor(item, basis.shape) for item in (factor, noise)), strict=True):
-        side_snrs = (PARAMETERS.output_snr_ratio * snr, snr)[-len(sides) :]
-        for side, noise_side, side_snr in zip(sides, noise_sides, side_snrs, strict=True):
-            noise_side[:] *= math.sqrt(float(np.vdot(side, side)) / (side.size * side_snr))
+        for side, noise_side in zip(sides, noise_sides, strict=True):
+            noise_side[:] *= math.sqrt(float(np.vdot(side, side)) / (side.size * snr))
     return factor + noise
 
 

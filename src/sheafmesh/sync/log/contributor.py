@@ -87,7 +87,7 @@ class Contributor:
         is_masked = chain.tip.fields.progress.is_restart_weight(masked_weight)
         is_retraining = self.deletion_tracker.is_retraining_new(chain.tip.fields)
         freshness = self._freshness.record_update(update, has_lost_fork or is_retraining, is_masked)
-        remaining_budget = compute_update_budget(update) - self._ledger.account.exposure if 0 < snr < inf else snr
+        remaining_budget = self._ledger.account.compute_remaining_budget() if 0 < snr < inf else snr
         fraction = self._contributions.compute_label_fraction(chain, remaining_budget)
         summary = LabelSummary.from_update(update, snr, fraction > 0, freshness, fraction)
         summary = replace(

@@ -92,3 +92,27 @@ def test_revocations_spread_within_their_share_of_the_budget(leaf_count, budget_
             step_bytes[-1] += wire.DATAGRAM_OVERHEAD_BYTES * (0 < len(sizes) == len(frames))
     peak_bytes = max(sum(step_bytes[start : start + steps_per_round]) for start in range(len(step_bytes)))
     assert peak_bytes <= REVOCATION.budget_fraction * budget_bytes
+
+
+def test_bus_becomes_a_guest_while_link_requests_are_replayed_from_ever_new_ports():
+    datagrams = record_first_datagrams([f"bus-{index}" for index in range(4)], candidates=list_peers(["pole"]))
+    network = Network()
+    network.start_node("pole")
+    network.start_node("bus", candidates=list_peers(["pole"]))
+    network.path_delays["bus", "pole:1"] = [0.3]
+    for port in range(250):
+        network.run_rounds(0.02)
+        network.nodes["pole"].receive_datagram(datagrams[port % 4], network.now, f"other:{port}")
+    assert network.get_live_links("pole") == {"bus": "bus:1"}
+
+
+@pytest.mark.parametrize("offset", [10, 17, None], ids=["boot_id", "time", "receiver"])
+def test_changed_or_redirected_link_request_is_refused(offset):
+    (datagram,) = map(bytearray, record_first_datagrams(["bus"], candidates=list_peers(["pole"])))
+    if offset is not None:
+        datagram[offset] ^= 1
+    network, node_id = Network(), "other" if offset is None else "pole"
+    network.start_node(node_id)
+    network.run_rounds(2)
+    network.nodes[node_id].receive_datagram(bytes(datagram), network.now, "bus:1")
+    assert network.nodes[node_id].get_status(network.now).refusals == {"authentication": 1}

@@ -25,13 +25,13 @@ from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT
 from sheafmesh.mesh.links import Link, LinkRole, LinkTable
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS, PATHS
 from sheafmesh.mesh.roots import RootTable
+from sheafmesh.mesh.wire import BARE_INTRODUCTION_BYTES, get_network_header_bytes
 
 _logger = logging.getLogger(__name__)
 
-# A link request takes at most 200 bytes. One is sent per round for this much budget, with and without a link that is
-# up, which is 4% and 25% of the budget (journal/roaming.md).
-_LINKED_BUDGET_BYTES_PER_REQUEST = 5000
-_ISOLATED_BUDGET_BYTES_PER_REQUEST = 800
+# The shares of the budget for link requests, with and without a link that is up (journal/roaming.md).
+_LINKED_BUDGET_FRACTION = 0.045
+_ISOLATED_BUDGET_FRACTION = 0.25
 # Hellos are less than a round apart after a boot and after a step of the clock; requests must not be.
 _MIN_REQUEST_INTERVAL_ROUNDS = 0.75
 
@@ -48,6 +48,7 @@ class Discovery:
         self._table = link_table
         self._max_link_count = max_link_count
         self._max_guest_count = DEFAULT_GUEST_LINK_COUNT if config.max_guest_links is None else config.max_guest_links
+        self._request_bytes = get_network_header_bytes(config.listen_address) + BARE_INTRODUCTION_BYTES + len(config.id)
         self._request_order = deque(candidate.id for candidate in config.candidates)
         self._next_request_seconds = self.search_end_seconds = -inf
         self._unrequested_ids = set(self._request_order)
@@ -135,11 +136,12 @@ class Discovery:
                 missing_ids = self.list_missing_ids()
         self._next_request_seconds = now + _MIN_REQUEST_INTERVAL_ROUNDS * self._config.fleet.round_seconds
         is_linked = any(self._table.is_up(link, now) for link in self._table.links.values())
-        bytes_per_request = _LINKED_BUDGET_BYTES_PER_REQUEST if is_linked else _ISOLATED_BUDGET_BYTES_PER_REQUEST
-        request_count = max(1, self._config.fleet.budget_bytes // bytes_per_request)
+        budget_fraction = _LINKED_BUDGET_FRACTION if is_linked else _ISOLATED_BUDGET_FRACTION
+        request_count = max(1, int(budget_fraction * self._config.fleet.budget_bytes) // self._request_bytes)
         requests: list[tuple[str, str]] = []
         lost_ids = [peer_id for peer_id in self._lost_ids if peer_id in missing_ids][: (request_count - 1) // 2]
-        missing_ids = list(dict.fromkeys(lost_ids + missing_ids))
+        unrequested_ids = [peer_id for peer_id in missing_ids if peer_id in self._unrequested_ids]
+        missing_ids = list(dict.fromkeys(lost_ids + (unrequested_ids or missing_ids)))
         for link in filter(None, map(self._table.get_link, missing_ids)):
             # A candidate that has moved may have stayed there, or returned.
             addresses = dict.fromkeys((link.peer.address, link.path.address))

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 
+import xeddsa
 from nacl import bindings
 from nacl.exceptions import BadSignatureError
 from nacl.signing import SigningKey, VerifyKey
@@ -16,6 +17,7 @@ _IDENTITY_PREFIX = b"sheafmesh-identity-1\n"
 _REVOCATION_PREFIX = b"sheafmesh-revocation-1"
 _REVERT_PREFIX = b"sheafmesh-revert-1"
 _MANIFEST_PREFIX = b"sheafmesh-manifest-1"
+_INTRODUCTION_PREFIX = b"sheafmesh-introduction-1"
 
 
 def _encode_claim(node_id: str, public_key: bytes) -> bytes:
@@ -42,6 +44,10 @@ class Identity:
     def derive_secret_seed(self, boot_id: bytes) -> int:
         """Return a 256-bit seed that no peer can compute, although every datagram carries `boot_id`."""
         return int.from_bytes(hashlib.blake2b(boot_id, digest_size=32, key=self.secret_key, person=b"seed").digest())
+
+    def sign_introduction(self, claim: bytes) -> bytes:
+        """Return an XEdDSA signature, which needs no key but the X25519 one."""
+        return xeddsa.ed25519_priv_sign(xeddsa.priv_force_sign(self.secret_key, False), _INTRODUCTION_PREFIX + claim)
 
     def to_bytes(self) -> bytes:
         """Return the content of an identity file."""
@@ -121,9 +127,15 @@ def is_manifest_signed(authority_key: str, claim: bytes, signature: bytes) -> bo
     return _is_signed(authority_key, _MANIFEST_PREFIX + claim, signature)
 
 
-def _is_signed(authority_key: str, message: bytes, signature: bytes) -> bool:
+def is_introduction_signed(public_key: bytes, claim: bytes, signature: bytes) -> bool:
+    """Return whether the node with the certified X25519 `public_key` signed `claim`."""
+    verification_key = xeddsa.curve25519_pub_to_ed25519_pub(public_key, False)
+    return _is_signed(verification_key.hex(), _INTRODUCTION_PREFIX + claim, signature)
+
+
+def _is_signed(verification_key: str, message: bytes, signature: bytes) -> bool:
     try:
-        VerifyKey(bytes.fromhex(authority_key)).verify(message, signature)
+        VerifyKey(bytes.fromhex(verification_key)).verify(message, signature)
     except BadSignatureError:
         return False
     return True

@@ -89,7 +89,8 @@ class Link:
 class Delivery(NamedTuple):
     """An accepted datagram; `packet` is None for a bare introduction. Only a current one has a finite age bound.
 
-    `request_boot_id` is the sender's boot id in a link request.
+    `request_boot_id` is the sender's boot id in a link request. `is_replay` marks a bare introduction that is no later
+    than another of that sender. It may still be an original, after a step of the sender's clock.
     """
 
     peer_id: str
@@ -101,6 +102,7 @@ class Delivery(NamedTuple):
     has_introduction: bool = True
     is_stale: bool = False
     request_boot_id: bytes | None = None
+    is_replay: bool = False
 
 
 def index_peers_by_tag(node_id: str, peers: Sequence[Peer], candidates: Sequence[Peer]) -> dict[bytes, Peer]:
@@ -133,12 +135,16 @@ class LinkTable:
         self._identity = identity
         self.boot_id = boot_id
         self._sender_tag = wire.compute_sender_tag(identity.node_id)
-        self._introduction = wire.Introduction(identity.public_key_bytes, identity.signature, fleet_digest)
+        self._introduction = wire.Introduction(
+            identity.public_key_bytes, identity.signature, fleet_digest[-wire.FLEET_DIGEST_BYTES :]
+        )
         self._counter = 0
         self._revoked_keys = {bytes.fromhex(key) for key in fleet.revoked_keys}
         self._links_by_tag: dict[bytes, Link] = {}
         self.links: dict[str, Link] = {}
         self._standby_links: dict[str, Link] = {}
+        # The counter of each key's latest bare introduction. It outlives an evicted guest.
+        self._introduction_counters: dict[bytes, int] = {}
         self._verify_introduction(identity.node_id, self._introduction)
 
     @property
@@ -225,9 +231,9 @@ class LinkTable:
         introduction = self._introduction if has_introduction else None
         header = wire.Header(self._sender_tag, self.boot_id, self._counter, clock_state, introduction)
         if has_introduction and not frames and link.peer.id in self._standby_links:
-            return wire.encode_header(header._replace(sender_id=self._identity.node_id))
-        if link.keys is None:
-            return wire.encode_header(header)
+            header = header._replace(sender_id=self._identity.node_id)
+        if header.sender_id or link.keys is None:
+            return wire.encode_bare_introduction(header, time, self._identity, link.peer.id)
         monotonic_rounds = now / self._fleet.round_seconds
         echoed_tick = link.peer_clock.compute_echo(monotonic_rounds) if link.peer_clock else 0
         packet = wire.Packet(
@@ -273,13 +279,24 @@ class LinkTable:
         if keys is None or introduction != link.introduction:
             self._verify_introduction(link.peer.id, introduction)
             keys = derive_link_keys(self._identity, introduction.public_key)
-        if wire.is_bare_introduction(data, header):
+        if header.is_bare:
+            key = introduction.public_key
+            wire.verify_bare_introduction(data, key, self._identity.node_id)
+            lead = (header.counter - self._introduction_counters.get(key, header.counter - 1)) % wire.COUNTER_MODULUS
+            if is_latest := 0 < lead < wire.COUNTER_MODULUS // 2:
+                self._introduction_counters[key] = header.counter
             # Anyone can replay this, so it changes nothing while the peer is heard.
             if not self.is_receiving(link, now):
                 link.introduction, link.keys, link.is_established = introduction, keys, False
             boot_id = header.boot_id if header.sender_id else None
             return Delivery(
-                link.peer.id, None, header.clock_state, is_current=False, needs_reply=True, request_boot_id=boot_id
+                link.peer.id,
+                None,
+                header.clock_state,
+                False,
+                is_latest,
+                request_boot_id=boot_id,
+                is_replay=not is_latest,
             )
 
         packet = wire.open_datagram(data, header, keys.receive_key)

@@ -30,7 +30,9 @@ class Item(NamedTuple):
     @property
     def byte_count(self) -> int:
         frame_bytes = sum(wire.FRAME_HEADER_BYTES + len(payload) for _, payload in self.frames)
-        return frame_bytes + wire.INTRODUCTION_BYTES * self.has_introduction
+        if not self.has_introduction:
+            return frame_bytes
+        return max(frame_bytes + wire.INTRODUCTION_BYTES, wire.MAX_LINK_REQUEST_BYTES - wire.ENVELOPE_BYTES)
 
 
 Sealer = Callable[[str, Sequence[wire.Frame], bool], tuple[bytes, str] | None]

@@ -1,8 +1,8 @@
 """Shares of the budget for the control traffic that other parties can cause.
 
-Anyone can replay an introduction, a link request or a datagram for an earlier boot, and a node cannot tell the copy
-from the original until its reply is answered. So these replies are bounded in total. Active links and links on standby
-have a quota each. Addresses that never answer share a third, so that they cannot use up the other two.
+Anyone can replay an introduction, a link request or a datagram for an earlier boot, and a node cannot tell the first
+copy from an original until its reply is answered. So these replies are bounded in total. Active links and links on
+standby have a quota each. Later copies and addresses that never answer share a third, and cannot use up the other two.
 """
 
 from dataclasses import dataclass
@@ -73,14 +73,14 @@ class ReplyLimiter:
         """Return whether an active link may send a reply other than a probe."""
         return self._active_quota.admit_bytes(self._reply_bytes, now)
 
-    def admit_probe(self, address: str, is_link_active: bool, now: float) -> bool:
+    def admit_probe(self, address: str, is_link_active: bool, now: float, is_replay: bool = False) -> bool:
         """Return whether a probe may be sent. An address has one node, so its interval covers all links."""
         monotonic_rounds = now / self._round_seconds
         state = self._addresses.pop(address, _AddressState())
         if monotonic_rounds - state.requested_rounds > REPLIES.address_timeout_rounds:
             state = _AddressState()
         quota = self._active_quota if is_link_active else self._standby_quota
-        if state.unanswered_count >= REPLIES.max_unanswered_count:
+        if is_replay or state.unanswered_count >= REPLIES.max_unanswered_count:
             quota = self._unresponsive_quota
         is_due = monotonic_rounds - state.probed_rounds >= PATHS.probe_interval_rounds
         if is_admitted := is_due and quota.admit_bytes(self._reply_bytes, now):

@@ -251,7 +251,9 @@ class Transport:
             self.discovery.activate_link(link, is_outgoing, now)
             self.request_hello(link.peer.id, now)
             return True
-        self._send_probe(link, source_address or link.path.address, True, now, delivery.request_boot_id)
+        self._send_probe(
+            link, source_address or link.path.address, True, now, delivery.is_replay, delivery.request_boot_id
+        )
         return False
 
     def _update_path(
@@ -281,7 +283,9 @@ class Transport:
         is_possible_replay = not delivery.is_current and self.link_table.is_receiving(link, now)
         if source_address is not None and source_address != link.path.address and not is_possible_replay:
             # A peer that sends its introduction does not hear this node.
-            self._send_probe(link, source_address, delivery.has_introduction or not link.is_acknowledged, now)
+            self._send_probe(
+                link, source_address, delivery.has_introduction or not link.is_acknowledged, now, delivery.is_replay
+            )
         return frames
 
     def _accept_path_response(self, link: Link, token: int, source_address: str | None, now: float) -> bool:
@@ -294,12 +298,18 @@ class Transport:
         return now < self._silent_until + self._fleet.round_seconds or self._reply_limiter.admit_reply(now)
 
     def _send_probe(
-        self, link: Link, address: str, is_repeatable: bool, now: float, request_boot_id: bytes | None = None
+        self,
+        link: Link,
+        address: str,
+        is_repeatable: bool,
+        now: float,
+        is_replay: bool = False,
+        request_boot_id: bytes | None = None,
     ) -> None:
         token, monotonic_rounds = next(self._probe_tokens), now / self._fleet.round_seconds
         is_due = now >= self._silent_until and link.path.is_probe_due(address, is_repeatable, monotonic_rounds)
         is_active = link.peer.id in self.link_table.links
-        if is_due and self._reply_limiter.admit_probe(address, is_active, now):
+        if is_due and self._reply_limiter.admit_probe(address, is_active, now, is_replay):
             is_up = is_active and self.link_table.is_up(link, now)
             link.path.admit_probe(token, address, is_repeatable, monotonic_rounds, is_up)
             frames = [encode_path_frame(PathMessageKind.CHALLENGE, token)]

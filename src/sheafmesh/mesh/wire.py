@@ -1,13 +1,14 @@
 """The datagram format.
 
     header        version (1) | flags (1) | sender tag (4) | sender boot id (8) | counter (4)
-    introduction  public key (32) | signature (64) | fleet digest (8)       only with the introduction flag
+    introduction  public key (32) | signature (64) | fleet digest (4)       only with the introduction flag
     ciphertext    receiver boot id prefix (4) | mesh time (6) | tick (2) | echoed tick (2) | frames | tag (16)
     frame         type (4 bits) | length (12 bits) | payload
 
 The cipher is ChaCha20-Poly1305. The boot id and the counter are the nonce; all that precedes the ciphertext is
 authenticated with it. A node that does not know its peer's key yet sends a *bare introduction*, with no ciphertext.
-A *link request* is a flagged bare introduction that the sender's id follows, for a receiver that does not list it.
+Its counter is the mesh time in ticks, and its tail is signature (64) | id length (1) | id, so that the receiver can
+tell it from a replay. The id is empty except in a *link request*, for a receiver that does not list the sender.
 
 A receiver skips the frame types and flags that it does not know, so a later release can add them under this version.
 """
@@ -24,7 +25,7 @@ from nacl.exceptions import CryptoError
 
 from sheafmesh.config import parse_address
 from sheafmesh.mesh.clock import ClockState
-from sheafmesh.mesh.identity import Identity, derive_link_keys
+from sheafmesh.mesh.identity import SIGNATURE_BYTES, Identity, derive_link_keys, is_introduction_signed
 from sheafmesh.mesh.refusals import RefusalError
 
 PROTOCOL_VERSION = 5
@@ -36,12 +37,14 @@ IPV6_UDP_HEADER_BYTES = 48
 FRAME_HEADER_BYTES = 2
 BOOT_PREFIX_BYTES = 4
 SHEAF_ROUND_BYTES = 4
+FLEET_DIGEST_BYTES = 4
+COUNTER_MODULUS = 1 << 32
 # A tick is a reading of a node's monotonic clock, modulo `TICK_MODULUS`.
 TICKS_PER_ROUND = 32
 TICK_MODULUS = 1 << 16
 
 _HEADER = struct.Struct("!BB4s8sI")
-_INTRODUCTION = struct.Struct("!32s64s8s")
+_INTRODUCTION = struct.Struct(f"!32s64s{FLEET_DIGEST_BYTES}s")
 _SENDER_TAG = slice(2, 6)
 _NONCE = slice(6, _HEADER.size)
 _TIME_BYTES = 6
@@ -52,13 +55,15 @@ _FRAME_LENGTH_BITS = 12
 _HAS_INTRODUCTION = 1
 _CLOCK_STATE_SHIFT = 1
 _CLOCK_STATE_MASK = 14
-_IS_LINK_REQUEST = 32
+_IS_BARE = 32
 _IS_ACKNOWLEDGING = 16
 _IS_FILE = 64
 
 ENVELOPE_BYTES = _HEADER.size + BOOT_PREFIX_BYTES + _TIME_BYTES + _TICKS.size + _AUTHENTICATION_TAG_BYTES
 INTRODUCTION_BYTES = _INTRODUCTION.size
-BARE_INTRODUCTION_BYTES = _HEADER.size + INTRODUCTION_BYTES
+_CLAIM_BYTES = _HEADER.size + INTRODUCTION_BYTES
+BARE_INTRODUCTION_BYTES = _CLAIM_BYTES + SIGNATURE_BYTES + 1
+MAX_LINK_REQUEST_BYTES = BARE_INTRODUCTION_BYTES + 48  # The longest node id.
 # What the budget charges under IPv4 on top of a datagram's frames, and on top of a payload that has its own datagram.
 DATAGRAM_OVERHEAD_BYTES = IP_UDP_HEADER_BYTES + ENVELOPE_BYTES
 PAYLOAD_OVERHEAD_BYTES = DATAGRAM_OVERHEAD_BYTES + FRAME_HEADER_BYTES
@@ -111,6 +116,7 @@ class Header(NamedTuple):
     sender_id: str | None = None
     is_acknowledging: bool = False
     is_file: bool = False
+    is_bare: bool = False
 
 
 class Packet(NamedTuple):
@@ -143,12 +149,26 @@ def compute_sender_tag(node_id: str) -> bytes:
 def encode_header(header: Header) -> bytes:
     """Encode the header and its introduction."""
     flags = _HAS_INTRODUCTION * (header.introduction is not None) | header.clock_state << _CLOCK_STATE_SHIFT
-    flags |= _IS_LINK_REQUEST * (header.sender_id is not None) | _IS_ACKNOWLEDGING * header.is_acknowledging
+    flags |= _IS_BARE * header.is_bare | _IS_ACKNOWLEDGING * header.is_acknowledging
     flags |= _IS_FILE * header.is_file
     prefix = _HEADER.pack(PROTOCOL_VERSION, flags, header.sender_tag, header.boot_id, header.counter)
     if header.introduction is None:
         return prefix
-    return prefix + _INTRODUCTION.pack(*header.introduction) + (header.sender_id or "").encode()
+    return prefix + _INTRODUCTION.pack(*header.introduction)
+
+
+def encode_bare_introduction(header: Header, time: float, sender: Identity, receiver_id: str) -> bytes:
+    """Return a datagram that is valid only for `receiver_id`."""
+    claim = encode_header(header._replace(is_bare=True, counter=floor(time * TICKS_PER_ROUND) % COUNTER_MODULUS))
+    sender_id = (header.sender_id or "").encode()
+    return claim + sender.sign_introduction(claim + receiver_id.encode()) + bytes([len(sender_id)]) + sender_id
+
+
+def verify_bare_introduction(data: bytes, public_key: bytes, receiver_id: str) -> None:
+    """Raise `RefusalError` unless the owner of `public_key` sent `data` to `receiver_id`."""
+    claim, signature = data[:_CLAIM_BYTES], data[_CLAIM_BYTES : _CLAIM_BYTES + SIGNATURE_BYTES]
+    if not is_introduction_signed(public_key, claim + receiver_id.encode(), signature):
+        raise RefusalError("authentication", f"the introduction is not signed for node {receiver_id!r}")
 
 
 def seal_datagram(header: Header, packet: Packet, key: bytes) -> bytes:
@@ -185,24 +205,20 @@ def parse_header(data: bytes) -> Header:
     if len(data) < ENVELOPE_BYTES:
         raise RefusalError("malformed", f"length {len(data)} is below the {ENVELOPE_BYTES} bytes of an envelope")
     introduction = sender_id = None
+    is_bare = bool(flags & _HAS_INTRODUCTION and flags & _IS_BARE)
     if flags & _HAS_INTRODUCTION:
-        if flags & _IS_LINK_REQUEST:
-            sender_id = data[BARE_INTRODUCTION_BYTES:].decode(errors="replace")
-            if not sender_id or compute_sender_tag(sender_id) != sender_tag:
-                raise RefusalError("malformed", f"the id {sender_id!a:.80} of a link request does not match its tag")
-        elif len(data) < ENVELOPE_BYTES + INTRODUCTION_BYTES and len(data) != BARE_INTRODUCTION_BYTES:
+        if len(data) < (BARE_INTRODUCTION_BYTES if is_bare else ENVELOPE_BYTES + INTRODUCTION_BYTES):
             raise RefusalError("malformed", f"length {len(data)} is too short for an introduction")
+        if is_bare and data[BARE_INTRODUCTION_BYTES - 1 :] != b"\0":
+            sender_id = data[BARE_INTRODUCTION_BYTES:].decode(errors="replace")
+            if compute_sender_tag(sender_id) != sender_tag:
+                raise RefusalError("malformed", f"the id {sender_id!a:.80} of a link request does not match its tag")
         introduction = Introduction(*_INTRODUCTION.unpack_from(data, _HEADER.size))
     clock_state = (flags & _CLOCK_STATE_MASK) >> _CLOCK_STATE_SHIFT
     if clock_state >= len(ClockState):
         raise RefusalError("malformed", f"flags {flags:#04x} are invalid")
-    marks = bool(flags & _IS_ACKNOWLEDGING), bool(flags & _IS_FILE)
+    marks = bool(flags & _IS_ACKNOWLEDGING), bool(flags & _IS_FILE), is_bare
     return Header(sender_tag, boot_id, counter, ClockState(clock_state), introduction, sender_id, *marks)
-
-
-def is_bare_introduction(data: bytes, header: Header) -> bool:
-    """Return whether the datagram has an introduction and no ciphertext."""
-    return header.sender_id is not None or (header.introduction is not None and len(data) == BARE_INTRODUCTION_BYTES)
 
 
 def open_datagram(data: bytes, header: Header, key: bytes) -> Packet:
@@ -221,7 +237,7 @@ def open_datagram(data: bytes, header: Header, key: bytes) -> Packet:
 def open_captured_datagram(data: bytes, sender: Identity, receiver: Identity) -> Packet:
     """Open a datagram as an observer who holds both identities. A bare introduction has no time and no frames."""
     header = parse_header(data)
-    if is_bare_introduction(data, header):
+    if header.is_bare:
         return Packet(b"", -inf, 0, 0, ())
     return open_datagram(data, header, derive_link_keys(receiver, sender.public_key_bytes).receive_key)
 

@@ -43,15 +43,19 @@ The guess that a source's fan-out was the limit was mostly wrong: waiting for lo
 The first canary put the other revision's log among the node's encoder digests. A canary node then loaded the stable log's records as its own, and sent entries that its
 neighbours could not decode. Only the engine now knows those logs.
 
+A reload first replaced the whole HTTP server, which reset any connection that was open at that instant. A test caught it only in CI. Now only the
+application behind the connections changes.
+
+We had expected the fault search to need a rewrite of `ManifestAgent` without I/O. It needed only an injected clock, generator and thread call: the coroutines then
+finish in one step, on real files.
+
 ## Open
 
 - `ingest` with a copy of a running node's `node.toml` writes beside that copy, with exit status 0.
 - An independent tester used about 10 processes. Nothing has run on 100.
-- The simulator and the fault search do not publish. `ManifestAgent` would need a core without I/O for that.
 - `enroll` still copies each weights file into every node's directory, although only holders need it.
 - Snapshots still have their own transfer.
 - A node that is deployed afresh during a published rollout has no `fleet.earlier-*.toml` unless `enroll` wrote one.
 - Nothing shrinks `nodes` in the manifest. At 256 KiB the operator must redeploy the nodes, and delete `baselines.json` and the manifests.
-- A node that has pinned the canary's model keeps it after `rollout abort`, without a warning.
 - One node stayed in a rollout for 450 rounds with a positive gain and no `required_action`.
 - Two nodes whose readings changed from metres to a unit box, with eight changes of encoder, stayed at 40% for 1,200 rounds, mostly on frozen models. The cause is unknown.

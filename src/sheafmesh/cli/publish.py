@@ -87,3 +87,4 @@ def abort_canary(directory: FleetArgument, config_path: ViaOption, url: UrlOptio
     with report_errors():
         signed = end_canary(directory, _connect_node(config_path, url), is_promoted=False)
     print(f"Published manifest {signed.header.version}, which aborts the canary. Restore the definition in fleet.toml.")
+    print("A node that has pinned the canary's model keeps it until `models unpin`; `rollout status` counts the pins.")

@@ -17,12 +17,12 @@ from pathlib import Path
 
 import numpy as np
 
-from sheafmesh.control.blobs import encode_blocks
 from sheafmesh.control.distribution import ManifestDistributor
 from sheafmesh.control.manifest import FleetManifest, FleetRevision, sign_manifest
 from sheafmesh.control.port import Lane
 from sheafmesh.control.summary import FleetSummary, RankedNode
 from sheafmesh.control.survey import Survey
+from sheafmesh.mesh.blobs import encode_blocks
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.mesh.outbox import Item, Outbox
@@ -57,11 +57,12 @@ class Member:
     def __init__(self, mesh, index):
         self.mesh, self.index, self.timer, self.heard_times = mesh, index, inf, {}
         self.store = SharedStore(mesh.blocks)
-        self.distributor = ManifestDistributor(AUTHORITY.public_key, self, self.store)
         self.survey = Survey(str(index), self, self.summarize_node, lambda: mesh.time)
         round_seconds = mesh.city.scenario.round_seconds
         pace_kbps = min(1.5 * FILE_KBPS, mesh.city.nodes[index].uplink_kbps / 2) * round_seconds
-        self.file_outbox = Outbox(int(FILE_KBPS * 125 * round_seconds), 1.0, pace_kbps)
+        budget_bytes = int(FILE_KBPS * 125 * round_seconds)
+        self.file_outbox = Outbox(budget_bytes, 1.0, pace_kbps)
+        self.distributor = ManifestDistributor(AUTHORITY.public_key, self, self.store, budget_bytes)
 
     def summarize_node(self):
         rng = random.Random(self.index)
@@ -94,14 +95,11 @@ class Member:
 
     def run_due_work(self):
         time, transfer = self.mesh.time, self.distributor.transfer
-        for machine in (self.survey, self.distributor):
+        for machine in (self.survey, self.distributor, transfer):
             if time >= machine.timer:
                 machine.handle_timer(time)
-        transfer.handle_timer(time)
         self.file_outbox.take_datagrams(time, self._seal_frames)
-        timer = max(
-            time + 1e-5, min(self.survey.timer, self.distributor.timer, transfer.get_timer(), self.file_outbox.timer)
-        )
+        timer = max(time + 1e-5, min(self.survey.timer, self.distributor.timer, transfer.timer, self.file_outbox.timer))
         if timer < self.timer or self.timer <= time:
             self.timer = timer
             self.mesh.schedule_event(timer, self.index)
@@ -145,13 +143,9 @@ class Mesh:
     def _send_hellos(self):
         self._hello_time += 1
         for member in self.members:
-            distributor = member.distributor
-            payloads = {
-                FrameType.MANIFEST: distributor.encode_version(),
-                FrameType.BLOB: distributor.transfer.encode_progress(),
-            }
+            frames = [(FrameType.MANIFEST, member.distributor.encode_version())] * bool(member.distributor.manifest)
             for peer in self.city.get_neighbors(member.index, self.time):
-                self.transmit_frames(member.index, peer, [item for item in payloads.items() if item[1]], True)
+                self.transmit_frames(member.index, peer, frames, True)
 
 
 def measure_summaries(mesh, rng, round_count):

@@ -20,7 +20,7 @@ A restored node likewise kept the weights of its copy.
 ## Fix
 
 Holders keep a replaced log on disk, so that the change can be undone. They now send a snapshot of it on request, with their
-sections of that time, through relays that need no definition (`node/snapshot_transfer.py`). The substitute takes these weights,
+sections of that time, through relays that need no definition (`node/snapshot_search.py`). The substitute takes these weights,
 and those of the node's own logs for unchanged encoders. So does a retained model from an outdated disk with under half of the
 others' evidence. A copy of the substitute keeps training alone, and replaces the fetched weights if it is significantly better.
 

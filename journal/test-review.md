@@ -480,3 +480,4 @@ No second reader has checked these.
 | Four tests of supplied declarations in `migrations/test_declarations.py`; `test_upgrade_writes_the_declarations_that_a_new_fleet_lacks` | `model/test_required_declarations.py`; `test_new_fleet_is_refused_until_it_has_its_declarations`. Two cases of `test_answer_paths.py` declare their zero weights. | No probe chooses for a fleet of format 5. Each case is refused with its key. |
 | The reproduction `equal_rows_of_two_files_are_merged` | `test_daily_files_of_a_discrete_sensor_are_refused_whole_and_then_stored_whole` | Equal readings in a second file need `--equal-rows`. |
 | `test_relabelling_whose_erasure_fails_has_changed_nothing`, an expected failure | `test_relabelling_gets_202_until_its_erasure_succeeds` | A failed disk allows no rollback. The status now tells the two cases apart. |
+| `test_distribution.py`, with blocks of 17,600 bytes | The same, with 16 times as many blocks of 1,110 | A block is one datagram. The file's size and the limit of 1.1 times the missing bytes are unchanged. |

@@ -6,11 +6,11 @@ from collections import Counter
 from itertools import count
 from math import inf
 
-from sheafmesh.control.blobs import MemoryBlobStore
 from sheafmesh.control.distribution import ManifestDistributor
 from sheafmesh.control.port import Lane
 from sheafmesh.control.summary import FleetSummary
 from sheafmesh.control.survey import Survey
+from sheafmesh.mesh.blobs import MemoryBlobStore
 from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES, FrameType
 from tests.support import AUTHORITY
 
@@ -18,7 +18,7 @@ from tests.support import AUTHORITY
 class Member:
     def __init__(self, network, node_id, store=None):
         self.network, self.id, self.store = network, node_id, store or MemoryBlobStore()
-        self.distributor = ManifestDistributor(AUTHORITY.public_key, self, self.store)
+        self.distributor = ManifestDistributor(AUTHORITY.public_key, self, self.store, 100_000)
         summary = FleetSummary(1, releases={node_id: 1})
         self.survey = Survey(node_id, self, lambda: summary, lambda: network.time)
 
@@ -42,13 +42,9 @@ class Member:
             if time >= machine.timer:
                 machine.handle_timer(time)
         self.distributor.transfer.handle_timer(time)
-        hello = {
-            FrameType.MANIFEST: self.distributor.encode_version(),
-            FrameType.BLOB: self.distributor.transfer.encode_progress(),
-        }
-        for frame_type, payload in hello.items() if is_hello_due else ():
-            for peer_id in self.get_live_peers() if payload else ():
-                self.send_payload(peer_id, frame_type, payload)
+        if is_hello_due and (payload := self.distributor.encode_version()):
+            for peer_id in self.get_live_peers():
+                self.send_payload(peer_id, FrameType.MANIFEST, payload)
 
 
 class Network:

@@ -3,14 +3,14 @@ import random
 import networkx as nx
 import pytest
 
-from sheafmesh.control.blobs import BLOCK_CONTENT_BYTES, Blob, MemoryBlobStore, encode_blocks, store_content
 from sheafmesh.control.manifest import FleetManifest, FleetRevision, sign_manifest
+from sheafmesh.mesh.blobs import BLOCK_CONTENT_BYTES, Blob, MemoryBlobStore, encode_blocks, store_content
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.mesh.wire import FrameType
 from tests.control.network import Member, Network
 from tests.support import AUTHORITY
 
-CONTENT = random.Random(0).randbytes(10 * BLOCK_CONTENT_BYTES + 5)
+CONTENT = random.Random(0).randbytes(160 * BLOCK_CONTENT_BYTES + 5)
 INFO = encode_blocks(CONTENT)[0]
 
 
@@ -65,12 +65,12 @@ def test_wiped_node_gets_the_manifest_and_a_restarted_one_only_its_missing_block
     signed = publish(network, "0", 1, has_file=True)
     network.run_rounds(3)
     store = network.members["1"].store
-    store.write_block(INFO.id, 9, b"")
+    store.write_block(INFO.id, 144, b"")
     network.members["1"], sent_bytes = Member(network, "1", store), network.sent_bytes[FrameType.BLOB]
     network.run_rounds(4)
     assert network.members["1"].distributor.manifest == signed
     assert read_file(network.members["1"]) == CONTENT
-    assert network.sent_bytes[FrameType.BLOB] - sent_bytes < 1.1 * BLOCK_CONTENT_BYTES
+    assert network.sent_bytes[FrameType.BLOB] - sent_bytes < 1.1 * 16 * BLOCK_CONTENT_BYTES
 
 
 def test_older_and_forged_manifests_do_not_spread():

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.control.blobs import store_content
 from sheafmesh.control.manifest import FleetManifest, FleetRevision, sign_manifest
 from sheafmesh.mesh import wire
+from sheafmesh.mesh.blobs import store_content
 from tests.mesh.network import FLEET, STEP_SECONDS, Network
 from tests.mesh.support import AUTHORITY
 

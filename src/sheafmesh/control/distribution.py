@@ -3,19 +3,20 @@
     HEADER    the signed header of the sender's manifest; to all neighbours when it is new, and to one that is behind
     VERSION   its first 8 bytes; in each hello, and as the answer to a header that is not news
 
-A node without a manifest sends neither. A header proves that its sender has the content, which `BlobTransfer` fetches.
+A node without a manifest sends neither. A header proves that its sender has the content, which a `Transfer` fetches.
 """
 
 import logging
+from collections.abc import Callable
 from contextlib import suppress
 from enum import IntEnum
 from math import inf
 
 from sheafmesh.config import InputError
-from sheafmesh.control.blobs import Blob, BlobInfo, BlobStore, store_content
 from sheafmesh.control.manifest import ManifestHeader, SignedManifest, verify_header
 from sheafmesh.control.port import ControlPort, Lane
-from sheafmesh.control.transfer import BlobTransfer
+from sheafmesh.mesh.blobs import Blob, BlobInfo, BlobStore, store_content
+from sheafmesh.mesh.transfer import BlockClass, Transfer
 from sheafmesh.mesh.wire import FrameType
 
 _logger = logging.getLogger(__name__)
@@ -31,14 +32,43 @@ class _Kind(IntEnum):
     VERSION = 1
 
 
+class FileTransfer(Transfer):
+    """Fetches only the blobs that a signed manifest names, by their ids. Those in `file_ids` take `Lane.FILES`."""
+
+    def __init__(
+        self, port: ControlPort, store: BlobStore, budget_bytes: int, on_complete: Callable[[Blob, float], None]
+    ) -> None:
+        super().__init__(budget_bytes, port.get_live_peers, lambda: store)
+        self.file_ids: set[bytes] = set()
+        self._port, self._on_complete = port, on_complete
+
+    def get_blob(self, info: BlobInfo) -> Blob:
+        """Return a required blob."""
+        blob = self.streams[info.id].blob
+        assert blob is not None
+        return blob
+
+    def is_urgent(self, name: bytes) -> bool:
+        return name not in self.file_ids
+
+    def send_payload(self, peer_id: str, payload: bytes, block_class: BlockClass | None, time: float) -> None:
+        self._port.send_payload(peer_id, FrameType.BLOB, payload, Lane.FILES if block_class else Lane.URGENT)
+
+    def get_send_time(self, payload_bytes: int, block_class: BlockClass, time: float) -> float:
+        return self._port.get_send_time(Lane.FILES if block_class else Lane.URGENT, payload_bytes)
+
+    def finish_download(self, name: bytes, blob: Blob, time: float) -> None:
+        self._on_complete(blob, time)
+
+
 class ManifestDistributor:
     """`manifest` is the latest one that this node has whole, and `files` are those that it names."""
 
-    def __init__(self, authority_key: str, port: ControlPort, store: BlobStore) -> None:
+    def __init__(self, authority_key: str, port: ControlPort, store: BlobStore, budget_bytes: int) -> None:
         self._authority_key = authority_key
         self._port = port
         self._store = store
-        self.transfer = BlobTransfer(port, store, self._finish_download)
+        self.transfer = FileTransfer(port, store, budget_bytes, self._finish_download)
         self.manifest: SignedManifest | None = None
         self.files: list[BlobInfo] = []
         self._incoming: ManifestHeader | None = None
@@ -57,7 +87,7 @@ class ManifestDistributor:
             self.files = manifest.decode_content().list_files()
         if self._incoming and self._incoming <= manifest.header:
             self._incoming = None
-        self._update_blobs()
+        self._update_blobs(time)
         self.transfer.get_blob(manifest.header.blob).verify_blocks()
         self._repeat_interval = _MIN_REPEAT_ROUNDS
         self.handle_timer(time)
@@ -92,9 +122,9 @@ class ManifestDistributor:
             self._peer_versions[peer_id] = body[:_VERSION_BYTES]
             if self._incoming is None or header > self._incoming:
                 self._incoming = header
-                self._update_blobs()
+                self._update_blobs(time)
             if header == self._incoming:
-                self.transfer.add_source(header.blob, peer_id, time)
+                self.transfer.add_source(header.blob.id, peer_id, time)
                 self._finish_download(self.transfer.get_blob(header.blob), time)
 
     def handle_timer(self, time: float) -> None:
@@ -111,8 +141,9 @@ class ManifestDistributor:
     def _get_version(self) -> bytes:
         return self.manifest.header.encode_bytes()[:_VERSION_BYTES] if self.manifest else b""
 
-    def _update_blobs(self) -> None:
-        self.transfer.set_blobs({info: Lane.FILES if info in self.files else Lane.URGENT for info in self.list_blobs()})
+    def _update_blobs(self, time: float) -> None:
+        self.transfer.file_ids = {info.id for info in self.files}
+        self.transfer.set_required({info.id: info for info in self.list_blobs()}, time)
 
     def _finish_download(self, blob: Blob, time: float) -> None:
         if self._incoming and blob.info == self._incoming.blob and blob.is_complete:

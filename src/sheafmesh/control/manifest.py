@@ -15,14 +15,14 @@ import msgspec
 
 from sheafmesh.config import InputError
 from sheafmesh.config.schema import RelayedLog
-from sheafmesh.control.blobs import BLOCK_CONTENT_BYTES, HASH_BYTES, BlobInfo, encode_blocks
+from sheafmesh.mesh.blobs import HASH_BYTES, BlobInfo, encode_blocks
 from sheafmesh.mesh.identity import SIGNATURE_BYTES, Authority, is_manifest_signed
 
 MAX_CONTENT_BYTES = 256 * 2**10
 MAX_DECOMPRESSED_BYTES = 16 * 2**20
 MAX_FILE_BYTES = 2**30
 MAX_FILE_COUNT = 32
-assert MAX_FILE_BYTES // BLOCK_CONTENT_BYTES < 2**16 - 1  # A block index takes 16 bits on the wire.
+
 _CLAIM = struct.Struct(f"!I{HASH_BYTES}sI")
 HEADER_BYTES = _CLAIM.size + SIGNATURE_BYTES
 

@@ -4,12 +4,12 @@ from collections.abc import Callable
 from math import inf
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.control.blobs import BlobStore
 from sheafmesh.control.distribution import ManifestDistributor
 from sheafmesh.control.manifest import SignedManifest
 from sheafmesh.control.port import Lane
 from sheafmesh.control.summary import FleetSummary
 from sheafmesh.control.survey import Survey
+from sheafmesh.mesh.blobs import BlobStore
 from sheafmesh.mesh.budget import BudgetWindow, Priority
 from sheafmesh.mesh.clock import MeshClock
 from sheafmesh.mesh.transport import Transport
@@ -37,12 +37,14 @@ class ControlPlane:
         urgent_bytes = max(int(_URGENT_BUDGET_FRACTION * config.fleet.budget_bytes), 2 * MAX_DATAGRAM_BYTES)
         self._urgent_window = BudgetWindow(urgent_bytes, self._round_seconds)
         self._now = -inf
-        self.distributor = ManifestDistributor(config.fleet.authority_key, self, store)
+        self.distributor = ManifestDistributor(
+            config.fleet.authority_key, self, store, config.fleet.file_budget_bytes or config.fleet.budget_bytes
+        )
         self._survey = Survey(config.id, self, lambda: summarize_node(self._now), lambda: clock.get_time(self._now))
 
     def get_timer(self) -> float:
         """Return when `handle_timer` next has work."""
-        rounds = min(self.distributor.timer, self.distributor.transfer.get_timer(), self._survey.timer)
+        rounds = min(self.distributor.timer, self.distributor.transfer.timer, self._survey.timer)
         return rounds * self._round_seconds + 1e-6  # The division in `_advance_time` may round down.
 
     def handle_timer(self, now: float) -> None:
@@ -51,7 +53,8 @@ class ControlPlane:
             self.distributor.handle_timer(time)
         if time >= self._survey.timer:
             self._survey.handle_timer(time)
-        self.distributor.transfer.handle_timer(time)
+        if time >= self.distributor.transfer.timer:
+            self.distributor.transfer.handle_timer(time)
 
     def receive_frame(self, peer_id: str, frame: Frame, now: float) -> None:
         """Handle a frame of `CONTROL_FRAME_TYPES`, or raise `ValueError`."""
@@ -64,8 +67,7 @@ class ControlPlane:
 
     def get_hello_payloads(self) -> dict[FrameType, bytes]:
         """Return what each hello carries. The payloads are empty without a manifest."""
-        progress = self.distributor.transfer.encode_progress()
-        return {FrameType.MANIFEST: self.distributor.encode_version(), FrameType.BLOB: progress}
+        return {FrameType.MANIFEST: self.distributor.encode_version()}
 
     def add_manifest(self, manifest: SignedManifest, now: float) -> bool:
         """Adopt and announce `manifest` if it is the latest. Return whether it was."""

@@ -30,15 +30,16 @@ from math import floor, inf
 from msgspec import structs
 
 from sheafmesh.config import NodeConfig, Peer
-from sheafmesh.control.blobs import BlobStore, MemoryBlobStore
 from sheafmesh.control.plane import CONTROL_FRAME_TYPES, ControlPlane
 from sheafmesh.data.held_out import HELD_OUT_RECORD
 from sheafmesh.data.readings import find_trainable_rows
+from sheafmesh.mesh.blobs import BlobStore, MemoryBlobStore
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.clock import MeshClock
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.links import LinkTable
 from sheafmesh.mesh.refusals import RefusalError, RefusalLog
+from sheafmesh.mesh.transfer import TRANSFER
 from sheafmesh.mesh.transport import Transport
 from sheafmesh.mesh.wire import FrameHandler, FrameType
 from sheafmesh.model.scheduling import Scheduler
@@ -67,7 +68,7 @@ from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, decode_m
 from sheafmesh.node.saved_model import PinnedModel
 from sheafmesh.node.selector import Selector
 from sheafmesh.node.slot_backup import SavedSlot
-from sheafmesh.node.snapshot_transfer import SnapshotTransfer
+from sheafmesh.node.snapshot_search import SnapshotSearch
 from sheafmesh.node.status import LinkStatus, ManifestStatus, NodeStatus, ServedModel
 from sheafmesh.node.stored_logs import StoredLogs
 from sheafmesh.node.summary import summarize_status
@@ -99,7 +100,8 @@ class Node:
     """One incarnation of a node. `boot_id` is 8 random bytes, from which all of its randomness derives.
 
     `external_record` is the last result of `create_external_record` that an earlier incarnation made durable.
-    Incarnations with the same `host_boot_id` read `now` from the same clock.
+    Incarnations with the same `host_boot_id` read `now` from the same clock. A snapshot's download continues from the
+    blocks in `snapshot_store`.
     """
 
     def __init__(
@@ -114,6 +116,7 @@ class Node:
         external_record: bytes | None = None,
         blob_store: BlobStore | None = None,
         host_boot_id: str | None = None,
+        snapshot_store: BlobStore | None = None,
     ) -> None:
         fleet = config.fleet
         if identity.node_id != config.id:
@@ -153,10 +156,14 @@ class Node:
             self._exchange,
             identity.derive_secret_seed(boot_id),
             get_log_ids(compute_log_digests(fleet)),
+            snapshot_store,
         )
         self._engine = ENGINES[config.settings.encoder.sync](context, self._clock.get_time(now))
         self._stored_logs = logs = StoredLogs(config, digests, stored)
-        self._snapshots = SnapshotTransfer(self._exchange, self._exchange.send_snapshot_payload, logs.has_log)
+        self._snapshots = SnapshotSearch(
+            self._exchange, self._exchange.send_snapshot_payload, logs.has_log, fleet.budget_bytes, snapshot_store
+        )
+        self._snapshot_store = snapshot_store
         self._reports = ReportTable(log_ids, READINESS.timeout_rounds)
         self._readiness = Readiness(
             config, stored, self._reports, self._engine, self._transport, self._clock, history, now
@@ -471,6 +478,8 @@ class Node:
         self._stored_logs.apply_changes(self._commit.records)
         self._snapshots.add_snapshots(result.snapshots, time)
         self._snapshots.set_required_logs(result.get_candidates().required_logs, time)
+        if self._exchange.counters["commits"] % TRANSFER.cache_lifetime_rounds == 0:
+            self._delete_unused_snapshots()
         is_in_sync = self._are_logs_in_sync(now)
         served = self._selector.create_served_model(self._commit.round, model, is_in_sync) if model else None
         served = replace(served, score=None) if served and self.is_estimate_contradicted else served
@@ -559,6 +568,13 @@ class Node:
                 "dropped_frames": outbox.dropped_count,
             },
         )
+
+    def _delete_unused_snapshots(self) -> None:
+        transfers = [self._snapshots, *([self.log_engine.snapshots] if self.log_engine else [])]
+        blob_ids = [item.blob.info.id for transfer in transfers for item in transfer.streams.values() if item.blob]
+        if self._snapshot_store:
+            with suppress(OSError):
+                self._snapshot_store.delete_other_blobs(blob_ids)
 
     def _get_host_time(self, now: float) -> HostTime | None:
         return HostTime(self._host_boot_id, now) if self._host_boot_id else None

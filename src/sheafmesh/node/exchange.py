@@ -43,7 +43,7 @@ class Exchange:
         self._transport.send_frame(peer_id, (FrameType.SYNC, payload), priority, expiry_time, self.now)
 
     def send_snapshot_payload(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float) -> None:
-        """Queue a message of `SnapshotTransfer`."""
+        """Queue a message of `SnapshotSearch`."""
         self._transport.send_frame(peer_id, (FrameType.SNAPSHOT, payload), priority, expiry_time, self.now)
 
     def get_send_time(self, priority: Priority, payload_bytes: int) -> float:

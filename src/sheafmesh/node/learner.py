@@ -20,7 +20,7 @@ from sheafmesh.node.live_score import LiveScorer, LiveScores
 from sheafmesh.node.local_model import LabelCoupler, SharedRound
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.node.slots import is_distant
-from sheafmesh.node.snapshot_transfer import LogSnapshot
+from sheafmesh.node.snapshot_search import LogSnapshot
 from sheafmesh.sheaf.coupling import Sheaf
 from sheafmesh.sheaf.records import SHEAF_RECORD
 from sheafmesh.storage.types import FloatArray, SampleBatch

@@ -19,7 +19,7 @@ from sheafmesh.node.definition import ModelDefinition, apply_definition, get_log
 from sheafmesh.node.frozen_model import FrozenModel
 from sheafmesh.node.local_model import SharedRound, compute_sufficient_evidence
 from sheafmesh.node.saved_model import SavedModel
-from sheafmesh.node.snapshot_transfer import LogSnapshot
+from sheafmesh.node.snapshot_search import LogSnapshot
 from sheafmesh.node.stored_logs import decode_log_snapshot
 
 # A node with fewer labels than this depends on a log that has learned from this many times as many.

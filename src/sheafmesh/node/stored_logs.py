@@ -1,4 +1,4 @@
-"""Creates snapshots of the logs on a node's disk, for peers that need a replaced encoder (snapshot_transfer.py).
+"""Creates snapshots of the logs on a node's disk, for peers that need a replaced encoder (snapshot_search.py).
 
 Invariant: a snapshot has only what peers could have received before the rollout: a log's weights, and the sheaf's
 messages for them. LOCAL encoders and private logs have none.
@@ -17,7 +17,7 @@ from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import apply_definition, describe_model, get_log_ids, list_earlier_definitions
 from sheafmesh.node.engines import STALKS
-from sheafmesh.node.snapshot_transfer import LogSnapshot
+from sheafmesh.node.snapshot_search import LogSnapshot
 from sheafmesh.sheaf.coupling import MESSAGE_OVERHEAD_BYTES, Sheaf
 from sheafmesh.sheaf.messages import decode_message
 from sheafmesh.sheaf.records import SHEAF_RECORD

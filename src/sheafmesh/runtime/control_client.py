@@ -6,11 +6,11 @@ from typing import Any
 import msgspec
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.control.blobs import encode_blocks
 from sheafmesh.control.manifest import FleetRevision
+from sheafmesh.mesh.blobs import encode_blocks
 from sheafmesh.runtime.client import NodeClient
 
-BLOCKS_PER_REQUEST = 128
+BLOCKS_PER_REQUEST = 2048
 
 
 class ControlClient:

@@ -8,6 +8,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.mesh.blobs import BlobStore
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.model.state import EncoderLayout, EncoderUpdate, TrainingPlan
 from sheafmesh.storage.types import FloatArray
@@ -57,6 +58,7 @@ class SyncContext:
     port: SyncPort
     secret_seed: int
     log_ids: Mapping[str, int] = field(default_factory=dict)
+    snapshot_store: BlobStore | None = None  # Keeps a download's blocks across restarts.
 
 
 class Fault(StrEnum):

@@ -4,6 +4,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.mesh import blobs
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES
 from sheafmesh.sync.log import builder, store
@@ -246,7 +247,9 @@ def test_nearly_complete_snapshot_is_kept_if_the_entries_after_it_are_small():
     entries = create_entries(30, snapshot_indices=(20, 30))
     own_tip = Entry.create(replace(create_entries(1, term_nonce=2)[1].fields, next_factor_bytes=8000))
     object_store, key = create_store(entries[20], *entries[24:]), (Kind.SNAPSHOT, entries[20].term_id, 20)
-    for chunk in create_chunks(key, bytes(10_000))[:-1]:
-        object_store.add_chunk(chunk, 0.0)
-    keys = CatchUp(Chain((GENESIS, own_tip)), object_store).follow_head(entries[30], 0)
+    info, blocks = blobs.encode_blocks(bytes(10_000))
+    blob = blobs.Blob(info, blobs.MemoryBlobStore())
+    for block in blocks[:-1]:
+        blob.append_block(block)
+    keys = CatchUp(Chain((GENESIS, own_tip)), object_store, 0, {key: blob}.get).follow_head(entries[30], 0)
     assert set(keys) == {key, *(entry.key for entry in entries[21:24])}

@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable, Coroutine, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
@@ -33,6 +34,7 @@ from sheafmesh.node.definition import compute_encoder_digests, describe_model
 from sheafmesh.node.learner import JobResult
 from sheafmesh.node.limits import verify_peers
 from sheafmesh.node.status import ServedModel
+from sheafmesh.runtime.daemon.blob_directory import BlobDirectory
 from sheafmesh.runtime.daemon.core_lease import lease_core
 from sheafmesh.runtime.daemon.erasure import Erasure, build_erasure_error
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
@@ -125,6 +127,7 @@ class NodeDriver:
                 self._record_file.record,
                 PublishedFiles(config),
                 read_host_boot_id(),
+                BlobDirectory(Path(config.data_directory, "snapshots")),
             )
             self.node.restore_slots(self._slot_file.read_slots())
             keep_replaced_definition(config, checkpoint.records if checkpoint else {})

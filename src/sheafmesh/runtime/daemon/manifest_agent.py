@@ -11,8 +11,8 @@ from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
 from sheafmesh.config import InputError, NodeConfig
-from sheafmesh.control.blobs import BLOCK_BYTES, Blob
 from sheafmesh.control.manifest import SignedManifest, verify_document
+from sheafmesh.mesh.blobs import BLOCK_BYTES, Blob
 from sheafmesh.node.core import Node
 from sheafmesh.node.status import ManifestStatus
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds

@@ -1,7 +1,6 @@
 """The directory beside `identity_file` with the latest manifest, its blobs, its weights files and the overlay."""
 
 import logging
-import os
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -9,8 +8,9 @@ import msgspec
 
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.config.overlay import OverlayState, get_overlay_path, read_overlay_state
-from sheafmesh.control.blobs import BLOCK_BYTES, BlobInfo, encode_blocks, store_content
 from sheafmesh.control.manifest import SignedManifest, verify_document
+from sheafmesh.mesh.blobs import BlobInfo, encode_blocks, store_content
+from sheafmesh.runtime.daemon.blob_directory import BlobDirectory
 from sheafmesh.runtime.daemon.record_file import get_identity_path
 from sheafmesh.runtime.fleet.revisions import get_weights_filename
 from sheafmesh.storage.files import replace_file, sync_path
@@ -18,31 +18,18 @@ from sheafmesh.storage.files import replace_file, sync_path
 logger = logging.getLogger(__name__)
 
 
-class PublishedFiles:
-    """Implements `BlobStore`. A failed write raises `OSError`. The directory is created by the first one."""
+class PublishedFiles(BlobDirectory):
+    """A failed write raises `OSError`. The directory is created by the first one."""
 
     def __init__(self, config: NodeConfig) -> None:
         self._identity_path = get_identity_path(config)
-        self._directory = get_overlay_path(self._identity_path).parent
+        super().__init__(get_overlay_path(self._identity_path).parent)
         self._manifest_path = self._directory / "manifest"
         self._authority_key = config.fleet.authority_key
 
-    def read_block(self, blob_id: bytes, index: int) -> bytes:
-        try:
-            with self._get_blob_path(blob_id).open("rb", buffering=0) as file:
-                return os.pread(file.fileno(), BLOCK_BYTES, index * BLOCK_BYTES)
-        except OSError:
-            return b""
-
-    def write_block(self, blob_id: bytes, index: int, block: bytes) -> None:
-        self._directory.mkdir(exist_ok=True)
-        with os.fdopen(os.open(self._get_blob_path(blob_id), os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
-            file.seek(index * BLOCK_BYTES)
-            file.write(block)
-
     def sync_blob(self, info: BlobInfo) -> None:
         """Make the stored blocks durable."""
-        sync_path(self._get_blob_path(info.id))
+        sync_path(Path(self._get_blob_path(info.id)))
         sync_path(self._directory)
 
     def read_manifest(self) -> SignedManifest | None:
@@ -82,13 +69,11 @@ class PublishedFiles:
 
     def delete_unused_files(self, infos: Iterable[BlobInfo], weights_paths: Iterable[Path]) -> None:
         """Delete all other blobs and weights files."""
-        kept_names = {path.name for path in (*weights_paths, *(self._get_blob_path(info.id) for info in infos))}
-        for path in [*self._directory.glob("*.blocks"), *self._directory.glob("*.safetensors")]:
+        self.delete_other_blobs([info.id for info in infos])
+        kept_names = {path.name for path in weights_paths}
+        for path in self._directory.glob("*.safetensors"):
             if path.name not in kept_names:
                 path.unlink()
-
-    def _get_blob_path(self, blob_id: bytes) -> Path:
-        return self._directory / f"{blob_id.hex()}.blocks"
 
     def _write_durably(self, path: Path, content: bytes) -> None:
         self._directory.mkdir(exist_ok=True)

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from sheafmesh.config import FleetDefinition, InputError, NodeConfig
 from sheafmesh.config.overlay import Overlay
 from sheafmesh.config.tables import convert_to_table
-from sheafmesh.control.blobs import BlobInfo, encode_blocks
 from sheafmesh.control.manifest import FleetRevision, SignedManifest
+from sheafmesh.mesh.blobs import BlobInfo, encode_blocks
 from sheafmesh.node.definition import describe_logs
 
 # Neighbours must agree on the last two, so a node that missed their change could never receive it.

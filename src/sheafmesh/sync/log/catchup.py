@@ -5,10 +5,11 @@ has not. A *plan* starts at an entry of its own chain or at a snapshot, and take
 fetches the objects of the plan that lacks the fewest bytes, and advances its chain up to that plan's first gap.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from math import inf
 from typing import NamedTuple
 
+from sheafmesh.mesh.blobs import Blob
 from sheafmesh.sync.log.chain import Chain, Replay
 from sheafmesh.sync.log.channel import estimate_message_bytes
 from sheafmesh.sync.log.entry import GENESIS, Entry, Kind, ObjectKey, get_hash_key
@@ -28,7 +29,14 @@ class _Plan(NamedTuple):
 class CatchUp:
     """Owns a holder's chain on the event loop. `snapshot_rounds` is the time that it takes to replace a plan."""
 
-    def __init__(self, chain: Chain, store: ObjectStore, snapshot_rounds: float = 0.0) -> None:
+    def __init__(
+        self,
+        chain: Chain,
+        store: ObjectStore,
+        snapshot_rounds: float = 0.0,
+        get_snapshot_blob: Callable[[ObjectKey], Blob | None] = lambda key: None,
+    ) -> None:
+        self._get_snapshot_blob = get_snapshot_blob
         self.chain = chain
         self.needs_snapshot = False
         self.behind_since = inf
@@ -41,7 +49,7 @@ class CatchUp:
         for entry in chain.entries:
             store.add_entry(entry)
         if chain.snapshot:
-            store.add_snapshot(_get_snapshot_key(chain.base), chain.snapshot)
+            store.add_snapshot(get_snapshot_key(chain.base), chain.snapshot)
 
     def record_progress(self) -> None:
         """Note that a chunk of the plan has arrived."""
@@ -81,10 +89,10 @@ class CatchUp:
         """Adopt the snapshot that `replay` computed, or truncate the chain before the entry that it rejected."""
         base = replay.chain.base
         if replay.rejected is not None and replay.rejected.hash in self.chain.offsets:
-            self._store.remove_object(_get_snapshot_key(base))
+            self._store.remove_object(get_snapshot_key(base))
             self.chain, self._min_start_index, self._is_rejected = replay.chain, replay.rejected.index, True
         elif self.chain.offsets.get(base.hash):
-            self._store.add_snapshot(_get_snapshot_key(base), replay.chain.snapshot)
+            self._store.add_snapshot(get_snapshot_key(base), replay.chain.snapshot)
             self.chain = self.chain.replace_base(base, replay.chain.snapshot)
 
     def _list_ancestors(self, head: Entry) -> Iterator[tuple[ObjectKey, Entry | None, Entry]]:
@@ -127,9 +135,9 @@ class CatchUp:
             if is_own:
                 return _Plan(missing_bytes, keys, entries)
             if index == oldest.fields.snapshot_index and (entry or index >= oldest.fields.term_start_index):
-                snapshot_key = _get_snapshot_key(oldest, index)
-                blob, is_cached = store.get_partial_blob(snapshot_key), store.has_object(snapshot_key)
-                missing_fraction = 1 - len(blob.chunks) / blob.chunk_count if blob else 1
+                snapshot_key = get_snapshot_key(oldest, index)
+                blob, is_cached = self._get_snapshot_blob(snapshot_key), store.has_object(snapshot_key)
+                missing_fraction = 1 - blob.stored_count / blob.info.block_count if blob else 1
                 missing_bytes += 0 if is_cached else round(missing_fraction * store.snapshot_bytes)
                 if missing_bytes < best.missing_bytes:
                     best = _Plan(missing_bytes, keys + ([] if is_cached else [snapshot_key]), [*entries], snapshot_key)
@@ -165,6 +173,6 @@ def _estimate_gap_bytes(entry: Entry, first_index: int, entry_bytes: int) -> int
     return (count - logged_count) * entry_bytes + min(logged_count * entry_bytes, max_logged_bytes)
 
 
-def _get_snapshot_key(entry: Entry, index: int | None = None) -> ObjectKey:
+def get_snapshot_key(entry: Entry, index: int | None = None) -> ObjectKey:
     """Return the key of the snapshot at `entry`, or at an `index` in its term."""
     return Kind.SNAPSHOT, entry.term_id, entry.index if index is None else index

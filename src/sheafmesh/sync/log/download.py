@@ -133,7 +133,7 @@ class Downloader:
         if time < self.timer:
             return self.timer
         children, head = self._flood.summarize_requests(time), self._position.head
-        demand, standing_keys = self._collect_demand(children.needs_snapshot, time)
+        demand, standing_keys = self._collect_demand(time)
         self.timer = self._update_head_request(demand, time)
         masks: defaultdict[str, dict[ObjectKey, int]] = defaultdict(dict)
         keys = {key for key in demand if (key[2] <= head.index if key[1] == head.term_id else key not in standing_keys)}
@@ -161,17 +161,14 @@ class Downloader:
         self.timer = min(self.timer, inf if source is None else self._backlog_time)
         return self.timer
 
-    def _collect_demand(self, needs_snapshot: bool, time: float) -> tuple[dict[ObjectKey, int], set[ObjectKey]]:
+    def _collect_demand(self, time: float) -> tuple[dict[ObjectKey, int], set[ObjectKey]]:
         """Return the chunks that this node or a child needs and that are not here, and the children's standing keys."""
-        demand, standing_keys, head = dict.fromkeys(self.own_keys, -1), set(), self._position.head
+        demand, standing_keys = dict.fromkeys(self.own_keys, -1), set()
         for upload in self._flood.uploads.values():
             if upload.pending and time < upload.request_time + FLOOD.standing_entry_count:
                 standing_keys.update(upload.standing_keys)
                 for key, mask in upload.pending.items():
                     demand[key] = demand.get(key, 0) | mask
-        if needs_snapshot and self.has_recent_snapshot():
-            # The child that waits for this snapshot may be behind a link that is down.
-            demand[Kind.SNAPSHOT, head.term_id, head.fields.snapshot_index] = -1
         missing_keys = [key for key in demand if key[0] is not Kind.HEADER and not self._store.has_object(key)]
         return {key: demand[key] for key in missing_keys}, standing_keys
 
@@ -252,9 +249,16 @@ class Downloader:
         factor = 1 + FLOOD.fetch_hop_timeouts * fetch_depth
         return min(factor * self._channel.compute_timeout(attempt), FLOOD.max_timeout_rounds)
 
+    def list_backlog_sources(self, time: float) -> list[str]:
+        """Return the upstream neighbours and the holders at the head, or those of them that were heard recently."""
+        flood, position = self._flood, self._state.position
+        holder_ids = [peer for peer in flood.list_announcers(position.head.key) if flood.announcements[peer].is_at_head]
+        peer_ids = list(dict.fromkeys([*holder_ids, *position.upstream]))
+        return [peer_id for peer_id in peer_ids if self._channel.has_heard(peer_id, time - 1)] or peer_ids
+
     def _update_backlog_source(self, time: float) -> str | None:
         """Begin with the parent, and then try in turn the neighbours that have the backlog or can fetch it."""
-        source, upstream, flood = self._backlog_source, self._position.upstream, self._flood
+        source, upstream = self._backlog_source, self._position.upstream
         if not self._backlog or not upstream:
             source = None
         elif source is None:
@@ -262,11 +266,7 @@ class Downloader:
             self._due_peers.setdefault(source, False)
         elif time >= self._backlog_time:
             if time > self._progress_time + CATCH_UP.source_timeout_rounds:
-                announcers = flood.list_announcers(self._position.head.key)
-                peer_ids = [
-                    *dict.fromkeys([*(peer for peer in announcers if flood.announcements[peer].is_at_head), *upstream])
-                ]
-                peer_ids = [peer for peer in peer_ids if self._channel.has_heard(peer, time - 1)] or peer_ids
+                peer_ids = self.list_backlog_sources(time)
                 source = peer_ids[(peer_ids.index(source) + 1) % len(peer_ids) if source in peer_ids else 0]
                 self._progress_time = time
             self._due_peers[source] = True

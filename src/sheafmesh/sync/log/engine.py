@@ -12,10 +12,11 @@ from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.holder import Holder
-from sheafmesh.sync.log.messages import RevertOrder, decode_messages, encode_messages
+from sheafmesh.sync.log.messages import RevertOrder, TransferMessage, decode_messages, encode_messages
 from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD, SUMS
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.restore_points import RevertState
+from sheafmesh.sync.log.snapshots import SnapshotTransfer
 from sheafmesh.sync.log.store import create_codec, put_item
 from sheafmesh.sync.log.upload import Uploader
 from sheafmesh.sync.plan import compute_step_plan
@@ -32,9 +33,11 @@ class LogEngine:
         uplink_bytes_per_round = context.config.uplink_kbps * 1000 / 8 * fleet.round_seconds
         self._channel = Channel(context.port, fleet.budget_bytes, uplink_bytes_per_round)
         self._uploader = Uploader(self._channel, compute_backlog_bytes(context.layouts))
+        self.snapshots = SnapshotTransfer(self._channel, self._uploader, context.snapshot_store)
         sensors = sorted(context.layouts)
         self._relays = [
-            Relay(context.log_ids[sensor], sensor, context, self._channel, self._uploader, time) for sensor in sensors
+            Relay(context.log_ids[sensor], sensor, context, self._channel, self._uploader, self.snapshots, time)
+            for sensor in sensors
         ]
         self._relays_by_id = {context.log_ids[name]: relay for name, relay in zip(sensors, self._relays, strict=True)}
         self._holders = {
@@ -79,14 +82,17 @@ class LogEngine:
         self._advance_time(time)
         put_item(self._channel.reception_times, peer_id, time, FLOOD.max_neighbor_count)
         for message in messages:
+            if isinstance(message, TransferMessage):
+                self.snapshots.receive_payload(peer_id, bytes(message.payload), time)
             # A peer with another fleet.toml has logs that this node does not know.
-            if relay := self._relays_by_id.get(message.modality):
+            elif relay := self._relays_by_id.get(message.modality):
                 relay.receive_message(peer_id, message, time)
                 relay.run_due_work(time)
         self._uploader.send_chunks(time)
 
     def get_timer(self) -> float:
-        return inf if self._is_muted() else min(self._uploader.timer, *[relay.timer for relay in self._relays])
+        timers = [relay.timer for relay in self._relays]
+        return inf if self._is_muted() else min(self._uploader.timer, self.snapshots.timer, *timers)
 
     def handle_timer(self, time: float) -> None:
         self._advance_time(time)
@@ -94,6 +100,8 @@ class LogEngine:
             if time >= relay.timer and not self._is_muted():
                 relay.run_due_work(time)
         self._uploader.send_chunks(time)
+        if time >= self.snapshots.timer and not self._is_muted():
+            self.snapshots.handle_timer(time)
 
     def get_training_time(self, round_number: int) -> float:
         """Train when every modality has this round's entry, or in time for the first contribution that is due."""
@@ -164,6 +172,7 @@ class LogEngine:
             else:
                 holder.finish_training(self._weights[sensor], updates.get(sensor), time)
         self._uploader.send_chunks(time)
+        self.snapshots.update_streams(time)
 
     def take_records(self) -> dict[str, bytes | None]:
         records, self._deletion_records = self._deletion_records, {}
@@ -202,7 +211,7 @@ class LogEngine:
         self._deletion_records |= self._holders[sensor].take_deletion_records()
         log_id = self._empty_context.log_ids[sensor]
         self._relays_by_id[log_id] = relay = Relay(
-            log_id, sensor, self._empty_context, self._channel, self._uploader, time
+            log_id, sensor, self._empty_context, self._channel, self._uploader, self.snapshots, time
         )
         self._relays = list(self._relays_by_id.values())
         self._holders[sensor] = Holder(sensor, self._empty_context, relay, time)

@@ -219,9 +219,13 @@ class Flood:
             for peer_id, upload in self.uploads.items()
             if time < upload.request_time + (FLOOD.standing_entry_count if upload.pending else 1)
         }
+        counts = {peer_id: item.lagging_count for peer_id, item in requests.items()}
+        for backlog in self._uploader.list_snapshot_backlogs():
+            if backlog.modality == self._modality:
+                counts[backlog.peer_id] = max(backlog.lagging_count, counts.get(backlog.peer_id, 0))
         upstream = self._state.position.upstream
         return SubtreeStatistics(
-            lagging_count=sum(item.lagging_count for peer_id, item in requests.items() if peer_id not in upstream),
+            lagging_count=sum(count for peer_id, count in counts.items() if peer_id not in upstream),
             needs_snapshot=any(item.needs_snapshot for item in requests.values()),
         )
 

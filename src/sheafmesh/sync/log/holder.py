@@ -1,15 +1,16 @@
 """What a node adds to its relay if it has the sensor: it keeps the chain, contributes and may be the sequencer."""
 
 from collections.abc import Callable, Mapping
+from functools import partial
 from math import inf
 
 from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
 from sheafmesh.sync.bound import compute_least_transfer_rounds
 from sheafmesh.sync.engine import EncoderStatus, Fault, SyncContext
-from sheafmesh.sync.log.catchup import CatchUp
+from sheafmesh.sync.log.catchup import CatchUp, get_snapshot_key
 from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.contributor import Contributor
-from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS
+from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, Kind
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.lag import LagMeter
 from sheafmesh.sync.log.messages import SubtreeStatistics
@@ -34,7 +35,9 @@ class Holder(Participant):
         self._state = relay.state
         self._weights = HolderWeights(sensor, context, relay.store.codec)
         snapshot_rounds = compute_least_transfer_rounds(context.config.fleet, context.layouts)
-        self._follower = CatchUp(self._weights.served_chain, relay.store, snapshot_rounds)
+        get_snapshot_blob = partial(relay.snapshots.get_blob, relay.modality)
+        self._follower = CatchUp(self._weights.served_chain, relay.store, snapshot_rounds, get_snapshot_blob)
+        self._head_time = time
         pretrained_fraction = compute_pretrained_fraction(context.initial_weights[sensor])
         self._sequencer = Sequencer(context.config, relay, self._follower, pretrained_fraction)
         self._contributor = Contributor(sensor, context, relay.store, relay.accumulator, self._follower.chain.tip)
@@ -88,6 +91,9 @@ class Holder(Participant):
 
     def handle_new_head(self, time: float) -> None:
         self._lag_meter.record_position(self._state.position, self._follower.chain.tip)
+        if self._relay.snapshots.get_progress_time(self._relay.modality) >= self._head_time:
+            self._follower.record_progress()
+        self._head_time = time
         self._follower.record_head(self._state.position.head)
         self._follow_head(time)
         self._sequencer.schedule_election(time)
@@ -149,6 +155,7 @@ class Holder(Participant):
             self._labels_entry_id, self._labels_expiry_time = base.id, time + SUMS.label_lifetime_rounds
         self._follower.take_replay(weights)
         if weights.rejected is not None:
+            self._relay.snapshots.remove_snapshot(self._relay.modality, get_snapshot_key(weights.chain.base))
             self._follow_head(time)
         self._relay.wake_transfers()
         if base.hash in self._follower.chain.offsets and self._state.is_at_head:
@@ -208,10 +215,13 @@ class Holder(Participant):
     def _follow_head(self, time: float) -> None:
         """Move the chain toward the head, and request what is missing."""
         catch_up, downloader, old_tip = self._follower, self._relay.downloader, self._follower.chain.tip
-        downloader.own_keys = catch_up.follow_head(self._state.position.head, time)
+        keys = catch_up.follow_head(self._state.position.head, time)
+        downloader.own_keys = [key for key in keys if key[0] is Kind.ENTRY]
         # Each snapshot entry rounds the weights of all holders, so a faulty one waits for the periodic ones.
         downloader.needs_snapshot = catch_up.needs_snapshot and not self._relay.quarantine.get_fault(time)
         downloader.behind_since = catch_up.behind_since
         self._state.set_tip(catch_up.chain.tip)
         if old_tip is not GENESIS and old_tip.hash not in catch_up.chain.offsets:
             self._relay.channel.port.count_event("branch_switches")
+        snapshot_key = next((key for key in keys if key[0] is Kind.SNAPSHOT), None)
+        self._relay.snapshots.require_snapshot(self._relay.modality, snapshot_key, time)

@@ -189,6 +189,12 @@ class DeletionReport(Message, tag=7, frozen=True):
     records: tuple[Deletion, ...]
 
 
+class TransferMessage(Message, tag=24, frozen=True):
+    """A message of the snapshots' transfer. Its `payload` names the log, so `modality` is 0."""
+
+    payload: msgspec.Raw
+
+
 class Sum(msgspec.Struct, array_like=True, frozen=True):
     """The object behind an offer. `oldest_round` is the earliest round of an entry that a contributor trained from."""
 
@@ -209,6 +215,7 @@ AnyMessage = (
     | DeletionReport
     | Complaint
     | RevertOrder
+    | TransferMessage
 )
 
 

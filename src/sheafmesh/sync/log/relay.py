@@ -33,11 +33,11 @@ from sheafmesh.sync.log.messages import (
 from sheafmesh.sync.log.quarantine import Quarantine
 from sheafmesh.sync.log.revert_orders import RevertOrders
 from sheafmesh.sync.log.rivals import Rivals
+from sheafmesh.sync.log.snapshots import SnapshotLog, SnapshotTransfer
 from sheafmesh.sync.log.state import LogState, Role
 from sheafmesh.sync.log.store import ObjectStore, create_codec
 from sheafmesh.sync.log.sums import Accumulator
 from sheafmesh.sync.log.upload import Uploader
-from sheafmesh.sync.snapshot import decode_snapshot
 
 
 class Participant:
@@ -68,7 +68,14 @@ class Relay:
     """One modality at one node. A `Holder` uses its public parts, and is its participant."""
 
     def __init__(
-        self, modality: int, sensor: str, context: SyncContext, channel: Channel, uploader: Uploader, time: float
+        self,
+        modality: int,
+        sensor: str,
+        context: SyncContext,
+        channel: Channel,
+        uploader: Uploader,
+        snapshots: SnapshotTransfer,
+        time: float,
     ) -> None:
         fleet = context.config.fleet
         self.state = LogState(context.config.id, time)
@@ -84,6 +91,8 @@ class Relay:
         self._max_chunk_count = ceil((2 * self.store.codec.parameter_count + fleet.budget_bytes) / CHUNK_BYTES)
         self.flood = Flood(modality, self.state, channel, self.store, uploader, self.generator)
         self.downloader = Downloader(modality, self.state, channel, self.store, self.flood)
+        self.modality, self.snapshots = modality, snapshots
+        snapshots.logs[modality] = SnapshotLog(self.store, self.downloader.list_backlog_sources, self._handle_snapshot)
         self.rivals = Rivals(self.state, channel, self.store)
         self._uploader = uploader
         self.quarantine = Quarantine(context.config.id, sensor, channel.port)
@@ -186,6 +195,11 @@ class Relay:
         """Let the requests and the uploads follow a change of the cached objects or of the neighbours' requests."""
         self.downloader.timer = self._uploader.timer = -inf
 
+    def _handle_snapshot(self, time: float) -> None:
+        self._participant.handle_backlog(True, time)
+        self.wake_transfers()
+        self.advance_timer(time)
+
     def _add_deletions(self, records: Iterable[Deletion], time: float) -> None:
         if self.store.order.deletions.add_records(records):
             self.flood.spread_deletions(time)
@@ -221,6 +235,8 @@ class Relay:
             return
         if key[0] is Kind.HEADER and self.state.role is not Role.RELAY:
             raise ValueError(f"a holder got the header of entry {key[2]}, which only relays request")
+        if key[0] is Kind.SNAPSHOT:
+            raise ValueError(f"snapshot {key[2]} was sent as a chunk, not as a block")
         blob = self.store.add_chunk(chunk, time)
         self.downloader.receive_chunk(peer_id, chunk, blob is not None, time)
         self.wake_transfers()
@@ -232,12 +248,6 @@ class Relay:
             return
         self.store.remove_object(key)
         data = blob.join_chunks()
-        if key[0] is Kind.SNAPSHOT:
-            decode_snapshot(data, self.store.codec.layout)  # Refuses a malformed snapshot before it is cached.
-            self.store.add_snapshot(key, data)
-            self.channel.port.count_event("snapshot_downloads")
-            self._participant.handle_backlog(True, time)
-            return
         entry = Entry.decode(data) if key[0] is Kind.ENTRY else Entry.decode_header(data)
         if key[1:] not in (entry.key[1:], get_hash_key(entry.hash, entry.index)[1:]):
             raise ValueError(f"the entry sent as {key[1:]} has term id and index {entry.key[1:]}")

@@ -108,13 +108,9 @@ class ObjectStore:
         blob = self._blobs[key[0]].get(key)
         if blob is not None and blob.is_complete:
             return blob
-        if key[0] is Kind.SNAPSHOT:
-            data = self.get_snapshot(key)
-        elif entry := self._entries_by_key.get((Kind.ENTRY, *key[1:])):
-            data = entry.data if key[0] is Kind.ENTRY else entry.encode_header()
-        else:
-            return blob
-        return self._put_blob(key, Blob.split_data(data)) if data else blob
+        if entry := key[0] is not Kind.SNAPSHOT and self._entries_by_key.get((Kind.ENTRY, *key[1:])):
+            return self._put_blob(key, Blob.split_data(entry.data if key[0] is Kind.ENTRY else entry.encode_header()))
+        return blob
 
     def add_chunk(self, chunk: Chunk, time: float) -> Blob | None:
         """Store `chunk` and return its object, or return None if it is not new."""
@@ -126,5 +122,4 @@ class ObjectStore:
         return self._put_blob(chunk.key, blob) if blob.add_chunk(chunk, time) else None
 
     def _put_blob(self, key: ObjectKey, blob: Blob) -> Blob:
-        capacity = CATCH_UP.snapshot_capacity if key[0] is Kind.SNAPSHOT else CATCH_UP.max_object_count
-        return put_item(self._blobs[key[0]], key, blob, capacity)
+        return put_item(self._blobs[key[0]], key, blob, CATCH_UP.max_object_count)

@@ -6,8 +6,10 @@ others are *backlog*, of which each chunk is sent once before any is sent twice,
 """
 
 from collections import deque
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from math import inf
+from typing import NamedTuple
 
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.bound import SPARE_BUDGET_SHARE
@@ -17,6 +19,16 @@ from sheafmesh.sync.log.entry import Kind, ObjectKey
 from sheafmesh.sync.log.messages import CHUNK_BYTES, Announcement, Chunk, Request, expand_spans
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, FLOOD, SUMS
 from sheafmesh.sync.log.store import ObjectStore
+
+
+class Backlog(NamedTuple):
+    """What a neighbour has yet to get from this node. `lagging_count` holders, from it on, have long waited for it."""
+
+    modality: int
+    peer_id: str
+    request_time: float
+    byte_count: int
+    lagging_count: int
 
 
 @dataclass(slots=True)
@@ -64,10 +76,6 @@ class Upload:
         byte_count = sum(blob.count_bytes(mask) for blob, mask in blobs if blob)
         return max(byte_count, self.request.needs_snapshot * self.store.snapshot_bytes)
 
-    def count_waiting_holders(self, time: float) -> int:
-        """Return how many holders, from this neighbour down, are known to wait for chunks."""
-        return self.request.lagging_count or int(time <= self.overload_end_time or self.count_backlog_bytes() > 0)
-
     def find_chunk(self) -> tuple[int, ObjectKey, Blob, int] | None:
         """Return the next chunk's class (0 admitted, 1 first copy, 2 further copy), key, object and index."""
         best = None
@@ -91,9 +99,11 @@ class Uploader:
     def __init__(self, channel: Channel, max_backlog_bytes: float) -> None:
         self.uploads: dict[int, dict[str, Upload]] = {}
         self.holder_counts: dict[int, int] = {}  # By modality.
+        self.list_snapshot_backlogs: Callable[[], Iterable[Backlog]] = tuple
         self.timer = inf
         self._channel = channel
         self._max_backlog_bytes = max(max_backlog_bytes, CATCH_UP.min_congested_rounds * channel.budget_bytes)
+        self._block_overload_time = -inf
         self._excess_time = self._congestion_start_time = self._congestion_end_time = -inf
         self._copy_time = self._overload_start_time = self._overload_time = self._limit_end_time = -inf
 
@@ -105,16 +115,42 @@ class Uploader:
     def count_overloaded_peers(self, time: float) -> int:
         """Return the number of neighbours whose chunks have recently waited for the budget, in any modality."""
         items = (item for uploads in self.uploads.values() for item in uploads.items())
-        return len({peer_id for peer_id, upload in items if time <= upload.overload_end_time})
+        peer_ids = {peer_id for peer_id, upload in items if time <= upload.overload_end_time}
+        if time <= self._block_overload_time + FLOOD.overload_phase:
+            peer_ids.update(item.peer_id for item in self.list_snapshot_backlogs() if item.byte_count)
+        return len(peer_ids)
+
+    def list_backlogs(self, time: float) -> list[Backlog]:
+        """Return the entries and snapshots of the recent requests, as one item for each modality and neighbour."""
+        recent_time = time - FLOOD.lasting_overload_rounds
+        backlogs = {
+            (modality, peer_id): Backlog(
+                modality,
+                peer_id,
+                upload.request_time,
+                upload.count_backlog_bytes() or int(time <= upload.overload_end_time),
+                upload.request.lagging_count,
+            )
+            for modality, uploads in self.uploads.items()
+            for peer_id, upload in uploads.items()
+            if upload.request_time > recent_time
+        }
+        for item in self.list_snapshot_backlogs():
+            if other := backlogs.get(item[:2]):
+                item = Backlog(
+                    *item[:3], item.byte_count + other.byte_count, max(item.lagging_count, other.lagging_count)
+                )
+            if item.request_time > recent_time:
+                backlogs[item[:2]] = item
+        return list(backlogs.values())
 
     def update_congestion(self, time: float) -> bool:
         """Return whether the node is *congested*: it is sending a backlog that has exceeded `max_backlog_bytes`.
 
         Links that lose most chunks never drain it, so congestion also ends when working links would have done so.
         """
-        budget_bytes, recent_time = self._channel.budget_bytes, time - FLOOD.lasting_overload_rounds
-        uploads = (upload for uploads in self.uploads.values() for upload in uploads.values())
-        backlog_bytes = sum(upload.count_backlog_bytes() for upload in uploads if upload.request_time > recent_time)
+        budget_bytes = self._channel.budget_bytes
+        backlog_bytes = sum(item.byte_count for item in self.list_backlogs(time))
         if backlog_bytes > self._max_backlog_bytes:
             if time > self._excess_time + FLOOD.standing_rounds:
                 self._congestion_start_time = time
@@ -124,10 +160,11 @@ class Uploader:
 
     def compute_waiting_share(self, time: float) -> float:
         """Return how far the whole fleet yields to this node: 1 if `max_lagging_fraction` of its holders wait here."""
-        share, recent_time = 0.0, time - FLOOD.lasting_overload_rounds
-        for modality, uploads in self.uploads.items():
-            recent = (upload for upload in uploads.values() if upload.request_time > recent_time)
-            waiting_count = sum(upload.count_waiting_holders(time) for upload in recent)
+        share, backlogs = 0.0, self.list_backlogs(time)
+        for modality in self.uploads:
+            waiting_count = sum(
+                item.lagging_count or item.byte_count > 0 for item in backlogs if item.modality == modality
+            )
             local_count = ENTRIES.max_lagging_fraction * self.holder_counts.get(modality, 0)
             share = max(share, waiting_count / max(1.0, local_count))
         return min(1.0, share)
@@ -139,12 +176,7 @@ class Uploader:
         if round_bytes == channel.budget_bytes and time > self._limit_end_time:
             return None
         uploads = [upload for uploads in self.uploads.values() for upload in uploads.values()]
-        lagging_peers = {
-            peer_id
-            for items in self.uploads.values()
-            for peer_id, upload in items.items()
-            if upload.request.lagging_count and upload.request_time > recent_time
-        }
+        lagging_peers = {item.peer_id for item in self.list_backlogs(time) if item.lagging_count}
         round_bytes *= ENTRIES.lagging_relay_fraction ** (len(lagging_peers) * self.compute_waiting_share(time))
         message_count = len(self.uploads) + sum(upload.admission_time > recent_time for upload in uploads)
         message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))
@@ -160,6 +192,19 @@ class Uploader:
             or duration * self.compute_waiting_share(time) >= FLOOD.lasting_overload_rounds
         ):
             self._limit_end_time = time + FLOOD.size_limit_rounds
+
+    def record_backlog(self, byte_count: int, time: float) -> None:
+        """Note that a chunk of backlog or a snapshot's block has left, which delays the next further copy."""
+        self._copy_time = time + byte_count / (CATCH_UP.copy_fraction * self._channel.budget_bytes)
+
+    def get_block_send_time(self, payload_bytes: int, is_copy: bool, time: float) -> float:
+        """Return when a snapshot's block may leave, and note an overload if it has to wait."""
+        send_time = self._channel.port.get_send_time(Priority.BULK, payload_bytes)
+        send_time = max(send_time, self._copy_time) if is_copy else send_time
+        if send_time > time + FLOOD.budget_poll_rounds and time % 1 > FLOOD.overload_phase:
+            self._block_overload_time = time
+            self.record_overload(time)
+        return send_time
 
     def _has_only_backlog_budget(self, time: float) -> bool:
         port = self._channel.port
@@ -203,4 +248,4 @@ class Uploader:
                 blob.sent_mask |= 1 << index
                 if chunk_class:
                     upload.backlog_time = time
-                    self._copy_time = time + len(data) / (CATCH_UP.copy_fraction * self._channel.budget_bytes)
+                    self.record_backlog(len(data), time)

@@ -13,6 +13,7 @@ from functools import partial
 from typing import Protocol
 
 from sheafmesh.data.loading import load_training_samples
+from sheafmesh.mesh.blobs import MemoryBlobStore
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.node.core import JobResult, Node
 from sheafmesh.node.slot_backup import decode_backup
@@ -87,6 +88,7 @@ class Host:
         self.id = deployment.node_ids[index]
         self.config = deployment.build_node_config(index)
         self.store = MemoryStore()
+        self.snapshot_store = MemoryBlobStore()
         self.node: Node | None = None
         self.crash_point: CrashPoint | None = None
         self.is_paused = False
@@ -140,6 +142,7 @@ class Host:
             None,
             self.external_record,
             host_boot_id=str(self._power_loss_count),
+            snapshot_store=self.snapshot_store,
         )
         self.node.restore_slots(decode_backup(self.slot_backup) if self.slot_backup else ())
         inject_faulty_compute(self.node, deployment.city, self.index)
@@ -151,6 +154,8 @@ class Host:
     def kill_process(self, loses_unsynced_writes: bool = False, is_provoked: bool = True) -> None:
         """End the process. A commit in progress may still reach the disk, unless `loses_unsynced_writes`."""
         self._power_loss_count += loses_unsynced_writes
+        if loses_unsynced_writes:
+            self.snapshot_store = MemoryBlobStore()
         if self.node is None:
             return
         self._environment.observer.observe_process_event(

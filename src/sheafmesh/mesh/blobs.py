@@ -6,13 +6,13 @@ A blob's id is the hash of its first block. So every stored prefix is verified, 
 """
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
+from contextlib import suppress
 from typing import NamedTuple, Protocol
 
 HASH_BYTES = 16
-CHUNK_BYTES = 1100
-CHUNKS_PER_BLOCK = 16
-BLOCK_BYTES = CHUNKS_PER_BLOCK * CHUNK_BYTES
+# A block fits one datagram, with the header of its message.
+BLOCK_BYTES = 1110
 BLOCK_CONTENT_BYTES = BLOCK_BYTES - HASH_BYTES
 
 
@@ -40,18 +40,31 @@ class BlobStore(Protocol):
     def write_block(self, blob_id: bytes, index: int, block: bytes) -> None:
         """Store the block. It need not be durable."""
 
+    def delete_other_blobs(self, blob_ids: Collection[bytes]) -> None:
+        """Delete the blocks of all blobs but `blob_ids`."""
+
 
 class MemoryBlobStore:
-    """A `BlobStore` that lasts as long as the object."""
+    """A `BlobStore` that lasts as long as the object, and as far as its writes succeed, as long as `disk_store`."""
 
-    def __init__(self) -> None:
-        self._blocks: dict[tuple[bytes, int], bytes] = {}
+    def __init__(self, disk_store: BlobStore | None = None) -> None:
+        self._blocks: dict[bytes, dict[int, bytes]] = {}
+        self._disk_store = disk_store
 
     def read_block(self, blob_id: bytes, index: int) -> bytes:
-        return self._blocks.get((blob_id, index), b"")
+        blocks = self._blocks.setdefault(blob_id, {})
+        if index not in blocks and self._disk_store:
+            blocks[index] = self._disk_store.read_block(blob_id, index)
+        return blocks.get(index, b"")
 
     def write_block(self, blob_id: bytes, index: int, block: bytes) -> None:
-        self._blocks[blob_id, index] = block
+        self._blocks.setdefault(blob_id, {})[index] = block
+        if self._disk_store:
+            with suppress(OSError):
+                self._disk_store.write_block(blob_id, index, block)
+
+    def delete_other_blobs(self, blob_ids: Collection[bytes]) -> None:
+        self._blocks = {blob_id: blocks for blob_id, blocks in self._blocks.items() if blob_id in blob_ids}
 
 
 class Blob:

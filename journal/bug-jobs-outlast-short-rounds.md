@@ -1,6 +1,6 @@
 # A job that takes longer than a round delays commits and the first answer
 
-- State: open: If a node has too little CPU for `round_seconds`, as `late_round_fraction` shows, it commits, heals and answers after a start later than promised.
+- State: closed: the first answer is fixed. That a heal needs CPU time is a limit, which docs/guarantees.md states.
 - Rank: 3
 - Promises: P22, P106
 - Scripts: none
@@ -22,11 +22,15 @@ The fixes since 0.3.0 [cost 40 to 50% more CPU](fix-costs.md), so this shows mor
 
 ## Fix
 
-None yet.
+If the first job has taken 0.6 rounds, the stored model serves under its stored round. That needs a disk whose commit is the last one that the node
+began, so a node that was killed inside a commit still waits for its job.
+
+A commit without a finished job was not built. It cannot store the log's new entries, since the heads must match the encoders. It would only give
+the same model a later round number, and heal nothing.
 
 ## Cost
 
-None.
+A second replay of the logs, on the event loop, in a start whose first job is late.
 
 ## Attempts that failed
 

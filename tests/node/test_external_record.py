@@ -201,10 +201,7 @@ def test_cut_off_node_in_a_rollout_answers_after_a_second_restart():
     wait_until_ready(simulation, [host], 1)
 
 
-SLOW_JOBS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-jobs-outlast-short-rounds.md")
-
-
-@pytest.mark.parametrize("job_rounds", [0.5, pytest.param(1.5, marks=SLOW_JOBS)])
+@pytest.mark.parametrize("job_rounds", [0.5, 1.5, 10])
 def test_restarted_node_answers_within_a_round_whatever_its_first_job_takes(job_rounds):
     simulation, host, _ = stop_second_node(1.25)
     simulation.timing = Mock(

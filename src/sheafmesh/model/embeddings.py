@@ -26,9 +26,11 @@ from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks.features import RIDGE, TaskFeatures
+from sheafmesh.tasks.isolation import USER_ERRORS
 
 _PENDING = -1
 _FIRST_CHUNK_ROWS = 32
+_PROBE_ROW_COUNT = 16
 
 
 class _SensorEmbeddings:
@@ -91,6 +93,22 @@ class _SensorEmbeddings:
         if is_outdated.any() and is_pair.any():
             self._move_outdated_rows(old_values[is_pair], self.values[is_pair], is_outdated)
 
+    def measure_change(self, rows: SensorRows, weights: FloatArray) -> float:
+        """Return the RMS distance by which `weights` move some embeddings, or infinity if any is outdated or failed."""
+        if rows.failures or ((self.versions != self._version) | ~self.is_present)[rows.is_usable[self._indices]].any():
+            return np.inf
+        if weights is self._weights or not len(present := np.flatnonzero(self.is_present)):
+            return 0.0
+        probes = present[:: -(-len(present) // _PROBE_ROW_COUNT)]
+        squared_distance = 0.0
+        for batch in rows.split_chunks(self._indices[probes], rows.cost):
+            try:
+                values = _embed_rows(rows, weights, batch)[:, 0]
+            except USER_ERRORS:  # The refit records the failure.
+                return np.inf
+            squared_distance += float(np.square(values - self.values[self._indices.searchsorted(batch), 0]).sum())
+        return float(np.sqrt(squared_distance / len(probes)))
+
     def _compute_rows(self, rows: SensorRows, weights: FloatArray, indices: RowIndices, chunk: RowIndices) -> None:
         self.values[chunk, :-1], self.is_present[chunk], self.versions[chunk] = 0, False, self._version
         embed_rows = partial(_embed_rows, rows, weights)
@@ -125,6 +143,11 @@ class EmbeddingCache:
             )
             for sensor in config.sensors
         }
+
+    def measure_change(self, sensors: Mapping[str, SensorRows], encoders: Mapping[str, FloatArray]) -> float:
+        """Return how far `encoders` move the unit embeddings of the last `compute_task_features`. It may be NaN."""
+        changes = [item.measure_change(sensors[name], encoders[name]) for name, item in self._sensors.items()]
+        return float(np.max(changes))
 
     def compute_task_features(
         self,

@@ -205,6 +205,17 @@ class HeadTrainer:
             self.novelty.record_errors(row_errors),
         )
 
+    def needs_fit(self, last: HeadResult) -> bool:
+        """Return whether the node is young, a drift estimate is due, or the reports have changed since `last`."""
+        is_young = self._drift.round_count <= tracking.PARAMETERS.start_round_count
+        has_same_reports = np.array_equal(tracking.encode_arrivals(self._drift)[2:], last.heads[ARRIVALS_KEY][2:])
+        return is_young or tracking.is_estimate_due(self._drift) or not has_same_reports
+
+    def skip_fit(self, last: HeadResult) -> HeadResult:
+        """End a round in place of `fit_heads`, with the heads and the scores of `last`."""
+        novelty = self.novelty.record_errors(np.zeros(len(self._samples)))
+        return last._replace(rotation_report=compute_report(self._drift.reports), drift=self._drift, novelty=novelty)
+
     def _select_residuals(
         self, head: ServedHead, rows: NDArray[np.intp], blocks: Sequence[_Block], subsets: Mapping[str, Residuals]
     ) -> dict[str, Residuals]:

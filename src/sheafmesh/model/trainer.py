@@ -14,10 +14,11 @@ from sheafmesh.data.stage import get_state_key
 from sheafmesh.model.embeddings import EmbeddingCache, add_sensor_rows, remove_outdated_labels, select_head_rows
 from sheafmesh.model.fitting import create_initial_fusion, fit_input_stages
 from sheafmesh.model.fusion import FUSION_KEY
-from sheafmesh.model.head_trainer import HeadTrainer
+from sheafmesh.model.head_trainer import HeadResult, HeadTrainer
 from sheafmesh.model.heads import HeadCoupler
-from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, list_kernel_sensors
+from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, has_kernel_head, list_kernel_sensors
 from sheafmesh.model.recall_head import fit_recall_head
+from sheafmesh.model.reuse import REFIT_TOLERANCE, FittedHeads, RecordingCoupler
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, RowIndices, TrainingPlan, TrainingResult
@@ -65,6 +66,8 @@ class Trainer:
         self._loaded_samples: SampleBatch | None = None
         self._input_states: dict[str, FloatArray] = {}
         self._novelty = 0.0  # Since the latest updates.
+        self._last_fit: FittedHeads | None = None
+        self._unfitted_fusion: FloatArray | None = None  # After the steps of the rounds that kept `_last_fit`.
 
     def add_samples(self, batch: SampleBatch) -> None:
         """Add samples for the following rounds."""
@@ -105,6 +108,8 @@ class Trainer:
         training_set, unthinned_sensors = self._create_training_set(corrected, indices, plan)
         start_weights = {**encoders, **plan.encoders}
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
+        if self._unfitted_fusion is not None and self._last_fit and private is self._last_fit.private:
+            fusion = self._unfitted_fusion
         if not plan.is_frozen:
             step_count = (
                 scale_step_count(plan.step_count, len(indices)) if plan.has_outer_optimizer else plan.step_count
@@ -114,33 +119,44 @@ class Trainer:
             self._optimizer.start_round(start_weights, fusion, training_set, step_count, step_scales)
             self._scheduler.run_steps(self._optimizer.take_step)
             fusion = self._optimizer.fusion
-        rows = buffer.get_rows()
-        task_rows = select_head_rows(self._sensors, rows.samples.labels, rows.repeat_ranks, rows.sequences)
-        subset_rows = add_sensor_rows(self._sensors, rows, task_rows)
-        subset_features = self._embeddings.compute_task_features(
-            self._sensors, subset_rows, encoders, fusion, self._scheduler, is_serving
-        )
-        task_features = {
-            task: features.select_rows(is_head_row)
-            for task, features in subset_features.items()
-            if (is_head_row := np.isin(features.rows, task_rows[task])).any()
-        }
-        self._head_rows = {task: features.rows for task, features in task_features.items()}
-        deltas = self._optimizer.take_deltas()
-        unused_sensors = [name for name in self._sensors if not training_set.find_trainable_rows(name)[indices].any()]
-        stepped_weights = average_steps(private, encoders, start_weights, deltas, progress, unused_sensors)
-        stepped_features = self._stepped.compute_task_features(
-            self._sensors, task_rows, stepped_weights, fusion, self._scheduler
-        )
-        context = KernelContext(private, progress.tuning_step_count, label_count)
-        fitted = self._head_trainer.fit_heads(
-            task_features, stepped_features, subset_features, coupler, context, fusion, plan.drift
-        )
-        if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
-            fitted_private |= stepped_weights
-        for name, features in task_features.items():
-            labels, counts = corrected.labels[name][features.rows], current_rows.copy_counts[features.rows]
-            fitted_private |= fit_recall_head(get_tasks(config)[name], name, config.sensors, features, labels, counts)
+        if is_serving and plan.drift is None and (fitted := self._reuse_heads(encoders, private, coupler)):
+            deltas = self._optimizer.take_deltas()
+            self._unfitted_fusion = fusion
+        else:
+            rows = buffer.get_rows()
+            task_rows = select_head_rows(self._sensors, rows.samples.labels, rows.repeat_ranks, rows.sequences)
+            subset_rows = add_sensor_rows(self._sensors, rows, task_rows)
+            subset_features = self._embeddings.compute_task_features(
+                self._sensors, subset_rows, encoders, fusion, self._scheduler, is_serving
+            )
+            task_features = {
+                task: features.select_rows(is_head_row)
+                for task, features in subset_features.items()
+                if (is_head_row := np.isin(features.rows, task_rows[task])).any()
+            }
+            self._head_rows = {task: features.rows for task, features in task_features.items()}
+            deltas = self._optimizer.take_deltas()
+            unused_sensors = [
+                name for name in self._sensors if not training_set.find_trainable_rows(name)[indices].any()
+            ]
+            stepped_weights = average_steps(private, encoders, start_weights, deltas, progress, unused_sensors)
+            stepped_features = self._stepped.compute_task_features(
+                self._sensors, task_rows, stepped_weights, fusion, self._scheduler
+            )
+            recorder = RecordingCoupler(coupler) if coupler else None
+            context = KernelContext(private, progress.tuning_step_count, label_count)
+            fitted = self._head_trainer.fit_heads(
+                task_features, stepped_features, subset_features, recorder, context, fusion, plan.drift
+            )
+            if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
+                fitted_private |= stepped_weights
+            for name, features in task_features.items():
+                labels, counts = corrected.labels[name][features.rows], current_rows.copy_counts[features.rows]
+                fitted_private |= fit_recall_head(
+                    get_tasks(config)[name], name, config.sensors, features, labels, counts
+                )
+            private = {**fitted_private, FUSION_KEY: fusion, **fitted.heads} if fitted.heads else private
+            self._last_fit, self._unfitted_fusion = FittedHeads(private, fitted, rows.samples, recorder), None
         novelty = self._novelty + fitted.novelty
         self._novelty = 0.0 if deltas else novelty
         updates = {
@@ -164,7 +180,7 @@ class Trainer:
                 update = self._verifier.compare_weights(update, training_set, sensor, encoders[sensor], good_weights)
             updates[sensor] = update
         return TrainingResult(
-            ModelState(encoders, {**fitted_private, FUSION_KEY: fusion, **fitted.heads} if fitted.heads else private),
+            ModelState(encoders, private),
             updates,
             fitted.held_out_score,
             fitted.task_scores,
@@ -175,6 +191,23 @@ class Trainer:
             fitted.drift,
             reliability=fitted.reliability,
         )
+
+    def _reuse_heads(
+        self, encoders: Mapping[str, FloatArray], private: Mapping[str, FloatArray], coupler: HeadCoupler | None
+    ) -> HeadResult | None:
+        """Return this round's result with the heads of `private`, or None if they need a refit (`reuse.py`)."""
+        last = self._last_fit
+        if not (last and last.result.heads and private is last.private and self.buffer.samples is last.samples):
+            return None
+        is_settled = not has_kernel_head(private) or self._head_trainer.progress.rate < REFIT_TOLERANCE
+        is_pull_same = bool(coupler) == bool(last.coupler) and not (last.coupler and last.coupler.has_pull_changed)
+        if not (is_settled and is_pull_same) or self._head_trainer.needs_fit(last.result):
+            return None
+        if not self._embeddings.measure_change(self._sensors, encoders) < REFIT_TOLERANCE:
+            return None
+        if coupler and last.coupler:
+            last.coupler.repeat_calls(coupler)
+        return self._head_trainer.skip_fit(last.result)
 
     def _create_training_set(
         self, samples: SampleBatch, indices: RowIndices, plan: TrainingPlan

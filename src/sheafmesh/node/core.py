@@ -83,6 +83,8 @@ __all__ = ["JobResult", "Node"]
 
 # A served model that no commit has replaced for this long, as on a full disk, is no longer in sync.
 _IN_SYNC_LIFETIME_ROUNDS = 2.0
+# The stored model serves once the first job has taken this long. Restoring it replays the logs a second time.
+_FIRST_JOB_TIMEOUT_ROUNDS = 0.6
 
 _logger = logging.getLogger(__name__)
 
@@ -218,11 +220,12 @@ class Node:
         is_unchanged = had_model and records.decode_definition(stored) == describe_model(config, digests)
         is_unchanged = is_unchanged and records.decode_sensors(stored) == config.sensors
         was_serving = records.decode_serving_state(stored) is records.ServingState.SERVING
-        # What serves if commits fail from the start.
+        # What serves if the first job is late, or if commits fail from the start.
         self._fallback = (
             Checkpoint(durable_round or 0, stored) if is_unchanged and was_serving and history.is_disk_latest else None
         )
         self._has_commit_failed = False
+        self._fallback_deadline = now + _FIRST_JOB_TIMEOUT_ROUNDS * fleet.round_seconds
         if checkpoint and checkpoint.round == floor(wall_time) and is_unchanged and not history.has_later_commit:
             # An engine's first round gives its stored weights, and the engine keeps the replay for the next round.
             encoders = self._engine.start_training(wall_time)()
@@ -324,6 +327,8 @@ class Node:
         """Return the monotonic second at which the driver must call `handle_timer`."""
         mesh_timer = min(self._engine.get_timer(), self._snapshots.timer)
         timer = min(self._transport.get_timer(), self.control.get_timer(), self._clock.get_seconds(mesh_timer))
+        if self._phase is _Phase.TRAINING and self._fallback:
+            return min(timer, self._fallback_deadline)
         if self._phase is _Phase.EARLY:
             return min(timer, self._rounds.next_round_seconds)
         if self._phase is _Phase.TRAINED:
@@ -347,6 +352,9 @@ class Node:
             self.control.handle_timer(now)
         if self._phase is _Phase.EARLY:
             self.finish_job(self._result, now)
+        if self._phase is _Phase.TRAINING and self._fallback and now >= self._fallback_deadline:
+            self._fallback_deadline = now + _FIRST_JOB_TIMEOUT_ROUNDS * self._config.fleet.round_seconds
+            self._serve_stored_model(now)
 
     def datagrams_to_send(self, now: float) -> list[tuple[bytes, str]]:
         """Return datagrams and their addresses. After sending them, call again with a new `now`."""
@@ -493,6 +501,10 @@ class Node:
         self._selector.finish_commit(is_durable=False)
         self._ledger.requeue_updates(self._commit.applied_updates)
         self._phase, self._resumed_model, self._has_commit_failed = _Phase.IDLE, None, True
+        self._serve_stored_model(now)
+
+    def _serve_stored_model(self, now: float) -> None:
+        """Serve the disk's model under its own round, which no later one has followed."""
         if self._fallback and not self.served and self._may_serve() and self._readiness.may_serve_stored_model(now):
             stored = self._fallback.records
             if model := self._restore_model(stored, records.restore_encoders(self._config, self._digests, stored)):

@@ -133,6 +133,14 @@ def start_round(state: DriftState, rows: range, neighbor_reports: Sequence[float
     )
 
 
+def is_estimate_due(state: DriftState) -> bool:
+    """Return whether `update_correction` would estimate the correction again."""
+    has_new_rows = state.rows != state.estimated_rows
+    has_new_evidence = has_new_rows or state.new_report_weight >= PARAMETERS.min_new_report_weight
+    interval_rounds = PARAMETERS.min_interval_rounds if has_new_evidence else PARAMETERS.max_interval_rounds
+    return state.age_rounds >= interval_rounds or (state.correction.is_tentative and has_new_rows)
+
+
 def update_correction(
     state: DriftState,
     tasks: Mapping[str, Task],
@@ -141,11 +149,7 @@ def update_correction(
     is_held_out: NDArray[np.bool_],
 ) -> DriftState:
     """Estimate the correction again if that is due, from this round's uncorrected `samples`."""
-    has_new_evidence = state.rows != state.estimated_rows or state.new_report_weight >= PARAMETERS.min_new_report_weight
-    interval_rounds = PARAMETERS.min_interval_rounds if has_new_evidence else PARAMETERS.max_interval_rounds
-    if state.age_rounds < interval_rounds and not (
-        state.correction.is_tentative and state.rows != state.estimated_rows
-    ):
+    if not is_estimate_due(state):
         return state
     prior = build_prior(state.reports, state.rows.start)
     correction = estimate_correction(tasks, task_features, samples, prior, is_held_out)

@@ -348,9 +348,6 @@ strict, or follow a changed rule and are as strict under it.
 
 | check | change | evidence |
 | --- | --- | --- |
-| The end of a rollout | 0.4.0 required a gain of at least 0, a 95% bound of -2 points, and no significant loss on own rows. A mean of -2 points now suffices, with at most 5% more squared error. | Gains have no margins, so those tests cannot be restored. An own loss of 9 points on 50 rows yields to a neighbour's gain of 20: an expected failure in `test_rollout_limits.py`. |
-| `test_reboot_does_not_shorten_a_rollout_...` | Deleted. | An expected failure: after a reboot with an outdated disk, one passing round ends the rollout, not 10. |
-| `test_addition_to_other_sensors_only_confirms_a_gain` | Deleted. | An expected failure: a small node that adds a sensor needs `promote` again. |
 | The `reconvergence` bound at a hub | 84 rounds for 16 leaves, from 24. | It grows from six leaves on, although the tests of 6 to 8 meet the usual bound. The test of 16 allows 67 rounds. |
 | Promise 4 (not listed) | It newly exempts an outage of two rounds in a log's first 30 entries, in any fleet. | Fault-free `district` reaches 0.173, against 0.05. The checker's threshold is unchanged. Not compared with 0.4.0. |
 | Random labels, in `test_drift.py` and `test_drift_durability.py` | Up to 20 or 10 older rows may change. | Requiring none passes under three CPU settings, and fails with `ATEN_CPU_CAPABILITY=default`. Not restored. |
@@ -467,7 +464,8 @@ No second reader has checked these.
 
 | test | change |
 | --- | --- |
-| Seed 995, `local-added_task`, and the last assertions of three tests of restored and wiped nodes | **Weaker:** they passed in 0.4.0, and are now expected failures of open bugs. |
+| `test_node_with_two_rows_does_not_follow_...`, an expected failure since 0.4.0 | Removed: two rows are no evidence. `test_rollout_limits.py` has no expected failure left. |
+| `test_switch_from_local_to_shared_...` | It expects the end of the mixture again, as in 0.4.0. |
 | `test_wrong_model_in_a_single_round_is_found` | The planted bug also reverses the members' weights, and removes the kernel heads. |
 | `test_linked_node_learns_a_class_that_arrives_later` | A member with half of the weight replaces the blend. |
 | `test_record_depends_on_the_seed_and_not_on_the_worker_count` | The new table of file bytes may be empty. |

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.migrations.models import upgrade_checkpoint
-from sheafmesh.mixture.comparison import Comparison
+from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.selection import Source
 from sheafmesh.node import checkpoint
 from sheafmesh.node.saved_model import encode_arrays, save_model

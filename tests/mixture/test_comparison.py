@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from sheafmesh.mixture.comparison import Comparison, compare_candidates, select_trained_source
+from sheafmesh.mixture.acceptance import Comparison
+from sheafmesh.mixture.comparison import compare_candidates, select_trained_source
 from sheafmesh.mixture.selection import Source
 from sheafmesh.model.state import ModelState, TrainingResult
 from sheafmesh.model.validation import ScoredRows

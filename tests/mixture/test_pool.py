@@ -2,7 +2,15 @@
 
 import pytest
 
-from sheafmesh.mixture.pool import HOP_DISCOUNT, MAX_REPORTED_GAIN_COUNT, decode_gain, encode_gain, pool_gains
+from sheafmesh.mixture.pool import (
+    HOP_DISCOUNT,
+    MAX_REPORTED_GAIN_COUNT,
+    combine_gains,
+    create_direction,
+    decode_gain,
+    encode_gain,
+    pool_gains,
+)
 from sheafmesh.mixture.stacking import Gain
 
 
@@ -16,6 +24,14 @@ def test_rows_that_return_through_neighbours_count_a_bounded_number_of_times():
         report = pool_gains({7: Gain(10)}, [pool_gains({}, [report])] * 5)
 
     assert report[7].row_count == pytest.approx(10 / (1 - HOP_DISCOUNT**2))
+
+
+def test_margin_shrinks_with_other_nodes_but_not_with_an_echo():
+    gains = [Gain(30, margin=8, error_margin=0.25, direction=create_direction(f"node-{index}")) for index in range(16)]
+    gains = [decode_gain(encode_gain(gain)) for gain in gains]
+
+    assert combine_gains(gains[:1] * 16)[4:6] == pytest.approx((8, 0.25))
+    assert combine_gains(gains)[4:6] == pytest.approx((8 / 4, 0.25 / 4), rel=0.4)
 
 
 def test_gain_vanishes_once_no_node_reports_its_own():
@@ -33,7 +49,9 @@ def test_report_has_a_bounded_number_of_gains_and_all_of_the_own_ones():
 
 
 def test_encoding_keeps_three_digits_and_limits_large_values():
-    assert decode_gain(encode_gain(Gain(1e9, -0.123, 4.56, 7.89))) == pytest.approx((65504, -0.123, 4.56, 7.89), 1e-3)
+    assert decode_gain(encode_gain(Gain(1e9, -0.123, 4.56, 7.89)))[:4] == pytest.approx(
+        (65504, -0.123, 4.56, 7.89), 1e-3
+    )
 
 
 @pytest.mark.parametrize(

@@ -1,14 +1,10 @@
-"""Conditions that release 0.4.0 set on the end of a rollout. journal/test-review.md lists those that no longer hold."""
+"""The conditions for the end of a rollout, and for the deletion of a lost branch."""
 
 import pytest
 
 from sheafmesh.mixture.pool import pool_gains
-from sheafmesh.mixture.selection import MeshState, select_mixture
-from tests.mixture.test_selection import NEW, is_finished, observe, run_rounds
-
-
-def mark_expected_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+from sheafmesh.mixture.selection import MeshState, Origin, Selection, Source, evaluate_rollout, select_mixture
+from tests.mixture.test_selection import MESH, NEW, NEW_RADAR, OLD, is_finished, observe, run_rounds
 
 
 @pytest.mark.parametrize(("error_ratio", "gain_points"), [(1, -9), (1.3**0.5, -2)], ids=["score", "error"])
@@ -18,17 +14,10 @@ def test_node_that_is_significantly_worse_on_50_rows_does_not_follow_its_neighbo
     assert not is_finished(observe(50, error_ratio, gain_points=gain_points), neighbor, mesh=mesh)
 
 
-@mark_expected_failure("the own gain is averaged with the neighbours', and has no veto")
 def test_large_gain_of_the_neighbours_does_not_outweigh_a_significant_own_loss():
     assert not is_finished(observe(50, 1, gain_points=-9), observe(500, 1, gain_points=20))
 
 
-@mark_expected_failure("two held-out rows cannot overrule the neighbours")
-def test_node_with_two_rows_does_not_follow_its_neighbours_to_an_encoder_that_is_worse_on_them():
-    assert not is_finished(observe(2, 1.3**0.5, gain_points=-50), observe(500, 1, gain_points=4))
-
-
-@mark_expected_failure("the selection does not record that the node has served in the rollout")
 def test_reboot_does_not_shorten_a_rollout_in_which_the_node_has_served():
     observation = observe(50, 1)
     reports = [pool_gains(run_rounds(observe(500, 1, gain_points=1), round_count=1)[0].gains, [])]
@@ -37,8 +26,48 @@ def test_reboot_does_not_shorten_a_rollout_in_which_the_node_has_served():
     assert select_mixture(selection, observation, MeshState(has_missed_rollout=True, reports=reports)).is_rollout_open
 
 
-@mark_expected_failure("only replaced sensors supplement a comparison with few rows")
 def test_node_that_adds_the_same_sensor_to_others_confirms_a_gain():
     neighbor = observe(500, 0.5, {"camera": "ff"}, {"camera": "ff", "radar": NEW["radar"]}, gain_points=20)
 
     assert is_finished(observe(10, 0.9, {"position": NEW["position"]}, NEW, gain_points=3), neighbor)
+    assert not is_finished(observe(10, 1, {"position": NEW["position"]}, NEW, gain_points=-1), neighbor)
+
+
+def test_small_mean_loss_keeps_a_rollout_open():
+    assert not is_finished(observe(5000, 1, gain_points=-0.5))
+
+
+@pytest.mark.parametrize(
+    ("deviation", "evidence", "expected"), [(25, 1000, True), (150, 1000, False), (25, 800, False), (10, 800, True)]
+)
+def test_lower_bound_must_exclude_a_loss(deviation, evidence, expected):
+    """The bound on the squared error suffices only for a log with 90% of the replaced one's evidence."""
+    assert is_finished(observe(200, 1, deviation=deviation, evidence={"radar": evidence})) == expected
+
+
+@pytest.mark.parametrize(
+    ("observation", "expected"),
+    [
+        (observe(200, 1, gain_points=1, deviation=150), "too few independent"),
+        (observe(200, 1.1, gain_points=1), "worse for the task beam:"),
+        (observe(200, 0.5, OLD, OLD | NEW_RADAR, subsets={"radar": 2}, gain_points=9), "beam with only radar"),
+    ],
+)
+def test_rollout_that_stays_open_with_a_positive_gain_names_the_cause(observation, expected):
+    verdict = evaluate_rollout(Selection(slots=observation.slots), observation, MESH)
+
+    assert not is_finished(observation)
+    assert verdict.gain.points > 0
+    assert expected in verdict.required_action
+
+
+def test_new_encoders_get_no_weight_for_a_gain_within_its_standard_error():
+    assert run_rounds(observe(30, 0.9, deviation=150))[-1].sources == (Source.RETAINED,)
+
+
+@pytest.mark.parametrize(("row_count", "ratio", "is_kept"), [(30, 0.99, False), (30, 1.01, True), (4, 0.99, True)])
+def test_lost_branch_with_a_weight_leaves_only_if_the_rows_exclude_a_loss(row_count, ratio, is_kept):
+    selections = run_rounds(observe(row_count, ratio, NEW_RADAR, origin=Origin.DISCONTINUITY))
+
+    assert Source.RETAINED in selections[0].sources
+    assert bool(selections[-1].slots) == is_kept

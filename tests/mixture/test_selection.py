@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.mixture.pool import pool_gains
+from sheafmesh.mixture.acceptance import Comparison
+from sheafmesh.mixture.pool import create_direction, pool_gains
 from sheafmesh.mixture.selection import (
     SETTLING_ROUND_COUNT,
     MeshState,
@@ -38,6 +39,10 @@ def observe(row_count, ratio, old=OLD_RADAR, new=NEW_RADAR, task="beam", origin=
         entry_ids={"radar": (1, 1, 1)} if origin.is_snapshot else {},
         unlearning_ids={"radar": 0},
     )
+    points, error_gain = fields.pop("gain_points", 0), 100 * errors[task, ""].get_gain(0).error_gain
+    margin = fields.pop("deviation", 25) * 2 / max(row_count, 1e-9) ** 0.5 + 200 / max(row_count, 1e-9) ** 2
+    fields["comparisons"] = {} if origin.is_snapshot else {1: Comparison(points, margin, row_count, error_gain, margin)}
+    fields["direction"] = create_direction(f"node-{row_count}")
     defaults = {"evidence": dict.fromkeys(new, 1000), "current_tasks": (task,), "has_readings": True}
     return Observation(digests=new, slots={1: slot}, task_slot_ids={task: [1]}, errors=errors, **defaults | fields)
 

@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition
-from sheafmesh.mixture.comparison import Comparison
+from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.stacking import compute_error_model
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node import candidates

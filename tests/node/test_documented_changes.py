@@ -58,11 +58,7 @@ def weights_file(monkeypatch, tmp_path):
 @pytest.mark.usefixtures("weights_file")
 @pytest.mark.parametrize("change", CHANGES)
 @pytest.mark.parametrize("sources", SERVED_SOURCES)
-def test_no_answer_is_worse_after_a_change_or_its_reversal(request, start_node, sources, change):
-    if (sources, change) == ("local", "added_task"):
-        request.applymarker(
-            pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-mixture-loses-points.md")
-        )
+def test_no_answer_is_worse_after_a_change_or_its_reversal(start_node, sources, change):
     lone = start_node(sources)
     config, accuracy = lone.config, lone.measure_accuracy(lone.run_rounds(2)[-1].model)
     assert accuracy > 85

@@ -108,7 +108,8 @@ def test_switch_from_local_to_shared_is_mixed_with_the_local_model():
     assert [sources for sources, _ in groupby(item.sources for item in served)] == [
         ("local",),
         ("shared", "retained"),
-    ]  # The log has only twice as many labels, so it is not clearly better.
+        ("shared",),
+    ]
     before, after = next(pair for pair in pairwise(served) if pair[1].sources[0] == "shared")
     np.testing.assert_array_equal(after.model.members[-1].model.encoders["position"], before.model.encoders["position"])
 

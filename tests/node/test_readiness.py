@@ -275,9 +275,7 @@ def test_disk_that_is_restored_with_its_clock_is_found_to_be_outdated_until_the_
     served_models = list_served_models(simulation, host, 45)
     assert served_models[0]
     assert (None in served_models) == is_interrupted
-    if not served_models[-1].is_in_sync:
-        assert "retained" in served_models[-1].sources
-        pytest.xfail("journal/bug-slot-outlasts-catch-up.md")
+    assert served_models[-1].is_in_sync
 
 
 def test_isolated_empty_node_with_a_clock_long_before_the_epoch_answers_after_the_timeout():

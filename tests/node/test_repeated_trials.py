@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.migrations.models import upgrade_checkpoint
-from sheafmesh.mixture.comparison import Comparison
+from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.records import SELECTION_RECORD
 from sheafmesh.mixture.selection import Source
 from sheafmesh.storage.types import Commit

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.mixture.comparison import Comparison
+from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.selection import Source
 from sheafmesh.node.checkpoint import list_replaced_definitions
 from sheafmesh.node.definition import compute_encoder_digests, get_layouts
@@ -63,9 +63,7 @@ def test_wiped_node_serves_the_earlier_encoder_within_the_bound_and_rejoins_its_
 
     for item in fleet.hosts:
         fleet.change_encoders(item)
-    if (sources := fleet.list_served_sources(host, 25)[-1]) == (Source.SHARED, Source.RETAINED):
-        pytest.xfail("journal/bug-slot-outlasts-catch-up.md")
-    assert sources == (Source.SHARED,)
+    assert fleet.list_served_sources(host, 25)[-1] == (Source.SHARED,)
 
 
 def test_wiped_node_regains_the_retained_weights_of_its_neighbours(fleet):

@@ -95,8 +95,6 @@ def test_disk_from_the_first_rounds_also_replaces_an_encoder_that_the_rollout_le
     host.start_process()
     assert any(fleet.list_served_sources(host, 1)[0] for _ in range(20))
 
-    if host.node.served.sources == (Source.SHARED, Source.RETAINED):
-        pytest.xfail("journal/bug-rollout-rule-is-weaker.md")
     assert host.node.served.sources == (Source.RETAINED,)
     assert compute_distance(*(item.node.served.model.encoders["position"] for item in fleet.hosts[1:3])) < 0.25
 

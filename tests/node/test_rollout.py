@@ -8,8 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition
+from sheafmesh.mixture.acceptance import MIN_ROLLOUT_ROW_COUNT
 from sheafmesh.mixture.records import SLOT_RECORD_PREFIX, decode_selection
-from sheafmesh.mixture.selection import MIN_ROLLOUT_ROW_COUNT, Source
+from sheafmesh.mixture.selection import Source
 from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.readiness import Readiness

@@ -18,7 +18,9 @@ RELEARNING = LogEvidence(600, 600, unlearning_id=15, is_relearning=True)
 RELEARNED = RELEARNING._replace(is_relearning=False)
 
 
-def list_slot_rounds(logs, step_interval=1, deletion_round=None, last_serving_round=1000):
+def list_slot_rounds(
+    logs, step_interval=1, deletion_round=None, last_serving_round=1000, kept_count=20, has_new_labels=False
+):
     """Return the rounds of the last slots. The model is constant, so only the history of `logs` decides on them."""
     samples, encoders = render_samples(CONFIG, ROW_COUNT), create_encoders(CONFIG)
     trainer = create_trainer(CONFIG, samples)
@@ -26,7 +28,9 @@ def list_slot_rounds(logs, step_interval=1, deletion_round=None, last_serving_ro
     slots = SlotTable(CONFIG, describe_model(CONFIG, compute_encoder_digests(CONFIG.fleet)), {})
     for number, log in enumerate(logs, 1):
         if number == deletion_round:
-            trainer.add_samples(replace(samples.select_rows(slice(20)), is_replacement=True, withdrawn_count=20))
+            kept = samples.select_rows(slice(kept_count))
+            labels = {"beam": kept.labels["beam"][::-1].copy()} if has_new_labels else kept.labels
+            trainer.add_samples(replace(kept, labels=labels, is_replacement=True, withdrawn_count=20))
         plan = TrainingPlan(evidence={"position": log}, positions={"position": LogPosition((1, 1, number), bool)})
         result = replace(trained, updates={}) if number % step_interval else trained
         shared = SharedRound(number, result, encoders, plan, trainer.buffer, LabelCoupler({}), b"", ())
@@ -54,6 +58,18 @@ def test_models_that_have_learned_deleted_labels_leave_once_the_log_has_relearne
 
 def test_node_keeps_no_model_that_has_learned_its_own_deleted_labels():
     assert list_slot_rounds([TRAINED] * 16 + [RELEARNING], deletion_round=14) == []
+
+
+@pytest.mark.parametrize(
+    ("kept_count", "has_new_labels", "expected"),
+    [(40, False, [6, 12]), (39, False, [6, 12]), (33, False, []), (40, True, [])],
+)
+def test_only_withdrawn_rows_that_a_model_has_learned_count_against_it(kept_count, has_new_labels, expected):
+    """The rest of the 20 withdrawn rows arrived after the snapshots."""
+    assert (
+        list_slot_rounds([TRAINED] * 15, deletion_round=14, kept_count=kept_count, has_new_labels=has_new_labels)
+        == expected
+    )
 
 
 def test_node_that_has_never_served_freezes_nothing():

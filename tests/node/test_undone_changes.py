@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.mixture.comparison import Comparison
+from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.storage.types import Commit
 from sheafmesh.sync.records import get_engine_digest
 from tests.node.lone_node import change_encoder, change_fleet, fix_comparisons

@@ -102,16 +102,7 @@ def test_errors_on_rows_that_the_encoder_has_not_memorised_are_no_rotation():
     assert not result.failures, result.format_failures()
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        90517,
-        pytest.param(
-            995,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-mixture-loses-points.md"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("seed", [90517, 995])
 def test_fault_schedule_of_an_open_bug_breaks_no_promise(seed):
     result = run_seed(seed, "log")
     assert not result.failures, result.format_failures()

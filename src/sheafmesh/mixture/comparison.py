@@ -3,11 +3,11 @@
 import math
 from collections.abc import Mapping, Sequence
 from functools import reduce
-from typing import NamedTuple
 
 import numpy as np
 import torch
 
+from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.selection import Source
 from sheafmesh.mixture.stacking import ErrorModel, compute_error_model
 from sheafmesh.model.state import TrainingResult
@@ -17,19 +17,6 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import SCORE_METRIC, Task
 
 MAX_GROUP_COUNT = 24  # Of the jackknife, whose groups are runs of consecutive rows.
-
-
-class Comparison(NamedTuple):
-    """One candidate's score minus another's on `row_count` rows, and the 95% margin. The default is inconclusive.
-
-    `error_gain` is the percentage by which its squared error is lower. It resolves a difference on fewer rows.
-    """
-
-    points: float = 0.0
-    margin: float = math.inf
-    row_count: float = 0.0
-    error_gain: float = 0.0
-    error_margin: float = math.inf
 
 
 def compare_candidates(

@@ -18,6 +18,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from sheafmesh.mixture.acceptance import MIN_ERROR_GAIN, MIN_ROLLOUT_ROW_COUNT, Comparison, is_conclusive, is_favorable
 from sheafmesh.mixture.pool import Gains, combine_gains, compute_change_key, compute_key, pool_neighbor_gains
 from sheafmesh.mixture.stacking import ErrorModel, Gain, add_pooled_gains, compute_weights, limit_pooled_rows
 from sheafmesh.model.state import Member, MemberWeights, ModelState
@@ -29,13 +30,20 @@ OUTGROWN_EVIDENCE_RATIO = 4  # Of the logs over a model from which they do not d
 LABEL_GROWTH_EXPONENT = 16
 MIN_REPORTED_ROW_COUNT = 5  # Outside a rollout, a node reports no statistic of fewer held-out rows.
 SETTLING_ROUND_COUNT = 10  # A slot leaves once it has been unnecessary for this many consecutive rounds.
-MIN_ROLLOUT_ROW_COUNT = 100  # Pooled rows on which new encoders must be as good as the replaced ones.
-MIN_ERROR_GAIN = -0.05  # They are as good down to this `Gain.error_gain`,
-MIN_GAIN_POINTS = -2.0  # and down to this score.
 FINAL_ROW_COUNT = 200.0  # Of a gain that has ended a rollout. It suffices for a neighbour that has few rows.
 MAX_ECHO_RATIO = 1.9  # Pooled rows up to this multiple of a node's own may be those own rows, returned by relays.
 MAX_HISTORY_LENGTH = 8
 REPORT_DECAY = 0.95  # The factor per round on the rows of a reported gain whose slot has left.
+MAX_MARGIN = 200.0  # In points or percent. A comparison on a single row has an infinite one.
+
+_FEW_ROWS_ACTION = (
+    "the rollout has too few independent labelled rows to compare the encoders so far: "
+    "set validation_file in node.toml, or run `sheafmesh models promote`"
+)
+_PARTIAL_LOSS_ACTION = (
+    "the new encoders score as well on average, but are worse {}: "
+    "restore the earlier definition, or run `sheafmesh models promote`"
+)
 
 Digests = dict[str, str]
 Case = tuple[str, str]  # A task and a subset of sensors.
@@ -56,11 +64,20 @@ class Origin(StrEnum):
     FIRST_SNAPSHOT = "first_snapshot"
     SECOND_SNAPSHOT = "second_snapshot"
     DISCONTINUITY = "discontinuity"  # A lost fork, or a switch between SHARED and LOCAL.
+    ADDED_TASK = "added_task"  # LOCAL begins to train for a further task.
     ROLLOUT = "rollout"
 
     @property
     def is_snapshot(self) -> bool:
         return self in (Origin.FIRST_SNAPSHOT, Origin.SECOND_SNAPSHOT)
+
+
+class RowBlock(NamedTuple):
+    """The rows after the previous block up to `last_sequence`, with a `checksum` of their labels."""
+
+    last_sequence: int
+    row_count: int
+    checksum: int
 
 
 class Slot(Struct, frozen=True, kw_only=True):
@@ -69,6 +86,7 @@ class Slot(Struct, frozen=True, kw_only=True):
     `entry_ids` names the log entry behind each encoder, and is empty unless the node's logs descend from all of them.
     A slot `is_fetched` if it stands in for a model that the node has lost with its disk. Its encoders train alone for
     `due_update_count` further rounds. One from the backup has stepped weights from `restored_label_count` labels.
+    `row_blocks` describes the rows that the node had then, and is empty if those are unknown.
     """
 
     round: int
@@ -77,6 +95,7 @@ class Slot(Struct, frozen=True, kw_only=True):
     evidence: dict[str, int] = {}
     label_count: int = 0
     withdrawn_count: int | None = None
+    row_blocks: tuple[RowBlock, ...] = ()
     entry_ids: dict[str, tuple[int, int, int]] = {}
     unlearning_ids: dict[str, int] = {}
     restored_label_count: int = 0
@@ -94,6 +113,12 @@ class Slot(Struct, frozen=True, kw_only=True):
     @property
     def has_weight(self) -> bool:
         return any(any(weights.values()) for weights in self.weights.values())
+
+    def is_retained(self, source: Source) -> bool:
+        """Return whether the current model, which is from `source`, does not descend from this one."""
+        if source is Source.SHARED:
+            return not self.entry_ids
+        return self.origin in (Origin.DISCONTINUITY, Origin.ROLLOUT)
 
 
 class Selection(Struct, frozen=True, kw_only=True):
@@ -116,6 +141,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     withdrawn_count: int = 0
     pending_slots: dict[int, int] = {}
     is_promoted: bool = False
+    has_served_in_rollout: bool = False
     passed_round_count: int = 0
     history: tuple[tuple[Digests, dict[str, int]], ...] = ()
     rollback_evidence: dict[str, int] | None = None
@@ -138,8 +164,8 @@ class Selection(Struct, frozen=True, kw_only=True):
             return (Source.PINNED,)
         sources = set() if self.is_frozen else {self.trained_source}
         for slot in filter(lambda slot: slot.has_weight, self.slots.values()):
-            is_earlier = slot.entry_ids if self.trained_source is Source.SHARED else slot.origin.is_snapshot
-            sources.add(self.trained_source if is_earlier and not self.is_rollout_open else Source.RETAINED)
+            is_retained = self.is_rollout_open or slot.is_retained(self.trained_source)
+            sources.add(Source.RETAINED if is_retained else self.trained_source)
         return tuple(source for source in Source if source in sources) or (Source.RETAINED,)
 
     @property
@@ -151,9 +177,9 @@ class Selection(Struct, frozen=True, kw_only=True):
 class Observation(Struct, frozen=True, kw_only=True):
     """What one round's training has found about the current model, whose encoders are `digests`.
 
-    The frozen models of `errors` are those of `task_slot_ids` for the case's task. `gain_points` is the current model's
-    score minus the replaced one's. The current model has a head for each of `current_tasks`, and `has_readings` of
-    each sensor that a rollout adds.
+    The frozen models of `errors` are those of `task_slot_ids` for the case's task. `comparisons` are those with
+    each retained slot, whose sampling error has `direction`. The current model has a head for each of `current_tasks`,
+    and `has_readings` of each sensor that a rollout adds.
     """
 
     trained_source: Source = Source.SHARED
@@ -165,7 +191,8 @@ class Observation(Struct, frozen=True, kw_only=True):
     slots: dict[int, Slot] = {}
     task_slot_ids: Mapping[str, Sequence[int]] = {}
     errors: Mapping[Case, ErrorModel] = {}
-    gain_points: float = 0.0
+    comparisons: Mapping[int, Comparison] = {}
+    direction: bytes = b""
     current_tasks: tuple[str, ...] = ()
     has_readings: bool = False
     is_validated: bool = False
@@ -184,6 +211,14 @@ class MeshState(NamedTuple):
     has_missed_rollout: bool = False
     is_replaced_unserved: bool = False
     reports: Sequence[Gains] = ()
+
+
+class RolloutVerdict(NamedTuple):
+    """The result of one round's test of the new encoders. `required_action` is set if no clear loss has failed it."""
+
+    gain: Gain = Gain()
+    has_passed: bool = False
+    required_action: str | None = None
 
 
 def select_mixture(previous: Selection, observation: Observation, mesh: MeshState) -> Selection:
@@ -206,7 +241,8 @@ def select_mixture(previous: Selection, observation: Observation, mesh: MeshStat
     weights, has_current_model = _stack_slots(selection, previous.slots, observation, mesh, has_current)
     slots = {}
     for key, slot in selection.slots.items():
-        is_idle = not is_open and not any(item[ALL_SENSORS] for item in weights[key].values())
+        has_weight = any(item[ALL_SENSORS] for item in weights[key].values())
+        is_idle = not is_open and (not has_weight or _is_superseded(key, observation))
         idle_round_count = previous.slots.get(key, slot).idle_round_count + 1 if is_idle else 0
         slots[key] = replace(slot, weights=weights[key], idle_round_count=idle_round_count)
     slots = {key: slot for key, slot in slots.items() if slot.idle_round_count < SETTLING_ROUND_COUNT}
@@ -215,7 +251,8 @@ def select_mixture(previous: Selection, observation: Observation, mesh: MeshStat
 
 def build_mixture(selection: Selection, current: ModelState, frozen: Mapping[int, ModelState]) -> ModelState:
     """Return the model that serves without a pin. It omits each slot that has no weight."""
-    members = [Member(frozen[key], slot.weights) for key, slot in selection.slots.items() if slot.has_weight]
+    slots = sorted(selection.slots.items(), key=lambda item: item[1].origin is Origin.ROLLOUT)
+    members = [Member(frozen[key], slot.weights) for key, slot in slots if slot.has_weight]
     base = current if selection.has_current_model else members.pop().model if members else ModelState({}, {})
     return ModelState(base.encoders, base.private, base.config, tuple(members))
 
@@ -230,7 +267,7 @@ def change_encoders(previous: Selection, digests: Digests, replaced: Slot | None
     if replaced:
         slots[max(slots, default=0) + 1] = replaced
         history += ((replaced.digests, replaced.evidence),)
-    selection = replace(previous, slots=slots, is_promoted=False, passed_round_count=0, gains={}, final_gains={})
+    selection = replace(_reset_rollout(previous), slots=slots, gains={}, final_gains={})
     index = next((index for index, item in enumerate(history) if item[0] == digests), len(history))
     if (replaced_id := selection.replaced_id) is None:
         return replace(selection, slots={}, snapshot_age=0, history=history[:index])
@@ -244,8 +281,31 @@ def change_encoders(previous: Selection, digests: Digests, replaced: Slot | None
     return replace(selection, has_current_model=False, history=history[:index], rollback_evidence=evidence)
 
 
-def pool_rollout_gains(slot_id: int, observation: Observation, mesh: MeshState) -> dict[Case, Gain]:
-    """Return the current model's gain over the replaced one, with all sensors and with each replaced sensor alone."""
+def evaluate_rollout(selection: Selection, observation: Observation, mesh: MeshState) -> RolloutVerdict:
+    """The pooled rows must exclude a loss. The node's own rows, a task or a replaced sensor alone can veto."""
+    if (slot_id := selection.replaced_id) is None:
+        return RolloutVerdict()
+    slot, pairs = selection.slots[slot_id], _list_rollout_gains(slot_id, observation, mesh)
+    gain = combine_gains((_add_other_rows(*pair) for case, pair in pairs.items() if not case[1]), do_rows_overlap=True)
+    losses = [
+        f"for the task {task}" + f" with only {subset}" * bool(subset)
+        for (task, subset), (own, pooled) in pairs.items()
+        if combine_gains([own, limit_pooled_rows(pooled)]).error_gain < MIN_ERROR_GAIN
+    ] + ["on this node's rows"] * observation.comparisons.get(slot_id, Comparison()).is_probably_negative
+    is_decided = observation.is_validated or is_conclusive(gain, _has_evidence(observation, slot.evidence, 0.9))
+    has_passed = (is_decided and is_favorable(gain)) or (slot.is_fetched and mesh.is_replaced_unserved)
+    if has_passed and not losses:
+        return RolloutVerdict(gain, observation.has_readings)
+    has_rows = is_decided or gain.row_count >= MIN_ROLLOUT_ROW_COUNT
+    if has_rows and gain.points < 0:
+        return RolloutVerdict(gain)
+    return RolloutVerdict(
+        gain, False, _PARTIAL_LOSS_ACTION.format(losses[0]) if losses and has_rows else _FEW_ROWS_ACTION
+    )
+
+
+def _list_rollout_gains(slot_id: int, observation: Observation, mesh: MeshState) -> dict[Case, tuple[Gain, Gain]]:
+    """Return the own and the neighbours' gain over the replaced model, with all sensors and each changed one alone."""
     slot, gains = observation.slots[slot_id], {}
     subsets = [ALL_SENSORS, *_list_changed_sensors(slot, observation.digests)]
     for (task, subset), errors in observation.errors.items():
@@ -253,40 +313,64 @@ def pool_rollout_gains(slot_id: int, observation: Observation, mesh: MeshState) 
             # A lost branch beside the replaced model may be the better of the two.
             slots = enumerate(map(observation.slots.__getitem__, observation.task_slot_ids[task]))
             own_gains = [errors.get_gain(index) for index, item in slots if not item.origin.is_snapshot]
-            own = min(own_gains, key=lambda gain: gain.error_gain)
-            pooled = _pool_gain(slot, (task, subset), observation, mesh)
-            gain = combine_gains([own._replace(points=observation.gain_points), limit_pooled_rows(pooled)])
-            has_other_rows = pooled.row_count > MAX_ECHO_RATIO * own.row_count
-            gains[task, subset] = gain._replace(row_count=own.row_count + has_other_rows * pooled.row_count)
+            own = _add_comparison(min(own_gains, key=lambda gain: gain.error_gain), slot_id, observation)
+            gains[task, subset] = own, _pool_gain(slot_id, (task, subset), observation, mesh)
     return gains
+
+
+def _add_comparison(gain: Gain, slot_id: int, observation: Observation) -> Gain:
+    """Return `gain` with the points and the margins of the node's comparison with that slot, over all tasks."""
+    item = observation.comparisons.get(slot_id, Comparison())
+    margins = min(item.margin, MAX_MARGIN), min(item.error_margin, MAX_MARGIN) / 100
+    return Gain(*gain[:3], item.points, *margins, observation.direction)
+
+
+def _add_other_rows(own: Gain, pooled: Gain) -> Gain:
+    """Return the mean of both. Pooled rows that may be an echo of the `own` ones do not count."""
+    has_other_rows = pooled.row_count > MAX_ECHO_RATIO * own.row_count
+    return combine_gains([own, pooled])._replace(row_count=own.row_count + has_other_rows * pooled.row_count)
+
+
+def _has_evidence(observation: Observation, evidence: Mapping[str, int], fraction: float) -> bool:
+    return all(count >= fraction * evidence.get(sensor, 0) for sensor, count in observation.evidence.items())
+
+
+def _is_superseded(slot_id: int, observation: Observation) -> bool:
+    """Return whether the own rows exclude a loss against a retained slot, and each task has a lower error."""
+    return observation.comparisons.get(slot_id, Comparison()).is_noninferior and all(
+        observation.errors[task, ALL_SENSORS].get_gain(slot_ids.index(slot_id)).error_gain >= 0
+        for task, slot_ids in observation.task_slot_ids.items()
+        if slot_id in slot_ids
+    )
+
+
+def _reset_rollout(selection: Selection) -> Selection:
+    return replace(
+        selection, is_promoted=False, has_served_in_rollout=False, passed_round_count=0, rollback_evidence=None
+    )
 
 
 def _advance_rollout(selection: Selection, slot_id: int, observation: Observation, mesh: MeshState) -> Selection:
     """Return `selection` with the round counted, and without the slots of other encoders if the rollout ends."""
-    slot, gains = selection.slots[slot_id], pool_rollout_gains(slot_id, observation, mesh)
-    row_count = max((gain.row_count for gain in gains.values()), default=0)
-    has_rows = row_count >= (1 if observation.is_validated else MIN_ROLLOUT_ROW_COUNT)
-    has_passed = observation.has_readings and (has_rows or (slot.is_fetched and mesh.is_replaced_unserved))
-    has_passed &= all(gain.error_gain >= MIN_ERROR_GAIN and gain.points >= MIN_GAIN_POINTS for gain in gains.values())
-    passed_round_count = selection.passed_round_count + 1 if has_passed else 0
-    is_proved = mesh.is_in_sync and passed_round_count >= (1 if mesh.has_missed_rollout else SETTLING_ROUND_COUNT)
+    slot, verdict = selection.slots[slot_id], evaluate_rollout(selection, observation, mesh)
+    passed_round_count = selection.passed_round_count + 1 if verdict.has_passed else 0
+    has_served = selection.has_served_in_rollout or not (mesh.is_catching_up or mesh.has_missed_rollout)
+    is_proved = mesh.is_in_sync and passed_round_count >= (SETTLING_ROUND_COUNT if has_served else 1)
     # The logs of a restored definition may be lost, or on holders that the node cannot reach.
     evidence = slot.evidence if slot.digests == observation.digests else selection.rollback_evidence
-    is_restored = evidence is not None and all(
-        2 * count >= evidence.get(sensor, 0) for sensor, count in observation.evidence.items()
-    )
+    is_restored = evidence is not None and _has_evidence(observation, evidence, 0.5)
     if mesh.is_catching_up or not (observation.current_tasks and (selection.is_promoted or is_proved or is_restored)):
-        return replace(selection, passed_round_count=passed_round_count)
+        return replace(selection, passed_round_count=passed_round_count, has_served_in_rollout=has_served)
     final_gains = {
-        _list_keys(slot, case, observation.digests)[0]: gain._replace(row_count=FINAL_ROW_COUNT)
-        for case, gain in gains.items()
-        if is_proved and has_rows and slot.digests != observation.digests
+        key: combine_gains(pair)._replace(row_count=FINAL_ROW_COUNT)
+        for case, pair in _list_rollout_gains(slot_id, observation, mesh).items()
+        if is_proved and is_favorable(verdict.gain) and slot.digests != observation.digests
+        if observation.is_validated or is_conclusive(verdict.gain)
+        for key in _list_reported_keys(slot, case, observation.digests)
     }
     slots = {key: item for key, item in selection.slots.items() if item.digests == observation.digests}
     slots.pop(slot_id, None)
-    return replace(
-        selection, slots=slots, is_promoted=False, passed_round_count=0, rollback_evidence=None, final_gains=final_gains
-    )
+    return replace(_reset_rollout(selection), slots=slots, final_gains=final_gains)
 
 
 def _stack_slots(
@@ -294,8 +378,8 @@ def _stack_slots(
 ) -> tuple[dict[int, MemberWeights], bool]:
     """Return the weights of each slot, and whether the current model has any.
 
-    In a rollout, the current model has the prior 0, and no weight while it is worse than the replaced one. Without any
-    rows to compare them on, a slot keeps its `stored` weight until its prior fades below that.
+    In a rollout, the current model has the prior 0, and no weight until its error is lower by a standard error.
+    Without any rows to compare them on, a slot keeps its `stored` weight until its prior fades below that.
     """
     weights: dict[int, MemberWeights] = {key: {} for key in selection.slots}
     has_current_model, stacked_tasks, is_open = False, set(), selection.is_rollout_open
@@ -305,7 +389,7 @@ def _stack_slots(
             continue
         slots = [selection.slots[slot_ids[index]] for index in indices]
         own = ErrorModel(errors.row_count, errors.slopes[indices], errors.curvatures[indices][:, indices])
-        gains = [_pool_gain(slot, (task, subset), observation, mesh) for slot in slots]
+        gains = [_pool_gain(slot_ids[index], (task, subset), observation, mesh) for index in indices]
         prior = np.array([not is_open, *(_compute_prior(slot, observation) for slot in slots)], np.float64)
         prior /= prior.sum()
         if not (own.row_count or is_open or any(gain.row_count for gain in gains)):
@@ -313,9 +397,11 @@ def _stack_slots(
             prior[1:] = np.minimum(prior[1:], [item.get(task, {}).get(subset, 1) for item in limits])
             prior[0] = 1 - prior[1:].sum()
         total = add_pooled_gains(own, gains)
-        replaced = [index for index, slot in enumerate(slots) if is_open and not slot.origin.is_snapshot]
-        is_worse = any(total.get_gain(index).error_gain < 0 for index in replaced)
-        may_serve = has_current and task in observation.current_tasks and not is_worse
+        is_unproved = is_open and not all(
+            slot.origin.is_snapshot or _is_clearly_better(slot_ids[index], errors.get_gain(index), pooled, observation)
+            for index, slot, pooled in zip(indices, slots, gains, strict=True)
+        )
+        may_serve = has_current and task in observation.current_tasks and not is_unproved
         current, *frozen = compute_weights(total, prior, may_serve)
         has_current_model |= bool(current)
         stacked_tasks.add(task)
@@ -325,12 +411,18 @@ def _stack_slots(
     return weights, has_current_model or (has_current and has_unstacked_task)
 
 
+def _is_clearly_better(slot_id: int, own: Gain, pooled: Gain, observation: Observation) -> bool:
+    gain = combine_gains([_add_comparison(own, slot_id, observation), limit_pooled_rows(pooled)])
+    is_vetoed = observation.comparisons.get(slot_id, Comparison()).is_probably_negative
+    return gain.error_gain > gain.error_margin / 2 and not is_vetoed
+
+
 def _compute_prior(slot: Slot, observation: Observation) -> float:
     """Return the prior of `slot`, where that of the current model is 1. It fades as the logs learn from more labels."""
     if slot.origin is Origin.ROLLOUT:
         return 1.0
     evidence, own_evidence = (float(np.mean([*item.evidence.values()] or [0])) for item in (observation, slot))
-    limit = OUTGROWN_EVIDENCE_RATIO * max(own_evidence, 1 if slot.is_shared else slot.label_count)
+    limit = OUTGROWN_EVIDENCE_RATIO * max(own_evidence, slot.label_count, 1)
     if slot.origin.is_snapshot:
         limit = FADING_EVIDENCE if slot.is_shared else min(limit, FADING_EVIDENCE)
     prior = min(limit / max(evidence, 1), 1) ** 2
@@ -347,13 +439,19 @@ def _list_keys(slot: Slot, case: Case, digests: Digests) -> list[int]:
     """Return the keys under which other nodes report a comparison like this one.
 
     Within one definition, that is a slot of the same origin on any holder of the sensors. Across definitions, it is
-    the same change for the same task: first of these sensors together, and then of each replaced one alone.
+    the same change for the same task: first of these sensors together, and then of each changed one alone.
     """
     task, sensors = case[0], split_subset(case[1]) or list(digests)
     if slot.digests == digests:
         return [compute_key(slot.origin, digests[sensor]) for sensor in sensors]
-    replaced = [[name] for name in _list_changed_sensors(slot, digests) if name in sensors and name in slot.digests]
-    return list(dict.fromkeys(compute_change_key(task, slot.digests, digests, item) for item in (sensors, *replaced)))
+    changed = [[name] for name in _list_changed_sensors(slot, digests) if name in sensors]
+    return list(dict.fromkeys(compute_change_key(task, slot.digests, digests, item) for item in (sensors, *changed)))
+
+
+def _list_reported_keys(slot: Slot, case: Case, digests: Digests) -> list[int]:
+    """A gain is that of one sensor if the rollout only adds that. Other sensors could hide a replaced one's loss."""
+    keys, changed = _list_keys(slot, case, digests), _list_changed_sensors(slot, digests)
+    return keys if len(changed) == 1 and {*slot.digests} == digests.keys() - changed else keys[:1]
 
 
 def _is_comparable(slot: Slot, observation: Observation) -> bool:
@@ -361,16 +459,25 @@ def _is_comparable(slot: Slot, observation: Observation) -> bool:
     return slot.is_shared and observation.trained_source is Source.SHARED
 
 
-def _pool_gain(slot: Slot, case: Case, observation: Observation, mesh: MeshState) -> Gain:
-    """A validation file overrides the neighbours. The worst replaced sensor supplements a change with few rows."""
-    reports = () if observation.is_validated else mesh.reports
+def _pool_gain(slot_id: int, case: Case, observation: Observation, mesh: MeshState) -> Gain:
+    """A validation file overrides the neighbours. The worst changed sensor supplements an inconclusive change.
+
+    The gain from an added sensor depends on the node's other sensors, so it only confirms a favourable one.
+    """
+    slot, reports = observation.slots[slot_id], () if observation.is_validated else mesh.reports
     keys = _list_keys(slot, case, observation.digests)
     if slot.digests == observation.digests:
         return pool_neighbor_gains(keys, reports if _is_comparable(slot, observation) else ())
     gain, *sensor_gains = (pool_neighbor_gains([key], reports) for key in keys)
-    if gain.row_count >= MIN_ROLLOUT_ROW_COUNT or not sensor_gains:
+    is_decided = is_conclusive(gain) if is_favorable(gain) else gain.row_count >= MIN_ROLLOUT_ROW_COUNT
+    if is_decided or not sensor_gains:
         return gain
-    row_count, *_, points = np.min(sensor_gains, axis=0).tolist()
+    if not slot.digests.keys() >= set(split_subset(case[1]) or observation.digests):
+        index = observation.task_slot_ids[case[0]].index(slot_id)
+        own = _add_comparison(observation.errors[case].get_gain(index), slot_id, observation)
+        if not is_favorable(combine_gains([own, gain])):
+            return gain
+    row_count, points = min(item.row_count for item in sensor_gains), min(item.points for item in sensor_gains)
     worst = min(sensor_gains, key=lambda item: item.error_gain)._replace(row_count=row_count, points=points)
     return combine_gains([gain, worst], do_rows_overlap=True)
 
@@ -386,7 +493,7 @@ def _list_own_gains(observation: Observation) -> dict[int, Gain]:
                 is_reported = _is_comparable(slot, observation) and gain.row_count >= MIN_REPORTED_ROW_COUNT
                 keys = _list_keys(slot, (task, subset), observation.digests) if is_reported and not subset else []
             elif slot.origin is Origin.ROLLOUT and not slot.is_fetched and subset in (ALL_SENSORS, *changed):
-                keys = _list_keys(slot, (task, subset), observation.digests)[:1]
-                gain = gain._replace(points=observation.gain_points)
+                keys = _list_reported_keys(slot, (task, subset), observation.digests)
+                gain = _add_comparison(gain, slot_id, observation)
             gains |= {key: combine_gains([gains.get(key, Gain()), gain]) for key in keys if gain.row_count}
     return gains

@@ -34,12 +34,16 @@ class Gain(NamedTuple):
 
     With the weight v on the frozen model, the relative squared error changes by `2 * slope * v + curvature * v**2`.
     `points` is the current model's score minus the frozen one's. It does not enter the weights.
+    A rollout's gain also has the 95% margins of `points` and `error_gain`, and the `direction` of `pool.py`.
     """
 
     row_count: float = 0.0
     slope: float = 0.0
     curvature: float = 0.0
     points: float = 0.0
+    margin: float = 0.0
+    error_margin: float = 0.0
+    direction: bytes = b""
 
     @property
     def error_gain(self) -> float:
@@ -76,7 +80,7 @@ def limit_pooled_rows(gain: Gain) -> Gain:
 
 def add_pooled_gains(own: ErrorModel, gains: Sequence[Gain]) -> ErrorModel:
     """Return the sum of `own` and each frozen model's pooled gain. How those models correlate is taken from `own`."""
-    row_counts, slopes, curvatures, _ = np.array([limit_pooled_rows(gain) for gain in gains]).T
+    row_counts, slopes, curvatures = np.array([limit_pooled_rows(gain)[:3] for gain in gains]).T
     norms = np.sqrt(own.curvatures.diagonal()) + 1e-30
     correlations = own.curvatures / np.outer(norms, norms)
     np.fill_diagonal(correlations, 1)

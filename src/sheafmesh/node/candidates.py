@@ -8,13 +8,14 @@ from typing import NamedTuple
 import numpy as np
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.comparison import (
-    Comparison,
     compare_candidates,
     compute_residuals,
     compute_task_errors,
     select_trained_source,
 )
+from sheafmesh.mixture.pool import create_direction
 from sheafmesh.mixture.selection import Case, Observation, Selection, Source
 from sheafmesh.mixture.stacking import ErrorModel
 from sheafmesh.model.encoders import get_prototype
@@ -60,6 +61,7 @@ class CandidateTrainer:
     def __init__(self, config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes]) -> None:
         self._config, self._tasks = config, get_tasks(config)
         self._definition = describe_model(config, digests)
+        self._direction = create_direction(config.id)
         self._local = LocalModel(config, digests, records)
         self.slots = SlotTable(config, self._definition, records)
         self._replaced_logs = ReplacedLogs(config, digests)
@@ -85,6 +87,7 @@ class CandidateTrainer:
         self, selection: Selection, removed_ids: Collection[int], served: ServedLogs, shared: SharedRound
     ) -> RoundCandidates:
         """Fit the round's models. The last commit has chosen `selection`, and removed the slots `removed_ids`."""
+        local_task_count = len(self._local.list_fitted_tasks())
         source, current, records = self._train_current_model(selection.trained_source, shared)
         slots, logs = self.slots, self._replaced_logs
         slots.remove_slots(removed_ids)
@@ -93,9 +96,9 @@ class CandidateTrainer:
         elif fetched := logs.fetch_model(_FETCHED_SLOT_ID, served, shared, partial(self._is_worse, current)):
             slots.models[_FETCHED_SLOT_ID] = fetched
         is_retraining = source is Source.LOCAL and self._local.is_retraining
-        slots.update_slots(
-            selection, source, replace(current.model, private={}) if is_retraining else current.model, shared
-        )
+        has_added_task = source is Source.LOCAL and 0 < local_task_count < len(self._local.list_fitted_tasks())
+        freezable = replace(current.model, private={}) if is_retraining else current.model
+        slots.update_slots(selection, source, freezable, shared, has_added_task)
         # New encoders may be too untrained to detect a drift.
         drift, frozen, gains = None if slots.replaced else current.drift, {}, RoundCandidates().rollout_gains
         for key, model in sorted(slots.models.items(), key=lambda item: item[1] is not slots.replaced):
@@ -106,7 +109,7 @@ class CandidateTrainer:
                 drift = model.result.drift
                 gains = tuple(compare_candidates(self._tasks, current, frozen[key], flag) for flag in (False, True))
         self._frozen = frozen
-        observation = self._create_observation(source, current, shared, gains[0].points)
+        observation = self._create_observation(source, current, shared, gains[0])
         return RoundCandidates(
             current,
             frozen,
@@ -140,7 +143,7 @@ class CandidateTrainer:
         return source, local if source is Source.LOCAL else result, records
 
     def _create_observation(
-        self, source: Source, current: TrainingResult, shared: SharedRound, gain_points: float
+        self, source: Source, current: TrainingResult, shared: SharedRound, rollout_gain: Comparison
     ) -> Observation:
         task_slot_ids, errors, replaced = {}, dict[Case, ErrorModel](), self.slots.replaced
         for task in self._tasks:
@@ -155,6 +158,11 @@ class CandidateTrainer:
             task_slot_ids[task] = keys
             errors |= {(task, subset): item for subset, item in compute_task_errors(residuals).items()}
         added_sensors = set(self._config.sensors).difference(replaced.config.sensors) if replaced else ()
+        comparisons = {
+            key: rollout_gain if model is replaced else compare_candidates(self._tasks, current, self._frozen[key])
+            for key, model in self.slots.models.items()
+            if model.slot.is_retained(source)
+        }
         return Observation(
             trained_source=source,
             digests=self._definition.digests,
@@ -166,7 +174,8 @@ class CandidateTrainer:
             slots={key: model.slot for key, model in self.slots.models.items()},
             task_slot_ids=task_slot_ids,
             errors=errors,
-            gain_points=gain_points,
+            comparisons=comparisons,
+            direction=self._direction,
             current_tasks=tuple(task for task in self._tasks if task in current.model.private),
             has_readings=bool(current.model.private) and all(map(shared.buffer.count_distinct_samples, added_sensors)),
             is_validated=self._validation is not None,

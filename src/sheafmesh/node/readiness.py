@@ -39,7 +39,8 @@ from sheafmesh.mesh.clock import MeshClock
 from sheafmesh.mesh.links import LinkRole
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.mesh.transport import Transport
-from sheafmesh.mixture.selection import MIN_GAIN_POINTS, MeshState
+from sheafmesh.mixture.acceptance import MIN_GAIN_POINTS
+from sheafmesh.mixture.selection import MeshState
 from sheafmesh.mixture.stacking import Gain
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import get_layouts

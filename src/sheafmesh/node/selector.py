@@ -16,13 +16,13 @@ from sheafmesh.mixture import pool
 from sheafmesh.mixture.comparison import mix_scored_rows
 from sheafmesh.mixture.records import PINNED_RECORD, decode_selection, store_selection
 from sheafmesh.mixture.selection import (
-    MIN_ROLLOUT_ROW_COUNT,
     MeshState,
+    RolloutVerdict,
     Selection,
     Slot,
     Source,
     build_mixture,
-    pool_rollout_gains,
+    evaluate_rollout,
     select_mixture,
 )
 from sheafmesh.mixture.stacking import Gain
@@ -38,11 +38,6 @@ from sheafmesh.node.slot_backup import SavedSlot, describe_backup, encode_backup
 from sheafmesh.node.status import EarlierModel, MeshGain, RolloutStatus, ServedModel
 from sheafmesh.tasks import get_tasks
 
-_UNDECIDABLE_ROLLOUT_ACTION = (
-    "the rollout has too few independent labelled rows to compare the encoders so far: "
-    "set validation_file in node.toml, or run `sheafmesh models promote`"
-)
-
 _logger = logging.getLogger(__name__)
 
 
@@ -53,7 +48,7 @@ class _Choice(NamedTuple):
     records: Mapping[str, bytes]
     pinned_model: ModelState | None
     fitted: RoundCandidates = RoundCandidates()
-    rollout_gain: Gain = Gain()
+    verdict: RolloutVerdict = RolloutVerdict()
     task_scores: Mapping[str, TaskScore] = {}
 
 
@@ -148,8 +143,7 @@ class Selector:
         keeps a node that lacks the replaced encoder from serving that log.
         """
         gain = self._durable.fitted.rollout_gains[0]
-        is_negative = gain.points < -gain.margin or (gain.points <= 0 and gain.error_gain < -gain.error_margin)
-        loss = Gain(gain.row_count, points=gain.points * is_negative)
+        loss = Gain(gain.row_count, points=gain.points * gain.is_negative)
         losses = {self._log_ids[sensor]: loss for sensor in self.retained_log_ids}
         return pool.pool_gains(self.selection.gains | self.selection.final_gains | losses, reports)
 
@@ -177,11 +171,10 @@ class Selector:
         selection = select_mixture(previous, observation, mesh)
         if is_promotion_requested and not self._is_promotion_deferrable:
             selection = structs.replace(selection, is_promoted=False)
-        gains = {} if selection.replaced_id is None else pool_rollout_gains(selection.replaced_id, observation, mesh)
-        gain = pool.combine_gains(gains.values(), do_rows_overlap=True)
+        verdict = evaluate_rollout(selection, observation, mesh)
         records = store_selection(fitted.records, selection) | ({PINNED_RECORD: pin_record} if pin_record else {})
         self._committing = _Choice(
-            selection, records, pinned_model, fitted, gain, self._score_mixture(selection, fitted)
+            selection, records, pinned_model, fitted, verdict, self._score_mixture(selection, fitted)
         )
         return checkpoint.list_changes(self._durable.records, records)
 
@@ -242,11 +235,7 @@ class Selector:
         """Return the progress of the open rollout, if there is one."""
         if (slot := self._replaced_slot) is None:
             return None
-        fitted, gain = self._durable.fitted, self._durable.rollout_gain
-        arrivals = fitted.rollout_gains[1]
-        is_undecidable = (
-            fitted.frozen and not fitted.observation.is_validated and gain.row_count < MIN_ROLLOUT_ROW_COUNT
-        )
+        gain, arrivals = self._durable.verdict.gain, self._durable.fitted.rollout_gains[1]
         return RolloutStatus(
             sensors=tuple(self.rollout_evidence),
             previous_round=slot.round,
@@ -254,7 +243,7 @@ class Selector:
             row_count=round(gain.row_count),
             arrival_gain=arrivals.points if arrivals.row_count else None,
             arrival_row_count=round(arrivals.row_count),
-            required_action=_UNDECIDABLE_ROLLOUT_ACTION if is_undecidable else None,
+            required_action=self._durable.verdict.required_action,
         )
 
     def _score_mixture(self, selection: Selection, fitted: RoundCandidates) -> dict[str, TaskScore]:

@@ -10,6 +10,7 @@ after another holder's deletion. `mixture/selection.py` removes the slots that h
 rollout.
 """
 
+import zlib
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
@@ -17,9 +18,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.data.buffer import SampleBuffer, TrainingRows
+from sheafmesh.data.sketches import compute_row_digests
 from sheafmesh.mixture.records import decode_selection, get_slot_keys
-from sheafmesh.mixture.selection import Origin, Selection, Slot, Source
+from sheafmesh.mixture.selection import Origin, RowBlock, Selection, Slot, Source
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.stepped import has_stepped_weights
 from sheafmesh.node.checkpoint import ServingState, decode_serving_state
@@ -34,6 +36,7 @@ from sheafmesh.tasks import find_labelled_rows
 SLOT_COUNT = 2
 SNAPSHOT_ORIGINS = {6: Origin.FIRST_SNAPSHOT, 12: Origin.SECOND_SNAPSHOT}  # By rounds with finished local steps.
 MAX_LABEL_GROWTH = 2
+ROW_BLOCK_COUNT = 12
 # Of an encoder's new weights from its old ones, over their norm. Anchored branches are closer.
 MIN_JUMP_DISTANCE = 0.25
 
@@ -44,6 +47,7 @@ class _Round(NamedTuple):
     source: Source
     model: ModelState
     shared: SharedRound
+    rows: TrainingRows
 
     @property
     def unlearning_ids(self) -> dict[str, int]:
@@ -81,15 +85,22 @@ class SlotTable:
     def remove_slots(self, slot_ids: Collection[int]) -> None:
         self.models = {key: model for key, model in self.models.items() if key not in slot_ids}
 
-    def update_slots(self, selection: Selection, source: Source, model: ModelState, shared: SharedRound) -> None:
-        """Take the round's current `model`. `selection` is the last round's choice."""
+    def update_slots(
+        self, selection: Selection, source: Source, model: ModelState, shared: SharedRound, has_added_task: bool = False
+    ) -> None:
+        """Take the round's current `model`. `selection` is the last round's choice.
+
+        `has_added_task` if `model` is a LOCAL whose next update will be the first for a further task.
+        """
         previous = self._previous
-        current = self._previous = _Round(source, model, shared)
+        current = self._previous = _Round(source, model, shared, shared.buffer.get_rows())
         self._has_served |= shared.is_serving
         for item in self.models.values():
             self._update_description(item, shared)
         if previous and previous.model.private and not self.replaced:
             self._freeze_previous_model(previous, current)
+        if has_added_task and model.private and not self.replaced:
+            self._freeze_model(current, Origin.ADDED_TASK)
         restored_ids = self._restore_slots(current)
         outdated_ids = [key for key, item in self.models.items() if self._is_outdated(item.slot, shared)]
         self.remove_slots(outdated_ids)
@@ -131,6 +142,7 @@ class SlotTable:
             stored_weight=sum(log.stored_weight for log in shared.plan.evidence.values()),
             label_count=_count_labels(shared.buffer),
             withdrawn_count=shared.buffer.withdrawn_row_count,
+            row_blocks=_split_rows(current.rows),
             entry_ids={sensor: item.entry_id for sensor, item in shared.plan.positions.items() if has_entries},
             unlearning_ids=current.unlearning_ids,
         )
@@ -167,7 +179,8 @@ class SlotTable:
     def _update_description(self, model: FrozenModel, shared: SharedRound) -> None:
         """Clear `entry_ids` once a log has left one of them. A log names only its recent terms."""
         slot = model.slot
-        if slot.digests == self._definition.digests and not _is_ancestor(slot, shared):
+        is_log_known = shared.is_in_sync or not self.replaced  # A restored definition may begin with an empty log.
+        if is_log_known and slot.digests == self._definition.digests and not _is_ancestor(slot, shared):
             model.slot = replace(slot, entry_ids={})
         if slot.withdrawn_count is None:
             model.slot = replace(model.slot, withdrawn_count=shared.buffer.withdrawn_row_count)
@@ -183,7 +196,7 @@ class SlotTable:
             if slot.unlearning_ids.get(name, log.unlearning_id) != log.unlearning_id
         ]
         return slot.origin is not Origin.ROLLOUT and (
-            _has_many_withdrawals(slot.withdrawn_count, shared.buffer)
+            _has_learned_withdrawn_rows(slot, shared.buffer)
             or (bool(retrained_logs) and not any(log.is_relearning for log in retrained_logs))
             or (slot.origin.is_snapshot and _count_labels(shared.buffer) > MAX_LABEL_GROWTH * slot.label_count)
         )
@@ -194,10 +207,9 @@ def is_distant(old: FloatArray, new: FloatArray) -> bool:
 
 
 def _has_jumped(previous: _Round, current: _Round) -> bool:
-    """Return whether `current` does not continue `previous`, or is a LOCAL that begins to train for a further task."""
+    """Return whether `current` does not continue `previous`."""
     old, new, is_switched = previous.model, current.model, current.source is not previous.source
-    has_further_task = any(task in new.private and task not in old.private for task in current.shared.result.residuals)
-    return (has_further_task and current.source is Source.LOCAL) or any(
+    return any(
         (is_switched or log.has_lost_fork) and is_distant(old.encoders[sensor], new.encoders[sensor])
         for sensor, log in current.shared.plan.evidence.items()
     )
@@ -211,6 +223,28 @@ def _is_ancestor(slot: Slot, shared: SharedRound) -> bool:
 def _has_many_withdrawals(earlier_count: int | None, buffer: SampleBuffer) -> bool:
     """Return whether `retraining_fraction` of the rows have been deleted or relabelled since `earlier_count` had."""
     return buffer.withdrawn_row_count - (earlier_count or 0) >= max(LOCAL.retraining_fraction * len(buffer.samples), 1)
+
+
+def _has_learned_withdrawn_rows(slot: Slot, buffer: SampleBuffer) -> bool:
+    """Rows that arrived after `slot` was frozen do not count. Each row of a changed block may have been withdrawn."""
+    if not _has_many_withdrawals(slot.withdrawn_count, buffer):
+        return False
+    blocks = _describe_blocks(buffer.get_rows(), [block.last_sequence for block in slot.row_blocks])
+    changed_count = sum(old.row_count for old, new in zip(slot.row_blocks, blocks, strict=True) if old != new)
+    return not blocks or changed_count >= LOCAL.retraining_fraction * len(buffer.samples)
+
+
+def _describe_blocks(rows: TrainingRows, last_sequences: Sequence[int]) -> tuple[RowBlock, ...]:
+    digests = compute_row_digests(rows.samples.labels.values())
+    indices = np.searchsorted(last_sequences, rows.sequences)
+    parts = [(sequence, digests[indices == index]) for index, sequence in enumerate(last_sequences)]
+    return tuple(RowBlock(sequence, len(part), zlib.crc32(part.tobytes())) for sequence, part in parts)
+
+
+def _split_rows(rows: TrainingRows) -> tuple[RowBlock, ...]:
+    """Return blocks of equal size, or none if the encoders may also have learned evicted rows."""
+    parts = [] if rows.evicted_row_count else np.array_split(np.sort(rows.sequences), ROW_BLOCK_COUNT)
+    return _describe_blocks(rows, [int(part[-1]) for part in parts if len(part)])
 
 
 def _count_labels(buffer: SampleBuffer) -> int:

@@ -1,31 +1,23 @@
 # Bugs since 0.3.0
 
-Of 349 bugs, 326 are fixed, 2 are closed otherwise, and 21 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 350 bugs, 335 are fixed, 4 are closed otherwise, and 11 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
 | --- | --- | --- |
-| 1 | [A node loses points that release 0.4.0 kept](bug-mixture-loses-points.md) | open: Under one fault schedule a node ends 18 points below its earlier score, and a node that trains alone loses 2.9 when a task is added. |
-| 1 | [Two holders compute different weights for one entry](bug-replicas-differ.md) | open: In about 3 of 25 fault schedules at one commit, two holders had different weights at the same entry; the cause is unknown. |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | given up: a node with few labels can score less than it would alone: the ray-traced city's worst tenth by 5.3 points in the latest run and 9.4 in an earlier one, and one node with 12 labels by 23 F1 points. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | given up: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
-| 2 | [A rollout ends on weaker evidence than in release 0.4.0](bug-rollout-rule-is-weaker.md) | open: A rollout can end with a mean loss of up to 2 points, or despite a node's own significant loss; after a reboot it can end in one round; and a small node that adds a sensor needs `promote`. |
 | 2 | [A small node keeps earlier models that had barely trained, or had trained on deleted labels](bug-earlier-models-withhold-gain.md) | open: After a neighbour has replaced many wrong samples, a small node can still score 10 to 46 points less 150 rounds later than without that mistake. |
-| 2 | [A wiped holder does not catch up beside a quarantined one](bug-quarantined-holder-stalls-log.md) | open: If one of two holders is in quarantine and the other is wiped, their encoders may not converge. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
-| 2 | [Two outdated nodes answer before the timeout](bug-outdated-pair-serves-early.md) | open: Two nodes that were down for 30 rounds, and restart cut off from the fleet, answer from their outdated disks before the timeout. |
-| 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | given up: While someone replays introductions from ever new addresses or ports, a node may admit no new guest and find no peer that has moved; links that are up keep working. |
-| 3 | [A frozen model keeps its weight after a catch-up](bug-slot-outlasts-catch-up.md) | open: After a restored or wiped node has caught up, it can keep averaging with its earlier model, so `encoders_in_sync` stays false. |
-| 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | open: If a node has too little CPU for `round_seconds`, as `late_round_fraction` shows, it commits, heals and answers after a start later than promised. |
 | 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | given up: A node with too few labels to compare encoders ends a rollout on its neighbours' gain, and lost up to 7 points, or 28 with a one-unit encoder; a `validation_file` prevents that. |
-| 3 | [A relabelling succeeds before its erasure if the disk fails in between](bug-relabelling-outlasts-disk.md) | given up: If the disk fails for 30 s or the node stops just after a relabelling, the answer is 200 with `erasure_error`, and the old label stays on the disk until the node can erase it. |
 | 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bug-export-waits-for-refit.md) | given up: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`. |
-| 3 | [Deletions beside a writer that keeps the disk full use up the reserve](bug-deletions-drain-reserve.md) | given up: While another program takes all free disk space, 160 or more deletions can use up `node.reserve`; deletions then get 507, and an outdated node answers 503 after a restart until space is freed. |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | given up: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
 | 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%. |
 | 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, looks up indices after a branch on them, packs its sequences, or has a sparse attribute. |
+| 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | closed: the first answer is fixed. That a heal needs CPU time is a limit, which docs/guarantees.md states. |
+| 3 | [A relabelling succeeds before its erasure if the disk fails in between](bug-relabelling-outlasts-disk.md) | closed: it is a limit, which docs/api.md states. |
 | 3 | [A valid CSV file with a column of `None` is refused](bug-none-column-refuses-csv.md) | closed as a limit: a short row does not show which cell it lacks, so every ragged row is refused. |
 | 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | a limit, stated in docs/drift.md: If the labels are beam indices, a turned antenna is corrected only after 6 or more new ones, even with a neighbour's report. |
 | 1 | [A branch that loses to a log with four times its evidence is discarded uncompared](bug-lost-fork-skips-blend.md) | fixed |
@@ -38,6 +30,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [A gain from another comparison ends a node's rollout to a worse encoder](bug-gains-of-other-comparisons.md) | fixed |
 | 1 | [A moving average in a parameter without gradients is neither stored nor kept apart](bug-frozen-parameter-state-is-lost.md) | fixed |
 | 1 | [A neighbour could rebuild a node's static scenes from its sections](bug-sections-reveal-static-scenes.md) | fixed |
+| 1 | [A node loses points that release 0.4.0 kept](bug-mixture-loses-points.md) | fixed |
 | 1 | [A node that has deleted all its samples wins a fork](bug-emptied-node-wins-fork.md) | fixed |
 | 1 | [A node that is wiped during a rollout serves the rejected encoder, or never answers](bug-wiped-node-in-rollout.md) | fixed |
 | 1 | [A node that keeps a window of samples erases what absent holders taught](bug-sample-window.md) | fixed |
@@ -112,6 +105,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [The shared encoder does not learn the largest site if its holder starts a few rounds late](bug-largest-site-loses-weight.md) | fixed |
 | 1 | [The shared encoder never learns a site whose labels arrive late](bug-late-site.md) | fixed |
 | 1 | [Two equal branches across a slow path stay forked](bug-equal-branches-never-converge.md) | fixed |
+| 1 | [Two holders report different weights for one entry](bug-replicas-differ.md) | fixed |
 | 1 | [Undoing a rollout replaces a `local` model with the worse `shared` one](bug-reversal-drops-local-model.md) | fixed |
 | 1 | [`retained` and `local` models ignore a neighbour's report of an antenna turn](bug-rotation-reports-skip-candidates.md) | fixed |
 | 2 | [A backup that is restored while its node is cut off can bring the deleted labels' branch back](bug-cut-off-backup-undoes-deletion.md) | fixed |
@@ -161,6 +155,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A resumed shard blames a node for the testbed's wipe](bug-resume-forgets-wipe.md) | fixed |
 | 2 | [A retained model never regains a sensor that the node had lost meanwhile](bug-undone-change-loses-sensor.md) | fixed |
 | 2 | [A reversed `round_seconds` leaves marks that block a link](bug-marks-of-another-round-length.md) | fixed |
+| 2 | [A rollout ends on weaker evidence than in release 0.4.0](bug-rollout-rule-is-weaker.md) | fixed |
 | 2 | [A row of 0.1.0 that 0.3.0 extended and then corrected returns after the upgrade](bug-rounded-part-is-not-recognised.md) | fixed |
 | 2 | [A scene that is repeated beside many distinct rows stands out in a node's updates (K14)](bug-repeated-scene-stands-out.md) | fixed |
 | 2 | [A sensor that only buses with over three candidates hold is never in sync](bug-bus-sensor-never-in-sync.md) | fixed |
@@ -172,6 +167,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A turned antenna is not corrected on drives in recorded order](bug-turn-on-recorded-drives.md) | fixed |
 | 2 | [A validation file with sparse labels, or one failing row, is ignored](bug-validation-rows.md) | fixed |
 | 2 | [A wipe erases a small node's earlier models, and its score falls](bug-wipe-erases-earlier-models.md) | fixed |
+| 2 | [A wiped holder does not catch up beside a quarantined one](bug-quarantined-holder-stalls-log.md) | fixed |
 | 2 | [A wiped holder never contributes again, even with new samples](bug-wiped-holder-keeps-spent-budget.md) | fixed |
 | 2 | [A wiped node answers 503 throughout a rollout that `enroll` has not recorded](bug-upgraded-rollout-blocks-wiped-node.md) | fixed |
 | 2 | [A zero-initialised branch from a hook in frozen layers never trains](bug-frozen-cache-hides-side-branch.md) | fixed |
@@ -242,6 +238,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [The status scores only one half of a served blend](bug-status-scores-half-of-blend.md) | fixed |
 | 2 | [The unit of a logarithm moves a radar's peaks into the encoder's clamp](bug-logarithm-unit-reaches-clamp.md) | fixed |
 | 2 | [Token ids are normalised if another branch has the first layer](bug-later-tokens-get-normalised.md) | fixed |
+| 2 | [Two outdated nodes answer before the timeout, under rounds that are long past](bug-outdated-pair-serves-early.md) | fixed |
 | 2 | [Two recordings with different sensors are merged if their common reading is constant](bug-constant-reading-merges-recordings.md) | fixed |
 | 2 | [Under a steady stream of corrections no model is saved](bug-steady-corrections-stop-model-saving.md) | fixed |
 | 2 | [Without ids, rows of files with different arrays can be paired wrongly](bug-rows-without-ids-are-ambiguous.md) | fixed |
@@ -261,6 +258,8 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [A deletion during a rollout lowers a small node's score](bug-deletion-in-rollout-lowers-score.md) | fixed |
 | 3 | [A fast clock that restarts during a conflict moves its neighbours](bug-restarted-fast-clock-moves-fleet.md) | fixed |
 | 3 | [A filtered log that grows brings its deleted rows back](bug-filtered-log-restores-deleted-rows.md) | fixed |
+| 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | fixed |
+| 3 | [A frozen model keeps its weight after a catch-up](bug-slot-outlasts-catch-up.md) | fixed |
 | 3 | [A label that is corrected to a class added before 0.4.0 can be taken for the old one](bug-correction-looks-like-inserted-class.md) | fixed |
 | 3 | [A log of up to 6 entries loses to any older log, even one without labels](bug-new-log-loses-to-empty-log.md) | fixed |
 | 3 | [A log whose thinned copy was ingested first stores those rows again](bug-thinned-log-is-stored-twice.md) | fixed |
@@ -270,6 +269,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [A node that is upgraded for a second time takes its current disk for an outdated one](bug-second-upgrade-waits-for-catch-up.md) | fixed |
 | 3 | [A node that restarts at once with a corrected wall clock catches up first](bug-corrected-clock-delays-readiness.md) | fixed |
 | 3 | [A node that returns to a TLS fleet serves plain HTTP](bug-returning-node-lacks-tls.md) | fixed |
+| 3 | [A node that started cut off stops answering when its link returns just after the timeout](bug-cut-off-node-refuses-after-timeout.md) | fixed |
 | 3 | [A node whose address changes keeps its default HTTP port](bug-moved-node-keeps-http-port.md) | fixed |
 | 3 | [A node whose peer list was emptied reports being in sync](bug-empty-peer-list-in-sync.md) | fixed |
 | 3 | [A node whose samples often lack a sensor logs a traceback and predicts slowly](bug-sensor-gaps-disable-program.md) | fixed |
@@ -307,6 +307,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [An interrupted enroll leaves an empty secret](bug-empty-secret.md) | fixed |
 | 3 | [Buses with a wired peer do not rejoin through a node that has candidates](bug-equal-roots-stay-apart.md) | fixed |
 | 3 | [Class names in a `StringDType` array are refused](bug-variable-width-strings-refused.md) | fixed |
+| 3 | [Deletions beside a writer that keeps the disk full use up the reserve](bug-deletions-drain-reserve.md) | fixed |
 | 3 | [Distinct rows that resemble white noise lift the limit on a scene's weight](bug-isotropic-rows-hide-scene-weight.md) | fixed |
 | 3 | [During an erasure, an export takes a running node for a stopped one](bug-export-takes-node-for-stopped.md) | fixed |
 | 3 | [Each ingest on a node without labels sends the sections again](bug-unlabelled-ingest-floods-sections.md) | fixed |

@@ -47,7 +47,10 @@ class Identity:
 
     def sign_introduction(self, claim: bytes) -> bytes:
         """Return an XEdDSA signature, which needs no key but the X25519 one."""
-        return xeddsa.ed25519_priv_sign(xeddsa.priv_force_sign(self.secret_key, False), _INTRODUCTION_PREFIX + claim)
+        message = _INTRODUCTION_PREFIX + claim
+        # As in Ed25519, the nonce is a keyed hash of the message, so a simulation's datagrams follow from its seed.
+        nonce = hashlib.blake2b(message, key=self.secret_key).digest()
+        return xeddsa.ed25519_priv_sign(xeddsa.priv_force_sign(self.secret_key, False), message, nonce)
 
     def to_bytes(self) -> bytes:
         """Return the content of an identity file."""

@@ -44,6 +44,19 @@ that reached nobody already served after 1.5 rounds. Now so does one whose neigh
 | before | 9 | 1,741 |
 | now | 4; 246 of 249 answer after 3 | 499 |
 
+The late nodes knew of the blackout in time, but waited for that round's entry before they trained. A bus also lost the knowledge whenever a new link
+had no report yet. A node now trains at the round's start, and needs all reports only once. These are rounds from each node's start to its first answer, after 6 rounds without power:
+
+| 249 nodes | seed | mean | nodes above 3 rounds |
+| --- | --- | --- | --- |
+| before | 1 | 2.17 | 3.17, 4.19 |
+| training at the round's start | 1 | 2.04 | 4.04 |
+| **and all reports once** | 1 | 2.03 | none |
+| | 2 | 2.04 | 3.02, 3.70 |
+| | 3 | 2.04 | 3.02, 3.74 |
+
+So 99% meet the target of 3 rounds, and not all. The slowest were a bus that was still searching for links, and a node that lacked 3 entries.
+
 ## Joining nodes
 
 | evidence that an identity has never served | outcome |

@@ -663,4 +663,7 @@ class Node:
         has_model = self.served or (self._committed_result and self._committed_result.training.model.private)
         if self._is_job_early or (not has_model and (self._has_new_labels or self._rounds.is_first_round)):
             return -inf
-        return self._engine.get_training_time(self._rounds.get_next_round(self._exchange.now))
+        next_round = self._rounds.get_next_round(self._exchange.now)
+        if not self.served and self._readiness.is_outage_shared(self._exchange.now):
+            return next_round  # The node can serve after this round, and no entry is worth waiting for.
+        return self._engine.get_training_time(next_round)

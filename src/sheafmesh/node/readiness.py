@@ -135,7 +135,7 @@ class Readiness:
         self._evidence_seconds: dict[str, float] = {}
         self._announced_evidence: tuple[int, list[Subject]] = (0, [])
         self._search_hops = 0
-        self._was_clock_confirmed = self._is_overdue = self._is_cut_off = False
+        self._was_clock_confirmed = self._is_overdue = self._is_cut_off = self._has_all_reports = False
         self._boot_states = self._compute_boot_states()
         self._states = dict(self._boot_states)
         self._was_disk_outdated = _OUTDATED_RECORD in records
@@ -176,7 +176,7 @@ class Readiness:
 
     def detect_isolation(self, now: float) -> None:
         """Decide, before a commit, whether the node is cut off."""
-        self._is_cut_off |= now >= self._get_cut_off_time() or self._is_outage_shared(now)
+        self._is_cut_off |= now >= self._get_cut_off_time() or self.is_outage_shared(now)
 
     def get_first_commit_time(self) -> float:
         """Return when a round may be committed. Without a current disk, the clock first awaits confirmation."""
@@ -271,6 +271,9 @@ class Readiness:
             self._connected_seconds = now
         time, radius_hops = self._clock.get_time(now), self._compute_radius(now)
         attested = self._reports.list_live_subjects(time)
+        if now >= self._boot_seconds + READINESS.contact_rounds * self._config.fleet.round_seconds:
+            live_ids = set(self._transport.get_live_peers(now))
+            self._has_all_reports |= bool(live_ids) and live_ids <= self._reports.get_recent_reports(time).keys()
         is_fleet_connected = radius_hops == MAX_RADIUS_HOPS and bool(self._transport.link_table.get_expected_ids())
         self._evidence_seconds = {
             sensor: self._evidence_seconds.get(sensor, now)
@@ -395,20 +398,16 @@ class Readiness:
             return status.head_index >= min_index
         return status.is_in_sync and served_index >= min_index
 
-    def _is_outage_shared(self, now: float) -> bool:
+    def is_outage_shared(self, now: float) -> bool:
         """Return whether the neighbours have reported, and know of no verified holder and of no later entries.
 
         Clocks that have resumed at their disks' last round show no outage. Those nodes wait for the fleet's time.
         """
         if self._clock.get_time(self._boot_seconds) <= (self._stored_round or 0) + READINESS.max_downtime_rounds:
             return False
-        elapsed_rounds = (now - self._boot_seconds) / self._config.fleet.round_seconds
-        if not (self._is_disk_servable and READINESS.contact_rounds <= elapsed_rounds < READINESS.timeout_rounds):
+        if not (self._is_disk_servable and self._has_all_reports and now < self._boot_seconds + self._timeout_seconds):
             return False
-        time, live_ids = self._clock.get_time(now), set(self._transport.get_live_peers(now))
-        if not live_ids or not live_ids <= self._reports.get_recent_reports(time).keys():
-            return False
-        statuses = self._engine.get_status()
+        time, statuses = self._clock.get_time(now), self._engine.get_status()
         for sensor in self._list_unverified_sensors():
             latest = self._reports.get_live_attestation(Subject(sensor, Claim.UNVERIFIED), time)
             lag_entries = latest.value - (statuses[sensor].entry_index or 0) if latest else 0

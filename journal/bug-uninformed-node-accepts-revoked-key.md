@@ -1,11 +1,11 @@
 # A node that was down accepts a revoked key until it hears of the revocation (K17)
 
-- State: given up: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current.
+- State: a limit, stated in docs/guarantees.md: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current.
 - Rank: 2
 - Promises: P127, P136
 - Scripts: none
 - Found by: the journal
-- Tests: `tests/mesh/test_open_link_bugs.py::test_node_that_was_down_during_a_revocation_refuses_the_key`
+- Tests: `tests/mesh/test_revocation.py::test_node_cannot_tell_that_it_missed_a_revocation_and_enforces_it_with_its_first_informed_neighbour`
 
 ## How it shows
 

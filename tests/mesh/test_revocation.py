@@ -104,3 +104,21 @@ def test_only_the_authority_revokes(ring):
 def test_malformed_message_is_refused(ring, payload):
     with pytest.raises(RefusalError, match="is invalid"):
         ring.nodes["a"].revocations.receive_payload("b", payload, ring.now)
+
+
+def test_node_cannot_tell_that_it_missed_a_revocation_and_enforces_it_with_its_first_informed_neighbour():
+    networks = unchanged, changed = Network(), Network()
+    for network in networks:
+        network.start_node("informed", ["returning"])
+        network.start_node("other", ["returning"])
+        if network is changed:
+            add_revocations(network, "informed", sign_revocations(["other"]))
+        network.blocked_pairs = {frozenset(("informed", "returning"))}
+        network.start_node("returning", ["informed", "other"])
+        network.run_rounds(3)
+    expected, actual = ([item for item in network.history if item[0] == "other"] for network in networks)
+    assert actual == expected
+    assert list(unchanged.get_live_links("returning")) == ["other"]
+    changed.blocked_pairs = set()
+    changed.run_rounds(2)
+    assert list(changed.get_live_links("returning")) == ["informed"]

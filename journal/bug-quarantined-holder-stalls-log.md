@@ -15,7 +15,7 @@ A quarantined holder appended no entry. The only copy of the log therefore had n
 
 ## Fix
 
-A quarantined holder takes part in elections, but its entries are empty and resign the role. The first healthy holder in its survey becomes the successor.
+If no other holder has appended an entry for 6 rounds, a quarantined one does. Its entries are empty and resign the role. The first healthy holder in its survey becomes the successor.
 
 ## Cost
 
@@ -24,3 +24,6 @@ Its entries' headers, such as the schedule and the ledger, come from a faulty no
 ## Attempts that failed
 
 At first the quarantined holder kept the role. A successor's score counts the labels below it, so a leaf's was 0.
+
+Without the 6 rounds, every faulty sequencer handed its role over. Successors are distant holders, whose links often fail. In `district` with faulty sequencers
+(seed 301), that cost 2.6 points, against 0.8 with an election.

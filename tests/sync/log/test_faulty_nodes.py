@@ -51,6 +51,7 @@ def test_node_with_negated_results_is_quarantined(role, fraction, fault):
     expected_indices = {"holder": targets, "relay": targets - sequencers, "sequencer": sequencers}[role]
     run_round(simulation, 20)
     assert get_faults(simulation) == dict.fromkeys(expected_indices, fault)
+    assert count_events(simulation, "handovers") == 0
     assert all(status.is_in_sync for status in get_encoder_statuses(simulation).values())
 
 

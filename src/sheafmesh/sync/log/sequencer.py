@@ -20,6 +20,7 @@ class Sequencer:
     def __init__(self, config: NodeConfig, relay: Relay, follower: CatchUp, pretrained_fraction: float) -> None:
         self._relay = relay
         self._replaced_until = -inf
+        self._was_quarantined = False  # When it began its latest entry.
         self._remaining_poll_count = self._deferred_count = 0
         self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
         self.election = Election(config.id, len(config.peers), relay.channel, relay.flood.timeout, relay.generator)
@@ -36,8 +37,14 @@ class Sequencer:
         )
 
     def get_timer(self) -> float:
-        """Return when `append_if_due` next has work."""
+        """Return when `append_if_due` next has work.
+
+        A quarantined holder first lets the others elect a sequencer, which is better placed than a successor.
+        """
         append_time = max(self.election.append_time, self._replaced_until)
+        if not (self._was_quarantined and self._relay.state.role is Role.SEQUENCER):
+            election_time = self._relay.state.position.arrival_time + ELECTION.min_partition_timeout_rounds + 1
+            append_time = max(append_time, min(election_time, self._relay.quarantine.end_time))
         return append_time if self._relay.state.is_at_head else inf
 
     def restart_timeout(self, time: float) -> None:
@@ -93,6 +100,7 @@ class Sequencer:
 
     def _append_entry(self, time: float) -> None:
         relay, role, position = self._relay, self._relay.state.role, self._relay.state.position
+        self._was_quarantined = relay.quarantine.get_fault(time) is not None
         if role is Role.FOLLOWER:
             self.election.record_election(time)
             relay.channel.port.count_event("elections")

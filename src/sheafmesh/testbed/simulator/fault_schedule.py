@@ -12,6 +12,8 @@ from functools import partial
 from itertools import pairwise, product
 from typing import Any, NamedTuple, get_args
 
+from msgspec.structs import replace
+
 from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.city import City
@@ -88,7 +90,8 @@ def inject_faults(simulation: Simulation, scenario: Scenario) -> list[Fault]:
     """Add what a scenario file cannot express: enumerated crashes, and link faults, which it returns."""
     rng = random.Random(derive_seed(scenario.seed, "injected faults"))
     stable_time = get_stable_time(scenario)
-    simulation.links = links = _ErraticLinks(City(scenario), rng)
+    city = City(replace(scenario, round_count=simulation.deployment.scenario.round_count))
+    simulation.links = links = _ErraticLinks(city, stable_time, rng)
     for _ in range(rng.choice((0, 1, 3, 8))):
         host, point = rng.choice(list(simulation.hosts.values())), rng.choice(list(CrashPoint))
         simulation.schedule_call(rng.uniform(0, stable_time - 2), host.index, partial(host.arm_crash, point))
@@ -133,10 +136,10 @@ def list_quiet_times(scenario: Scenario, faults: Sequence[Fault], bound_rounds: 
 class _ErraticLinks(LinkModel):
     """Until the stable time: extra loss, duplication, long delays, and outages of single directions."""
 
-    def __init__(self, city: City, rng: random.Random) -> None:
+    def __init__(self, city: City, stable_time: int, rng: random.Random) -> None:
         super().__init__(city)
         self._rng = rng
-        self._stable_time = get_stable_time(city.scenario)
+        self._stable_time = stable_time
         self._loss, self._duplication, self._delay = (rng.choice((0, 0, 0.05, 0.3)) for _ in range(3))
         self._outages = []
         for _ in range(rng.choice((0, 2, 6)) if city.edges else 0):

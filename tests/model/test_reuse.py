@@ -74,3 +74,8 @@ def test_change_causes_a_refit(change):
         node.coupler.scale = 1.05
         node.run_round()
     assert node.run_round([1.0] * (change == "report"))
+
+
+def test_idle_node_refits_at_doubling_intervals():
+    node = ConvergedNode()
+    assert np.diff([index for index in range(140) if node.run_round()])[-1] == 64

@@ -68,3 +68,13 @@ def test_unchanged_record_is_not_written_again(tmp_path):
     with open_store(tmp_path) as store:
         store.write_commit(Commit(1, records, ()))
         assert count_io_bytes(lambda: store.write_commit(Commit(2, records, ())), "write_chars") < 20_000
+
+
+def test_large_record_is_written_about_once(tmp_path):
+    values = [np.random.default_rng(seed).bytes(1_000_000) for seed in range(17)]
+    with open_store(tmp_path) as store:
+        commits = [Commit(index, {"heads": value}, ()) for index, value in enumerate(values)]
+        assert count_io_bytes(lambda: list(map(store.write_commit, commits)), "write_bytes") < 1.4 * sum(
+            map(len, values)
+        )
+        assert store.load_checkpoint().records == {"heads": values[-1]}

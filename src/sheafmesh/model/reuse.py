@@ -2,7 +2,7 @@
 
 A converged node's outputs change by about 1e-4 per round, yet every bit of its heads does. The heads are kept while
 their rows are the same, and their embeddings and the sheaf's pull stay within a tolerance. A drift estimate always
-refits them, at least every 32 rounds. journal/unchanged-work.md has the measurements.
+refits them, at intervals of 32 to 512 rounds. journal/unchanged-work.md has the measurements.
 """
 
 from collections.abc import Mapping

@@ -15,6 +15,7 @@ then in the unused middle of a page that a row has left (`scrubbing.py`). A dele
 
 import logging
 import os
+import shutil
 import sqlite3
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -53,6 +54,9 @@ logger = logging.getLogger(__name__)
 
 WAL_CHECKPOINT_PAGES = 512
 WAL_SIZE_LIMIT_BYTES = 2 * 2**20
+# Commits rewrite the same pages, so a log that holds several copies each to the database only once.
+WAL_COMMIT_COUNT = 8
+MAX_WAL_CHECKPOINT_PAGES = 2**14
 # A write that fails for lack of space is retried at most this often, each time with more of the reserve in the log.
 RESERVED_RETRY_COUNT = 16
 MIN_STEP_FRACTION = 1 / 64  # Of a deletion's step. It fits the smallest reserve.
@@ -102,12 +106,22 @@ class DiskStore(Store):
         self, commit: Commit, withdrawn_count: int | None = None, pins_model: bool = False, uses_reserve: bool = False
     ) -> None:
         """Store a round. The first one, and one with `uses_reserve`, may use the reserved space."""
+        commit_bytes = sum(len(value) for value in commit.records.values() if value)
+        self._resize_log(commit_bytes)
         if uses_reserve or not self._has_committed:
             self._write_with_reserve(partial(super().write_commit, commit, withdrawn_count, pins_model))
         else:
             super().write_commit(commit, withdrawn_count, pins_model)
         self._has_committed = True
-        self._reserve.cover_commit(sum(len(value) for value in commit.records.values() if value))
+        self._reserve.cover_commit(commit_bytes)
+
+    def _resize_log(self, commit_bytes: int) -> None:
+        """Let the log grow to `WAL_COMMIT_COUNT` such commits, but only on a disk with far more free space."""
+        with suppress(OSError, sqlite3.Error):
+            size_bytes = min(WAL_COMMIT_COUNT * commit_bytes, shutil.disk_usage(self._path).free // 16)
+            page_count = min(max(size_bytes // schema.PAGE_BYTES, WAL_CHECKPOINT_PAGES), MAX_WAL_CHECKPOINT_PAGES)
+            self._connection.execute(f"PRAGMA wal_autocheckpoint = {page_count}")
+            self._connection.execute(f"PRAGMA journal_size_limit = {2 * page_count * schema.PAGE_BYTES}")
 
     def _write_with_reserve(self, write: Callable[[], ResultT]) -> ResultT:
         """Call `write`, which is one transaction, and move reserved space to the database's files if it needs that."""

@@ -32,6 +32,7 @@ from sheafmesh.storage.types import Commit, FloatArray, SampleBatch, SampleSelec
 
 RETAINED_COMMIT_COUNT = 1024
 INDEX_STEP_ROW_COUNT = 8192
+_SELECT_EQUAL_RECORD = "SELECT 1 FROM records WHERE rowid = ? AND value = ?"
 
 
 class SampleReceipt(NamedTuple):
@@ -278,15 +279,15 @@ class Store(StoreReader):
 
     def _write_record(self, key: str, value: bytes | None) -> int:
         """Write or delete a record, and return the change of the checksum sum."""
-        previous_row = self._connection.execute("SELECT checksum FROM records WHERE key = ?", (key,)).fetchone()
-        previous_checksum: int = previous_row[0] if previous_row else 0
+        execute, checksum = self._connection.execute, 0 if value is None else schema.compute_checksum(key, value)
+        query = "SELECT rowid, checksum, length(value) FROM records WHERE key = ?"
+        rowid, previous_checksum, previous_size = execute(query, (key,)).fetchone() or (None, 0, 0)
         if value is None:
-            self._connection.execute("DELETE FROM records WHERE key = ?", (key,))
-            return -previous_checksum
-        checksum = schema.compute_checksum(key, value)
-        self._connection.execute(
-            "INSERT INTO records VALUES (?, ?, ?) "
-            "ON CONFLICT (key) DO UPDATE SET checksum = excluded.checksum, value = excluded.value",
-            (key, checksum, value),
-        )
-        return checksum - previous_checksum
+            execute("DELETE FROM records WHERE rowid = ?", (rowid,))
+        elif rowid is None:
+            execute("INSERT INTO records VALUES (?, ?, ?)", (key, checksum, value))
+        elif checksum != previous_checksum or not execute(_SELECT_EQUAL_RECORD, (rowid, value)).fetchone():
+            if previous_size > schema.PAGE_BYTES:  # Otherwise SQLite writes new pages, and then zeroes the old ones.
+                execute("UPDATE records SET value = x'' WHERE rowid = ?", (rowid,))
+            execute("UPDATE records SET checksum = ?, value = ? WHERE rowid = ?", (checksum, value, rowid))
+        return checksum - int(previous_checksum)

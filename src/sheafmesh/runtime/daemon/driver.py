@@ -551,7 +551,7 @@ class NodeDriver:
 
         if withdrawn_count is None:
             return
-        if served and served.pinned_round is None and served.round >= self._archive.next_round:
+        if served and self._archive.is_due(served):
             try:
                 await self.run_on_storage_thread(add_model, served)
             except (StorageError, OSError) as error:

@@ -31,7 +31,9 @@ class TrackingParameters:
     max_untrained_fraction: float = 0.2
     start_round_count: int = 32  # Young encoders need every row, so they train on all that arrive in these rounds.
     min_interval_rounds: int = 8  # Between estimates, if there is new evidence.
+    # Without new evidence, each interval is as long as all since the last evidence, within these two limits.
     max_interval_rounds: int = 32
+    max_idle_interval_rounds: int = 512
     max_tentative_row_count: int = 4
     min_new_report_weight: float = 0.05  # Less is not new evidence.
 
@@ -72,6 +74,11 @@ class DriftState:
     start_row_count: int = 0
     new_report_weight: float = 0.0
     age_rounds: int = PARAMETERS.max_interval_rounds
+    idle_rounds: int = 0  # From the last estimate with new evidence to the latest one.
+
+    @property
+    def has_new_evidence(self) -> bool:
+        return self.rows != self.estimated_rows or self.new_report_weight >= PARAMETERS.min_new_report_weight
 
 
 def encode_arrivals(state: DriftState) -> FloatArray:
@@ -135,10 +142,11 @@ def start_round(state: DriftState, rows: range, neighbor_reports: Sequence[float
 
 def is_estimate_due(state: DriftState) -> bool:
     """Return whether `update_correction` would estimate the correction again."""
-    has_new_rows = state.rows != state.estimated_rows
-    has_new_evidence = has_new_rows or state.new_report_weight >= PARAMETERS.min_new_report_weight
-    interval_rounds = PARAMETERS.min_interval_rounds if has_new_evidence else PARAMETERS.max_interval_rounds
-    return state.age_rounds >= interval_rounds or (state.correction.is_tentative and has_new_rows)
+    idle_interval_rounds = min(
+        max(state.idle_rounds, PARAMETERS.max_interval_rounds), PARAMETERS.max_idle_interval_rounds
+    )
+    interval_rounds = PARAMETERS.min_interval_rounds if state.has_new_evidence else idle_interval_rounds
+    return state.age_rounds >= interval_rounds or (state.correction.is_tentative and state.rows != state.estimated_rows)
 
 
 def update_correction(
@@ -156,11 +164,13 @@ def update_correction(
     return replace(
         state,
         reports=replace(state.reports, own_probability=correction.rotation_probability),
-        correction=correction,
+        # A frozen model refits its heads for each new object.
+        correction=correction if correction.labels or state.correction.labels else state.correction,
         estimated_rows=state.rows,
         corrected_indices=np.arange(len(samples)),
         new_report_weight=0.0,
         age_rounds=0,
+        idle_rounds=0 if state.has_new_evidence else state.idle_rounds + state.age_rounds,
     )
 
 

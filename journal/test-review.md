@@ -482,3 +482,4 @@ No second reader has checked these.
 | `test_node_that_was_down_during_a_revocation_refuses_the_key`, an expected failure | `test_node_cannot_tell_that_it_missed_a_revocation_...` | **A known issue becomes a limit.** Check [the argument](../docs/guarantees.md#what-a-cut-off-node-cannot-know). The test shows equal inputs, and bounds the recovery. |
 | `test_fast_pair_that_boots_cut_off_does_not_move_the_fleets_time` and the `cut off` case of `test_reset_clock_does_not_spread_...`, expected failures | `test_fleet_steps_to_the_time_of_a_fast_pair_...`, `test_reset_clock_spreads_a_fast_time_only_if_...` | **A known issue becomes a limit,** in the same section. The argument needs updates to be ordered by mesh time. A protocol with other sequence numbers could let the larger side's time win. |
 | `test_restarted_node_answers_within_a_round_whatever_its_first_job_takes[1.5]`, an expected failure | It passes, also with 10 rounds. | The rest of `bug-jobs-outlast-short-rounds`, late commits and heals without enough CPU, is closed as a limit. So is `bug-relabelling-outlasts-disk`. |
+| `test_node_takes_a_new_boot_id_before_its_counter_ends` read the counters | It counts the datagrams of each boot id, with the same limit | A bare introduction has the time in that field, and needs no nonce. |

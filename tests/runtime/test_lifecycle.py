@@ -2,6 +2,7 @@ import multiprocessing
 import os
 import signal
 import socket
+from collections import Counter
 
 import pytest
 
@@ -54,7 +55,7 @@ def test_node_takes_a_new_boot_id_before_its_counter_ends(tmp_path, start_proces
         wait_until(lambda: client.add_samples(*create_samples(50)))
         while len({header.boot_id for header in headers}) < 3:
             headers.append(wire.parse_header(peer_socket.recv(2048)))
-    assert max(header.counter for header in headers) <= 10
+    assert max(Counter(header.boot_id for header in headers).values()) <= 10
     assert wait_until(lambda: client.get_status()["sample_count"]) == 50
     process.terminate()
     process.join(TIMEOUT_SECONDS)

@@ -116,9 +116,8 @@ def test_node_cannot_tell_that_it_missed_a_revocation_and_enforces_it_with_its_f
         network.blocked_pairs = {frozenset(("informed", "returning"))}
         network.start_node("returning", ["informed", "other"])
         network.run_rounds(3)
-    expected, actual = ([data for sender, data, _ in network.history if sender == "other"] for network in networks)
-    introduction_bytes = len(expected[0])  # A bare introduction has a randomised signature.
-    assert all(new == old or len(new) == introduction_bytes for new, old in zip(actual, expected, strict=True))
+    expected, actual = ([item for item in network.history if item[0] == "other"] for network in networks)
+    assert actual == expected
     assert list(unchanged.get_live_links("returning")) == ["other"]
     changed.blocked_pairs = set()
     changed.run_rounds(2)

@@ -18,13 +18,21 @@ import logging
 import multiprocessing
 import random
 import sys
+import tempfile
 import tomllib
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
 import numpy as np
+from rich.console import Console
 
+from sheafmesh.testbed.checkers import find_violations
+from sheafmesh.testbed.checkers.run import Run
+from sheafmesh.testbed.cluster.capacity import measure_machine, verify_capacity
+from sheafmesh.testbed.cluster.launcher import run_shard
+from sheafmesh.testbed.cluster.options import ClusterOptions
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import SENSORS, Scenario, parse_scenario
 from sheafmesh.testbed.scoring import score_model
@@ -64,12 +72,34 @@ def run_simulation(simulation: Simulation) -> tuple[dict[str, int], dict[int, se
     return dict(totals), faults
 
 
-def run_district(job: tuple[int, str], round_count: int) -> tuple[dict[int, float], set[int], str]:
-    """Return the serving nodes' final scores, the faulty nodes and a description of the findings."""
-    seed, case = job
+def create_district(seed: int, case: str, round_count: int) -> Scenario:
+    """Return `district` with only the events of `case`."""
     events = [{"kind": "faulty_compute", "round_range": [FAULT_ROUND, round_count - 1], **keys} for keys in CASES[case]]
     keys = tomllib.loads(DISTRICT_PATH.read_text()) | {"seed": seed, "round_count": round_count, "event": events}
-    deployment = Deployment(parse_scenario({key: value for key, value in keys.items() if key != "expect"}), ())
+    return parse_scenario({key: value for key, value in keys.items() if key != "expect"})
+
+
+def run_district_processes(job: tuple[int, str], round_count: int) -> tuple[dict[int, float], set[int], str]:
+    """Return `run_district` for real processes. Faulty sequencers count as healthy, since the record names none."""
+    scenario = create_district(*job, round_count)
+    with tempfile.TemporaryDirectory() as directory:
+        options = ClusterOptions(name="district", output_directory=Path(directory))
+        verify_capacity(scenario, options, measure_machine())
+        run_shard(scenario, options, Console(quiet=True))
+        run = Run([Path(directory)])
+    scores = {item.node: item.metrics["points"] for item in run.observations.scores if item.round == round_count}
+    violations = {kind: len(findings) for kind, findings in find_violations(run).items() if findings}
+    return (
+        scores,
+        set(run.deployment.city.draw_targets(0) if job[1] != "sequencers" and scenario.events else ()),
+        f"violations {violations}",
+    )
+
+
+def run_district(job: tuple[int, str], round_count: int) -> tuple[dict[int, float], set[int], str]:
+    """Return the serving nodes' final scores, the faulty nodes and a description of the findings."""
+    deployment = Deployment(create_district(*job, round_count), ())
+    case, events = job[1], deployment.scenario.events
     counts, faults = run_simulation(simulation := Simulation(deployment))
     faulty_indices = set(faults if case == "sequencers" else deployment.city.draw_targets(0) if events else ())
     scores = {}
@@ -80,11 +110,11 @@ def run_district(job: tuple[int, str], round_count: int) -> tuple[dict[int, floa
     return scores, faulty_indices, f"faulty {sorted(faulty_indices)}, quarantined {faults}, {counts}"
 
 
-def compare_districts(seeds: list[int], cases: list[str], round_count: int, worker_count: int) -> bool:
+def compare_districts(seeds: list[int], cases: list[str], round_count: int, worker_count: int, is_real: bool) -> bool:
     """Print each case's loss against the fault-free run of its seed, and return whether all are small."""
     jobs, is_passed = list(itertools.product(seeds, dict.fromkeys(["none", *cases]))), True
-    with multiprocessing.get_context("fork").Pool(worker_count) as pool:
-        results = pool.imap(partial(run_district, round_count=round_count), jobs)
+    with ProcessPoolExecutor(worker_count, max_tasks_per_child=1) as pool:
+        results = pool.map(partial(run_district_processes if is_real else run_district, round_count=round_count), jobs)
         for (seed, case), (scores, faulty_indices, findings) in zip(jobs, results, strict=True):
             if case == "none":
                 expected_scores = scores
@@ -150,12 +180,17 @@ if __name__ == "__main__":
     parser.add_argument("--seeds", nargs="+", type=int, default=[201, 202, 203])
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--round-count", type=int, default=30)
+    parser.add_argument("--processes", action="store_true", help="run real nodes; each worker needs 3 cores")
     parser.add_argument("--first-seed", type=int, default=1000)
     parser.add_argument("--seed-count", type=int, default=120)
     parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
     logging.disable(logging.CRITICAL)
     if arguments.mode == "district":
-        sys.exit(not compare_districts(arguments.seeds, arguments.cases, arguments.round_count, arguments.workers))
+        sys.exit(
+            not compare_districts(
+                arguments.seeds, arguments.cases, arguments.round_count, arguments.workers, arguments.processes
+            )
+        )
     seed_range = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
     sys.exit(not search_fault_free_fleets(seed_range, arguments.workers))

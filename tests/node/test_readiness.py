@@ -158,6 +158,18 @@ def test_wiped_node_does_not_wait_for_a_holder_behind_a_one_way_link():
     assert not any(served.is_in_sync for served in list_served_models(simulation, host, 55))
 
 
+def test_wiped_node_follows_a_holder_that_hears_a_greater_branch_over_a_one_way_link():
+    simulation = create_line(["position"] * 4)
+    simulation.run_until(2)
+    simulation.hosts[3].kill_process()
+    simulation.blocked_links = {(2, 1)}
+    simulation.run_until(14)
+    (host,) = wipe_hosts(simulation, [3])
+    entry_index = simulation.hosts[2].get_status().encoders["position"].entry_index
+    assert list_served_models(simulation, host, 14 + TIMEOUT_ROUNDS + 1.2)[-1]
+    assert host.get_status().encoders["position"].entry_index >= entry_index
+
+
 def test_wiped_pair_stops_serving_as_soon_as_a_holder_returns_from_a_long_outage():
     simulation = create_line(["radar"] * 3)
     simulation.run_until(30)

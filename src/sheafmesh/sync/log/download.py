@@ -61,9 +61,11 @@ class Downloader:
 
     @property
     def is_branch_overdue(self) -> bool:
-        """Whether a greater branch has grown while the node was fetching its head."""
-        request, awaited_key = self._head_request, self._awaited_key
-        return bool(request and awaited_key and request[1][1] == awaited_key[1] and request[1][2] > awaited_key[2])
+        """Whether a greater branch has grown while the node was fetching its head over a link that is up."""
+        if self._head_request is None or (awaited_key := self._awaited_key) is None:
+            return False
+        peer_id, (_, term_id, index) = self._head_request
+        return term_id == awaited_key[1] and index > awaited_key[2] and peer_id in self._channel.port.get_live_peers()
 
     def start_position(self, time: float) -> None:
         """Begin to wait for the entry after a new head."""

@@ -108,7 +108,11 @@ def test_fault_schedule_of_an_open_bug_breaks_no_promise(seed):
     assert not result.failures, result.format_failures()
 
 
-@pytest.mark.parametrize("seed", [52065, 52353], ids=["interrupted_commit_before_a_full_disk", "flag_between_timers"])
+@pytest.mark.parametrize(
+    "seed",
+    [52065, 52353, 900279],
+    ids=["interrupted_commit_before_a_full_disk", "flag_between_timers", "fragmented_sum"],
+)
 def test_checkers_accept_what_the_promises_allow(seed):
     result = run_seed(seed, "log")
     assert not result.failures, result.format_failures()

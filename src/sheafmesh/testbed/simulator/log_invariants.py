@@ -16,6 +16,7 @@ from itertools import product
 import networkx as nx
 
 from sheafmesh.config import FleetDefinition
+from sheafmesh.mesh.mtu import PathMtu
 from sheafmesh.mesh.wire import FrameType, open_captured_datagram
 from sheafmesh.model.state import TrainingResult
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
@@ -60,6 +61,7 @@ class LogInvariants(Observer):
         self._initial_credits: dict[tuple[int, str], _Credit] = {}
         self._spent_entries: set[bytes] = set()
         self._chunks: defaultdict[tuple[int, int, ObjectKey], dict[int, bytes]] = defaultdict(dict)
+        self._paths: defaultdict[tuple[int, int], PathMtu] = defaultdict(PathMtu)
         self._first_training_times: dict[str | None, float] = {}
         self._sum_receivers: dict[ObjectKey, int] = {}
         self._served: defaultdict[str, list[tuple[float, str, EncoderStatus]]] = defaultdict(list)
@@ -162,7 +164,9 @@ class LogInvariants(Observer):
             packet = open_captured_datagram(data, get_identity(sender), get_identity(receiver))
         except ValueError:
             return  # A bare introduction has no frames.
-        for frame_type, payload in packet.frames:
+        receive_fragment = self._paths[sender, receiver].receive_fragment
+        frames = (receive_fragment(frame[1]) if frame[0] is FrameType.FRAGMENT else frame for frame in packet.frames)
+        for frame_type, payload in filter(None, frames):
             messages = decode_messages(payload) if frame_type is FrameType.SYNC else ()
             yield from ((packet.time, message) for message in messages if isinstance(message, Chunk))
 

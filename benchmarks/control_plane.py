@@ -41,14 +41,14 @@ class SharedStore:
     """All nodes' blocks are equal, so a node keeps only their indices."""
 
     def __init__(self, blocks):
-        self._blocks, self._counts = blocks, Counter()
+        self._blocks, self.block_counts = blocks, Counter()
 
     def read_block(self, blob_id, index):
-        return self._blocks[blob_id, index] if index < self._counts[blob_id] else b""
+        return self._blocks[blob_id, index] if index < self.block_counts[blob_id] else b""
 
     def write_block(self, blob_id, index, block):
         self._blocks.setdefault((blob_id, index), block)
-        self._counts[blob_id] = max(self._counts[blob_id], index + 1)
+        self.block_counts[blob_id] = max(self.block_counts[blob_id], index + 1)
 
 
 class Member:
@@ -164,7 +164,10 @@ def measure_summaries(mesh, rng, round_count):
 
 
 def measure_spread(mesh, rng, round_count, manifest_bytes, file_bytes):
-    """Return the rounds until 99% and all nodes have the manifest, or with `file_bytes` its file."""
+    """Return the rounds until 99% and all nodes have the manifest, or with `file_bytes` its file.
+
+    `prefix_rounds` has the rounds until 99% have each further tenth of the file.
+    """
     member, (info, blocks) = rng.choice(mesh.members), encode_blocks(rng.randbytes(file_bytes))
     for index, block in enumerate(blocks):
         member.store.write_block(info.id, index, block)
@@ -173,19 +176,28 @@ def measure_spread(mesh, rng, round_count, manifest_bytes, file_bytes):
     )
     member.distributor.add_manifest(sign_manifest(FleetManifest(stable=revision), 1, AUTHORITY), mesh.time)
     member.run_due_work()
-    waiting, rounds = list(mesh.members), {}
+    waiting, rounds, prefix_rounds = list(mesh.members), {}, {}
     while waiting and mesh.time < WARM_UP_ROUNDS + round_count:
-        mesh.run_until(mesh.time + 0.1)
+        mesh.run_until(mesh.time + (1 if file_bytes else 0.1))
         waiting = [
             item
             for item in waiting
             if not item.distributor.manifest
             or (file_bytes and not item.distributor.transfer.get_blob(info).is_complete)
         ]
+        if file_bytes and len(waiting) > len(mesh.members) / 100:
+            counts = sorted(item.store.block_counts[info.id] for item in waiting)
+            tenth_count = 10 * counts[len(mesh.members) // 100] // info.block_count
+            prefix_rounds.setdefault(tenth_count, round(mesh.time - WARM_UP_ROUNDS))
         for name, limit in (("99%", len(mesh.members) / 100), ("all", 0)):
             if len(waiting) <= limit:
                 rounds.setdefault(name, round(mesh.time - WARM_UP_ROUNDS, 1))
-    return {"rounds": rounds, "missing_count": len(waiting), "mean_sent_bytes": round(mesh.sent_bytes.mean())}
+    return {
+        "rounds": rounds,
+        "prefix_rounds": prefix_rounds,
+        "missing_count": len(waiting),
+        "mean_sent_bytes": round(mesh.sent_bytes.mean()),
+    }
 
 
 def main():

@@ -55,8 +55,6 @@ class TransferParameters:
     query_rounds: float = 1.0
     # A relay keeps fetching for this long while the link to its requester is down.
     request_lifetime_rounds: int = 8
-    # One in this many further copies goes to the request that has waited longest, and not to the most advanced one.
-    fair_turn_interval: int = 4
     budget_poll_rounds: float = 0.04
     cache_lifetime_rounds: int = 32
     max_stream_count: int = 32
@@ -177,7 +175,6 @@ class Transfer(ABC):
         self._window_count = max(
             2, min(round(TRANSFER.window_fraction * budget_bytes / BLOCK_BYTES), _MAX_WINDOW_COUNT)
         )
-        self._copy_count = 0
 
     @abstractmethod
     def send_payload(self, peer_id: str, payload: bytes, block_class: BlockClass | None, time: float) -> None:
@@ -407,7 +404,7 @@ class Transfer(ABC):
             self._send_message(peer_id, status, time)
 
     def _send_blocks(self, time: float) -> None:
-        """Send each block once before any twice, and favour the most advanced neighbour, which becomes a source."""
+        """Send each block once before any twice, since its receiver becomes a source. Requests take turns."""
         self._send_time, min_class = inf, BlockClass.URGENT
         while choices := [
             (block_class, stream, stream.blob, peer_id, item)
@@ -416,13 +413,7 @@ class Transfer(ABC):
             if item.indices and stream.blob and item.indices[0] < stream.blob.stored_count
             if (block_class := self._classify_block(stream, item.indices[0])) >= min_class
         ]:
-            block_class = min(choice[0] for choice in choices)
-            is_leaders_turn = (
-                block_class is BlockClass.FURTHER_COPY and self._copy_count % TRANSFER.fair_turn_interval > 0
-            )
-            _, stream, blob, peer_id, item = min(
-                choices, key=lambda choice: (choice[0], -choice[4].indices[0] * is_leaders_turn, choice[4].send_time)
-            )
+            block_class, stream, blob, peer_id, item = min(choices, key=lambda choice: (choice[0], choice[4].send_time))
             payload_bytes = MAX_PAYLOAD_BYTES - BLOCK_BYTES + blob.info.get_block_bytes(item.indices[0])
             if (send_time := self.get_send_time(payload_bytes, block_class, time)) > time:
                 self._send_time = min(self._send_time, send_time, time + TRANSFER.budget_poll_rounds)
@@ -432,7 +423,6 @@ class Transfer(ABC):
                 continue
             index, item.send_time = item.indices.pop(0), time
             stream.sent_count = max(stream.sent_count, index + 1)
-            self._copy_count += block_class is BlockClass.FURTHER_COPY
             block = Block(stream.blob_tag, index, self._count_other_requests(peer_id), blob.read_block(index))
             self.send_payload(peer_id, _encode_message(block), block_class, time)
 

@@ -20,7 +20,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
-from math import inf
+from math import ceil, inf
 from typing import Annotated
 
 import msgspec
@@ -47,7 +47,7 @@ class TransferParameters:
     renewal_fraction: float = 0.6
     # A gap is requested again this long after a later block, which may only have overtaken it.
     reorder_rounds: float = 0.012
-    # After this long without a block, a node polls its source. After that long, it takes any neighbour that is ahead,
+    # After this long without a block, a node polls its source. After that long, it seeks any neighbour that is ahead,
     poll_rounds: float = 0.125
     source_timeout_rounds: float = 0.25
     # and after this long its next route, or another blob of the same name.
@@ -285,8 +285,10 @@ class Transfer(ABC):
             if routes := [peer_id for peer_id in routes if peer_id not in stream.requests] or routes:
                 next_index = routes.index(stream.source_id) + 1 if stream.source_id in routes else 0
                 self._set_source(stream, routes[next_index % len(routes)], time)
-        elif 0 <= time - stream.progress_time - TRANSFER.source_timeout_rounds < TRANSFER.poll_rounds:
-            stream.query_time = time
+        if TRANSFER.source_timeout_rounds < time - stream.progress_time < TRANSFER.request_lifetime_rounds:
+            stream.query_time = min(
+                stream.query_time, ceil(time / TRANSFER.source_timeout_rounds) * TRANSFER.source_timeout_rounds
+            )
         self._send_request(stream, (), time)
 
     def _set_source(self, stream: Stream, peer_id: str | None, time: float) -> None:

@@ -41,17 +41,32 @@ rest, and without them the leaves would elect sequencers of their own.
 
 ### The bound of a hub
 
-The usual bound allows `2 / 0.4 = 5` budget-times of one copy. So six copies cannot fit it at the 0.7 bytes per parameter that it assumes, even at the whole
-budget. Sixteen leaves with 101,000 parameters need 16 x 41 kB, which is 20.5 whole budgets of the 24, and the hub's hellos, announcements and empty
-entries take about half of each. From six leaves on, the bound is therefore one copy for each at half the budget. The tests of 6 to 8 leaves keep the usual bound.
+Release 0.4.0 promised 24 rounds for sixteen leaves with 101,000 parameters and 32,000 bytes a round. No leaf has another link, so the hub sends
+sixteen copies. A snapshot has 40,700 bytes, and up to 71,000 once it holds an anchor and a deviation.
 
-Two causes of wasted copies are fixed too. Each figure is one simulated run.
+| what the hub sends, at the 30,080 bytes a round that backlog may fill | rounds at 40,700 | at 71,000 |
+| --- | --- | --- |
+| Sixteen snapshots | 21.6 | 37.8 |
+| with 74 bytes of IP, UDP and encryption per datagram | 23.1 | 40.3 |
+| and an empty hello for each leaf in each round | 24.0 | 41.9 |
+| and the blocks' hashes and headers | 24.8 | 43.3 |
+| and full hellos and the entries that keep leaves from electing: 660 bytes per leaf and round | 36.7 | 64.1 |
+| and the bound's 12 rounds of detection, election and snapshot request | 48.7 | 76.1 |
+
+So 24 rounds are out of reach at the smaller size with no entry at all, and at the larger even without headers. The bound is the last row at the larger size,
+77, since it is computed before a run. It was 84. The test has the smaller size, takes 42 rounds and allows 48; it allowed 67. The tests of 6 to 8 leaves keep the usual bound.
+
+A bound from a snapshot's actual size would be 50 here. It was not kept: a heal in a log's first 24 steps took 52 rounds, and eight leaves with four sensors took 44 against 39.
+
+Three causes of wasted copies are fixed too. Each figure is one simulated run.
 
 | change | 16 leaves, one sensor | 8 leaves, four sensors |
 | --- | --- | --- |
 | before | 69 | 45 in 0.4.0 |
 | Missing entries are sized by `logged_bytes`. Leaves had dropped a snapshot at 31 of 38 chunks, since five entries seemed to weigh 40 kB. | 54 | 57 |
 | A congested relay gets a new snapshot, so that its leaves need not also fetch the entries after the old one. | 54 | 39 |
+| Snapshots take the [streaming transfer](streaming-transfer.md). | 57 | |
+| That new snapshot is taken once the entries have an eighth of its size, not half. Old entries were 28% of the hub's backlog. | 42 | 36 to 44 on three seeds, without training |
 
 Twelve leaves with four sensors had not agreed after 149 rounds. That is beyond the eight that a hub can feed (docs/protocol.md).
 

@@ -4,6 +4,8 @@ from collections.abc import Mapping
 from math import ceil
 
 from sheafmesh.config import FleetDefinition
+from sheafmesh.mesh.blobs import BLOCK_CONTENT_BYTES
+from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES, PAYLOAD_OVERHEAD_BYTES
 from sheafmesh.model.state import EncoderLayout, count_parameters
 from sheafmesh.sync.log.parameters import CATCH_UP, ELECTION
 
@@ -21,8 +23,13 @@ SPARE_BUDGET_SHARE = 0.4
 _SNAPSHOT_COPY_COUNT = 2
 # A *hub* has more branches that need their own copy than the whole budget could serve in the time of those two.
 MAX_RELAY_BRANCH_COUNT = round(_SNAPSHOT_COPY_COUNT / SPARE_BUDGET_SHARE)
-# What empty entries, announcements and hellos leave of a congested hub's budget.
-_HUB_BUDGET_SHARE = 0.5
+# What a congested hub sends to each branch in a round: a hello, and for each log a small entry with its messages.
+_BRANCH_HELLO_BYTES = 110
+_BRANCH_LOG_BYTES = 550
+# Backlog may fill the budget up to the maximum. Several logs share datagrams, which leaves it the minimum.
+_MAX_HUB_BUDGET_SHARE = 0.94
+_MIN_HUB_BUDGET_SHARE = 0.56
+_WIRE_BYTES_PER_SNAPSHOT_BYTE = (MAX_PAYLOAD_BYTES + PAYLOAD_OVERHEAD_BYTES) / BLOCK_CONTENT_BYTES
 _HOP_SECONDS = 0.15
 
 
@@ -36,12 +43,15 @@ def compute_reconvergence_bound_rounds(
     """Return detection + election + catch-up bytes / spare budget + depth x hop latency + `waiting_rounds`.
 
     `waiting_rounds` is the time that link outages add to the transfers of `list_transfer_rounds`.
-    `branch_count` is the most healed parts of the mesh that one node alone connects.
+    `branch_count` is the most healed parts of the mesh that one node alone connects. Each gets its own copy.
     """
     transfer_rounds = list_transfer_rounds(fleet, layouts)
     if branch_count > MAX_RELAY_BRANCH_COUNT:
         hub_bytes = branch_count * compute_backlog_bytes(layouts) / _SNAPSHOT_COPY_COUNT
-        transfer_rounds = *transfer_rounds[:-1], hub_bytes / (_HUB_BUDGET_SHARE * fleet.budget_bytes)
+        usual_bytes = branch_count * (_BRANCH_HELLO_BYTES + _BRANCH_LOG_BYTES * len(layouts))
+        spare_share = max(_MIN_HUB_BUDGET_SHARE, _MAX_HUB_BUDGET_SHARE - usual_bytes / fleet.budget_bytes)
+        hub_rounds = _WIRE_BYTES_PER_SNAPSHOT_BYTE * hub_bytes / (spare_share * fleet.budget_bytes)
+        transfer_rounds = *transfer_rounds[:-1], max(transfer_rounds[-1], hub_rounds)
     path_rounds = len(transfer_rounds) * diameter_hops * _HOP_SECONDS / fleet.round_seconds
     fixed_rounds = _DETECTION_ROUNDS + _ELECTION_ROUNDS + _SNAPSHOT_REQUEST_ROUNDS
     return ceil(fixed_rounds + sum(transfer_rounds) + path_rounds + waiting_rounds)

@@ -3,9 +3,11 @@
 import networkx as nx
 import pytest
 
+from sheafmesh.mesh.budget import BudgetWindow, Priority
+from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES, PAYLOAD_OVERHEAD_BYTES
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.exchange import Exchange
-from sheafmesh.sync.bound import compute_least_transfer_rounds, compute_reconvergence_bound_rounds
+from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.record.schedule import count_hub_branches
 from tests.sync.log.radar_fleet import create_star, store_site_samples
 from tests.sync.log.support import cut_link, get_encoder_statuses, get_relay, run_round
@@ -55,15 +57,17 @@ def test_leaves_of_a_hub_catch_up_within_the_bound(leaf_count, cut_round, leaf_r
     assert len({status.entry_hash for status in get_encoder_statuses(simulation, "radar").values()}) == 1
 
 
-def test_hub_whose_snapshots_exceed_the_usual_bound_heals_within_four_fifths_of_its_own():
+def test_hub_whose_snapshots_cannot_fit_the_usual_bound_heals_within_twice_that():
     simulation = create_healed_star(16, 14, 0)
-    fleet = simulation.deployment.fleet
+    fleet, chain = simulation.deployment.fleet, simulation.hosts[0].node._engine._holders["radar"]._follower.chain
     usual_rounds, hub_rounds = (
         compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), 2, branch_count=count) for count in (5, 16)
     )
-    assert (usual_rounds, hub_rounds) == (24, 84)
-    assert 16 * compute_least_transfer_rounds(fleet, get_layouts(fleet)) > usual_rounds
-    run_round(simulation, HEAL_ROUND + int(0.8 * hub_rounds) - 1)
+    assert (usual_rounds, hub_rounds) == (24, 77)
+    datagram_count = 16 * (len(chain.snapshot) // MAX_PAYLOAD_BYTES + usual_rounds)  # Snapshots and hellos.
+    least_bytes = 16 * len(chain.snapshot) + datagram_count * PAYLOAD_OVERHEAD_BYTES
+    assert least_bytes > usual_rounds * BudgetWindow(fleet.budget_bytes, 1).get_free_bytes(Priority.BULK)
+    run_round(simulation, HEAL_ROUND + 2 * usual_rounds - 1)
     assert len({status.entry_hash for status in get_encoder_statuses(simulation, "radar").values()}) == 1
 
 

@@ -172,10 +172,14 @@ class EntryBuilder:
         return self._is_snapshot_granted(parent, statistics) or is_early or interval >= CATCH_UP.max_snapshot_interval
 
     def _is_snapshot_granted(self, parent: EntryFields, statistics: SubtreeStatistics) -> bool:
-        is_worthwhile = parent.logged_bytes >= CATCH_UP.snapshot_request_fraction * self._store.snapshot_bytes
-        min_interval = ENTRIES.min_snapshot_interval * (1 if is_worthwhile else 3)
+        logged_fraction = parent.logged_bytes / self._store.snapshot_bytes
         # Each leaf of a congested relay would otherwise fetch the last snapshot and all entries after it.
-        is_needed = statistics.needs_snapshot or (is_worthwhile and _yields_to_backlog(parent, statistics))
+        saves_copies = logged_fraction >= CATCH_UP.congested_snapshot_fraction and _yields_to_backlog(
+            parent, statistics
+        )
+        is_worthwhile = saves_copies or logged_fraction >= CATCH_UP.snapshot_request_fraction
+        min_interval = ENTRIES.min_snapshot_interval * (1 if is_worthwhile else 3)
+        is_needed = statistics.needs_snapshot or saves_copies
         return is_needed and parent.index + 1 - parent.snapshot_index >= min_interval
 
     def _choose_factor_bytes(

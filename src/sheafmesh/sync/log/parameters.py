@@ -217,6 +217,8 @@ class CatchUpParameters:
     always_replayed_count: int = 8
     # The sequencer grants that at once if the factors after the last snapshot amount to this fraction of its size.
     snapshot_request_fraction: float = 0.5
+    # It takes one unasked at this fraction while a relay is congested.
+    congested_snapshot_fraction: float = 0.125
 
     max_snapshot_interval: int = 64
     snapshot_capacity: int = 3

@@ -7,6 +7,7 @@ import numpy as np
 import torch
 
 from sheafmesh.model.augmentation import add_pixel_noise
+from sheafmesh.model.consistency import add_consistency_gradient
 from sheafmesh.model.dense import BackwardPass, run_mlp_pass
 from sheafmesh.model.device import Vector
 from sheafmesh.model.objective import Mask, compute_loss
@@ -60,6 +61,7 @@ def compute_gradients(
     losses, fusion_gradients = [], [np.zeros_like(fusion) for fusion in fusions]
     for batch, values, mask, fusion, gradient in zip(batches, outputs, masks, fusions, fusion_gradients, strict=True):
         losses.append(compute_loss(values, mask, fusion[batch.sensor_indices], batch.targets))
+        add_consistency_gradient(losses[-1], values, batch)
         gradient[batch.sensor_indices] = losses[-1].fusion_gradient / row_count
     return Gradients(
         {

@@ -40,11 +40,12 @@ class TaskTargets(NamedTuple):
 
 
 class Loss(NamedTuple):
-    """A loss that is summed over rows, and its gradients."""
+    """A loss that is summed over rows, and its gradients. `sensor_values` are the losses of several sensors alone."""
 
     value: float
     output_gradient: FloatArray
     fusion_gradient: FloatArray
+    sensor_values: list[float]
 
 
 def limit_targets(targets: FloatArray) -> FloatArray:
@@ -98,7 +99,7 @@ def compute_head_loss(features: FloatArray, targets: TaskTargets, ridge: float) 
 @np.errstate(all="ignore")  # The caller checks the result.
 def compute_row_errors(outputs: FloatArray, tasks: Sequence[TaskTargets]) -> FloatArray:
     """Return each row's squared leave-one-out error over all tasks, for one encoder's (rows, embedding) `outputs`."""
-    embeddings, _ = _normalize_vectors(outputs)
+    embeddings, _ = normalize_vectors(outputs)
     features, ridge = np.pad(embeddings, ((0, 0), (0, 1)), constant_values=BIAS_FEATURE), compute_ridge(embeddings)
     residuals = (_fit_head(features * targets.scales, targets.values, ridge)[-1] for targets in tasks)
     return np.asarray(sum(np.square(values).sum(axis=(0, 2)) for values in residuals))
@@ -131,15 +132,15 @@ def compute_loss(outputs: FloatArray, is_present: Mask, fusion: FloatArray, task
     The encoders' `outputs` are (sensors, rows, embedding), and zero where `is_present` is false. Every row has a
     reading. `fusion` is (sensors, embedding + 1).
     """
-    embeddings, output_factors = _normalize_vectors(outputs)
+    embeddings, output_factors = normalize_vectors(outputs)
     fused, queries, is_fused = embeddings[0], fusion[:, None, :-1], len(outputs) > 1
     if is_fused:
         logits = np.where(drop_sensors(is_present), np.vecdot(embeddings, queries) + fusion[:, -1:], -np.inf)
         attention = np.exp(logits - logits.max(axis=0))[..., None]
         attention /= attention.sum(axis=0)
-        fused, fused_factors = _normalize_vectors((attention * embeddings).sum(axis=0))
+        fused, fused_factors = normalize_vectors((attention * embeddings).sum(axis=0))
     value, gradient = _compute_task_losses(fused, np.ones(len(fused), np.bool_), tasks)
-    fusion_gradient = np.zeros_like(fusion)
+    fusion_gradient, sensor_values = np.zeros_like(fusion), []
     if is_fused:
         gradient = _project_gradient(gradient, fused, fused_factors)
         slopes = _multiply_rows(embeddings, gradient)
@@ -153,8 +154,17 @@ def compute_loss(outputs: FloatArray, is_present: Mask, fusion: FloatArray, task
         for index, has_reading in enumerate(is_present):
             sensor_value, sensor_gradient = _compute_task_losses(embeddings[index], has_reading, tasks)
             value += sensor_value
+            sensor_values.append(sensor_value)
             gradient[index] += sensor_gradient
-    return Loss(value, _project_gradient(gradient, embeddings, output_factors), fusion_gradient)
+    return Loss(value, _project_gradient(gradient, embeddings, output_factors), fusion_gradient, sensor_values)
+
+
+def compute_regression_gradient(outputs: FloatArray, targets: FloatArray) -> FloatArray:
+    """Return the gradient, for one encoder's `outputs`, of the leave-one-out error of a ridge map onto `targets`."""
+    embeddings, factors = normalize_vectors(outputs)
+    problem = TaskTargets(targets[None], np.ones((1, 1, 1), np.float32))
+    _, gradient = _compute_task_losses(embeddings, np.ones(len(outputs), np.bool_), [problem])
+    return _project_gradient(gradient, embeddings, factors)
 
 
 def _compute_task_losses(
@@ -179,12 +189,12 @@ def _invert_gram(grams: FloatArray, ridge: float) -> FloatArray:
     return np.asarray(np.linalg.inv(grams + ridge * np.eye(grams.shape[-1], dtype=grams.dtype)))
 
 
-def _normalize_vectors(values: FloatArray) -> tuple[FloatArray, FloatArray]:
+def normalize_vectors(values: FloatArray) -> tuple[FloatArray, FloatArray]:
     """Return the unit vectors, and the factors that make them."""
     factors = 1 / np.sqrt(_multiply_rows(values, values) + MIN_NORM**2)
     return values * factors, factors
 
 
 def _project_gradient(gradient: FloatArray, units: FloatArray, factors: FloatArray) -> FloatArray:
-    """Return the gradient for the argument of `_normalize_vectors`, from that for its `units`."""
+    """Return the gradient for the argument of `normalize_vectors`, from that for its `units`."""
     return np.asarray((gradient - units * _multiply_rows(gradient, units)) * factors)

@@ -73,7 +73,7 @@ class SensorRows:
         self._is_cached = self._prototype.split is not None or (
             sensor in config.adapters and 0 < adapted_size <= reading_size
         )
-        self.is_fine_tuned = self._prototype.is_fine_tuned
+        self.is_fine_tuned, self.is_convolutional = self._prototype.is_fine_tuned, self._prototype.is_convolutional
         # Pretrained layers know clean images, and an encoder that takes raw readings may need their exact values.
         is_new = self._prototype.split is None and not self.is_fine_tuned
         scaling = self._prototype.manifest.scaling
@@ -165,6 +165,7 @@ class Batch(NamedTuple):
     sensor_indices: list[int]
     is_present: Tensor
     targets: Sequence[TaskTargets]
+    has_all_tasks: bool = True  # Whether the node has every task of its fleet.
 
 
 @dataclass(frozen=True)
@@ -273,7 +274,8 @@ class TrainingSet:
             for (sensor, rows), has_sensor in zip(self.sensors.items(), is_present.T, strict=True)
             if has_sensor.any()
         }
-        return Batch(sensors, sensor_indices, torch.from_numpy(is_present[:, sensor_indices]), targets)
+        has_all_tasks = set(self.config.tasks).issuperset(self.config.fleet.tasks)
+        return Batch(sensors, sensor_indices, torch.from_numpy(is_present[:, sensor_indices]), targets, has_all_tasks)
 
 
 def get_row_cost(config: NodeConfig, sensor: str, length: float) -> Cost:

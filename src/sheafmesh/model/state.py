@@ -142,6 +142,7 @@ class TrainingPlan:
     step_count: int = STEPS.step_count
     has_outer_optimizer: bool = False
     is_frozen: bool = False
+    is_converged: bool = False  # Then only new samples or encoders cause steps. Without any, the deltas are 0.
     evidence: Mapping[str, LogEvidence] = field(default_factory=dict)
     positions: Mapping[str, LogPosition] = field(default_factory=dict)
     retired_logs: Mapping[str, RetiredLog] = field(default_factory=dict)

@@ -65,6 +65,7 @@ class Trainer:
         self._head_rows: dict[str, RowIndices] = {}
         self._loaded_samples: SampleBatch | None = None
         self._input_states: dict[str, FloatArray] = {}
+        self._stepped_sensors: list[str] = []  # Those of the latest updates.
         self._novelty = 0.0  # Since the latest updates.
         self._last_fit: FittedHeads | None = None
         self._unfitted_fusion: FloatArray | None = None  # After the steps of the rounds that kept `_last_fit`.
@@ -99,6 +100,7 @@ class Trainer:
         self._scheduler.start_job()
         label_count = min((item.learned for item in plan.evidence.values()), default=0)
         movement = 1.0 if has_new_withdrawals(private, buffer) else measure_movement(private, encoders, label_count)
+        is_idle = plan.is_converged and buffer.samples is self._loaded_samples and movement < 1
         fitted_private = self._load_samples(private) | {WITHDRAWALS_KEY: _encode_withdrawals(buffer)}
         current_rows = remove_outdated_labels(self._sensors, buffer.get_rows())
         corrected, indices = self._head_trainer.start_round(current_rows, neighbor_reports, private, movement)
@@ -110,7 +112,7 @@ class Trainer:
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
         if self._unfitted_fusion is not None and self._last_fit and private is self._last_fit.private:
             fusion = self._unfitted_fusion
-        if not plan.is_frozen:
+        if not (plan.is_frozen or is_idle):
             step_count = (
                 scale_step_count(plan.step_count, len(indices)) if plan.has_outer_optimizer else plan.step_count
             )
@@ -159,6 +161,9 @@ class Trainer:
             self._last_fit, self._unfitted_fusion = FittedHeads(private, fitted, rows.samples, recorder), None
         novelty = self._novelty + fitted.novelty
         self._novelty = 0.0 if deltas else novelty
+        if is_idle:  # The logs' surveys still need the labels.
+            deltas = {sensor: np.zeros(len(encoders[sensor]), np.float32) for sensor in self._stepped_sensors}
+        self._stepped_sensors = list(deltas) or self._stepped_sensors
         updates = {
             sensor: EncoderUpdate(
                 delta,

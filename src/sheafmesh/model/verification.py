@@ -62,6 +62,8 @@ class UpdateVerifier:
         if not np.linalg.norm(delta) <= _NORM_TOLERANCE * max_norm:
             self._remaining_skip_counts[sensor] = 0
             return replace(update, verdict=UpdateVerdict.FAULTY)
+        if not delta.any():
+            return update
         if self._remaining_skip_counts[sensor]:
             self._remaining_skip_counts[sensor] -= 1
             return update

@@ -47,6 +47,10 @@ class FreshnessTracker:
         if isinstance(self._record.freshness, int):
             self._record = self._record._replace(freshness=PARAMETERS.change_freshness * (self._record.freshness > 0))
 
+    @property
+    def is_fresh(self) -> bool:
+        return self._record.freshness > 0
+
     def record_update(self, update: EncoderUpdate, has_lost_fork: bool = False, is_new: bool = False) -> float:
         """Return the freshness after `update`, from 0 to 1. With `is_new`, the log has learned none of the labels."""
         label_state = update.label_count, update.sample_fingerprint, update.withdrawn_count

@@ -118,7 +118,7 @@ def build_entry_factor(
         else:
             sides = part if subspace is None else _remove_core(part[0], part[1], subspace)
             pieces += [_flatten_spectrum(side, size_factor * plan.step_size) for side in sides]
-    capacity = _compute_entry_capacity(codec, basis) ** (1 + _PRETRAINED_CAPACITY_EXPONENT * pretrained_fraction)
+    capacity = compute_entry_capacity(codec, basis) ** (1 + _PRETRAINED_CAPACITY_EXPONENT * pretrained_fraction)
     tag = bisect_left(_WEIGHT_DECAYS, min(capacity * plan.weight_decay, _MAX_WEIGHT_DECAY))
     return codec.encode_step(join_arrays(pieces), basis, tag)
 
@@ -158,7 +158,7 @@ def apply_entry(
     weights += step
     weights += np.multiply(momentum, np.float32(_MOMENTUM), out=step)
     served_weights = np.subtract(weights, replica.served_weights, out=step)
-    plan = compute_step_plan(progress, entry_capacity=_compute_entry_capacity(codec, basis))
+    plan = compute_step_plan(progress, entry_capacity=compute_entry_capacity(codec, basis))
     served_weights *= np.float32(plan.averaging_rate)
     served_weights += replica.served_weights
     return Replica(weights, momentum, served_weights, anchor)
@@ -189,7 +189,8 @@ def _decay_weights(
     return weights
 
 
-def _compute_entry_capacity(codec: FactorCodec, basis: Basis) -> float:
+def compute_entry_capacity(codec: FactorCodec, basis: Basis) -> float:
+    """Return 1, or less if a factor on `basis` is small for the encoder."""
     return math.sqrt(min(1.0, basis.shape.value_count / codec.parameter_count / _FULL_DECAY_VALUE_SHARE))
 
 

@@ -47,6 +47,8 @@ class PlanParameters:
     small_fleet_label_count: int = 1000
     small_fleet_weight: int = 56
     fresh_averaging_rate: float = 0.4  # At a freshness of 1.
+    # Without fresh labels, training ends below this rate. A large fleet reaches it after 512 steps.
+    converged_averaging_rate: float = 1 / 128
 
 
 PARAMETERS = PlanParameters()
@@ -85,6 +87,12 @@ def compute_step_plan(progress: Progress, lag: float = 0.0, weight: int = 0, ent
         averaging_rate=_compute_averaging_rate(progress, entry_capacity),
         local_step_count=round(STEPS.step_count * scheduled_rate),
     )
+
+
+def is_converged(progress: Progress, entry_capacity: float) -> bool:
+    """Return whether no label is fresh, and further steps would hardly move the served weights."""
+    min_rate = PARAMETERS.converged_averaging_rate * entry_capacity
+    return not progress.freshness and _compute_averaging_rate(progress, entry_capacity) < min_rate
 
 
 def limit_freshness(progress: Progress, lag: float) -> Progress:

@@ -28,7 +28,8 @@ from sheafmesh.sync.log.route import is_beyond_horizon
 from sheafmesh.sync.log.state import FloodPosition
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Accumulator, Part
-from sheafmesh.sync.outer import weigh_update
+from sheafmesh.sync.outer import compute_entry_capacity, weigh_update
+from sheafmesh.sync.plan import is_converged
 from sheafmesh.sync.privacy import compute_update_budget, discount_weight
 
 
@@ -60,6 +61,7 @@ class Contributor:
         self._contributions = ContributionHistory(sensor, context.records, stored_tip, self._ledger.account.exposure)
         self.deletion_tracker = DeletionTracker(sensor, context.config.id, context.records, store.order.deletions)
         self._freshness = FreshnessTracker(sensor, context.records)
+        self._entry_capacity, self._is_spent = 0.0, False  # As of the latest survey.
         self._masking = MaskedWeightCounter(sensor, context.records, stored_tip)
         self.private_log_key = get_private_log_key(sensor)
         self.is_log_private = self._is_private_record_stored = self.private_log_key in context.records
@@ -82,6 +84,8 @@ class Contributor:
             if not self._ledger.account.exposure:
                 self._contributions.clear_contributions()
         snr = self.compute_snr(update, chain.tip)
+        self._entry_capacity = compute_entry_capacity(self._store.codec, self._store.get_basis(chain.tip))
+        self._is_spent = not snr
         # A wiped holder's labels may be those that the log has lost, so only unlearned ones count.
         masked_weight = self._masking.record_update(update.label_count, chain.tip, is_at_head) * update.is_unlearned
         is_masked = chain.tip.fields.progress.is_restart_weight(masked_weight)
@@ -96,6 +100,12 @@ class Contributor:
             spent_weight=0 if snr else int(sqrt(fraction * update.label_count)),
         )
         return self.deletion_tracker.record_update(update, summary, chain.tip.fields, has_lost_fork, int(time))
+
+    def is_idle(self, tip: Entry) -> bool:
+        """Return whether the log at `tip` has no use for this holder's steps. Any thread may call it."""
+        if self._freshness.is_fresh or not self._entry_capacity:
+            return False
+        return is_converged(tip.fields.progress, self._entry_capacity) or (self._is_spent and not tip.fields.weight)
 
     def take_records(self) -> dict[str, bytes | None]:
         """Return the changed records. The account's exists only if the node has ever had a peer."""
@@ -119,6 +129,8 @@ class Contributor:
 
     def add_update(self, base: Entry, update: EncoderUpdate | None, position: FloodPosition) -> None:
         """Contribute the update that was trained from `base`, an entry on the chain of `position.head`."""
+        if update is not None and (self.is_idle(base) or not update.delta.any()):
+            update = None
         if base is GENESIS:
             self._initial_update = update
         elif not self.has_contributed(base):

@@ -154,6 +154,7 @@ class LogEngine:
             weights,
             step_count,
             has_outer_optimizer=True,
+            is_converged=all(self._holders[sensor].is_idle(item) for sensor, item in self._weights.items()),
             evidence=evidence,
             positions=positions,
             good_weights={name: self._holders[name].voter.load_good_weights(self._weights[name]) for name in evidence},

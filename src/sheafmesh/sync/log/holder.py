@@ -128,6 +128,10 @@ class Holder(Participant):
         """Return whether the round's `weights` leave the last round's branch. Runs on the worker thread."""
         return self._weights.has_lost_fork(weights)
 
+    def is_idle(self, weights: Replay) -> bool:
+        """Return whether an update from `weights` would be discarded. Runs on the worker thread."""
+        return self._contributor.is_idle(weights.chain.tip)
+
     def is_relearning(self, weights: Replay) -> bool:
         """Return whether `weights` are retraining and lack this holder's labels. Runs on the worker thread."""
         return self._contributor.deletion_tracker.is_relearning(weights.chain.tip.fields)

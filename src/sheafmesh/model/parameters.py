@@ -69,7 +69,8 @@ class StepParameters:
     alignment_weight: float = 0.02
     # The heads' penalty over the variance of the unit embeddings, which counts as at least the minimum.
     relative_ridge: float = 0.8
-    min_embedding_variance: float = 0.001
+    # Embeddings that explain nothing yet shrink far below the minimum, so a larger one can stall their training.
+    min_embedding_variance: float = 0.0003
 
 
 @dataclass(frozen=True)

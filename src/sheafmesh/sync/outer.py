@@ -43,7 +43,6 @@ MAX_CONTRIBUTION_WEIGHT = 32
 # Clipping each element makes the fleet's running statistics a Huber estimate, which one node cannot move far.
 _MAX_DELTA_ELEMENT = 0.2
 
-_MAX_WEIGHT_DECAY = 0.125
 # Pretrained weights take small steps, so small entries restore even less of their decay (journal/learning-core.md).
 _PRETRAINED_CAPACITY_EXPONENT = 2
 # Below this many factor values per parameter, entries are too small to restore what the full decay would remove.
@@ -119,7 +118,7 @@ def build_entry_factor(
             sides = part if subspace is None else _remove_core(part[0], part[1], subspace)
             pieces += [_flatten_spectrum(side, size_factor * plan.step_size) for side in sides]
     capacity = compute_entry_capacity(codec, basis) ** (1 + _PRETRAINED_CAPACITY_EXPONENT * pretrained_fraction)
-    tag = bisect_left(_WEIGHT_DECAYS, min(capacity * plan.weight_decay, _MAX_WEIGHT_DECAY))
+    tag = bisect_left(_WEIGHT_DECAYS, min(capacity * plan.weight_decay, plan.max_weight_decay))
     return codec.encode_step(join_arrays(pieces), basis, tag)
 
 

@@ -9,6 +9,7 @@ journal/shared-encoder.md and journal/streams.md have the measurements.
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from sheafmesh.model.parameters import STEPS
@@ -38,6 +39,10 @@ class PlanParameters:
     step_weight_exponent: float = 0.12
     decay_weight_exponent: float = 0.35
     max_weight_ratio: float = 8.0
+    # The decay removes the random initial weights. Its limit rises over this range with the weight of the stored
+    # labels, since a few labels cannot replace them.
+    max_weight_decay_range: tuple[float, float] = (0.125, 0.2)
+    max_decay_weight_range: tuple[int, int] = (8, 32)
 
     # The served average spans the step count over a number in this range, which grows with the fleet's weight.
     averaging_count_range: tuple[float, float] = (2.2, 4.0)
@@ -62,6 +67,7 @@ class StepPlan(NamedTuple):
     step_size: float
     vector_rate: float
     weight_decay: float
+    max_weight_decay: float
     averaging_rate: float
     local_step_count: int
 
@@ -84,6 +90,9 @@ def compute_step_plan(progress: Progress, lag: float = 0.0, weight: int = 0, ent
         step_size=progress.training_fraction * rate * PARAMETERS.step_size * fleet_factor,
         vector_rate=progress.training_fraction * min(1.0, weight_fraction),
         weight_decay=rate * PARAMETERS.weight_decay / fleet_size**PARAMETERS.decay_weight_exponent,
+        max_weight_decay=float(
+            np.interp(progress.last_stored_weight, PARAMETERS.max_decay_weight_range, PARAMETERS.max_weight_decay_range)
+        ),
         averaging_rate=_compute_averaging_rate(progress, entry_capacity),
         local_step_count=round(STEPS.step_count * scheduled_rate),
     )

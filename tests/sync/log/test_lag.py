@@ -3,6 +3,7 @@ from math import inf
 import numpy as np
 import pytest
 
+from sheafmesh.sync import plan
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
 from sheafmesh.sync.log.lag import LagMeter, compute_fleet_lag
 from sheafmesh.sync.log.messages import SubtreeStatistics
@@ -57,7 +58,8 @@ def test_fleet_lag_is_a_mean_over_all_holders_whose_peak_decays_to_zero():
     assert lags[-1] == 0
 
 
-def test_recurring_outages_shorten_the_steps_of_a_long_log():
+def test_recurring_outages_shorten_the_steps_of_a_long_log(monkeypatch):
+    monkeypatch.setattr(plan, "PARAMETERS", plan.PlanParameters(converged_averaging_rate=0))
     stable, flapping = (
         create_line(["camera", "radar", "camera"], sample_count=UNLIMITED_SAMPLE_COUNT) for _ in range(2)
     )

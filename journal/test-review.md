@@ -484,3 +484,4 @@ No second reader has checked these.
 | `test_restarted_node_answers_within_a_round_whatever_its_first_job_takes[1.5]`, an expected failure | It passes, also with 10 rounds. | The rest of `bug-jobs-outlast-short-rounds`, late commits and heals without enough CPU, is closed as a limit. So is `bug-relabelling-outlasts-disk`. |
 | `test_node_takes_a_new_boot_id_before_its_counter_ends` read the counters | It counts the datagrams of each boot id, with the same limit | A bare introduction has the time in that field, and needs no nonce. |
 | The `reconvergence` bound at a hub of 16 leaves: 84 rounds, and 67 in its test | 77, and 48 in `test_hub_whose_snapshots_cannot_fit_the_usual_bound_heals_within_twice_that` | **Still weaker than the 24 of 0.4.0,** which [the bytes rule out](bug-hub-heal-exceeds-bound.md#the-bound-of-a-hub). The test asserts that arithmetic. |
+| `test_recurring_outages_shorten_the_steps_of_a_long_log` | The same, with `converged_averaging_rate=0` | Both of its fleets would have converged, and not move at all, by round 100. |

@@ -34,6 +34,11 @@ class HeadProgress(NamedTuple):
         return self._replace(unexplained_fraction=float(private[PROGRESS_KEY][1])) if PROGRESS_KEY in private else self
 
 
+def compute_scheduled_rate(age_rounds: int) -> float:
+    """Return the rate for unchanged rows and encoders."""
+    return (AVERAGED_ROUND_COUNT / (AVERAGED_ROUND_COUNT + age_rounds)) ** 3
+
+
 def advance_progress(private: Mapping[str, FloatArray], new_row_ratio: float, movement: float) -> HeadProgress:
     """Return the progress of the round after that of `private`.
 
@@ -43,5 +48,5 @@ def advance_progress(private: Mapping[str, FloatArray], new_row_ratio: float, mo
     if PROGRESS_KEY not in private or not has_kernel_head(private) or new_row_ratio + movement >= 1:
         return HeadProgress()
     age_rounds, unexplained_fraction = int(private[PROGRESS_KEY][0]) + 1, float(private[PROGRESS_KEY][1])
-    rate = min((AVERAGED_ROUND_COUNT / (AVERAGED_ROUND_COUNT + age_rounds)) ** 3 + new_row_ratio + movement, 1)
+    rate = min(compute_scheduled_rate(age_rounds) + new_row_ratio + movement, 1)
     return HeadProgress(age_rounds, unexplained_fraction, rate, round(MAX_STEP_COUNT * rate) + (new_row_ratio > 0))

@@ -17,6 +17,7 @@ from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.head_trainer import HeadResult, HeadTrainer
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, has_kernel_head, list_kernel_sensors
+from sheafmesh.model.progress import compute_scheduled_rate
 from sheafmesh.model.recall_head import fit_recall_head
 from sheafmesh.model.reuse import REFIT_TOLERANCE, FittedHeads, RecordingCoupler
 from sheafmesh.model.rows import SensorRows, TrainingSet
@@ -204,7 +205,8 @@ class Trainer:
         last = self._last_fit
         if not (last and last.result.heads and private is last.private and self.buffer.samples is last.samples):
             return None
-        is_settled = not has_kernel_head(private) or self._head_trainer.progress.rate < REFIT_TOLERANCE
+        rate = compute_scheduled_rate(self._head_trainer.progress.age_rounds)
+        is_settled = not has_kernel_head(private) or rate < REFIT_TOLERANCE
         is_pull_same = bool(coupler) == bool(last.coupler) and not (last.coupler and last.coupler.has_pull_changed)
         if not (is_settled and is_pull_same) or self._head_trainer.needs_fit(last.result):
             return None

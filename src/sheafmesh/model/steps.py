@@ -23,6 +23,7 @@ from sheafmesh.model.failures import EncoderError, isolate_failures
 from sheafmesh.model.gradients import compute_gradients, run_training_pass
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.preconditioner import Preconditioner
+from sheafmesh.model.reservoir import RequestReservoir
 from sheafmesh.model.rows import Batch, SensorBatch, SensorRows, TrainingSet
 from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.types import FloatArray
@@ -43,11 +44,11 @@ class LocalOptimizer:
     `max_delta_norm` bounds the change of the parameters in any delta so far.
     """
 
-    def __init__(self, rng: np.random.Generator) -> None:
+    def __init__(self, rng: np.random.Generator, reservoir: RequestReservoir) -> None:
         self.fusion: FloatArray
         self.max_delta_norm = 0.0
         self._step_scales: Mapping[str, float] = {}
-        self._rng = rng
+        self._rng, self._reservoir = rng, reservoir
         self._lock = threading.Lock()
         self._samples: TrainingSet
         self._row_count = self._remaining_step_count = 0
@@ -97,7 +98,9 @@ class LocalOptimizer:
             for rows in samples.sensors.values()
         )
         try:
-            batch = self._load_batch(samples, indices)
+            if batch := self._load_batch(samples, indices):
+                labelled_count, batch = len(batch.is_present), self._reservoir.extend_batch(batch, self._rng)
+                flops *= len(batch.is_present) / labelled_count
             steps, fusion_gradient = self._compute_step(batch, weights, fusion) if batch else ({}, None)
         except USER_ERRORS as error:  # Encoders and tasks are the user's code.
             steps, fusion_gradient = {}, None
@@ -182,6 +185,7 @@ class LocalOptimizer:
     ) -> None:
         """Exclude the rows on which an encoder fails. If there are none, the fault is in a task or its labels."""
         self._full_batch = None
+        self._reservoir.clear_rows()
         for sensor, rows in samples.sensors.items():
             if len(trainable := indices[rows.find_trainable_rows()[indices]]):
                 for _ in isolate_failures(partial(_verify_rows, rows, weights[sensor]), trainable, rows.add_failure):

@@ -19,6 +19,7 @@ from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, has_kernel_head, list_kernel_sensors
 from sheafmesh.model.progress import compute_scheduled_rate
 from sheafmesh.model.recall_head import fit_recall_head
+from sheafmesh.model.reservoir import RequestReservoir
 from sheafmesh.model.reuse import REFIT_TOLERANCE, FittedHeads, RecordingCoupler
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
@@ -56,7 +57,8 @@ class Trainer:
         self.buffer = buffer or SampleBuffer(config)
         self._head_trainer = HeadTrainer(config)
         self._rng = np.random.default_rng(seed)
-        self._optimizer = LocalOptimizer(self._rng)
+        self.reservoir = RequestReservoir(config)
+        self._optimizer = LocalOptimizer(self._rng, self.reservoir)
         self._verifier = UpdateVerifier(seed, scheduler)
         self._embeddings = EmbeddingCache(config)
         self._stepped = SteppedEmbeddings(config)
@@ -74,6 +76,8 @@ class Trainer:
     def add_samples(self, batch: SampleBatch) -> None:
         """Add samples for the following rounds."""
         self.buffer.add_samples(batch)
+        if batch.is_replacement:
+            self.reservoir.clear_rows()
 
     def count_scenes(self, task: str, rows: slice) -> float:
         """Return the number of distinct scenes in a slice of the rows on which this round fits the task's head."""

@@ -20,6 +20,7 @@ Invariants:
 """
 
 import logging
+from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -42,6 +43,7 @@ from sheafmesh.mesh.refusals import RefusalError, RefusalLog
 from sheafmesh.mesh.transfer import TRANSFER
 from sheafmesh.mesh.transport import Transport
 from sheafmesh.mesh.wire import FrameHandler, FrameType
+from sheafmesh.model.reservoir import MAX_GENERATION_ROW_COUNT, list_reservoir_sensors
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import compute_mean_margin, compute_mean_score
@@ -73,7 +75,7 @@ from sheafmesh.node.status import LinkStatus, ManifestStatus, NodeStatus, Served
 from sheafmesh.node.stored_logs import StoredLogs
 from sheafmesh.node.summary import summarize_status
 from sheafmesh.sheaf.records import SHEAF_RECORD
-from sheafmesh.storage.types import Checkpoint, Commit, FloatArray, SampleBatch
+from sheafmesh.storage.types import Checkpoint, Commit, FloatArray, Readings, SampleBatch
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.exposure import merge_exposure_records
 from sheafmesh.sync.log.engine import LogEngine
@@ -201,6 +203,8 @@ class Node:
 
         self._phase = _Phase.IDLE
         self._new_samples: list[SampleBatch] = []
+        self.reservoir_sensors = list_reservoir_sensors(config)
+        self._request_rows: deque[Mapping[str, Readings]] = deque(maxlen=MAX_GENERATION_ROW_COUNT)
         self._pending_sample_bytes = 0
         self._has_new_labels = False
         self._sample_count = self._fitted_sample_count = 0
@@ -251,6 +255,14 @@ class Node:
         self._pending_sample_bytes = 0 if batch.is_replacement else self._pending_sample_bytes + batch.count_bytes()
         self._has_new_labels |= self.served is None and bool(find_trainable_rows(self._config, batch).any())
         self._sample_count = self._sample_count + len(batch) if stored_count is None else stored_count
+        if batch.is_replacement:
+            self._request_rows.clear()
+
+    def add_request_readings(self, inputs: Mapping[str, Readings]) -> None:
+        """Offer the rows of prediction requests to the next round, if they have all `reservoir_sensors`."""
+        if (sensors := self.reservoir_sensors) and inputs.keys() >= set(sensors):
+            for row in range(len(inputs[sensors[0]])):
+                self._request_rows.append({sensor: inputs[sensor][row : row + 1].copy() for sensor in sensors})
 
     def count_pending_sample_bytes(self) -> int:
         """Return the memory of the added samples that wait for the next round."""
@@ -387,7 +399,9 @@ class Node:
             self._stored_logs.prepare_snapshots(self._snapshots.list_pending_log_ids()),
             self._are_logs_in_sync(now),
             self.served.model if self.served else None,
+            list(self._request_rows),
         )
+        self._request_rows.clear()
         return partial(self._learner.run_round, job)
 
     def finish_job(self, result: JobResult, now: float) -> None:

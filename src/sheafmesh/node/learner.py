@@ -23,7 +23,7 @@ from sheafmesh.node.slots import is_distant
 from sheafmesh.node.snapshot_search import LogSnapshot
 from sheafmesh.sheaf.coupling import Sheaf
 from sheafmesh.sheaf.records import SHEAF_RECORD
-from sheafmesh.storage.types import FloatArray, SampleBatch
+from sheafmesh.storage.types import FloatArray, Readings, SampleBatch
 
 SHEAF_BUDGET_SHARE = 0.14
 
@@ -43,6 +43,7 @@ class JobInput:
     create_snapshots: Callable[[], Mapping[int, LogSnapshot | None]] = dict
     is_in_sync: bool = False
     served_model: ModelState | None = None
+    request_rows: Sequence[Mapping[str, Readings]] = ()
 
 
 @dataclass(frozen=True)
@@ -93,6 +94,7 @@ class Learner:
         """Train for one round."""
         for batch in job.new_samples:
             self._trainer.add_samples(batch)
+        self._trainer.reservoir.add_rows(job.request_rows)
         live_scores = self._live_scorer.score_round(job.round, self._trainer.buffer.get_rows(), job.served_model)
         encoders = job.get_encoders()
         plan = job.get_training_plan()

@@ -49,7 +49,8 @@ class RecordedSamples(SampleSource):
         return self._select_columns(index, self._get_recording(index).train).select_rows(rows)
 
     def _render_stream(self, stream: str, index: int, round_number: int, count: int) -> SampleBatch:
-        samples = self._select_columns(index, self._get_recording(index).test)
+        recording = self._get_recording(index)  # A node may train on requests, so they are never test rows.
+        samples = self._select_columns(index, recording.train if stream == "requests" else recording.test)
         rng = derive_rng(self._scenario.seed, stream, index, round_number)
         return samples.select_rows(rng.integers(len(samples), size=count))
 

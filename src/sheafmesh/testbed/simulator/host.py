@@ -15,6 +15,7 @@ from typing import Protocol
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.mesh.blobs import MemoryBlobStore
 from sheafmesh.mesh.revocation import Revocation
+from sheafmesh.model.reservoir import MAX_ROW_RATE_HZ
 from sheafmesh.node.core import JobResult, Node
 from sheafmesh.node.slot_backup import decode_backup
 from sheafmesh.node.status import NodeStatus
@@ -216,6 +217,14 @@ class Host:
         """Offer the samples that have arrived and that this disk has not acknowledged."""
         if not self.is_paused:
             self._run_step(self._ingest_samples)
+
+    def supply_requests(self, round_number: int) -> None:
+        """Offer the readings of the round's requests, if the node trains on requests."""
+        if self.node and self.node.reservoir_sensors and not self.is_paused:
+            rate_hz = min(self._deployment.plan.get_request_rate_hz(self.index, round_number), MAX_ROW_RATE_HZ)
+            if row_count := round(rate_hz * self.config.fleet.round_seconds):
+                inputs = self._deployment.samples.render_request_inputs(self.index, round_number, row_count)
+                self.node.add_request_readings(inputs)
 
     def store_samples(self, numbers: range, batch: SampleBatch) -> None:
         """Store samples besides the scenario's, also while the host is down."""

@@ -147,6 +147,7 @@ class Simulation:
         self.observer.observe_round(round_number, list(self.hosts.values()))
         for host in self.hosts.values():
             host.supply_samples()
+            host.supply_requests(round_number)
 
     def _take_sequence(self, source: int) -> int:
         self._sequences[source] += 1

@@ -75,9 +75,27 @@ Drawing `faulty_compute` with a probability changed the schedules of seeds that 
 With the checks off, `district` has the same scores at rounds 7 and 8 (seed 201). At 5a19e9b5 it reached its target in 13, 12 and 12 rounds (seeds 201 to 203),
 against 12, 11 and 11 under 0.4.0. The cause of that round is not known.
 
+## The search on fresh seeds
+
+The seeds count up from 900000. None of these commits has the new routes for sums.
+
+| commit | seeds | failures |
+| --- | --- | --- |
+| 474133de | 102 | none |
+| af504a8f, and 11 seeds on a draft of it | 71 | none |
+| a draft of 1e77debe | 67 | 900236: [a joining node never answered](bug-one-way-link-blocks-joining-node.md) |
+| 19f25ab0 | 43 | 900279: a false `double_count`, since the checker did not reassemble fragments |
+
+Both failures are fixed. A seed takes about 35 core-seconds. In a profile of two seeds, training took 46%, the scores of every round 30%, and the
+requests 12%. The only clear waste is that a score and a request each build the model's modules, for at most 8%. Tuning the garbage collector and the allocator gained nothing.
+
 ## Open
 
-- Each `district` case has one seed. A faulty rooftop costs 0.8 to 0.9 points, so other seeds may exceed 1.
+- **A faulty rooftop can cost over 1 point:** 1.26 on seed 312, and two faulty sequencers 1.32 and 1.14 (19f25ab0). A quarantine for wrong sums or steps also withholds
+  the node's updates, even if those are right. Letting a node with only wrong steps contribute is untried. With only wrong updates (factor 30), that rooftop cost 0.53.
+- **Real processes have no valid figure on fresh seeds.** Seed 314 lost 1.7 points with 5% faulty and 2.2 with a rooftop (06cce190). But the three districts shared six cores with other
+  runs, and the fault-free one scored only 68, with 106 violations of `availability`. Overload is the likely cause, and is not confirmed. An earlier run of seed 201 lost 0.56.
+- **Fault seed 90517, which a test names, fails `reconvergence`:** 0.074 at the bound after a one-way link. It passes at cda00780 and fails at 21a45b8f. The cause is unknown.
 - The four alert rules have not run in Prometheus.
 
 A holder verifies its update on the steps' thread, and skips the passes while a step is in progress. So an encoder whose steps always outlast the round gets only the check of its norm.

@@ -14,6 +14,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import psutil
 import tomli_w
 
 from audit.clients import Target, create_target, load_configuration, record_fleet, register_batch, send_request
@@ -166,22 +167,30 @@ class Fleet:
             signal_name = None if had_exited[node_id] else stop_signal.name
             self.recorder.write_record("exit", node=node_id, signal=signal_name, exit_status=process.wait())
 
+    def _list_processes(self, node_id: str) -> list[psutil.Process]:
+        """Return the node's supervisor, server and trainer."""
+        return [supervisor := psutil.Process(self.processes[node_id].pid), *supervisor.children()]
+
     def pause_nodes(self, *node_ids: str) -> None:
         for node_id in node_ids:
             self.record_event(node_id, "pause")
-            self.processes[node_id].send_signal(signal.SIGSTOP)
+            for process in self._list_processes(node_id):
+                process.suspend()
 
     def resume_nodes(self, *node_ids: str) -> None:
         for node_id in node_ids:
-            self.processes[node_id].send_signal(signal.SIGCONT)
+            for process in self._list_processes(node_id):
+                process.resume()
             self.record_event(node_id, "resume")
 
     def fill_disk(self, node_id: str) -> None:
         self.record_event(node_id, "fill_disk")
-        resource.prlimit(self.processes[node_id].pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        for process in self._list_processes(node_id):
+            process.rlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
 
     def free_disk(self, node_id: str) -> None:
-        resource.prlimit(self.processes[node_id].pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+        for process in self._list_processes(node_id):
+            process.rlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
         self.record_event(node_id, "free_disk")
 
     def copy_node(self, node_id: str, copy_name: str) -> Path:

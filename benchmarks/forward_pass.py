@@ -8,7 +8,6 @@ needs the packages onnxruntime and onnxscript. The roofline reads each byte of t
 
 import argparse
 import time
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 
@@ -16,10 +15,13 @@ import numpy as np
 import torch
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition, NodeConfig
-from sheafmesh.model.acceleration import CALLS_BEFORE_RECORDING
+from sheafmesh.executor.program import Signature, describe_inputs
+from sheafmesh.model.compiler import ModelCompiler
 from sheafmesh.model.encoders import create_initial_weights
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.trainer import Trainer
+from sheafmesh.runtime.daemon.publisher import create_model_file
+from sheafmesh.runtime.server.publication import BATCH_CAPACITY, LoadedModel, get_general_signature
 from sheafmesh.testbed import scenes
 
 SENSORS = ("camera", "lidar", "radar", "position")
@@ -88,24 +90,28 @@ def main():
     options = parser.parse_args()
     torch.set_num_threads(1)
     print(
-        "| model | rows | roofline, us | module, warm / cold us | program | recording, new model: ms | ONNX Runtime |"
+        "| model | rows | roofline, us | module, warm / cold us | program | general "
+        "| recording, new model: ms | ONNX Runtime |"
     )
     for name in options.models:
         config, model, readings = train_model(name, options.sample_count)
         byte_count = sum(array.nbytes for array in [*model.encoders.values(), *model.private.values()])
         for row_count in options.row_counts:
             inputs = {sensor: rows[:row_count] for sensor, rows in readings.items()}
-            with ThreadPoolExecutor(1) as executor:
-                plain, accelerated = Predictor(config), Predictor(config, executor)
-                for _ in range(CALLS_BEFORE_RECORDING):
-                    accelerated.predict(model, "beam", inputs)
+            plain, compiler = Predictor(config), ModelCompiler(Predictor(config))
+            general = get_general_signature(config)
+            signature = Signature(describe_inputs(inputs), True, 1 if row_count == 1 else BATCH_CAPACITY)
+            durations = []
+            for _ in range(6):
                 start_time = time.perf_counter()
-            recorded_time = time.perf_counter()
-            for _ in range(10):
-                accelerated.predict(model := replace(model), "beam", inputs)
-            setup_ms = f"{1e3 * (recorded_time - start_time):.0f}, {1e2 * (time.perf_counter() - recorded_time):.0f}"
+                with create_model_file(compiler, model := replace(model), [signature, general], inputs, {}) as file:
+                    loaded = LoadedModel(None, file.fileno())
+                durations.append(1e3 * (time.perf_counter() - start_time))
+            setup_ms = f"{durations[0]:.0f}, {np.median(durations[1:]):.0f}"
             cells = [name, row_count, round(byte_count / options.bandwidth_gb_s / 1e3)]
-            cells += [measure_call(partial(item.predict, model, "beam", inputs)) for item in (plain, accelerated)]
+            cells.append(measure_call(partial(plain.predict, model, "beam", inputs)))
+            for program in (loaded.get_program("beam", item) for item in (signature, general)):
+                cells.append(program and measure_call(partial(program.run_steps, inputs)))
             onnx = measure_onnx(plain._get_module(model, inputs, ("beam",)), inputs) if options.onnx else ""
             print(f"| {' | '.join(map(str, cells))} | {setup_ms} | {onnx} |", flush=True)
 

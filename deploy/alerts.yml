@@ -3,7 +3,7 @@ groups:
   - name: sheafmesh
     rules:
       - alert: SheafmeshNodeDown
-        expr: up{job="sheafmesh"} == 0
+        expr: up{job="sheafmesh"} == 0 or sheafmesh_trainer_up == 0
         for: 3m
         labels: {severity: critical}
         annotations:

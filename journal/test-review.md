@@ -475,6 +475,11 @@ No second reader has checked these.
 
 | old test | new test | why |
 | --- | --- | --- |
+| `model/test_acceleration.py`; the batcher tests of `test_http_api.py` and `test_server.py` | `model/test_compiler.py`; `runtime/test_batching.py` | The trainer compiles programs ahead of requests. Tolerances and limits are unchanged, and `test_answer_paths.py` now also asserts which encoders get a program. |
+| `test_new_model_is_loaded_ahead_for_each_format_of_a_busy_node`, `test_rare_format_gets_no_program` | `test_signature_is_demanded_once_it_is_frequent_and_until_an_interval_has_no_pass` | The server reports its frequent formats, and repeats no request. |
+| `test_idle_timeout_spares_a_request_in_progress` on `PUT /v1/peers` | The same on `POST /v2/repository/index` | Its server has no trainer. |
+| `test_correction_erases_the_sketches_in_saved_models` waited for `is_ready` after a restart | It waits for the first commit | A restart within the stored round is ready at once, while the erasure resumes in the background. The status used to arrive later only by chance. |
+| The audit's pause and full disk, on one process id | The same on the node's three processes | A node has children. |
 | Four tests of supplied declarations in `migrations/test_declarations.py`; `test_upgrade_writes_the_declarations_that_a_new_fleet_lacks` | `model/test_required_declarations.py`; `test_new_fleet_is_refused_until_it_has_its_declarations`. Two cases of `test_answer_paths.py` declare their zero weights. | No probe chooses for a fleet of format 5. Each case is refused with its key. |
 | The reproduction `equal_rows_of_two_files_are_merged` | `test_daily_files_of_a_discrete_sensor_are_refused_whole_and_then_stored_whole` | Equal readings in a second file need `--equal-rows`. |
 | `test_relabelling_whose_erasure_fails_has_changed_nothing`, an expected failure | `test_relabelling_gets_202_until_its_erasure_succeeds` | A failed disk allows no rollback. The status now tells the two cases apart. |

@@ -11,7 +11,15 @@ from pathlib import Path
 
 import numpy as np
 
-from sheafmesh.config import FleetDefinition, NodeConfig, Peer, Settings, apply_overrides, format_toml
+from sheafmesh.config import (
+    EncoderDefinition,
+    FleetDefinition,
+    NodeConfig,
+    Peer,
+    Settings,
+    apply_overrides,
+    format_toml,
+)
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.keys import write_private_file
@@ -72,8 +80,20 @@ class NodeProcess:
         raise RuntimeError(f"node {self.config.id} exited with status {self.process.returncode}")
 
 
-def create_nodes(directory, options):
-    """Return the measured node and its two neighbours, and the request inputs."""
+def create_nodes(directory, options, sample_count=SAMPLE_COUNT, image_shape=None):
+    """Return the measured node and its two neighbours, and the request inputs.
+
+    With `image_shape`, the only sensor is a camera with the built-in CNN, whose images repeat the synthetic readings.
+    """
+    sensors, tasks = (("camera",), ("beam",)) if image_shape else (SENSORS, TASKS)
+
+    def render_samples(site, row_count):
+        samples = scenes.render_samples(site, sensors, tasks, row_count, rng)
+        if image_shape:
+            samples.inputs["camera"] = np.stack([np.resize(row, image_shape) for row in samples.inputs["camera"]])
+        return samples
+
+    encoders = scenes.build_encoder_definitions(options.parameter_count)
     authority = Authority.generate()
     fleet = FleetDefinition(
         name="latency",
@@ -82,7 +102,7 @@ def create_nodes(directory, options):
         round_seconds=options.round_seconds,
         budget_bytes=32_000 if options.parameter_count < 1_000_000 else 160_000,
         embedding_size=scenes.choose_embedding_size(options.parameter_count),
-        encoders=scenes.build_encoder_definitions(options.parameter_count),
+        encoders={"camera": EncoderDefinition(input_shape=image_shape)} if image_shape else encoders,
     )
     peers = [Peer(id=f"node-{index}", address=f"127.0.0.1:{find_free_port()}") for index in range(3)]
     rng = np.random.default_rng(options.seed)
@@ -95,16 +115,16 @@ def create_nodes(directory, options):
         config = NodeConfig(
             id=peer.id,
             fleet=fleet,
-            sensors=SENSORS,
-            tasks=TASKS,
+            sensors=sensors,
+            tasks=tasks,
             peers=tuple(other for other in peers if other != peer),
             listen_address=peer.address,
             http_address=peer.address,
             data_directory=str(directory / peer.id / "data"),
             settings=apply_overrides(Settings(), options.set),
         )
-        samples = scenes.render_samples(site, SENSORS, TASKS, SAMPLE_COUNT, rng)
+        samples = render_samples(site, sample_count)
         nodes.append(
             NodeProcess(config, authority.issue_identity(peer.id), samples, other_cores if nodes else node_cores)
         )
-    return nodes, scenes.render_samples(sites[0], SENSORS, (), INPUT_COUNT, rng).inputs
+    return nodes, render_samples(sites[0], INPUT_COUNT).inputs

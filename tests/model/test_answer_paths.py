@@ -1,8 +1,6 @@
 """A row gets one answer on every path, with any encoder, adapter and task."""
 
-import asyncio
 import dataclasses
-from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 
 import numpy as np
@@ -13,15 +11,14 @@ from msgspec.structs import replace
 from sheafmesh.config import AdapterDefinition, EncoderDefinition
 from sheafmesh.data import adapters
 from sheafmesh.model import encoders
-from sheafmesh.model.acceleration import CALLS_BEFORE_RECORDING
 from sheafmesh.model.export import export_model
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.runtime.evaluation import evaluate_model
-from sheafmesh.runtime.http.batching import PredictionBatcher
-from sheafmesh.runtime.http.tensors import InferenceRequest
 from sheafmesh.runtime.samples.arrays import convert_readings
+from sheafmesh.runtime.server.publication import get_general_signature
 from sheafmesh.tasks import get_tasks
 from tests.model import idioms
+from tests.model.compiled import Compilation, build_request, get_signature, submit_concurrently
 from tests.model.idioms import build_config, draw_samples
 from tests.model.support import create_encoders, create_trainer, remove_kernel_heads, run_rounds
 
@@ -86,6 +83,17 @@ ROW_MIXING_CONFIGS = {
     "encoder of version 2": build_config(idioms.RowMixing, version=2),
     "task": build_config(task=idioms.RowMixingTask),
 }
+NAMES_WITHOUT_PROGRAM = {
+    "InPlaceAccumulator",
+    "ComplexFilter",
+    "SparseAdjacency",
+    "WeightConstraints",
+    "squeezing task",
+    "tensor task",
+    "recurrent",
+    "TorchScriptBackbone",
+    "build_scripted_encoder",
+}
 TOLERANCE = 5e-4
 
 
@@ -98,16 +106,9 @@ def train_models(name):
 
 def predict_concurrently(config, model, readings):
     """Return the answers to one request for each row, all of which arrive in one iteration of the event loop."""
-
-    async def send_requests():
-        batcher, futures = PredictionBatcher(config), []
-        for row in readings:
-            futures.append(asyncio.get_running_loop().create_future())
-            request = InferenceRequest(None, "beam", "scores", {"sensor": row[None]}, 1, False, 0, 0, "")
-            batcher.submit_request(model, request, futures[-1].set_result)
-        return await asyncio.gather(*futures)
-
-    return np.concatenate(asyncio.run(send_requests()))
+    return np.concatenate(
+        submit_concurrently(config, model, [build_request({"sensor": row[None]}) for row in readings])
+    )
 
 
 def load_exported_model(config, model, directory):
@@ -119,17 +120,19 @@ def load_exported_model(config, model, directory):
 @pytest.mark.parametrize("name", CONFIGS)
 def test_encoder_trains_and_all_paths_give_the_same_answers(name, tmp_path):
     config, models = train_models(name)
-    samples = draw_samples(config, 3 * CALLS_BEFORE_RECORDING, seed=1)
+    samples = draw_samples(config, 30, seed=1)
     readings, original_readings = samples.inputs["sensor"], samples.inputs["sensor"].copy()
     assert np.linalg.norm(models[-1].encoders["sensor"] - models[0].encoders["sensor"]) > 0.1
 
-    with ThreadPoolExecutor(1) as executor:
-        predictor = Predictor(config, executor)
-        for model in models:
-            expected = Predictor(config).predict(model, "beam", samples.inputs)
-            for index, row in enumerate(readings):
-                actual = predictor.predict(model, "beam", {"sensor": row[None]})
-                np.testing.assert_allclose(actual[0], expected[index], atol=TOLERANCE, err_msg=f"request {index}")
+    compilation, signatures = Compilation(config), [get_signature({"sensor": readings[:1]})]
+    signatures += [get_general_signature(config)] * (name not in VARIABLE_LENGTH_NAMES)
+    for model in models:
+        expected = Predictor(config).predict(model, "beam", samples.inputs)
+        loaded = compilation.load_model(model, signatures)
+        programs = [loaded.get_program("beam", signature) for signature in signatures]
+        assert all(programs) == (name not in NAMES_WITHOUT_PROGRAM)
+        for program in filter(None, programs):
+            np.testing.assert_allclose(program.run_steps(samples.inputs)[0], expected, atol=TOLERANCE)
     answers = {
         "concurrent requests": predict_concurrently(config, model, readings),
         "float64": Predictor(config).predict(model, "beam", {"sensor": readings.astype(np.float64)}),

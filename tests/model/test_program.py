@@ -4,7 +4,8 @@ import torch
 from torch import nn
 from torch.nn import functional
 
-from sheafmesh.model.program import Program, WeightStore
+from sheafmesh.model.recording import WeightStore, record_pass
+from tests.model.compiled import run_recording
 
 ROW_SHAPE = (4, 6, 7)
 GENERATOR = torch.Generator().manual_seed(0)
@@ -41,13 +42,32 @@ FUNCTIONS = {
     "group normalisation": lambda x: (
         functional.group_norm(x + 9, 2, MATRIX[0, :4], MATRIX[1, :4]) + functional.group_norm(x, 1)
     ),
+    "layer normalisation": lambda x: functional.layer_norm(x, (7,), MATRIX[0], MATRIX[1]) + x.std(1, keepdim=True),
+    "batch normalisation": lambda x: functional.batch_norm(x, *MATRIX[:4, :4].abs() + 0.5),
+    "activations": lambda x: sum(
+        getattr(functional, name)(x)
+        for name in ("elu", "hardsigmoid", "hardswish", "leaky_relu", "relu6", "silu", "softplus", "normalize")
+    ),
+    "gates": lambda x: functional.glu(x, 1) + functional.gelu(x, approximate="tanh").log_softmax(-1)[:, :2],
+    "attention": lambda x: functional.scaled_dot_product_attention(x, x, x),
+    "pooling": lambda x: (
+        functional.avg_pool2d(x, 3, 2, 1)
+        + functional.max_pool2d(x, 3, 2, 1)
+        + functional.adaptive_avg_pool2d(x, (3, 4))
+        + functional.adaptive_max_pool2d(x, (3, 4))
+    ),
+    "convolution over one axis": lambda x: functional.conv1d(x[:, :, 0], FILTERS[..., 0], MATRIX[0, :4], 2, 1),
+    "columns": lambda x: x.index_copy(-1, (columns := torch.tensor([1, 2, 5])), -x.index_select(-1, columns)),
+    "maximum": lambda x: (
+        x.max(1).values + x.log().nan_to_num(-1).amin(1) + torch.ones_like(x).masked_fill(x > 0, 3)[:, 0]
+    ),
     "no kernel": lambda x: functional.max_pool2d(functional.gelu(x), 2).cumsum(1),
 }
 
 
 def record_program(function, row_count, tensors, store):
     examples = {"x": np.zeros((row_count, *ROW_SHAPE), np.float32)}
-    return Program(lambda inputs: [function(inputs["x"])], examples, tensors, store)
+    return record_pass(lambda inputs: [function(inputs["x"])], examples, tensors, store)
 
 
 @pytest.mark.parametrize("row_count", [1, 6])
@@ -57,7 +77,7 @@ def test_program_repeats_the_function_on_other_inputs(name, row_count):
     program = record_program(function, row_count, [], WeightStore([]))
 
     inputs = [rng.standard_normal((count, *ROW_SHAPE), np.float32) for count in (row_count, 1, row_count + 2)]
-    outputs = [program.run_steps({"x": values})[0] for values in inputs]
+    outputs = [run_recording(program, {"x": values}) for values in inputs]
 
     for values, actual in zip(inputs, outputs, strict=True):
         np.testing.assert_allclose(actual, function(torch.tensor(values)).numpy(), rtol=1e-5, atol=1e-5)
@@ -92,6 +112,6 @@ def test_programs_follow_the_weights_in_their_store_and_not_the_module():
         for tensor in tensors:
             tensor.copy_(draw_tensor(*tensor.shape))
         for program in programs:
-            np.testing.assert_allclose(program.run_steps({"x": values.numpy()})[0], expected.numpy(), atol=1e-5)
+            np.testing.assert_allclose(run_recording(program, {"x": values.numpy()}), expected.numpy(), atol=1e-5)
         store.load_tensors(tensors)
         expected = function(values)

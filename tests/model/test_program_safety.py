@@ -1,7 +1,5 @@
 """A program equals its function on every call, or else it is not used."""
 
-from concurrent.futures import ThreadPoolExecutor
-
 import numpy as np
 import pytest
 import torch
@@ -9,12 +7,11 @@ from msgspec.structs import replace
 from torch.nn import functional
 
 from sheafmesh.config import TaskDefinition
-from sheafmesh.model import kernels
-from sheafmesh.model.acceleration import CALLS_BEFORE_RECORDING
-from sheafmesh.model.predictor import Predictor
-from sheafmesh.model.program import WeightStore
+from sheafmesh.executor import kernels
+from sheafmesh.model.recording import WeightStore
 from sheafmesh.storage.types import SampleBatch
 from tests.model import idioms
+from tests.model.compiled import Compilation, run_recording
 from tests.model.support import train_model
 from tests.model.test_program import ROW_SHAPE, draw_tensor, record_program
 
@@ -73,21 +70,18 @@ def test_crops_and_strided_filters_follow_new_inputs_and_weights(function):
 
     store.load_tensors([new_weight])
 
-    np.testing.assert_allclose(program.run_steps({"x": values.numpy()})[0], function(values, new_weight), atol=1e-4)
+    np.testing.assert_allclose(run_recording(program, {"x": values.numpy()}), function(values, new_weight), atol=1e-4)
 
 
-def test_check_rejects_a_wrong_kernel_although_the_first_request_and_the_unit_hide_it(monkeypatch):
+def test_check_rejects_a_wrong_kernel_although_the_examples_and_the_unit_hide_it(monkeypatch):
     config = idioms.build_config()
     samples = idioms.draw_samples(config, 60)
     config = replace(config, fleet=replace(config.fleet, tasks={"beam": TaskDefinition(factory="regression")}))
     readings = samples.inputs["sensor"]
     model = train_model(config, SampleBatch(samples.inputs, {"beam": 1e-6 * readings[:, 0, :1]}), 1)
+    inputs = {"sensor": 0 * readings[:1]}
+    assert Compilation(config).get_program(model, "beam", inputs)
+
     monkeypatch.setitem(kernels.KERNEL_BUILDERS, "relu", kernels.KERNEL_BUILDERS["abs"])
 
-    with ThreadPoolExecutor(1) as executor:
-        predictor = Predictor(config, executor)
-        for _ in range(CALLS_BEFORE_RECORDING + 2):
-            predictor.predict(model, "beam", {"sensor": 0 * readings[:1]})
-        actual = predictor.predict(model, "beam", {"sensor": readings[:1]})
-
-    np.testing.assert_allclose(actual, Predictor(config).predict(model, "beam", {"sensor": readings[:1]}), rtol=1e-4)
+    assert Compilation(config).get_program(model, "beam", inputs) is None

@@ -14,8 +14,8 @@ from sheafmesh.config import InputError, Peer, parse_address
 from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.daemon.lifecycle import BACKGROUND_NICENESS
 from sheafmesh.runtime.daemon.process import run_node
-from sheafmesh.runtime.http.listener import MAX_CONNECTIONS
 from sheafmesh.runtime.keys import load_token, write_private_file
+from sheafmesh.runtime.server.listener import MAX_CONNECTIONS
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import SampleBatch
 from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config, wait_until

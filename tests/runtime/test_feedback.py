@@ -8,6 +8,7 @@ import tritonclient.http as triton
 
 from sheafmesh.runtime.client import NodeRequestError, SampleSelection, encode_inference_request
 from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER, RequestDecoder, encode_inference_response
+from sheafmesh.serving.advice import describe_tasks
 from tests.runtime.support import NodeProcess, build_config, wait_until
 from tests.support import CONFIG
 from tests.tasks.test_partial_sweeps import create_sweeps
@@ -166,7 +167,7 @@ def test_bad_parameter_is_named(node, options):
 
 
 def test_cached_header_serves_each_request_with_its_own_id():
-    decoder, readings = RequestDecoder(CONFIG), np.ones((1, 2), np.float32)
+    decoder, readings = RequestDecoder(CONFIG, describe_tasks(CONFIG)), np.ones((1, 2), np.float32)
     for request_id in ["a", "longer", None, 'quoted "', "", "\N{DEGREE SIGN}", "b", None]:
         body, headers = encode_inference_request({"position": readings}, request_id)
         request = decoder.decode_request("beam", body, headers[JSON_LENGTH_HEADER])

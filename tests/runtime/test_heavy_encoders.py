@@ -1,18 +1,15 @@
 """Real nodes whose encoder is slow or fails."""
 
-import asyncio
 import time
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
-import uvloop
 from msgspec.structs import replace
 from torch import nn
 
 from sheafmesh.model.encoders import build_mlp_encoder
-from sheafmesh.model.failures import EncoderError
-from sheafmesh.runtime.http.batching import PredictionBatcher
+from sheafmesh.runtime.errors import PredictionError
+from tests.model.compiled import build_request, submit_concurrently
 from tests.model.support import build_position_config, render_samples, train_model
 from tests.model.test_failures import BAD_VALUE, FragileEncoder
 from tests.runtime.support import NodeProcess, build_config, wait_until
@@ -61,17 +58,6 @@ def test_request_that_breaks_the_encoder_does_not_fail_its_batch(failure):
     model, readings = train_model(config, samples, 1), samples.inputs["position"][:3, None].copy()
     readings[1, 0, 0, 0] = BAD_VALUE
 
-    async def submit_requests():
-        batcher, results = PredictionBatcher(config), []
-        for rows in readings:
-            batcher.submit_request(
-                model,
-                SimpleNamespace(
-                    task="beam", inputs={"position": rows}, input_format="", row_count=1, is_complete=False
-                ),
-                results.append,
-            )
-        await asyncio.sleep(0)
-        return results
+    results = submit_concurrently(config, model, [build_request({"position": rows}) for rows in readings])
 
-    assert [isinstance(result, EncoderError) for result in uvloop.run(submit_requests())] == [False, True, False]
+    assert [isinstance(result, PredictionError) for result in results] == [False, True, False]

@@ -1,25 +1,18 @@
-import asyncio
 import gzip
 import json
 from concurrent.futures import ThreadPoolExecutor
-from unittest import mock
 
 import numpy as np
 import pytest
 import tritonclient.http as triton
-import uvloop
 from prometheus_client.parser import text_string_to_metric_families
 from tritonclient.utils import InferenceServerException, np_to_triton_dtype
 
-from sheafmesh.model.cost import Cost
-from sheafmesh.model.state import ModelState
 from sheafmesh.runtime.client import encode_inference_request, encode_samples
-from sheafmesh.runtime.http import batching
-from sheafmesh.runtime.http.tensors import InferenceRequest
 from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
 from sheafmesh.storage.types import SampleBatch
 from tests.runtime.support import NodeProcess, build_config, wait_until
-from tests.support import CONFIG, create_samples
+from tests.support import create_samples
 
 INFER_PATH = "/v2/models/beam/infer"
 RAW_HEADERS = {"Inference-Header-Content-Length": "0"}
@@ -149,40 +142,6 @@ def test_metrics_count_requests(node):
     wait_until(lambda: get_metrics()["sheafmesh_round"] > before["sheafmesh_round"])
 
 
-@pytest.mark.parametrize(
-    ("row_count", "row_flops", "limit"),
-    [
-        (1, 1e5, batching.MAX_PENDING_REQUESTS),
-        (2, batching.MAX_PENDING_FLOPS / 40, 20),
-        (64, 1e5, batching.MAX_PENDING_LARGE_REQUESTS),
-    ],
-)
-def test_requests_past_the_queue_limit_are_refused(node, row_count, row_flops, limit, monkeypatch):
-    from sheafmesh.node.checkpoint import restore_model
-    from sheafmesh.storage.reader import open_reader
-
-    with open_reader(node.config.data_directory) as reader:
-        model = restore_model(node.config, reader.load_checkpoint())
-    monkeypatch.setattr(batching.Predictor, "get_row_cost", lambda *_: Cost(row_flops, 1e3))
-    request = InferenceRequest(
-        None, "beam", "scores", {"position": np.ones((row_count, 2), np.float32)}, row_count, True, 0, 0, "position"
-    )
-
-    async def predict(batcher):
-        result = asyncio.Future()
-        batcher.check_capacity()
-        batcher.submit_request(model, request, result.set_result)
-        return await result
-
-    async def send_bursts():
-        batcher = batching.PredictionBatcher(CONFIG)
-        bursts = ([predict(batcher) for _ in range(limit + 5)] for _ in range(2))
-        return [await asyncio.gather(*burst, return_exceptions=True) for burst in bursts]
-
-    for results in asyncio.run(send_bursts()):
-        assert [type(result) for result in results] == [np.ndarray] * limit + [batching.OverloadError] * 5
-
-
 def test_a_server_with_an_untrained_model_is_not_ready_and_takes_raw_binary_requests(tmp_path):
     with NodeProcess(build_config(tmp_path, sensors=("position",))) as process:
         sample_ids, batch = create_samples(200)
@@ -205,40 +164,3 @@ def test_a_server_with_an_untrained_model_is_not_ready_and_takes_raw_binary_requ
 def test_a_raw_binary_request_is_ambiguous_with_two_sensors(node):
     status, body = node.send_request("POST", INFER_PATH, POSITIONS.tobytes(), RAW_HEADERS)
     assert status == 400 and b"radar, position" in body
-
-
-@pytest.mark.parametrize(("core_wait_rounds", "expected_pass_count"), [(0, 4), (10, 2)])
-def test_requests_wait_for_each_other_only_after_training_has_waited_for_a_core(core_wait_rounds, expected_pass_count):
-    request = InferenceRequest(
-        None, "beam", "scores", {"position": np.ones((1, 2), np.float32)}, 1, True, 0, 0, "position"
-    )
-    model, results = ModelState({}, {}), asyncio.Queue()
-
-    async def send_requests():
-        batcher = batching.PredictionBatcher(CONFIG, lambda: core_wait_rounds)
-        for _ in range(4):
-            batcher.submit_request(model, request, results.put_nowait)
-            await asyncio.sleep(0)
-        return [await results.get() for _ in range(4)]
-
-    with mock.patch.object(batching.Predictor, "predict", return_value=np.zeros((3, 4))) as predict:
-        assert [values.shape for values in uvloop.run(send_requests())] == [(1, 4)] * 4
-    assert predict.call_count == expected_pass_count
-
-
-@pytest.mark.parametrize(("request_count", "expected_pass_count"), [(9, 0), (10, 2)])
-def test_new_model_is_loaded_ahead_for_each_format_of_a_busy_node(request_count, expected_pass_count):
-    inputs, model = {"position": np.ones((1, 2), np.float32)}, ModelState({}, {})
-
-    async def count_loading_passes(predict):
-        batcher, results = batching.PredictionBatcher(CONFIG), asyncio.Queue()
-        for index in range(request_count):
-            request = InferenceRequest(None, CONFIG.tasks[index % 2], "", inputs, 1, True, 0, 0, "position")
-            batcher.submit_request(ModelState({}, {}), request, results.put_nowait)
-            await results.get()
-        for _ in range(2):  # The second model follows a round without requests.
-            batcher.load_model(model)
-        return sum(call.args[0] is model for call in predict.call_args_list)
-
-    with mock.patch.object(batching.Predictor, "predict", return_value=np.zeros((1, 4))) as predict:
-        assert uvloop.run(count_loading_passes(predict)) == expected_pass_count

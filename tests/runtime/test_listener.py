@@ -5,7 +5,7 @@ from contextlib import asynccontextmanager, closing
 
 import uvloop
 
-from sheafmesh.runtime.http.listener import ConnectionLimits, HttpListener, open_listening_socket
+from sheafmesh.runtime.server.listener import ConnectionLimits, HttpListener, open_listening_socket
 from tests.runtime.support import TIMEOUT_SECONDS, find_free_address
 
 

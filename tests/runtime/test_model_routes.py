@@ -135,7 +135,7 @@ def test_correction_erases_the_sketches_in_saved_models(node, state, is_deletion
         assert (target.delete_samples(selection) if is_deletion else target.relabel_samples(selection.ids, labels)) == 1
     if state == "killed_after_the_transaction":
         node.start_process()
-        node.wait_until_ready()
+        wait_until(lambda: node.client.get_status()["counters"].get("commits"))
 
     assert not list_kernel_keys()
     assert archive.list_models()[0].unix_time == entry["unix_time"]

@@ -13,12 +13,13 @@ from sheafmesh.runtime.client import encode_inference_request
 from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.runtime.http import tensors
 from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES, decode_samples, encode_samples
+from sheafmesh.serving.advice import describe_tasks
 from tests.support import CONFIG, create_samples
 
 FUZZ_SETTINGS = settings(
     derandomize=True, deadline=None, database=None, max_examples=int(os.environ.get("FUZZ_EXAMPLE_COUNT", "200"))
 )
-DECODER = tensors.RequestDecoder(CONFIG)
+DECODER = tensors.RequestDecoder(CONFIG, describe_tasks(CONFIG))
 POSITION = {"name": "position", "shape": [1, 2], "datatype": "FP32", "data": [1, 2]}
 JSON_VALUES = st.recursive(
     st.none()
@@ -91,7 +92,7 @@ def test_bad_tensor_is_named(changes, expected_message):
 
 
 def test_repeated_binary_header_is_parsed_once_and_its_values_are_checked_every_time(monkeypatch):
-    decoder = tensors.RequestDecoder(CONFIG)
+    decoder = tensors.RequestDecoder(CONFIG, describe_tasks(CONFIG))
 
     def decode_inputs(inputs):
         body, headers = encode_inference_request(inputs)

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.serving.advice import describe_tasks
 from sheafmesh.serving.beam_sets import CoverageTarget
 from sheafmesh.serving.feedback_state import FeedbackState
 from tests.support import CONFIG
@@ -14,12 +15,12 @@ from tests.support import CONFIG
 @pytest.mark.parametrize(("beam_count", "expected_threshold"), [(4, 0), (8, math.inf)])
 def test_calibration_continues_only_with_the_same_beam_count(beam_count, expected_threshold):
     state, first_beam = FeedbackState(), np.zeros(10, np.intp)
-    state.apply_config(CONFIG)
+    state.apply_tasks(describe_tasks(CONFIG))
     entries = [state.request_log.add_request(name, {"position": np.ones((10, 2))}, 0) for name in "ab"]
     for entry in entries:
         entry.predictions["beam"] = np.eye(4, dtype=np.float32)[first_beam]
     state.calibrate_beam_sets(entries[0], "beam", np.eye(4, dtype=np.float32)[first_beam], False)
-    state.apply_config(replace(CONFIG, beam_count=beam_count))
+    state.apply_tasks(describe_tasks(replace(CONFIG, beam_count=beam_count)))
     entry = state.request_log.get_request("b", 1)
     state.calibrate_beam_sets(entry, "beam", np.eye(beam_count, dtype=np.float32)[first_beam], False)
     assert state.calibrators["beam"].get_threshold(CoverageTarget(0.95, 0)) == expected_threshold

@@ -25,9 +25,7 @@ from sheafmesh.cli import (
     upgrade,
 )
 from sheafmesh.cli.exits import EXIT_BAD_INPUT, exit_with_error
-from sheafmesh.config import InputError
-
-_INPUT_ERRORS = (InputError, FileNotFoundError, FileExistsError, IsADirectoryError, NotADirectoryError, PermissionError)
+from sheafmesh.runtime.errors import INPUT_ERRORS
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False, rich_markup_mode=None)
 
@@ -72,7 +70,7 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.default_int_handler)
     try:
         app(prog_name="sheafmesh")
-    except _INPUT_ERRORS as error:
+    except INPUT_ERRORS as error:
         exit_with_error(error, EXIT_BAD_INPUT)
     except OSError as error:
         exit_with_error(error)

@@ -2,19 +2,35 @@
 
 import os
 import signal
+import sys
+from typing import Annotated
+
+import typer
 
 from sheafmesh.cli.parameters import ConfigArgument
 from sheafmesh.config import load_node_config
 from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
+# It saves the memory of two small processes, and gives a debugger or profiler one process to follow. It is off because
+# answers then stop with the trainer and share its GIL (journal/serving-process.md).
+SingleProcessOption = Annotated[
+    bool,
+    typer.Option("--single-process", envvar="SHEAFMESH_SINGLE_PROCESS", help="Serve from a thread of the trainer."),
+]
 
-def run_node_command(config_path: ConfigArgument) -> None:
+
+def run_node_command(config_path: ConfigArgument, is_single_process: SingleProcessOption = False) -> None:
     """Run one production node until SIGTERM or Ctrl-C."""
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Renewal hooks send it, but a certificate is reloaded without one.
     config = load_node_config(config_path)
     for name, value in SINGLE_THREAD_ENVIRONMENT.items():
         os.environ.setdefault(name, value)
 
-    from sheafmesh.runtime.daemon.process import run_node
+    if is_single_process:
+        from sheafmesh.runtime.daemon.process import run_node
 
-    run_node(config, config_path=config_path)
+        run_node(config, config_path=config_path)
+        return
+    from sheafmesh.runtime.daemon.supervisor import supervise_node
+
+    sys.exit(supervise_node(config, config_path))

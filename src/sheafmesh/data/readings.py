@@ -77,11 +77,26 @@ def find_usable_readings(readings: Readings, is_variable_length: bool = False) -
     return np.asarray((minimum.reduce(readings, axes) >= -limit) & (maximum.reduce(readings, axes) <= limit))
 
 
+def are_readings_complete(inputs: Mapping[str, Readings]) -> bool:
+    """Return True only if every reading is usable. A fast sufficient condition: padding with NaN also gives False."""
+    for readings in inputs.values():
+        values = readings if readings.dtype.char in "fd" else readings.astype(np.float32)
+        if not np.vdot(values, values) <= MAX_READING_MAGNITUDE**2:
+            return False
+    return True
+
+
 def find_usable_rows(config: NodeConfig, batch: SampleBatch, sensor: str) -> NDArray[np.bool_]:
     """Return whether each sample of `batch` has a usable reading of `sensor`."""
     if sensor not in batch.inputs:
         return np.zeros(len(batch), np.bool_)
     return find_usable_readings(batch.inputs[sensor], has_variable_length(config, sensor))
+
+
+def select_example_readings(batch: SampleBatch, row_count: int = 8) -> dict[str, Readings]:
+    """Return copies of the usable readings among the last `row_count` samples, for the sensors of fixed shape."""
+    recent = {sensor: rows[-row_count:] for sensor, rows in batch.inputs.items() if not is_ragged(rows)}
+    return {sensor: usable for sensor, rows in recent.items() if len(usable := rows[find_usable_readings(rows)])}
 
 
 def find_rows_with_readings(config: NodeConfig, inputs: Mapping[str, Readings]) -> NDArray[np.bool_]:

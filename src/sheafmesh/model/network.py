@@ -244,7 +244,8 @@ def _list_weights(member: Member, task: str, sensors: Collection[str]) -> list[t
 
 def _has_weight(member: Member, task: str, sensors: Collection[str]) -> bool:
     is_fitted = task in member.weights and task in member.model.private
-    return is_fitted and any(weight for _, weight in _list_weights(member, task, sensors))
+    patterns = _list_weights(member, task, sensors) if is_fitted else []
+    return any(weight or member.weights[task][ALL_SENSORS] for _, weight in patterns)
 
 
 def copy_encoder(config: NodeConfig, sensor: str, weights: FloatArray) -> nn.Module:

@@ -2,7 +2,6 @@
 
 import threading
 from collections.abc import Callable, Mapping
-from concurrent.futures import Executor
 from contextlib import suppress
 from functools import cached_property, lru_cache, partial
 from itertools import compress
@@ -12,12 +11,10 @@ import torch
 from torch import Tensor
 
 from sheafmesh.config import FleetDefinition, NodeConfig
-from sheafmesh.data.readings import find_usable_readings, has_variable_length, matches_readings
-from sheafmesh.model.acceleration import ProgramCache, are_readings_complete
+from sheafmesh.data.readings import are_readings_complete, find_usable_readings, has_variable_length, matches_readings
 from sheafmesh.model.cost import Cost, add_costs
 from sheafmesh.model.encoders import Encoder, get_encoder
 from sheafmesh.model.failures import EncoderError
-from sheafmesh.model.native import LIBRARY
 from sheafmesh.model.network import NodeModel
 from sheafmesh.model.rows import get_row_cost
 from sheafmesh.model.state import ModelState, RowIndices
@@ -43,12 +40,9 @@ class Predictor:
     The methods raise `ValueError` for bad inputs, and `EncoderError` if an encoder fails on usable readings.
     """
 
-    def __init__(self, config: NodeConfig, executor: Executor | None = None) -> None:
-        """With an `executor`, which records programs, `predict` is faster for one thread's many small calls."""
+    def __init__(self, config: NodeConfig) -> None:
         self._config = config
-        self._programs = ProgramCache(self._get_module, self.get_row_cost, executor) if executor and LIBRARY else None
         self._get_cost = lru_cache(partial(get_row_cost, config))
-        self._executor = executor
         self._thread = _ThreadState()
         self._delegate: Predictor | None = None
 
@@ -59,29 +53,16 @@ class Predictor:
         if model.config is None or model.config is self._config:
             return self, inputs
         if (delegate := self._delegate) is None or delegate._config is not model.config:
-            delegate = self._delegate = Predictor(model.config, self._executor)
+            delegate = self._delegate = Predictor(model.config)
         self._validate_inputs(inputs)
         return delegate, {sensor: readings for sensor, readings in inputs.items() if sensor in model.encoders}
 
-    def predict(
-        self, model: ModelState, task: str, inputs: Mapping[str, Readings], is_complete: bool = False
-    ) -> FloatArray:
-        """Return the task's (rows, outputs) predictions. A row with no usable reading gets the head's bias.
-
-        A caller that knows that every value is usable saves that check with `is_complete`.
-        """
+    def predict(self, model: ModelState, task: str, inputs: Mapping[str, Readings]) -> FloatArray:
+        """Return the task's (rows, outputs) predictions. A row with no usable reading gets the head's bias."""
         if task not in self._config.tasks or task not in model.private:
             raise ValueError(f"task {task!r} has no trained head on this node")
         predictor, inputs = self.select_predictor(model, inputs)
-        if predictor is not self:
-            return predictor.predict(model, task, inputs, is_complete)
-
-        def run_module() -> FloatArray:
-            return self._run_model(model, inputs, (task,))[task]
-
-        if self._programs is None:
-            return run_module()
-        return self._programs.predict(model, task, inputs, is_complete or are_readings_complete(inputs), run_module)
+        return predictor._run_model(model, inputs, (task,))[task]
 
     def predict_tasks(self, model: ModelState, inputs: Mapping[str, Readings]) -> dict[str, FloatArray]:
         """Return `predict` for every task that has a head, from one pass through the encoders."""
@@ -119,9 +100,13 @@ class Predictor:
             self._run_chunks(lambda *arguments: {"": module.compute_features(*arguments)}, inputs)[""]
         )
 
-    def has_user_code(self, inputs: Mapping[str, Readings], task: str) -> bool:
-        """Return whether a user's adapter, encoder or task takes part in a prediction."""
-        return task in self._user_tasks or any(has_user_code(self._config, sensor) for sensor in inputs)
+    def load_module(self, model: ModelState, inputs: Mapping[str, Readings]) -> NodeModel:
+        """Return the calling thread's module for all tasks and the sensors of `inputs`, until its next call."""
+        return self._get_module(model, inputs, self._config.tasks)
+
+    def list_user_code_names(self) -> frozenset[str]:
+        """Return the sensors with a user's adapter or encoder, and the tasks that are a user's."""
+        return frozenset(self._user_tasks.union(filter(partial(has_user_code, self._config), self._config.sensors)))
 
     @cached_property
     def _user_tasks(self) -> set[str]:

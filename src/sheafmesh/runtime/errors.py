@@ -2,6 +2,9 @@
 
 from sheafmesh.config import InputError
 
+# A command that fails with one of these has bad input.
+INPUT_ERRORS = (InputError, FileNotFoundError, FileExistsError, IsADirectoryError, NotADirectoryError, PermissionError)
+
 
 class SizeLimitError(InputError):
     """A request exceeds a stated size limit."""
@@ -13,6 +16,10 @@ class MisdirectedRequestError(InputError):
 
 class ConflictError(InputError):
     """A request is older than what the node has."""
+
+
+class PredictionError(Exception):
+    """The user's encoder, adapter or task has failed for a request."""
 
 
 class OverloadError(Exception):

@@ -1,13 +1,14 @@
 """What a process remembers between predictions and their feedback. It outlasts a reload of the configuration."""
 
+from collections.abc import Mapping
+
 import numpy as np
 
-from sheafmesh.config import NodeConfig
+from sheafmesh.serving.advice import TaskSchema
 from sheafmesh.serving.beam_sets import BeamSetCalibrator
 from sheafmesh.serving.request_log import LoggedRequest, RequestLog
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks import find_labelled_rows, get_tasks
-from sheafmesh.tasks.beam.task import BeamTask
+from sheafmesh.tasks import find_labelled_rows
 
 
 class FeedbackState:
@@ -18,9 +19,9 @@ class FeedbackState:
         self.calibrators: dict[str, BeamSetCalibrator] = {}
         self._beam_counts: dict[str, int] = {}
 
-    def apply_config(self, config: NodeConfig) -> None:
+    def apply_tasks(self, tasks: Mapping[str, TaskSchema]) -> None:
         """Keep the calibrator of each task whose beam count stays."""
-        counts = {name: task.beam_count for name, task in get_tasks(config).items() if isinstance(task, BeamTask)}
+        counts = {name: task.output_size for name, task in tasks.items() if task.has_beams}
         self.calibrators = {
             name: self.calibrators[name] if self._beam_counts.get(name) == count else BeamSetCalibrator()
             for name, count in counts.items()

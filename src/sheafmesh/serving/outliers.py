@@ -54,12 +54,16 @@ class SensorReference(NamedTuple):
         return np.asarray(distances > self.max_squared_distance)
 
 
+def select_reference_rows(sketches: Matrix) -> Matrix:
+    """Return the rows that `fit_reference` uses."""
+    rows = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1))
+    return sketches[rows[np.linspace(0, len(rows) - 1, min(len(rows), MAX_REFERENCE_ROW_COUNT)).astype(np.intp)]]
+
+
 def fit_reference(sketches: Matrix) -> SensorReference | None:
     """Take the similarity sketches of the samples in order of arrival, with NaN rows. Return None for too few."""
-    rows = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1))
-    if len(rows) < MIN_REFERENCE_ROW_COUNT:
+    if len(sketches := select_reference_rows(sketches)) < MIN_REFERENCE_ROW_COUNT:
         return None
-    sketches = sketches[rows[np.linspace(0, len(rows) - 1, min(len(rows), MAX_REFERENCE_ROW_COUNT)).astype(np.intp)]]
     low, centre, high = np.quantile(sketches, [0.1, 0.5, 0.9], axis=0)
     scales = np.where(high > low, high - low, np.ptp(sketches, axis=0))
     scales = np.where(scales > 0, scales, np.maximum(CONSTANT_SCALE_FRACTION * np.abs(centre), 1e-12))
@@ -92,7 +96,8 @@ class ReferenceCache:
         """Fit the references again if the samples have changed. It takes milliseconds, and any thread may call it."""
         with self._lock:
             sketches = self._get_sketches()
-            if self._references is None or any(rows is not self._sketches.get(name) for name, rows in sketches.items()):
+            is_current = all(np.array_equal(rows, self._sketches.get(name, ())) for name, rows in sketches.items())
+            if self._references is None or not is_current:
                 self._references = {name: item for name, rows in sketches.items() if (item := fit_reference(rows))}
             self._sketches = sketches
             return self._references

@@ -23,6 +23,7 @@ from sheafmesh.config import InputError, NodeConfig, Peer, validate_peers
 from sheafmesh.config.schema import PROMOTION_WAIT_ROUNDS
 from sheafmesh.data.adapters import get_adapter
 from sheafmesh.data.loading import load_samples_in_steps, load_training_samples
+from sheafmesh.data.readings import select_example_readings
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.migrations.models import upgrade_checkpoint
@@ -83,13 +84,15 @@ class NodeDriver:
         self._loop = asyncio.get_running_loop()
         self.stopped: asyncio.Future[None] = self._loop.create_future()
         self.needs_successor = False  # Whether the process must start another driver once this one has stopped.
+        self.successor: asyncio.Future[NodeDriver | None] = self._loop.create_future()
         self._training_executor = ThreadPoolExecutor(1, "training")
         self._scheduler = ThreadScheduler(config.fleet.round_seconds)
         self.core_wait_rounds = 0.0  # Of the latest job.
         # By sensor, of the samples behind the latest commit. Any thread may read them.
         self.reading_sketches: Mapping[str, Matrix] = {}
         self._fitted_sketches: Mapping[str, Matrix] = {}
-        self.on_new_model: Callable[[], object] = lambda: None
+        self.on_serving_change: Callable[[], object] = lambda: None  # After a new `node.served`, or a withdrawal.
+        self._announced_model: ServedModel | None = None
         self._job_task: asyncio.Task[None] | None = None
         self._storage_executor = ThreadPoolExecutor(1, "storage")
         # Requests enter the storage thread one at a time, so that a commit waits for at most one.
@@ -140,6 +143,7 @@ class NodeDriver:
         self._stored_revocation_count = self._submitted_revocation_count = 0  # Either copy may lack some.
         self._withdrawn_count = samples.withdrawn_count
         self._fitted_withdrawn_count: int | None = None  # Unknown for a stored model.
+        self.example_readings = select_example_readings(samples)  # For the checks of programs.
         self.node.add_samples(samples, store.manifest.sample_count)
 
     @property
@@ -189,10 +193,14 @@ class NodeDriver:
         async with self._request_lock:
             result, batch = await self._read_running_store(write)
             if batch is None:
+                self.on_serving_change()
                 batch = await self._reload_samples()
             sample_count = self._store.manifest.sample_count
         if len(batch) or batch.is_replacement:
             self._withdrawn_count = max(self._withdrawn_count, batch.withdrawn_count)
+            self.example_readings = ({} if batch.is_replacement else self.example_readings) | select_example_readings(
+                batch
+            )
             self.update_node(lambda: self.node.add_samples(batch, sample_count))
         return result
 
@@ -239,6 +247,10 @@ class NodeDriver:
             if delay_seconds is None:
                 return
             await asyncio.sleep(delay_seconds)
+        # The background erasure, whose timeout is 0, must end before the successor can start.
+        if self.needs_successor and timeout_seconds != 0 and (successor := await asyncio.shield(self.successor)):
+            await successor.erase_old_copies(timeout_seconds, waits_for_readers)
+            return
         raise build_erasure_error(StorageError("the node is stopping"))
 
     async def wait_for_readers(self) -> None:
@@ -462,6 +474,9 @@ class NodeDriver:
         """Act on the node's outputs. A stopping node only commits, and a failed one does nothing."""
         if self.stopped.done() and self.stopped.exception() is not None:
             return
+        if self.node.served is not self._announced_model:
+            self._announced_model = self.node.served
+            self.on_serving_change()
         if self.node.needs_new_boot_id and not self.stopped.done():
             self.request_successor()
         is_running = not self.stopped.done()
@@ -531,8 +546,6 @@ class NodeDriver:
         else:
             self.reading_sketches = sketches
             self.node.finish_commit(read_node_seconds())
-            if not self.stopped.done():
-                self.on_new_model()
             self._submitted_revocation_count = self._stored_revocation_count
         if self._request_outcome and not self.node.has_pending_request:
             self._request_outcome.set_result(failure)

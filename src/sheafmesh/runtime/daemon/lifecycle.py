@@ -1,6 +1,6 @@
 """Runs one driver after another in a process: a new one for each published change, and for new nonces.
 
-The HTTP server answers predictions from the stopped driver's model until its successor has one.
+The server answers predictions from the stopped driver's model until its successor has one.
 """
 
 import asyncio
@@ -24,15 +24,15 @@ from sheafmesh.runtime.daemon.driver import POLL_INTERVAL_SECONDS, NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
+from sheafmesh.runtime.daemon.publisher import MAX_OVERLAP_ROUNDS
 from sheafmesh.runtime.daemon.udp import DatagramSocket
-from sheafmesh.runtime.http.server import DriverSwitch, serve_http
+from sheafmesh.runtime.http.server import TrainerApi, serve_http
+from sheafmesh.runtime.server.channels import Channels
 
 logger = logging.getLogger(__name__)
 
-# For the threads that no request waits for: when cores are short, they get a third of the HTTP thread's share.
+# For the threads that no request waits for: when cores are short, they get a third of the server's share.
 BACKGROUND_NICENESS = 5
-# The stopped driver stores no samples, so it answers for no longer than this.
-MAX_OVERLAP_ROUNDS = 10
 
 
 def _stop_on_error(driver: NodeDriver, task: asyncio.Task[None]) -> None:
@@ -43,14 +43,16 @@ def _stop_on_error(driver: NodeDriver, task: asyncio.Task[None]) -> None:
 class NodeLifecycle:
     """An error under an overlay that is on trial reverts it. Any other ends the process."""
 
-    def __init__(self, config: NodeConfig, config_path: Path | None, identity: Identity, token: str | None) -> None:
+    def __init__(
+        self, config: NodeConfig, config_path: Path | None, identity: Identity, channels: Channels | None
+    ) -> None:
         self._config = config
         self._has_config_file = config_path is not None
         self._identity = identity
-        self._token = token
+        self._channels = channels
         self._trials = OverlayTrials(config, config_path)
         self._http_resources = AsyncExitStack()
-        self._switch_driver: DriverSwitch | None = None
+        self._api: TrainerApi | None = None
         self._driver: NodeDriver | None = None
         self._answering_driver: NodeDriver | None = None
         self._is_terminating = False
@@ -81,8 +83,10 @@ class NodeLifecycle:
             udp_socket = resources.enter_context(closing(DatagramSocket(config.listen_address, link_timeout_seconds)))
             self._driver = resources.enter_context(closing(NodeDriver(config, self._identity, store, udp_socket)))
             driver, agent = self._driver, ManifestAgent(self._driver, self._trials)
-            if self._switch_driver is None:
+            if self._api is None:
                 await self._start_serving(driver, agent)
+            else:
+                await self._api.set_driver(driver, agent)
             logger.info(
                 "node %s started: durable round %s, %d samples, UDP %s, HTTP %s",
                 *(config.id, driver.manifest.round, driver.manifest.sample_count),
@@ -101,15 +105,15 @@ class NodeLifecycle:
     async def _start_serving(self, driver: NodeDriver, agent: ManifestAgent) -> None:
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, self._request_termination)
-        self._switch_driver = await self._http_resources.enter_async_context(serve_http(driver, self._token, agent))
+        self._api = await self._http_resources.enter_async_context(serve_http(driver, self._channels, agent))
         self._answering_driver = driver
         os.nice(BACKGROUND_NICENESS)  # Linux applies it to this thread and to those that it starts later.
         # A full collection that traverses PyTorch's import-time objects would stop the event loop for about 100 ms.
         gc.freeze()
 
     async def _hand_over(self, driver: NodeDriver, agent: ManifestAgent) -> None:
-        """Give the HTTP server to `driver` once it serves, or at once if its predecessor did not."""
-        assert self._switch_driver and self._answering_driver
+        """Report the status of `driver` once it serves, or at once if its predecessor did not."""
+        assert self._api and self._answering_driver
         if self._answering_driver is driver:
             return
         deadline = read_node_seconds() + MAX_OVERLAP_ROUNDS * driver.config.fleet.round_seconds
@@ -117,7 +121,7 @@ class NodeLifecycle:
             await asyncio.wait([driver.stopped], timeout=POLL_INTERVAL_SECONDS)
             if driver.stopped.done():
                 return
-        await self._switch_driver(driver, agent)
+        self._api.finish_overlap()
         self._answering_driver = driver
         gc.unfreeze()  # The predecessor's objects are frozen.
         gc.collect()

@@ -4,11 +4,26 @@ import logging
 import os
 import queue
 import threading
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 # About 200 kB of ordinary lines.
 MAX_QUEUED_RECORD_COUNT = 1000
 FLUSH_TIMEOUT_SECONDS = 0.5
+STDERR_DESCRIPTOR = 2
+LOG_FORMAT = "%(asctime)s %(levelname)s %(name)s: %(message)s"
+
+
+@contextmanager
+def log_to_stderr() -> Iterator[None]:
+    """Give the process a `NonBlockingHandler` unless it has a handler, and flush the records at the end."""
+    if not logging.root.handlers:
+        logging.basicConfig(level=logging.INFO, format=LOG_FORMAT, handlers=[NonBlockingHandler(STDERR_DESCRIPTOR)])
+    try:
+        yield
+    finally:
+        for handler in logging.root.handlers:
+            handler.flush()
 
 
 class NonBlockingHandler(logging.Handler):

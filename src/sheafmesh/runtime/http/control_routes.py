@@ -16,10 +16,10 @@ from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.runtime.fleet.revisions import describe_revision
 from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.keep_alive import wait_with_keep_alive
-from sheafmesh.runtime.http.metrics import CONTENT_TYPE
 from sheafmesh.runtime.http.middleware import build_json_response
 from sheafmesh.runtime.http.tensors import KEEP_ALIVE_HEADER
 from sheafmesh.runtime.monitoring.mesh_status import describe_summary, render_mesh_metrics
+from sheafmesh.runtime.server.metrics import CONTENT_TYPE
 
 
 class _BlockQuery(msgspec.Struct):

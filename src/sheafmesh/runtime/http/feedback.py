@@ -1,27 +1,20 @@
-"""`POST /v1/feedback`, which labels the readings of a recent prediction request."""
+"""The trainer's part of `POST /v1/feedback`. The server has added the readings of the prediction request."""
 
 import asyncio
 import time
 from collections.abc import Callable, Mapping
-from typing import Annotated, Any
+from typing import Any
 
 import numpy as np
 from aiohttp import web
-from msgspec import Meta
 from numpy.typing import NDArray
 
-from sheafmesh.config import InputError, NodeConfig, Section, convert_table
+from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.runtime.daemon.driver import NodeDriver
-from sheafmesh.runtime.daemon.node_clock import read_node_seconds
-from sheafmesh.runtime.http.bodies import read_body
-from sheafmesh.runtime.http.middleware import build_json_response
-from sheafmesh.runtime.http.tensors import check_json_size, parse_json
 from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.arrays import convert_column
 from sheafmesh.runtime.samples.class_order import check_class_order
-from sheafmesh.serving import request_log
-from sheafmesh.serving.feedback_state import FeedbackState
-from sheafmesh.serving.request_log import LoggedRequest
+from sheafmesh.runtime.server.feedback import decode_arrays, encode_arrays
 from sheafmesh.storage.errors import SampleConflictError
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleBatch
@@ -29,35 +22,23 @@ from sheafmesh.tasks import Task, find_labelled_rows, get_tasks
 from sheafmesh.tasks.beam.task import BeamTask
 
 
-class _Feedback(Section, frozen=True, kw_only=True):
-    """`labels` has, by task, one item for each row of the request."""
-
-    id: str
-    labels: Annotated[dict[str, Any], Meta(min_length=1)]
-    includes_best_beam: bool = False
-
-
 class FeedbackRoutes:
-    """The labelled rows become samples, in one transaction, and then calibrate the beam sets."""
+    """The labelled rows become samples, in one transaction."""
 
-    def __init__(
-        self, driver: NodeDriver, state: FeedbackState, get_write_slot: Callable[[], asyncio.Semaphore]
-    ) -> None:
-        self._driver, self._config, self._state = driver, driver.config, state
+    def __init__(self, driver: NodeDriver, get_write_slot: Callable[[], asyncio.Semaphore]) -> None:
+        self._driver, self._config = driver, driver.config
         self._get_write_slot = get_write_slot
 
     async def add_feedback(self, request: web.Request) -> web.Response:
-        check_json_size(body := await read_body(request), "label fewer rows in one request")
         check_class_order(self._config, request.query.get("class_order", ""))
-        feedback = convert_table(parse_json(body), _Feedback, "request")
-        entry = self._get_logged_request(feedback.id)
-        all_sample_ids = self._state.request_log.list_sample_ids(entry)
+        table, inputs = decode_arrays(await request.content.read())
+        labels, all_sample_ids = table["labels"], table["sample_ids"]
 
         def store_samples(store: Store) -> tuple[tuple[dict[str, Any], SampleBatch], SampleBatch | None]:
-            batch = _convert_feedback(self._config, entry.inputs, feedback.labels)
+            batch = _convert_feedback(self._config, inputs, labels)
             is_labelled = np.any(list(map(find_labelled_rows, batch.labels.values())), axis=0)
             if not len(rows := np.flatnonzero(is_labelled)):
-                raise InputError(f"labels = {feedback.labels!a:.80}: expected a label for at least one row")
+                raise InputError(f"labels = {labels!a:.80}: expected a label for at least one row")
             sample_ids, labelled = [all_sample_ids[row] for row in rows], batch.select_rows(rows)
             try:
                 receipt = store.add_samples(sample_ids, labelled, self._config.settings.storage, time.time())
@@ -71,21 +52,7 @@ class FeedbackRoutes:
 
         async with self._get_write_slot():
             answer, batch = await self._driver.run_on_node_loop(self._driver.add_samples(store_samples))
-        for task, labels in batch.labels.items():
-            self._state.calibrate_beam_sets(entry, task, labels, feedback.includes_best_beam)
-        return build_json_response(answer)
-
-    def _get_logged_request(self, request_id: str) -> LoggedRequest:
-        if (entry := self._state.request_log.get_request(request_id, read_node_seconds())) is None:
-            raise web.HTTPNotFound(
-                text=f"id = {request_id!a:.80}: no recent prediction request had it; the node keeps those of the last "
-                f"{request_log.MAX_AGE_SECONDS:g} s since its start, up to {request_log.MAX_LOG_BYTES // 2**20} MiB"
-            )
-        if entry.is_ambiguous:
-            raise web.HTTPConflict(
-                text=f"id = {request_id!a:.80}: several requests with different readings had it; use unique ids"
-            )
-        return entry
+        return web.Response(body=encode_arrays(answer, batch.labels))
 
 
 def _convert_feedback(config: NodeConfig, inputs: Mapping[str, Any], labels: Mapping[str, Any]) -> SampleBatch:

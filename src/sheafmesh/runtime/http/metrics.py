@@ -1,44 +1,26 @@
-"""Prometheus metrics. Values other than the HTTP statistics are read from the node at each scrape."""
+"""The trainer's Prometheus metrics, which are read from the node at each scrape."""
 
-import math
-from bisect import bisect_left
-from collections import Counter
 from collections.abc import Iterator, Mapping
-from itertools import accumulate
 
 from prometheus_client import CollectorRegistry, Metric, ProcessCollector, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
-from prometheus_client.utils import floatToGoString
 
 from sheafmesh.node.status import NodeStatus
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.sync.engine import FaultStatus
 
-CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
-LATENCY_BUCKETS_SECONDS = (0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 1.0, math.inf)
 _ALERTED_COUNTS = {"failed_commits": 0, "reverts": 0}
 
 
 class NodeMetrics(Collector):
-    """The metrics of one node. It belongs to the HTTP thread, so its counters need no lock."""
+    """The metrics of one node."""
 
     def __init__(self, driver: NodeDriver) -> None:
         self._driver = driver
         self._registry = CollectorRegistry()
-        # increase() misses the first event of a series that did not exist before it.
-        initial_keys = [*(("infer", status) for status in (200, 429, 500, 503)), ("samples", 503), ("samples", 507)]
-        self._request_counts = Counter(dict.fromkeys(initial_keys, 0))
-        self._latency_counts, self._latency_seconds = [0] * len(LATENCY_BUCKETS_SECONDS), 0.0
         ProcessCollector(registry=self._registry)
         self._registry.register(self)
-
-    def record_request(self, route: str, status: int, duration_seconds: float) -> None:
-        """Count one answered request."""
-        self._request_counts[route, status] += 1
-        if route == "infer" and status == 200:
-            self._latency_counts[bisect_left(LATENCY_BUCKETS_SECONDS, duration_seconds)] += 1
-            self._latency_seconds += duration_seconds
 
     def render_metrics(self, status: NodeStatus) -> bytes:
         """Return the body of `GET /metrics` for a node with this `status`."""
@@ -47,13 +29,6 @@ class NodeMetrics(Collector):
 
     def collect(self) -> Iterator[Metric]:
         """Yield the node's current values; prometheus_client calls this."""
-        requests = CounterMetricFamily("sheafmesh_http_requests", "Answered HTTP requests.", labels=["route", "status"])
-        for (route, code), count in self._request_counts.items():
-            requests.add_metric([route, str(code)], count)
-        yield requests
-        description = "Time from the start of a prediction's handler to its response."
-        buckets = zip(map(floatToGoString, LATENCY_BUCKETS_SECONDS), accumulate(self._latency_counts), strict=True)
-        yield HistogramMetricFamily("sheafmesh_prediction_seconds", description, list(buckets), self._latency_seconds)
         status = self._status
         yield _build_family(GaugeMetricFamily, "node_info", "The node's id.", "node", {status.id: 1})
         for name, description, value in self._list_gauges(status):

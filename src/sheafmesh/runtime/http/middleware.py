@@ -4,7 +4,7 @@ import hmac
 import logging
 import re
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
 import msgspec
@@ -13,10 +13,14 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler, Middleware
 
 from sheafmesh.config import InputError, is_loopback_host
-from sheafmesh.model.failures import EncoderError
-from sheafmesh.runtime.errors import ConflictError, MisdirectedRequestError, OverloadError, SizeLimitError
+from sheafmesh.runtime.errors import (
+    ConflictError,
+    MisdirectedRequestError,
+    OverloadError,
+    PredictionError,
+    SizeLimitError,
+)
 from sheafmesh.runtime.http.bodies import RESERVE_LARGE_BODY, check_body_size
-from sheafmesh.runtime.http.metrics import NodeMetrics
 from sheafmesh.runtime.http.tensors import JSON_HEADERS, NODE_HEADER, Headers
 from sheafmesh.storage.errors import (
     AmbiguousSampleError,
@@ -48,8 +52,11 @@ _ERROR_STATUSES: Mapping[type[Exception], int] = {
     AmbiguousSampleError: 409,
     StorageFullError: 507,
     StorageError: 503,
-    EncoderError: 500,
+    PredictionError: 500,
 }
+
+# Takes the route, the status and the duration in seconds.
+RequestRecorder = Callable[[str, int, float], None]
 
 
 class Reply(NamedTuple):
@@ -84,10 +91,10 @@ def _is_loopback_origin(origin: str) -> bool:
 class RequestGuard:
     """Admits requests, and counts and logs their outcomes. `node_header` is this node's value of `NODE_HEADER`."""
 
-    def __init__(self, token: str | None, metrics: NodeMetrics, node_header: str = "") -> None:
+    def __init__(self, token: str | None, record_request: RequestRecorder, node_header: str = "") -> None:
         self._node_header = node_header
         self._token = None if token is None else token.encode()
-        self.metrics = metrics
+        self.record_request = record_request
         # Of the admitted requests that await their response, by `id`.
         self.active_requests: dict[int, web.Request] = {}
         self._large_request_ids: set[int] = set()
@@ -107,7 +114,7 @@ class RequestGuard:
                 response = await self._call_handler(request, handler)
             except Exception as error:
                 response = convert_reply(self.build_error_reply(route, error))
-            self.metrics.record_request(route, response.status, time.perf_counter() - start_time)
+            self.record_request(route, response.status, time.perf_counter() - start_time)
             return response
 
         return guard_request

@@ -1,118 +1,112 @@
-"""The HTTP thread. It has its own event loop, so no request waits for the node's work on an entry or a snapshot."""
+"""The trainer's side of the API: it answers the server's management requests, and publishes the models."""
 
 import asyncio
-import logging
-import socket
-from collections.abc import AsyncIterator, Awaitable, Callable
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import asynccontextmanager, closing
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, asynccontextmanager, closing
 
-import uvloop
 from aiohttp import web
 
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
-from sheafmesh.runtime.daemon.watchdog import feed_watchdog
+from sheafmesh.runtime.daemon.publisher import ModelPublisher
 from sheafmesh.runtime.http.api import build_application
-from sheafmesh.runtime.http.connection import PredictionEndpoint
 from sheafmesh.runtime.http.control_routes import list_control_routes
-from sheafmesh.runtime.http.listener import ConnectionLimits, HttpListener, open_listening_socket
-from sheafmesh.runtime.http.metrics import NodeMetrics
 from sheafmesh.runtime.http.middleware import RequestGuard
-from sheafmesh.runtime.http.predictions import PredictionService
-from sheafmesh.runtime.http.tensors import format_node_header
-from sheafmesh.runtime.tls import ServerCertificate
-from sheafmesh.serving.feedback_state import FeedbackState
-
-logger = logging.getLogger(__name__)
+from sheafmesh.runtime.http.tensors import RETRY_HEADER
+from sheafmesh.runtime.server.application import Server
+from sheafmesh.runtime.server.channels import Channels
 
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
-
-DriverSwitch = Callable[[NodeDriver, ManifestAgent | None], Awaitable[None]]
+# These describe the model that answers, which after a reload is at first the previous driver's.
+_STATUS_PATHS = ("/v1/status", "/metrics")
 
 
 @asynccontextmanager
 async def serve_http(
-    driver: NodeDriver, token: str | None, agent: ManifestAgent | None = None
-) -> AsyncIterator[DriverSwitch]:
-    """Serve the node's API on a new thread for the duration of the context. If that thread fails, the node stops.
-
-    The context's value replaces the driver. Connections stay open, and requests in progress end on the earlier driver.
-    """
-    server, stop_request = HttpServer(driver, agent, token), Future[None]()
-    with open_listening_socket(driver.config.http_address) as listening_socket, ThreadPoolExecutor(1, "http") as thread:
-        runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
-        http_loop = runner.get_loop()
-
-        def run_server() -> None:
-            with runner:
-                runner.run(server.run_until_stopped(listening_socket, stop_request))
-
-        async def switch_driver(driver: NodeDriver, agent: ManifestAgent | None) -> None:
-            await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(server.switch_driver(driver, agent), http_loop))
-
-        result = asyncio.get_running_loop().run_in_executor(thread, run_server)
-        result.add_done_callback(lambda _: server.driver.request_stop())
+    driver: NodeDriver, channels: Channels | None = None, agent: ManifestAgent | None = None
+) -> AsyncIterator["TrainerApi"]:
+    """Serve the API through the server of `channels`, or else through a new thread, whose failure stops the node."""
+    loop, outlives_trainer = asyncio.get_running_loop(), channels is not None
+    with ExitStack() as resources:
+        if channels is None:
+            server = resources.enter_context(closing(Server(driver.config)))
+            channels = server.channels
+        api = TrainerApi(channels, resources.enter_context(closing(ModelPublisher(channels, driver, outlives_trainer))))
+        await api.set_driver(driver, agent)
+        if not outlives_trainer:
+            resources.enter_context(server.run_on_thread(lambda: loop.call_soon_threadsafe(api.driver.request_stop)))
         try:
-            yield switch_driver
+            yield api
         finally:
-            stop_request.set_result(None)
-            await result
+            await api.close()
 
 
-class HttpServer:
-    """Owns the connections, and passes each request to the application of the current driver."""
+async def _wait_for_successor(driver: NodeDriver) -> NodeDriver | None:
+    """Return None at once if `driver` runs."""
+    return await asyncio.shield(driver.successor) if driver.stopped.done() else None
 
+
+class TrainerApi:
+    """Passes each request to the application of the current driver. Between two drivers, requests wait."""
+
+    driver: NodeDriver
     _application: web.Server
 
-    def __init__(self, driver: NodeDriver, agent: ManifestAgent | None, token: str | None) -> None:
-        self.driver, self._agent = driver, agent
-        self._certificate, self._feedback = ServerCertificate(driver.config), FeedbackState()
-        self._guard = RequestGuard(token, NodeMetrics(driver), format_node_header(driver.config))
-
-    async def run_until_stopped(self, listening_socket: socket.socket, stop_request: Future[None]) -> None:
-        """Accept connections until `stop_request` is done."""
-        server = web.Server(
-            lambda request: self._application.request_handler(request),
+    def __init__(self, channels: Channels, publisher: ModelPublisher) -> None:
+        self._queue, self._publisher = channels.management, publisher
+        self._loop, self._guard = asyncio.get_running_loop(), RequestGuard(None, lambda *_: None)
+        self._status_application: web.Server | None = None
+        self._server = web.Server(
+            self._handle_request,
             request_factory=lambda *arguments: self._application.request_factory(*arguments),
             access_log=None,
-            logger=logger,
-            auto_decompress=False,
         )
-        runner = web.ServerRunner(server, shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS)
-        await runner.setup()
-        endpoint = PredictionEndpoint(self.driver.config.tasks, await self._start_application(), self._guard, server)
-        self._endpoint = endpoint
-        logger.addFilter(self._guard.filter_server_log)
-        try:
-            listener = HttpListener(
-                listening_socket,
-                endpoint.create_protocol,
-                self._certificate.get_context,
-                ConnectionLimits(),
-                endpoint.list_active_descriptors,
-            )
-            with closing(endpoint), closing(listener):
-                await asyncio.wrap_future(stop_request)
-        finally:
-            self._watchdog.cancel()
-            await runner.cleanup()
-            logger.removeFilter(self._guard.filter_server_log)
+        self._opening_tasks: set[asyncio.Task[object]] = set()
+        publisher.task.add_done_callback(self._check_publisher)
 
-    async def switch_driver(self, driver: NodeDriver, agent: ManifestAgent | None) -> None:
-        """Answer all later requests from `driver`."""
-        self._watchdog.cancel()
-        self.driver, self._agent, self._guard.metrics = driver, agent, NodeMetrics(driver)
-        self._endpoint.replace_service(driver.config.tasks, await self._start_application())
-
-    async def _start_application(self) -> PredictionService:
-        self._feedback.apply_config(self.driver.config)
-        service = PredictionService(self.driver, self._feedback)
-        application = build_application(self.driver, service, self._guard, self._feedback)
-        application.add_routes(list_control_routes(self.driver, self._agent))
-        runner = web.AppRunner(application)  # It never owns a connection, so it needs no cleanup.
-        await runner.setup()
+    async def set_driver(self, driver: NodeDriver, agent: ManifestAgent | None) -> None:
+        """Answer all later requests from `driver`, except those that wait for `finish_overlap`."""
+        application = build_application(driver, [self._guard.build_middleware()])
+        application.add_routes(list_control_routes(driver, agent))
+        await (runner := web.AppRunner(application)).setup()  # It never owns a connection, so it needs no cleanup.
         assert runner.server is not None
-        self._application = runner.server
-        self._watchdog: asyncio.Task[None] = asyncio.create_task(feed_watchdog(self.driver))
-        return service
+        if self._status_application is None:
+            self._status_application = runner.server
+            self._loop.add_reader(self._queue.receiver, self._accept_connections)
+        else:
+            self._publisher.set_driver(driver)
+            self.driver.successor.set_result(driver)
+        self.driver, self._application = driver, runner.server
+
+    def finish_overlap(self) -> None:
+        """Let the current driver answer for the status and the metrics too."""
+        self._status_application = self._application
+
+    async def close(self) -> None:
+        """Finish the requests in progress."""
+        self._loop.remove_reader(self._queue.receiver)
+        self.driver.successor.set_result(None)
+        await self._server.shutdown(SHUTDOWN_TIMEOUT_SECONDS)
+
+    def _check_publisher(self, task: asyncio.Task[None]) -> None:
+        if not task.cancelled():
+            self.driver.update_node(task.result)
+
+    def _accept_connections(self) -> None:
+        while connection := self._queue.accept_connection():
+            task = self._loop.create_task(self._loop.connect_accepted_socket(self._server, connection))
+            self._opening_tasks.add(task)
+            task.add_done_callback(self._opening_tasks.remove)
+
+    async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
+        driver, application = self.driver, self._application
+        if request.path in _STATUS_PATHS:
+            application = self._status_application or application
+        elif await _wait_for_successor(driver):
+            return await self._handle_request(request)
+        response = await application.request_handler(request)
+        if response.status == 503 and await _wait_for_successor(driver):
+            response.headers[RETRY_HEADER] = "1"
+        elif request.path.startswith((*_STATUS_PATHS, "/v1/models")):
+            await self._publisher.wait_until_published()
+        return response

@@ -13,17 +13,23 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, NodeConfig, check_unique, convert_table
-from sheafmesh.data.readings import MAX_READING_MAGNITUDE, find_rows_with_readings, matches_input_shape
+from sheafmesh.data.readings import (
+    MAX_READING_MAGNITUDE,
+    are_readings_complete,
+    find_rows_with_readings,
+    matches_input_shape,
+)
+from sheafmesh.executor.program import InputFormat, describe_inputs
 from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.runtime.samples.arrays import convert_readings
 from sheafmesh.serving import advice
 from sheafmesh.serving.beam_sets import MAX_COVERAGE, CoverageTarget
 from sheafmesh.storage.types import FloatArray, Readings
-from sheafmesh.tasks import get_tasks
 
 JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
 NODE_HEADER = "Sheafmesh-Node"
 KEEP_ALIVE_HEADER = "Sheafmesh-Keep-Alive"
+RETRY_HEADER = "Sheafmesh-Retry"  # From the trainer to the server: a reload has interrupted the request.
 MAX_JSON_BYTES = 2**20
 MAX_BATCH_ROWS = 4096
 MAX_CACHED_HEADERS = 64
@@ -93,7 +99,7 @@ class InferenceRequest(msgspec.Struct, frozen=True):
     is_binary_output: bool
     class_count: int
     missing_row_count: int
-    input_format: str  # Equal for requests whose `inputs` can be concatenated.
+    input_format: InputFormat
     is_complete: bool = False  # True only if every value is a usable reading.
     advice_request: advice.AdviceRequest | None = None  # None if only the task's own output is requested.
 
@@ -128,8 +134,8 @@ def parse_json(data: bytes) -> Any:
 class RequestDecoder:
     """Decodes request bodies. A client repeats its JSON header in every binary request, so that is validated once."""
 
-    def __init__(self, config: NodeConfig) -> None:
-        self._config = config
+    def __init__(self, config: NodeConfig, tasks: Mapping[str, advice.TaskSchema]) -> None:
+        self._config, self._tasks = config, tasks
         self._layouts: dict[tuple[str, bool, bytes, int], _BinaryLayout] = {}
 
     def decode_request(self, task: str, body: bytes, json_length: str | None) -> InferenceRequest:
@@ -147,7 +153,7 @@ class RequestDecoder:
         is_raw = json_length is not None and offset == 0
         table = _build_raw_header(self._config, len(body)) if is_raw else parse_json(json_data)
         header = convert_table(table, _RequestHeader, "request")
-        request = _decode_request(self._config, task, header, memoryview(body)[offset:])
+        request = _decode_request(self._config, task, self._tasks[task], header, memoryview(body)[offset:])
         is_binary = all(
             tensor.data is None and tensor.datatype == "FP32" and all(tensor.shape) for tensor in header.inputs
         )
@@ -192,7 +198,9 @@ def _parse_json_length(body_bytes: int, json_length: str | None) -> int:
     return offset
 
 
-def _decode_request(config: NodeConfig, task: str, header: _RequestHeader, binary_data: memoryview) -> InferenceRequest:
+def _decode_request(
+    config: NodeConfig, task: str, schema: advice.TaskSchema, header: _RequestHeader, binary_data: memoryview
+) -> InferenceRequest:
     check_unique("inputs", (tensor.name for tensor in header.inputs))
     inputs, offset = {}, 0
     for tensor in header.inputs:
@@ -203,8 +211,8 @@ def _decode_request(config: NodeConfig, task: str, header: _RequestHeader, binar
         offset += size_bytes
     if offset != len(binary_data):
         raise InputError(f"the body has {len(binary_data) - offset} bytes after its last tensor")
-    output_name = get_tasks(config)[task].output_name
-    outputs, parameters = _list_outputs(config, task, header), header.parameters
+    output_name = schema.output_name
+    outputs, parameters = _list_outputs(schema, task, header), header.parameters
     advice_request = None
     if list(outputs) != [output_name]:
         target = CoverageTarget(parameters.coverage, parameters.tolerance_db)
@@ -212,14 +220,14 @@ def _decode_request(config: NodeConfig, task: str, header: _RequestHeader, binar
     row_count, is_binary = header.inputs[0].shape[0], outputs.get(output_name, False)
     class_count = sum(output.parameters.classification for output in header.outputs)
     missing_row_count = row_count - int(np.count_nonzero(find_rows_with_readings(config, inputs)))
-    input_format = repr([(sensor, rows.shape[1:], rows.dtype.str) for sensor, rows in inputs.items()])
+    input_format = describe_inputs(inputs)
     fields = (header.id, task, output_name, inputs, row_count, is_binary, class_count, missing_row_count, input_format)
-    return InferenceRequest(*fields, advice_request=advice_request)
+    return InferenceRequest(*fields, are_readings_complete(inputs), advice_request)
 
 
-def _list_outputs(config: NodeConfig, task: str, header: _RequestHeader) -> dict[str, bool]:
+def _list_outputs(schema: advice.TaskSchema, task: str, header: _RequestHeader) -> dict[str, bool]:
     """Return whether each requested output is binary, by name."""
-    default_name, *other_names = advice.list_output_names(get_tasks(config)[task])
+    default_name, *other_names = schema.list_output_names()
     check_unique("outputs", (output.name for output in header.outputs))
     outputs = {}
     for index, output in enumerate(header.outputs or [_RequestedOutput(default_name)]):

@@ -9,7 +9,7 @@ from enum import IntEnum
 from functools import partial
 from importlib.util import find_spec
 from itertools import groupby
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,11 +20,14 @@ Opcode = IntEnum(
     "Opcode", "PRODUCT COPY ADD SUBTRACT MULTIPLY DIVIDE MAXIMUM MINIMUM COPYSIGN POWER ABSOLUTE EXP LOG1P"
 )
 
+FIELD_COUNT, ADDRESS_FIELDS = 4 * (_AXIS_COUNT + 1), slice(_AXIS_COUNT + 1, None, _AXIS_COUNT + 1)
+
 _SPECIFICATION = find_spec("sheafmesh.model._executor")
 LIBRARY = ctypes.CDLL(_SPECIFICATION.origin) if _SPECIFICATION else None
 
 Array = NDArray[Any]
 Call = Callable[[], object]
+CallT = TypeVar("CallT", bound=Call)
 # By a constant matrix's address and layout: its panels. The call that packs them keeps the address in use.
 PanelCache = dict[Hashable, Array]
 
@@ -38,8 +41,8 @@ class Step(NamedTuple):
     second: Array
 
 
-class _Instruction(NamedTuple):
-    """`fields` is the C struct. It has the addresses of `arrays`, which must live as long as it does."""
+class Instruction(NamedTuple):
+    """`fields` is the C struct. It has the addresses of `arrays`: the result, and then the operands."""
 
     fields: list[int]
     arrays: tuple[Array, ...]
@@ -56,30 +59,35 @@ def build_step(opcode: Opcode, result: Array, *operands: Array | float) -> list[
     return [Step(opcode, result, arrays[1], arrays[-1])]
 
 
-def fuse_steps(steps: Sequence[Step | Call], panel_cache: PanelCache) -> tuple[list[Call], list[Call]]:
-    """Return calls with the effect of `steps`, and the calls that are due when a read-only operand has changed."""
-    packing: list[_Instruction] = []
+def encode_steps(
+    steps: Sequence[Step | CallT], panel_cache: PanelCache
+) -> tuple[list[Instruction | CallT], list[Instruction]]:
+    """Return `steps` with instructions for each `Step`, and those that are due when a read-only operand has changed."""
+    packing: list[Instruction] = []
+    items: list[Instruction | CallT] = []
+    for step in steps:
+        items += _encode_step(step, panel_cache, packing) if isinstance(step, Step) else [step]
+    return items, packing
+
+
+def bind_instructions(items: Sequence[Instruction | Call]) -> list[Call]:
+    """Return `items` with one call for each run of instructions. The call keeps their arrays alive."""
     calls: list[Call] = []
-    for is_native, group in groupby(steps, lambda step: isinstance(step, Step)):
-        items: list[Any] = list(group)
-        if is_native:
-            items = [_bind_instructions([part for step in items for part in _encode_step(step, panel_cache, packing)])]
-        calls += items
-    if not packing:
-        return calls, []
-    (packing_call := _bind_instructions(packing))()
-    return calls, [packing_call]
+    for is_native, group in groupby(items, lambda item: isinstance(item, Instruction)):
+        run: list[Any] = list(group)
+        calls += [bind_table(np.array([item.fields for item in run], np.int64), run)] if is_native else run
+    return calls
 
 
-def _bind_instructions(instructions: list[_Instruction]) -> Call:
+def bind_table(table: NDArray[np.int64], owner: object) -> Call:
+    """Return a call that runs the rows of `table`, and keeps the `owner` of their addresses alive."""
     assert LIBRARY is not None
-    table = np.array([instruction.fields for instruction in instructions], np.int64)
     call = partial(LIBRARY.run_instructions, table.ctypes.data_as(ctypes.c_void_p), ctypes.c_int64(len(table)))
-    vars(call)["arrays"] = [table, *(instruction.arrays for instruction in instructions)]
+    vars(call)["owners"] = table, owner
     return call
 
 
-def _encode_step(step: Step, panel_cache: PanelCache, packing: list[_Instruction]) -> list[_Instruction]:
+def _encode_step(step: Step, panel_cache: PanelCache, packing: list[Instruction]) -> list[Instruction]:
     """The instructions that copy a product's read-only matrix to panels go to `packing`, once for each matrix."""
     if step.opcode is not Opcode.PRODUCT:
         return [_encode_elementwise(*step)] if all(array.size for array in step[1:]) else []
@@ -93,7 +101,7 @@ def _encode_step(step: Step, panel_cache: PanelCache, packing: list[_Instruction
     return [_encode_product(result, rows, panel_cache[key])]
 
 
-def _encode_elementwise(opcode: Opcode, *arrays: Array) -> _Instruction:
+def _encode_elementwise(opcode: Opcode, *arrays: Array) -> Instruction:
     """Broadcast the result and both operands, and merge the axes that are contiguous in all of them."""
     shape = np.broadcast(*arrays).shape
     axes: list[tuple[int, ...]] = []
@@ -105,7 +113,7 @@ def _encode_elementwise(opcode: Opcode, *arrays: Array) -> _Instruction:
     return _encode_instruction(opcode, axes, arrays)
 
 
-def _encode_product(result: Array, rows: Array, panels: Array) -> _Instruction:
+def _encode_product(result: Array, rows: Array, panels: Array) -> Instruction:
     result_strides, row_strides = _get_strides(result, 3), _get_strides(rows, 3)
     axes = [
         (len(result), result_strides[0], row_strides[0], _get_strides(panels, 4)[0]),
@@ -116,7 +124,7 @@ def _encode_product(result: Array, rows: Array, panels: Array) -> _Instruction:
     return _encode_instruction(Opcode.PRODUCT, axes, (result, rows, panels))
 
 
-def _encode_packing(matrix: Array) -> tuple[Array, list[_Instruction]]:
+def _encode_packing(matrix: Array) -> tuple[Array, list[Instruction]]:
     """Return (batch, panels, depth, `_PANEL_WIDTH`) zeros, and the instructions that copy `matrix` to them."""
     count, depth, column_count = matrix.shape
     full_count, rest_count = divmod(column_count, _PANEL_WIDTH)
@@ -127,13 +135,13 @@ def _encode_packing(matrix: Array) -> tuple[Array, list[_Instruction]]:
     return panels, [_encode_elementwise(Opcode.COPY, target, source, source) for target, source in pairs if source.size]
 
 
-def _encode_instruction(opcode: int, axes: Sequence[tuple[int, ...]], arrays: tuple[Array, ...]) -> _Instruction:
+def _encode_instruction(opcode: int, axes: Sequence[tuple[int, ...]], arrays: tuple[Array, ...]) -> Instruction:
     """Each of `axes` is a size, and the stride of each of the three `arrays`."""
     shape, *strides = zip(*[(1, 0, 0, 0)] * (_AXIS_COUNT - len(axes)), *axes, strict=True)
     fields = [opcode, *shape]
     for array, array_strides in zip(arrays, strides, strict=True):
         fields += [array.ctypes.data, *array_strides]
-    return _Instruction(fields, arrays)
+    return Instruction(fields, arrays)
 
 
 def _get_strides(array: Array, axis_count: int) -> list[int]:

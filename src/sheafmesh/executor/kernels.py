@@ -1,7 +1,7 @@
 """Frequent ATen operators as steps of the native executor.
 
 A builder takes the operator's result array and then its arguments, with arrays in place of tensors. The result may be
-the first argument. For a case that it leaves to PyTorch, a builder returns no step or raises `TypeError`.
+the first argument. For a case that it leaves to NumPy, a builder returns no step or raises `TypeError`.
 """
 
 from collections.abc import Callable, Sequence
@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
-from sheafmesh.model.native import Array, Opcode, Step, build_step
+from sheafmesh.executor.native import Array, Opcode, Step, build_step
 
 Steps = list[Step]
 build_copy = partial(build_step, Opcode.COPY)
@@ -57,6 +57,61 @@ def _build_softmax(result: Array, values: Array, axis: int, _half_to_float: bool
         *build_step(Opcode.EXP, result, result),
         *_build_reduction(Opcode.ADD, reduced, result, [axis], True),
         *build_step(Opcode.DIVIDE, result, result, reduced),
+    ]
+
+
+def _build_mean(result: Array, values: Array, axes: Sequence[int], keep: bool = False) -> Steps:
+    steps = _build_reduction(Opcode.ADD, result, values, axes, keep)
+    return steps and steps + build_step(Opcode.DIVIDE, result, result, values.shape[axes[0]])
+
+
+def _build_affine(result: Array, weight: Array | None, bias: Array | None, axis_count: int = 0) -> Steps:
+    """Scale and shift `result` in place. `weight` and `bias` lack its last `axis_count` axes."""
+    steps, new_axes = [], tuple(range(-axis_count, 0))
+    for opcode, operand in ((Opcode.MULTIPLY, weight), (Opcode.ADD, bias)):
+        if operand is not None:
+            steps += build_step(opcode, result, result, np.expand_dims(operand, new_axes))
+    return steps
+
+
+def _build_standardization(results: Sequence[Array], values: Array, epsilon: float) -> Steps:
+    """`results` are the standardised values, and the mean and the inverse deviation of each run of them."""
+    if not all(array.flags.c_contiguous for array in results):
+        raise TypeError("expected contiguous results")
+    groups, means, scales = (array.reshape(results[1].size, -1) for array in results)
+    return [
+        *build_copy(results[0], values),
+        *_build_mean(means, groups, [1], True),
+        *build_step(Opcode.SUBTRACT, groups, groups, means),
+        *build_step(Opcode.MULTIPLY, squares := np.empty_like(groups), groups),
+        *_build_mean(scales, squares, [1], True),
+        *build_step(Opcode.ADD, scales, scales, epsilon),
+        *build_step(Opcode.POWER, scales, scales, -0.5),
+        *build_step(Opcode.MULTIPLY, groups, groups, scales),
+    ]
+
+
+def _build_group_norm(results: Sequence[Array], values: Array, weight: Array, bias: Array, *options: Any) -> Steps:
+    steps = _build_standardization(results, values, options[-1])
+    return steps + _build_affine(results[0], weight, bias, values.ndim - 2)
+
+
+def _build_layer_norm(results: Sequence[Array], values: Array, _shape: object, *options: Any) -> Steps:
+    weight, bias, epsilon = options
+    return _build_standardization(results, values, epsilon) + _build_affine(results[0], weight, bias)
+
+
+def _build_batch_norm(results: Sequence[Array], values: Array, weight: Array, bias: Array, *options: Any) -> Steps:
+    means, variances, is_training, _, epsilon = options
+    if is_training:
+        return []
+    result, new_axes = results[0], tuple(range(1, values.ndim - 1))
+    return [
+        *build_step(Opcode.ADD, scales := np.empty_like(variances), variances, epsilon),
+        *build_step(Opcode.POWER, scales, scales, -0.5),
+        *_build_affine(scales, weight, None),
+        *build_step(Opcode.SUBTRACT, result, values, np.expand_dims(means, new_axes)),
+        *_build_affine(result, scales, bias, len(new_axes)),
     ]
 
 
@@ -125,6 +180,12 @@ KERNEL_BUILDERS: dict[str, Callable[..., Steps]] = {
     "lerp": _build_lerp,
     "sum": partial(_build_reduction, Opcode.ADD),
     "amax": partial(_build_reduction, Opcode.MAXIMUM),
+    "mean": _build_mean,
+    "neg": lambda result, values: build_step(Opcode.MULTIPLY, result, values, -1),
+    "reciprocal": lambda result, values: build_step(Opcode.DIVIDE, result, 1, values),
+    "native_group_norm": _build_group_norm,
+    "native_layer_norm": _build_layer_norm,
+    "native_batch_norm": _build_batch_norm,
     "_softmax": _build_softmax,
     **dict.fromkeys(("mm", "bmm"), _build_product),
     "addmm": _build_linear,

@@ -1,7 +1,7 @@
-"""Records the ATen operators of one forward pass, and repeats them on the same buffers for other inputs and weights.
+"""Records the ATen operators of one forward pass as steps that repeat it for other inputs and weights, without PyTorch.
 
 The buffers are the tensors of the recorded pass, so a view costs nothing. An operator that depends on the weights alone
-runs once for each model. One without a kernel runs in PyTorch. journal/serving.md has the alternatives.
+runs once for each model, and may use PyTorch. journal/serving.md has the alternatives.
 
 Invariant: a run reads only its inputs, the weights, constants, and what it has written itself. A pass is refused if it
 writes to the weights, or to a storage whose earlier values a step needs and no step of the same run restores.
@@ -12,27 +12,28 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
-import numpy as np
 import torch
 from torch import Tag, Tensor
 from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from sheafmesh.data.tensors import get_address, index_tensors, list_tensors
-from sheafmesh.model.kernels import KERNEL_BUILDERS, build_copy
-from sheafmesh.model.native import Array, Call, PanelCache, Step, fuse_steps
-from sheafmesh.storage.types import FloatArray, Readings
+from sheafmesh.executor.kernels import KERNEL_BUILDERS, build_copy
+from sheafmesh.executor.native import Array, Call, PanelCache, Step, bind_instructions, encode_steps
+from sheafmesh.executor.operators import NUMPY_OPERATORS, Operation
+from sheafmesh.executor.program import Recording
+from sheafmesh.storage.types import Readings
 
 _VALUE_DEPENDENT_TAGS = frozenset({Tag.data_dependent_output, Tag.dynamic_output_shape})
 # An operator of these kinds is a pure function of its arguments. Any other may keep state or branch on values.
 _PURE_TAGS = frozenset({Tag.core, Tag.pointwise, Tag.reduction})
-_OTHER_PURE_OPERATORS = frozenset(
-    """
-    _scaled_dot_product_flash_attention_for_cpu _unsafe_view _weight_norm_interface adaptive_max_pool2d addmv baddbmm
-    copy dot empty_like fill full_like glu hardswish hardtanh leaky_relu masked_fill mv native_batch_norm new_empty
-    new_full new_ones new_zeros ones_like roll unsafe_split zero zeros_like
-    """.split()  # noqa: SIM905
+_OTHER_PURE_OPERATORS = frozenset({"_unsafe_view", "_weight_norm_interface", "unsafe_split"})
+# Their results depend only on the shapes of their tensors.
+_CONSTANT_OPERATORS = frozenset(
+    {"zero", *(name.format(value) for name in ("{}_like", "new_{}") for value in ("empty", "full", "ones", "zeros"))}
 )
+# The recorded result already has these properties.
+_RESULT_OPTIONS = frozenset({"dtype", "layout", "device", "pin_memory", "non_blocking", "memory_format", "out"})
 # These hand a tensor's values to other code without an operator.
 _EXPORT_METHODS = frozenset({"numpy", "tolist", "data_ptr", "untyped_storage", "__array__", "__dlpack__"})
 
@@ -53,43 +54,27 @@ class WeightStore:
             call()
 
 
-class Program:
-    """`function` for inputs in the formats of `examples`, in chunks of as many rows, which must be independent.
+def record_pass(
+    function: Callable[[dict[str, Tensor]], Sequence[Tensor]],
+    examples: Mapping[str, Readings],
+    tensors: list[Tensor],
+    store: WeightStore,
+) -> Recording:
+    """Record `function` for inputs in the formats of `examples`, or raise `ValueError` if it cannot be repeated.
 
-    `function` returns its result and then any intermediate results, each with one row for each row of the inputs.
-    It reads `store` in place of `tensors`. The constructor raises `ValueError` if the pass cannot be repeated.
+    Each result of `function` has one row for each row of the inputs. The steps read `store` in place of `tensors`.
     """
-
-    def __init__(
-        self,
-        function: Callable[[dict[str, Tensor]], Sequence[Tensor]],
-        examples: Mapping[str, Readings],
-        tensors: list[Tensor],
-        store: WeightStore,
-    ) -> None:
-        self._inputs = {name: readings.copy() for name, readings in examples.items()}
-        inputs = {name: torch.from_numpy(readings) for name, readings in self._inputs.items()}
-        recorder = _Recorder(list(inputs.values()), dict(zip(map(id, tensors), store.copies, strict=True)))
-        with torch.no_grad(), recorder, _ExportGuard():
-            outputs = function(inputs)
-        self._outputs = [values.numpy() for values in outputs]
-        self._calls, packing_calls = fuse_steps(recorder.input_steps, store.panel_cache)
-        weight_calls, constant_packing_calls = fuse_steps(recorder.weight_steps, {})
-        store.update_calls += constant_packing_calls + weight_calls + packing_calls
-
-    def run_steps(self, inputs: Mapping[str, Readings], output_count: int = 1) -> list[FloatArray]:
-        """Return the function's first `output_count` results, as new arrays. One thread may call it at a time."""
-        row_count, chunks = len(next(iter(inputs.values()))), []
-        for start in range(0, row_count, capacity := len(self._outputs[0])):
-            count = min(capacity, row_count - start)
-            for name, readings in inputs.items():
-                self._inputs[name][:count] = readings[start : start + count]
-                if count < capacity:  # No row of an earlier call may take part in this one.
-                    self._inputs[name][count:] = readings[start]
-            for call in self._calls:
-                call()
-            chunks.append([values[:count].copy() for values in self._outputs[:output_count]])
-        return chunks[0] if len(chunks) == 1 else list(map(np.concatenate, zip(*chunks, strict=True)))
+    arrays = {name: readings.copy() for name, readings in examples.items()}
+    inputs = {name: torch.from_numpy(readings) for name, readings in arrays.items()}
+    recorder = _Recorder(list(inputs.values()), dict(zip(map(id, tensors), store.copies, strict=True)))
+    with torch.no_grad(), recorder, _ExportGuard():
+        outputs = function(inputs)
+    steps, packing = encode_steps(recorder.input_steps, store.panel_cache)
+    weight_steps, weight_packing = encode_steps(recorder.weight_steps, {})
+    for call in bind_instructions(packing):
+        call()
+    store.update_calls += bind_instructions([*weight_packing, *weight_steps, *packing])
+    return Recording(arrays, [values.numpy() for values in outputs], steps)
 
 
 class _ExportGuard(TorchFunctionMode):
@@ -104,7 +89,7 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
 
     def __init__(self, inputs: list[Tensor], weights_by_id: dict[int, Tensor]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self.input_steps: list[Step | Call] = []
+        self.input_steps: list[Any] = []
         self.weight_steps: list[Step | Call] = []
         self._weights_by_id = weights_by_id
         self._input_dependent = index_tensors(inputs)
@@ -146,7 +131,7 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         if not (results := index_tensors(result)).keys() <= arguments.keys() or written:
             variables |= results | written
             read |= arguments
-            steps += _build_steps(func, args, kwargs, result, variables)
+            steps += _build_steps(func, args, kwargs, result, variables, steps is self.weight_steps)
         return result
 
     def _verify_writes(self, operator: Any, addresses: Iterable[int]) -> None:
@@ -160,7 +145,12 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
 def _verify_operator(operator: Any) -> None:
     if not _VALUE_DEPENDENT_TAGS.isdisjoint(operator.tags):
         raise ValueError(f"the result of {operator} may select a code path or a shape by the inputs' values")
-    is_listed = (name := _get_name(operator)) in KERNEL_BUILDERS or name in _OTHER_PURE_OPERATORS
+    is_listed = _get_name(operator) in {
+        *KERNEL_BUILDERS,
+        *NUMPY_OPERATORS,
+        *_CONSTANT_OPERATORS,
+        *_OTHER_PURE_OPERATORS,
+    }
     if operator.namespace != "aten" or (_PURE_TAGS.isdisjoint(operator.tags) and not is_listed):
         raise ValueError(f"{operator} is not known to be a pure function of its arguments")
 
@@ -177,7 +167,7 @@ def _index_written_tensors(operator: Any, args: Any, kwargs: Any) -> dict[int, T
 
 
 def _build_steps(
-    operator: Any, args: Any, kwargs: Any, result: Any, variables: Mapping[int, Tensor]
+    operator: Any, args: Any, kwargs: Any, result: Any, variables: Mapping[int, Tensor], may_use_pytorch: bool
 ) -> Sequence[Step | Call]:
     def convert_tensor(tensor: Tensor) -> Array:
         array: Array = tensor.detach().numpy()
@@ -185,10 +175,17 @@ def _build_steps(
             array.flags.writeable = False
         return array
 
-    if builder := KERNEL_BUILDERS.get(_get_name(operator)):
+    if builder := KERNEL_BUILDERS.get(name := _get_name(operator)):
         with suppress(TypeError):  # The overload has other arguments than the builder, or other dtypes.
             if steps := builder(*_map_tensors(convert_tensor, [result, *args]), **kwargs):
                 return steps
+    if not may_use_pytorch:
+        if name in _CONSTANT_OPERATORS:
+            name, args, kwargs = "clone", [result.clone()], {}
+        if name not in NUMPY_OPERATORS:
+            raise ValueError(f"{operator} has no implementation without PyTorch")
+        options = {key: value for key, value in kwargs.items() if key not in _RESULT_OPTIONS}
+        return [Operation(name, *_map_tensors(convert_tensor, [list(list_tensors(result)), args, options]))]
     args, kwargs, result = _map_tensors(Tensor.detach, [args, kwargs, result])
     return [partial(_run_operator, partial(operator, *args, **kwargs), list(list_tensors(result)))]
 

@@ -10,7 +10,6 @@ So it never rejects a request's framing, and no byte is consumed by both parsers
 import asyncio
 import re
 import time
-from collections.abc import Collection
 from email.utils import formatdate
 from functools import lru_cache
 from http.client import responses
@@ -21,8 +20,8 @@ from aiohttp import web
 from sheafmesh.runtime.errors import MisdirectedRequestError
 from sheafmesh.runtime.http.bodies import SMALL_BODY_BYTES
 from sheafmesh.runtime.http.middleware import RESPONSE_ENCODINGS, Reply, RequestGuard
-from sheafmesh.runtime.http.predictions import PredictionService
 from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER, Headers
+from sheafmesh.runtime.server.predictions import PredictionService, Submission
 
 MAX_HEAD_BYTES = 4096
 MAX_CACHED_HEADS = 64
@@ -43,20 +42,12 @@ class _Head(NamedTuple):
 class PredictionEndpoint:
     """What the connections of one listener share. `fallback` creates aiohttp's protocol."""
 
-    def __init__(
-        self, tasks: Collection[str], service: PredictionService, guard: RequestGuard, fallback: web.Server
-    ) -> None:
-        self._tasks = tasks
+    def __init__(self, service: PredictionService, guard: RequestGuard, fallback: web.Server) -> None:
         self.service = service
         self.guard = guard
         self.fallback = fallback
         self.transports: set[asyncio.Transport] = set()
         self.parse_head = lru_cache(MAX_CACHED_HEADS)(self._parse_head)
-
-    def replace_service(self, tasks: Collection[str], service: PredictionService) -> None:
-        """Give all later requests, also of open connections, to `service`."""
-        self._tasks, self.service = tasks, service
-        self.parse_head.cache_clear()
 
     def create_protocol(self) -> asyncio.Protocol:
         """Return the protocol of a new connection."""
@@ -85,8 +76,7 @@ class PredictionEndpoint:
             return None
         length = headers.get("content-length", "")
         is_plain = (
-            task in self._tasks
-            and "host" in headers
+            "host" in headers
             and len(headers) == len(fields)
             and _UNSUPPORTED_HEADERS.isdisjoint(headers)
             and headers.get("connection", "keep-alive").lower() == "keep-alive"
@@ -148,16 +138,14 @@ class _PredictionConnection(asyncio.Protocol):
         else:
             self._cancel_timer()
             self._buffer, self._start_time = b"", time.perf_counter()
-            try:
-                endpoint.service.submit_request(head.task, buffer[body_offset:], head.json_length, self._send_reply)
-            except Exception as error:
-                self._send_reply(error)
+            submission = Submission(head.task, buffer[body_offset:], head.json_length, self._send_reply)
+            endpoint.service.submit_request(submission)
 
     def _send_reply(self, result: Reply | BaseException) -> None:
         guard = self._endpoint.guard
         status, body, headers = result if isinstance(result, Reply) else guard.build_error_reply("infer", result)
         assert self._start_time is not None
-        guard.metrics.record_request("infer", status, time.perf_counter() - self._start_time)
+        guard.record_request("infer", status, time.perf_counter() - self._start_time)
         self._start_time = None
         if self._transport.is_closing():
             return

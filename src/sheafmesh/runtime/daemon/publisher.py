@@ -1,0 +1,207 @@
+"""Gives the server each durable model, with programs that a thread of its own has compiled and checked.
+
+Invariants: published rounds never decrease under one driver. A node that stops being ready is published at once. A new
+model is published once it is compiled, so `wait_until_published` must precede any answer that reports it.
+"""
+
+import asyncio
+import io
+import logging
+import math
+import os
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+
+from msgspec.structs import replace
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.data.readings import create_example_readings
+from sheafmesh.executor.program import Signature
+from sheafmesh.model.compiler import Inputs, ModelCompiler
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.state import ModelState
+from sheafmesh.model.subset_heads import list_trained_sensors
+from sheafmesh.node.status import ServedModel
+from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.daemon.link_service import LinkService
+from sheafmesh.runtime.daemon.node_clock import read_node_seconds
+from sheafmesh.runtime.server.channels import Channels
+from sheafmesh.runtime.server.link import ProgramDemand, RequestSample
+from sheafmesh.runtime.server.publication import ModelDescription, Publication, finish_model_file, get_general_signature
+from sheafmesh.serving.advice import describe_tasks
+from sheafmesh.serving.outliers import Matrix, select_reference_rows
+
+logger = logging.getLogger(__name__)
+
+# The previous model answers for no longer than this while a new driver is not ready.
+MAX_OVERLAP_ROUNDS = 10
+# A model whose compilation takes longer is published without programs. The short timeout applies after a deletion, and
+# to a client that waits unless the server outlives the trainer, and would lose that independence.
+SHORT_TIMEOUT_SECONDS, COMPILATION_TIMEOUT_SECONDS = 2.0, 20.0
+# The least time between two batches of a server thread, for each round that the latest job has waited for a core.
+# A machine with many nodes thus delays requests before it delays the log.
+BATCH_INTERVAL_SECONDS = 0.05
+
+
+class ModelPublisher:
+    """Belongs to the node's loop. A server that `outlives_trainer` also gets a program for requests of any format."""
+
+    def __init__(self, channels: Channels, driver: NodeDriver, outlives_trainer: bool) -> None:
+        self._mailbox, self._outlives_trainer = channels.mailbox, outlives_trainer
+        self._loop, self._executor = asyncio.get_running_loop(), ThreadPoolExecutor(1, "compiler")
+        self._link = LinkService(
+            channels.links, lambda item: self._loop.call_soon_threadsafe(self._handle_message, item)
+        )
+        self._demand: frozenset[Signature] = frozenset()
+        self._needs_compilation, self._has_published = asyncio.Event(), asyncio.Event()
+        self._file: io.FileIO | None = None
+        self._compiling: ServedModel | None = None
+        self._description: ModelDescription | None = None
+        self.set_driver(driver)
+        self.task = self._loop.create_task(self._compile_models())
+
+    def set_driver(self, driver: NodeDriver) -> None:
+        """Publish the models of `driver` from now on."""
+        self._driver, driver.on_serving_change = driver, self._follow_driver
+        self._predictor = Predictor(driver.config)
+        self._compiler, self._tasks = ModelCompiler(self._predictor), describe_tasks(driver.config)
+        self._overlap_deadline = read_node_seconds() + MAX_OVERLAP_ROUNDS * driver.config.fleet.round_seconds
+        self._publish_model(None)
+        self._follow_driver()
+
+    def close(self) -> None:
+        """Stop publishing. The server keeps the last model."""
+        self._driver.on_serving_change = lambda: None
+        self.task.cancel()
+        self._link.close()
+        self._executor.shutdown(wait=False)
+        self._replace_file(None)
+
+    async def wait_until_published(self) -> None:
+        """Return once the mailbox has the model that the node serves now, or a later state."""
+        if (target := self._driver.node.served) is None:
+            return
+        try:
+            async with asyncio.timeout(None if self._outlives_trainer else SHORT_TIMEOUT_SECONDS):
+                while self._driver.node.served and not (self._served and self._served.round >= target.round):
+                    self._has_published.clear()
+                    await self._has_published.wait()
+        except TimeoutError:
+            self._publish_model(self._driver.node.served)
+
+    def _handle_message(self, message: ProgramDemand | RequestSample) -> None:
+        if isinstance(message, RequestSample):
+            self._driver.node.add_request_readings(message.inputs)
+        elif message.signatures != self._demand:
+            self._demand = message.signatures
+            self._needs_compilation.set()
+
+    def _follow_driver(self) -> None:
+        if (served := self._driver.node.served) is None or self._is_published(served):
+            self._publish_model(served)
+            return
+        self._needs_compilation.set()
+        if self._driver.manifest.withdrawn_sample_count != self._sent_withdrawn_count:
+            self._send_publication()
+
+    def _is_published(self, served: ServedModel) -> bool:
+        return self._served is not None and (served.model is self._served.model and served.round == self._served.round)
+
+    async def _compile_models(self) -> None:
+        while await self._needs_compilation.wait():
+            self._needs_compilation.clear()
+            if (served := (driver := self._driver).node.served) is None:
+                continue
+            general = get_general_signature(driver.config)
+            signatures = sorted(
+                self._demand | ({general} if self._outlives_trainer and general.input_format else set())
+            )
+            self._compiling, withdrawn_count = served, driver.manifest.fitted_withdrawn_count
+            arguments = self._compiler, served.model, signatures, driver.example_readings, driver.reading_sketches
+            future = self._loop.run_in_executor(self._executor, create_model_file, *arguments)
+            is_urgent = self._description is not None and self._description.withdrawn_count < withdrawn_count
+            timeout_seconds = SHORT_TIMEOUT_SECONDS if is_urgent else COMPILATION_TIMEOUT_SECONDS
+            while not (await asyncio.wait([future], timeout=timeout_seconds))[0]:
+                self._publish_model(self._driver.node.served)
+            file, latest = future.result(), driver.node.served
+            if latest and (self._compiling is served or self._is_published(served)):
+                self._publish_model(latest if latest.round == served.round else served, file, withdrawn_count)
+            elif file:
+                file.close()
+
+    def _publish_model(
+        self, served: ServedModel | None, file: io.FileIO | None = None, withdrawn_count: int | None = None
+    ) -> None:
+        """Without a `file`, a model that is already published keeps its own. It supersedes any compilation."""
+        if served and self._description and self._is_published(served):
+            withdrawn_count = self._description.withdrawn_count
+        if file or served is None or not self._is_published(served):
+            self._replace_file(file)
+        self._compiling = None
+        self._served: ServedModel | None = served
+        self._description = None
+        if served:
+            if withdrawn_count is None:
+                withdrawn_count = self._driver.manifest.fitted_withdrawn_count
+            self._description = describe_served_model(self._driver.config, self._predictor, served, withdrawn_count)
+            self._overlap_deadline = 0.0
+        self._link.published = (self._predictor, served) if served else None
+        self._send_publication()
+        self._has_published.set()
+
+    def _replace_file(self, file: io.FileIO | None) -> None:
+        if self._file:
+            self._file.close()
+        self._file = file
+
+    def _send_publication(self) -> None:
+        driver, manifest = self._driver, self._driver.manifest
+        self._sent_withdrawn_count: int = manifest.withdrawn_sample_count
+        publication = Publication(
+            replace(driver.config, earlier_fleets=(), peers=(), candidates=()),
+            self._tasks,
+            self._description,
+            -1 if manifest.round is None else manifest.round,
+            manifest.withdrawn_sample_count,
+            self._overlap_deadline,
+            0 if self._outlives_trainer else BATCH_INTERVAL_SECONDS * driver.core_wait_rounds,
+            self._demand,
+            frozenset(driver.node.reservoir_sensors),
+        )
+        self._mailbox.replace_message(publication.encode_message(), [self._file.fileno()] if self._file else [])
+
+
+def describe_served_model(
+    config: NodeConfig, predictor: Predictor, served: ServedModel, withdrawn_count: int = 0
+) -> ModelDescription:
+    """Return what the server must know of `served`."""
+    model = served.model
+    examples = {sensor: create_example_readings(config.get_input_shape(sensor), 1) for sensor in config.sensors}
+    predictor, inputs = predictor.select_predictor(model, examples)
+    tasks = filter(served.has_task, config.tasks)
+    return ModelDescription(
+        served.round,
+        served.in_sync_deadline if served.is_in_sync else -math.inf,
+        {task: frozenset(list_trained_sensors(model.private, task, model.encoders)) for task in tasks},
+        {sensor: predictor.get_row_cost({sensor: rows}).flops / rows.size for sensor, rows in inputs.items()},
+        predictor.list_user_code_names(),
+        withdrawn_count,
+    )
+
+
+def create_model_file(
+    compiler: ModelCompiler,
+    model: ModelState,
+    signatures: list[Signature],
+    examples: Inputs,
+    sketches: Mapping[str, Matrix],
+) -> io.FileIO | None:
+    """Return a file in memory for `LoadedModel`, or None if the process's limits allow none."""
+    try:
+        with io.FileIO(os.memfd_create("sheafmesh-model"), "r+") as file:
+            codes = compiler.compile_model(model, signatures, examples, file.fileno())
+            finish_model_file(file.fileno(), codes, {name: select_reference_rows(x) for name, x in sketches.items()})
+            return io.FileIO(os.dup(file.fileno()), "r+")
+    except OSError as error:
+        logger.warning("the trainer answers predictions, because it cannot share the model: %s", error)
+        return None

@@ -1,0 +1,129 @@
+"""Assembles the server, and runs it as a process or as a thread."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import closing, contextmanager
+
+import uvloop
+from aiohttp import web
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.runtime.http.middleware import RequestGuard
+from sheafmesh.runtime.http.tensors import format_node_header
+from sheafmesh.runtime.keys import load_node_token
+from sheafmesh.runtime.server.channels import Channels
+from sheafmesh.runtime.server.connection import PredictionEndpoint
+from sheafmesh.runtime.server.demand import EXPIRY_INTERVAL_SECONDS, DemandTracker
+from sheafmesh.runtime.server.feedback import FeedbackRoutes
+from sheafmesh.runtime.server.inference_routes import InferenceRoutes
+from sheafmesh.runtime.server.link import TrainerLink
+from sheafmesh.runtime.server.listener import ConnectionLimits, HttpListener, open_listening_socket
+from sheafmesh.runtime.server.metrics import ServerMetrics
+from sheafmesh.runtime.server.models import ModelRepository
+from sheafmesh.runtime.server.predictions import PredictionService
+from sheafmesh.runtime.server.proxy import ManagementProxy
+from sheafmesh.runtime.server.watchdog import feed_watchdog
+from sheafmesh.runtime.tls import ServerCertificate
+
+logger = logging.getLogger(__name__)
+
+SHUTDOWN_TIMEOUT_SECONDS = 0.5
+# The first part of a path under /v1, which is also its label in the metrics.
+MANAGEMENT_RESOURCES = ("status", "models", "peers", "revocations", "mesh", "manifest")
+
+
+class Server:
+    """Holds the port and the `channels`, for any number of successive runs. Raises `InputError` if it cannot start."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._config, self._token, self._certificate = config, load_node_token(config), ServerCertificate(config)
+        self.listening_socket = open_listening_socket(config.http_address)
+        self.channels = Channels()
+
+    def close(self) -> None:
+        """Release the port and the channels."""
+        self.listening_socket.close()
+        self.channels.close()
+
+    @contextmanager
+    def run_on_thread(self, on_failure: Callable[[], object] = lambda: None) -> Iterator[None]:
+        """Serve for the duration of the context, whose exit raises the error of a server that has failed."""
+        stop_request = Future[None]()
+        with ThreadPoolExecutor(1, "server") as thread:
+            result = thread.submit(uvloop.run, self.run_until_stopped(lambda: asyncio.wrap_future(stop_request)))
+            result.add_done_callback(lambda _: stop_request.done() or on_failure())
+            try:
+                yield
+            finally:
+                stop_request.set_result(None)
+                result.result()
+
+    async def run_until_stopped(self, wait_for_stop: Callable[[], Awaitable[object]]) -> None:
+        """Accept connections until `wait_for_stop` returns."""
+        models = ModelRepository(self.channels.mailbox)
+        link = TrainerLink(self.channels.links, models.handle_trainer_exit)
+        demand = DemandTracker(link.request_programs, models.list_demanded_signatures())
+        link.request_programs(models.list_demanded_signatures())
+        service = PredictionService(models, link, demand)
+        proxy = ManagementProxy(self.channels.management, models.load_publication)
+        metrics = ServerMetrics(proxy)
+        guard = RequestGuard(self._token, metrics.record_request, format_node_header(self._config))
+        application = web.Application(middlewares=[guard.build_middleware()])
+        application.add_routes(
+            [
+                *InferenceRoutes(models, service).list_routes(),
+                web.post("/v1/feedback", FeedbackRoutes(models.feedback, proxy).add_feedback, name="feedback"),
+                web.get("/metrics", metrics.get_metrics, name="metrics"),
+                *_list_management_routes(proxy),
+            ]
+        )
+        runner = web.AppRunner(
+            application,
+            access_log=None,
+            logger=logger,
+            auto_decompress=False,
+            shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
+        )
+        await runner.setup()
+        assert runner.server is not None
+        endpoint = PredictionEndpoint(service, guard, runner.server)
+        logger.addFilter(guard.filter_server_log)
+        try:
+            listener = HttpListener(
+                self.listening_socket,
+                endpoint.create_protocol,
+                self._certificate.get_context,
+                ConnectionLimits(),
+                endpoint.list_active_descriptors,
+            )
+            with closing(models), closing(endpoint), closing(listener):
+                async with asyncio.TaskGroup() as group:
+                    loops = link.run_until_cancelled(), feed_watchdog(self.channels.management), _expire_demand(demand)
+                    tasks = list(map(group.create_task, loops))
+                    await wait_for_stop()
+                    for task in tasks:
+                        task.cancel()
+        finally:
+            await runner.cleanup()
+            logger.removeFilter(guard.filter_server_log)
+
+
+def _list_management_routes(proxy: ManagementProxy) -> list[web.RouteDef]:
+    """A route's name, up to a dot, is its label in the metrics. The trainer refuses unknown paths and methods."""
+    forward = proxy.forward_request
+    return [
+        web.post("/v1/samples", forward, name="samples"),
+        web.delete("/v1/samples", forward, name="samples_edit.delete"),
+        web.patch("/v1/samples", forward, name="samples_edit.relabel"),
+        web.route("*", "/v1/{path:samples.*}", forward, name="samples_read"),
+        *(web.route("*", f"/v1/{{path:{name}.*}}", forward, name=name) for name in MANAGEMENT_RESOURCES),
+        web.route("*", "/v1/{path:.*}", forward, name="unknown"),
+    ]
+
+
+async def _expire_demand(demand: DemandTracker) -> None:
+    while True:
+        await asyncio.sleep(EXPIRY_INTERVAL_SECONDS)
+        demand.expire_signatures()

@@ -1,0 +1,161 @@
+"""Follows the trainer's publications, and decides which model answers.
+
+The latest publication's model answers. It goes on while no trainer runs, and during a new trainer's overlap. It is then
+*orphaned*, and ends early if the store has lost its round, or if samples that it learned have been withdrawn.
+"""
+
+import asyncio
+import math
+import os
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from typing import Any
+
+from aiohttp import web
+
+from sheafmesh.executor.program import Signature
+from sheafmesh.runtime.daemon.node_clock import read_node_seconds
+from sheafmesh.runtime.http.tensors import RequestDecoder
+from sheafmesh.runtime.server.channels import Mailbox
+from sheafmesh.runtime.server.publication import LoadedModel, Publication, decode_publication
+from sheafmesh.serving.feedback_state import FeedbackState
+from sheafmesh.serving.outliers import ReferenceCache, SensorReference
+
+# A running trainer replaces a model within this time after a deletion or relabelling.
+WITHDRAWAL_TIMEOUT_ROUNDS = 2
+
+
+class ServedSchema:
+    """The inputs and outputs of a node's models under one configuration."""
+
+    def __init__(self, publication: Publication) -> None:
+        self.config, self.tasks = publication.config, publication.tasks
+        self.reservoir_sensors = publication.reservoir_sensors
+        self.decoder = RequestDecoder(self.config, self.tasks)
+
+
+class ModelRepository:
+    """Belongs to the server's event loop. `schema` is None before the first publication."""
+
+    def __init__(self, mailbox: Mailbox) -> None:
+        self._mailbox, self._message_id = mailbox, b""
+        self._latest: Publication | None = None
+        self._model: LoadedModel | None = None
+        self._expiry_time = self._withdrawal_deadline = math.inf
+        self.schema: ServedSchema | None = None
+        self.feedback = FeedbackState()
+        self._references = ReferenceCache(lambda: model.load_sketches() if (model := self._model) else {})
+        self.batch_interval_seconds = 0.0
+        asyncio.get_running_loop().add_reader(mailbox.event_descriptor, self._handle_event)
+        self.load_publication()
+
+    def close(self) -> None:
+        """Stop following the mailbox."""
+        asyncio.get_running_loop().remove_reader(self._mailbox.event_descriptor)
+
+    def load_publication(self) -> None:
+        """Apply the mailbox's publication if it is new. Call it before passing on what the trainer has said."""
+        if self._mailbox.read_message_id() == self._message_id:
+            return
+        self._message_id, data, descriptor = self._mailbox.read_message()
+        try:
+            self._apply_publication(decode_publication(data), descriptor)
+        finally:
+            if descriptor is not None:
+                os.close(descriptor)
+
+    def handle_trainer_exit(self) -> None:
+        """Note that the model is orphaned."""
+        self.load_publication()
+        self._expiry_time = min(self._expiry_time, self._withdrawal_deadline)
+
+    def get_model(self) -> LoadedModel | None:
+        """Return the model that may answer now."""
+        if self._expiry_time < math.inf and read_node_seconds() >= self._expiry_time:
+            self._set_model(None)
+        return self._model
+
+    def get_schema(self, task: str) -> ServedSchema:
+        """Return the current schema, or raise an HTTP error if it lacks `task`."""
+        self.get_model()
+        if self.schema is None:
+            raise web.HTTPServiceUnavailable(text=f"model {task!a:.80} is not ready: the node is starting")
+        if task not in self.schema.tasks:
+            raise web.HTTPNotFound(text=f"unknown model {task!a:.80}; this node has {', '.join(self.schema.tasks)}")
+        return self.schema
+
+    def get_served_model(self, task: str, version: str | None = None) -> LoadedModel:
+        """Return `get_model`, or raise an HTTP error if it has no head for `task`, or is not `version`."""
+        if (model := self.get_model()) is None or task not in model.description.sensors_by_task:
+            reason = "the node is catching up with its peers, or no round with its labels is durable yet"
+            raise web.HTTPServiceUnavailable(text=f"model {task} is not ready: {reason}")
+        if version is not None and version != str(model.description.round):
+            raise web.HTTPNotFound(
+                text=f"model {task} has only version {model.description.round}, the durable round, "
+                f"not {version!a:.80}; omit the version to get the latest"
+            )
+        return model
+
+    def list_model_states(self) -> Iterator[dict[str, str]]:
+        """Yield each task's entry of the protocol's repository index."""
+        self.get_model()
+        for task in self.schema.tasks if self.schema else ():
+            try:
+                version = str(self.get_served_model(task).description.round)
+                yield {"name": task, "version": version, "state": "READY", "reason": ""}
+            except web.HTTPServiceUnavailable as error:
+                yield {"name": task, "state": "UNAVAILABLE", "reason": str(error.text)}
+
+    def are_all_ready(self) -> bool:
+        """Return whether every task has a model."""
+        return {item["state"] for item in self.list_model_states()} <= {"READY"} and self.schema is not None
+
+    def build_metadata(self, task: str) -> dict[str, Any]:
+        """Return the protocol's metadata of a model."""
+        schema, model = self.get_schema(task), self._model
+        shapes = {sensor: schema.config.get_input_shape(sensor) for sensor in schema.config.sensors}
+        inputs, outputs = (
+            [{"name": name, "datatype": "FP32", "shape": [-1, *shape]} for name, shape in items.items()]
+            for items in (shapes, {schema.tasks[task].output_name: (schema.tasks[task].output_size,)})
+        )
+        versions = [str(model.description.round)] if model else []
+        return {"name": task, "versions": versions, "platform": "sheafmesh", "inputs": inputs, "outputs": outputs}
+
+    def get_references(self) -> Mapping[str, SensorReference]:
+        """Return the outlier reference of each sensor that has enough samples."""
+        return self._references.get_references()
+
+    def list_demanded_signatures(self) -> frozenset[Signature]:
+        """Return the demand that the trainer knows."""
+        return self._latest.demanded_signatures if self._latest else frozenset()
+
+    def _handle_event(self) -> None:
+        with suppress(BlockingIOError):
+            os.eventfd_read(self._mailbox.event_descriptor)
+        self.load_publication()
+
+    def _apply_publication(self, publication: Publication, descriptor: int | None) -> None:
+        self._latest, self.batch_interval_seconds = publication, publication.batch_interval_seconds
+        self.feedback.request_log.remove_expired_requests(now := read_node_seconds())
+        if publication.model:
+            self._set_model(LoadedModel(publication.model, descriptor))
+            if self._references.is_used:
+                asyncio.get_running_loop().run_in_executor(None, self._references.refresh_references)
+        elif self._model and self._model.description.round <= publication.stored_round:
+            self._expiry_time = min(self._expiry_time, publication.overlap_deadline)
+        else:
+            self._set_model(None)
+        if not self._model or self._model.description.withdrawn_count >= publication.withdrawn_count:
+            self._withdrawal_deadline = math.inf
+        elif self._withdrawal_deadline == math.inf:
+            self._withdrawal_deadline = now + WITHDRAWAL_TIMEOUT_ROUNDS * publication.config.fleet.round_seconds
+        if not publication.model:
+            self._expiry_time = min(self._expiry_time, self._withdrawal_deadline)
+
+    def _set_model(self, model: LoadedModel | None) -> None:
+        latest = self._latest
+        assert latest is not None
+        self._model, self._expiry_time = model, math.inf
+        if not self.schema or (self.schema.config, self.schema.tasks) != (latest.config, latest.tasks):
+            self.schema = ServedSchema(latest)
+            self.feedback.apply_tasks(latest.tasks)

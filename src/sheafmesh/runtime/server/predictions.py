@@ -1,0 +1,146 @@
+"""A prediction from its request body to its response body, whichever way the request came in."""
+
+import asyncio
+import math
+import random
+from collections.abc import Callable
+from functools import partial
+
+from aiohttp import web
+from msgspec import Struct
+from msgspec.structs import replace
+
+from sheafmesh.data.readings import find_rows_with_readings
+from sheafmesh.runtime.daemon.node_clock import read_node_seconds
+from sheafmesh.runtime.errors import OverloadError
+from sheafmesh.runtime.http import tensors
+from sheafmesh.runtime.http.middleware import Reply
+from sheafmesh.runtime.server import batching
+from sheafmesh.runtime.server.demand import DemandTracker
+from sheafmesh.runtime.server.link import TRAINER_TIMEOUT_SECONDS, ModelUnavailableError, RequestSample, TrainerLink
+from sheafmesh.runtime.server.models import ModelRepository, ServedSchema
+from sheafmesh.runtime.server.publication import LoadedModel
+from sheafmesh.serving import advice
+from sheafmesh.serving.request_log import LoggedRequest
+from sheafmesh.storage.types import FloatArray
+
+RETRY_INTERVAL_SECONDS = 0.05
+MAX_WAITING_BYTES = 2**26
+SAMPLE_INTERVAL_SECONDS = 0.1
+
+ReplyCallback = Callable[[Reply | BaseException], None]
+
+
+class Submission(Struct, frozen=True):
+    """A request as it arrived. `version` is that of its path, if any."""
+
+    task: str
+    body: bytes
+    json_length: str | None
+    callback: ReplyCallback
+    version: str | None = None
+    retry_deadline: float | None = None
+
+
+class PredictionService:
+    """Belongs to the server's event loop."""
+
+    def __init__(self, models: ModelRepository, link: TrainerLink, demand: DemandTracker) -> None:
+        self._models, self._feedback, self._link = models, models.feedback, link
+        self._batcher = batching.PredictionBatcher(link, demand)
+        self._loop = asyncio.get_running_loop()
+        self._waiting_count = self._waiting_bytes = 0
+        self._next_sample_time = 0.0
+
+    def submit_request(self, submission: Submission) -> None:
+        """Call its callback once, with the reply or the reason for a refusal."""
+        try:
+            self._start_prediction(submission)
+        except Exception as error:
+            submission.callback(error)
+
+    def _start_prediction(self, submission: Submission) -> None:
+        self._batcher.check_capacity()
+        schema, now = self._models.get_schema(task := submission.task), read_node_seconds()
+        request = schema.decoder.decode_request(task, submission.body, submission.json_length)
+        # A request that finds no model is logged too, so that a new node can learn from feedback alone.
+        entry = self._feedback.request_log.add_request(request.id, request.inputs, now) if request.id else None
+        is_sampled = schema.reservoir_sensors and schema.reservoir_sensors <= request.inputs.keys()
+        if is_sampled and now >= self._next_sample_time and submission.retry_deadline is None:
+            self._next_sample_time, index = now + SAMPLE_INTERVAL_SECONDS, random.randrange(request.row_count)
+            sample = RequestSample({name: rows[index : index + 1] for name, rows in request.inputs.items()})
+            self._loop.call_later(SAMPLE_INTERVAL_SECONDS, self._link.send_sample, sample)  # After the reply.
+        model = self._models.get_served_model(task, submission.version)
+        if not request.inputs.keys() <= (sensors := model.description.sensors_by_task[task]):
+            if not (inputs := {sensor: rows for sensor, rows in request.inputs.items() if sensor in sensors}):
+                reason = f"the served model takes only {', '.join(sorted(sensors))}, on which it has trained"
+                raise web.HTTPServiceUnavailable(
+                    text=f"model {task} is not ready for {', '.join(request.inputs)}: {reason}"
+                )
+            request = replace(request, missing_row_count=int((~find_rows_with_readings(schema.config, inputs)).sum()))
+        self._batcher.interval_seconds = self._models.batch_interval_seconds
+        self._batcher.submit_request(
+            model, request, partial(self._send_reply, submission, schema, model, request, entry)
+        )
+
+    def _send_reply(
+        self,
+        submission: Submission,
+        schema: ServedSchema,
+        model: LoadedModel,
+        request: tensors.InferenceRequest,
+        entry: LoggedRequest | None,
+        values: FloatArray | BaseException,
+    ) -> None:
+        if isinstance(values, BaseException):
+            is_retried = isinstance(values, ModelUnavailableError)
+            return self._schedule_retry(submission, model) if is_retried else submission.callback(values)
+        task, description = request.task, model.description
+        if entry and task in self._feedback.calibrators and task not in entry.predictions and not entry.is_ambiguous:
+            entry.predictions[task] = values.copy()  # A view would keep the whole batch in memory.
+        compute_advice = request.advice_request and self._prepare_advice(schema, model, request)
+        is_in_sync = read_node_seconds() <= description.in_sync_deadline
+
+        def encode_reply() -> Reply | BaseException:
+            try:
+                outputs = compute_advice(values) if compute_advice else None
+                encoded = tensors.encode_inference_response(request, values, description.round, is_in_sync, outputs)
+            except Exception as error:  # The other requests of the batch still need their replies.
+                return error
+            return Reply(200, *encoded)
+
+        if request.row_count <= batching.MAX_INLINE_ROWS:
+            return submission.callback(encode_reply())
+        future = self._loop.run_in_executor(None, encode_reply)
+        return future.add_done_callback(lambda _: submission.callback(future.result()))
+
+    def _prepare_advice(
+        self, schema: ServedSchema, model: LoadedModel, request: tensors.InferenceRequest
+    ) -> Callable[[FloatArray], advice.AdviceOutputs]:
+        options, threshold, references = request.advice_request, math.inf, {}
+        assert options is not None
+        if advice.BEAM_SET in options.outputs and (calibrator := self._feedback.calibrators.get(request.task)):
+            threshold = calibrator.get_threshold(options.target)
+        if advice.IS_OUT_OF_DISTRIBUTION in options.outputs:
+            sensors = model.description.sensors_by_task[request.task]
+            references = {name: item for name, item in self._models.get_references().items() if name in sensors}
+        return partial(advice.compute_advice, schema.config, options, threshold, references, request.inputs)
+
+    def _schedule_retry(self, submission: Submission, model: LoadedModel) -> None:
+        """A request that needs PyTorch waits for a trainer that has the served model."""
+        self._models.load_publication()
+        now, size_bytes = read_node_seconds(), len(submission.body)
+        deadline = submission.retry_deadline or now + TRAINER_TIMEOUT_SECONDS
+
+        def retry_request() -> None:
+            self._waiting_count, self._waiting_bytes = self._waiting_count - 1, self._waiting_bytes - size_bytes
+            self.submit_request(replace(submission, retry_deadline=deadline))
+
+        if self._waiting_count >= batching.MAX_PENDING_REQUESTS or self._waiting_bytes >= MAX_WAITING_BYTES:
+            submission.callback(OverloadError(f"{self._waiting_count} requests are already waiting for the trainer"))
+        elif now >= deadline:
+            reason = f"it needs PyTorch for this request, and no trainer has run for {TRAINER_TIMEOUT_SECONDS:g} s"
+            submission.callback(web.HTTPServiceUnavailable(text=f"model {submission.task} is not ready: {reason}"))
+        else:
+            self._waiting_count, self._waiting_bytes = self._waiting_count + 1, self._waiting_bytes + size_bytes
+            self._loop.call_later(RETRY_INTERVAL_SECONDS * (self._models.get_model() is model), retry_request)

@@ -1,0 +1,121 @@
+"""Passes management requests to the trainer's HTTP application. Each has a connection of its own."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, closing
+from typing import NamedTuple
+
+from aiohttp import HttpVersion11, web
+
+from sheafmesh.runtime.errors import OverloadError
+from sheafmesh.runtime.http.bodies import read_body
+from sheafmesh.runtime.http.keep_alive import get_open_transport
+from sheafmesh.runtime.http.tensors import KEEP_ALIVE_HEADER, RETRY_HEADER
+from sheafmesh.runtime.server.channels import ConnectionQueue
+from sheafmesh.runtime.server.link import TRAINER_TIMEOUT_SECONDS, open_trainer_stream
+
+MAX_PENDING_REQUESTS = 128
+DISCONNECT_POLL_SECONDS = 0.1
+CHUNK_BYTES = 2**16
+_CONNECTION_HEADERS = frozenset({"Connection", "Date", "Server", "Transfer-Encoding"})
+
+
+class TrainerResponse(NamedTuple):
+    """A response whose body is still in `reader`."""
+
+    status: int
+    headers: dict[str, str]
+    reader: asyncio.StreamReader
+
+    async def iterate_chunks(self) -> AsyncIterator[bytes]:
+        """Yield the body in parts, or raise `EOFError` if it is truncated."""
+        if "Transfer-Encoding" in self.headers:
+            while size_bytes := int(await self.reader.readuntil(b"\r\n"), 16):
+                yield (await self.reader.readexactly(size_bytes + 2))[:-2]
+        for remaining_bytes in range(int(self.headers.get("Content-Length", 0)), 0, -CHUNK_BYTES):
+            yield await self.reader.readexactly(min(remaining_bytes, CHUNK_BYTES))
+
+    async def read_body(self) -> bytes:
+        """Return the whole body."""
+        return b"".join([chunk async for chunk in self.iterate_chunks()])
+
+    async def relay_to_client(self, request: web.Request) -> web.StreamResponse:
+        """Return the response to `request`. A long body is sent as it arrives."""
+        headers = {name: value for name, value in self.headers.items() if name not in _CONNECTION_HEADERS}
+        response = web.StreamResponse(status=self.status, headers=headers)
+        if request.method == "HEAD":
+            return response
+        if int(headers.get("Content-Length", CHUNK_BYTES)) < CHUNK_BYTES:
+            return web.Response(status=self.status, headers=headers, body=await self.read_body())
+        try:
+            await response.prepare(request)
+            async for chunk in self.iterate_chunks():
+                await response.write(chunk)
+        except (OSError, EOFError):
+            if request.transport:
+                request.transport.abort()  # The client must not take a part for the whole.
+        return response
+
+
+class ManagementProxy:
+    """`on_response` runs before a client gets a response, so that predictions are never behind what it says."""
+
+    def __init__(self, queue: ConnectionQueue, on_response: Callable[[], None]) -> None:
+        self._queue, self._on_response = queue, on_response
+        self._slots = asyncio.Semaphore(MAX_PENDING_REQUESTS)
+
+    async def forward_request(self, request: web.Request) -> web.StreamResponse:
+        """Answer `request` with the trainer's response."""
+        async with self.send_request(request, await read_body(request)) as response:
+            return await response.relay_to_client(request)
+
+    @asynccontextmanager
+    async def send_request(
+        self, request: web.Request, body: bytes, timeout_seconds: float = TRAINER_TIMEOUT_SECONDS
+    ) -> AsyncIterator[TrainerResponse]:
+        """Yield the trainer's response to `request` with `body`. One that a reload has interrupted is sent again."""
+        if self._slots.locked():
+            raise OverloadError(f"{MAX_PENDING_REQUESTS} requests are already waiting for the trainer")
+        lines = [f"{request.method} {request.rel_url.raw_path_qs} HTTP/1.1", "Host: trainer", "Connection: close"]
+        lines += [f"Content-Length: {len(body)}", *[f"{KEEP_ALIVE_HEADER}: 1"] * (KEEP_ALIVE_HEADER in request.headers)]
+        async with self._slots:
+            while True:
+                try:
+                    async with asyncio.timeout(timeout_seconds):
+                        reader, writer = await open_trainer_stream(self._queue)
+                except (OSError, EOFError) as error:
+                    raise web.HTTPServiceUnavailable(text="the node's trainer is starting or has stopped") from error
+                with closing(writer):
+                    if get_open_transport(request) is None:
+                        raise web.HTTPServiceUnavailable(text="the client has disconnected")
+                    try:
+                        writer.writelines(["\r\n".join([*lines, "", ""]).encode(errors="surrogateescape"), body])
+                        response = await _read_final_head(request, reader, writer)
+                        if RETRY_HEADER not in response.headers:
+                            self._on_response()
+                            yield response
+                            return
+                    except (ConnectionError, EOFError) as error:
+                        text = "the node's trainer has stopped during the request, which may have taken effect"
+                        raise web.HTTPServiceUnavailable(text=text) from error
+
+
+async def _read_final_head(
+    request: web.Request, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+) -> TrainerResponse:
+    """Pass interim responses to the client, and the client's disconnection to the trainer."""
+
+    async def close_after_client() -> None:
+        while get_open_transport(request):
+            await asyncio.sleep(DISCONNECT_POLL_SECONDS)
+        writer.close()
+
+    watcher = asyncio.create_task(close_after_client())
+    try:
+        while (head := await reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 100"):
+            if request.version >= HttpVersion11 and (transport := get_open_transport(request)):
+                transport.write(head)
+    finally:
+        watcher.cancel()
+    status_line, *lines = head.decode().strip().split("\r\n")
+    return TrainerResponse(int(status_line.split()[1]), dict(line.split(": ", 1) for line in lines), reader)

@@ -1,0 +1,147 @@
+"""`sheafmesh node` with its server and its trainer as processes."""
+
+import os
+import pickle
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+from msgspec.structs import replace
+from torch import nn
+
+from sheafmesh.runtime.client import NodeRequestError, SampleSelection
+from sheafmesh.runtime.keys import write_private_file
+from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config, wait_until
+from tests.support import AUTHORITY, create_samples
+
+SCRIPT = """
+import pickle, sys
+from sheafmesh.runtime.daemon.supervisor import supervise_node
+sys.exit(supervise_node(pickle.loads(bytes.fromhex(sys.argv[1])), None))
+"""
+INPUTS = create_samples(3, seed=1)[1].inputs
+
+
+class BranchingEncoder(nn.Linear):
+    """It reads its input's values in Python, so it has no program."""
+
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(input_shape[0], embedding_size)
+
+    def forward(self, readings):
+        if readings.isinf().any():
+            raise ValueError("infinite reading")
+        return super().forward(readings)
+
+
+class SupervisedNode(NodeProcess):
+    def __init__(self, directory, **fields):
+        super().__init__(build_config(directory, identity_file=str(directory / "identity.key"), **fields))
+        write_private_file(directory / "identity.key", AUTHORITY.issue_identity(self.config.id).to_bytes())
+
+    def start_process(self):
+        self.process = self.create_process()
+        wait_until(self.client.get_status)
+
+    def create_process(self, **options):
+        arguments = [sys.executable, "-c", SCRIPT, pickle.dumps(self.config).hex()]
+        return subprocess.Popen(arguments, cwd=Path(__file__).parents[2], **options)
+
+    def kill_process(self):
+        self.process.kill()
+        self.process.wait()
+
+    def find_child(self, role):
+        return next(item for item in psutil.Process(self.process.pid).children() if item.name() == f"sheaf-{role}")
+
+    def kill_trainer_without_restart(self):
+        (supervisor := psutil.Process(self.process.pid)).suspend()
+        wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+        (trainer := self.find_child("trainer")).kill()
+        wait_until(lambda: has_ended(trainer))
+
+    def is_ready(self):
+        return self.send_request("GET", "/v2/health/ready")[0] == 200
+
+
+def has_ended(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1
+    except psutil.NoSuchProcess:
+        return True
+
+
+@pytest.fixture
+def node(tmp_path):
+    with SupervisedNode(tmp_path) as node:
+        node.train_model()
+        yield node
+
+
+def test_server_answers_any_format_from_the_pinned_model_without_pytorch_and_without_a_trainer(node):
+    node.client.pin_model()
+    expected = node.client.predict("beam", INPUTS)[1]
+    node.kill_trainer_without_restart()
+
+    round_number, scores = node.client.predict("beam", INPUTS)
+    np.testing.assert_allclose(scores, expected, atol=1e-4)
+    positions = np.tile([[-0.8, -0.8], [0.8, -0.8], [-0.8, 0.8], [0.8, 0.8]], (10, 1))
+    assert node.client.predict("beam", {"position": positions})[1].argmax(axis=1).tolist() == [0, 1, 2, 3] * 10
+    assert node.is_ready()
+    assert "libtorch" not in Path(f"/proc/{node.find_child('server').pid}/maps").read_text()
+    assert b"\nsheafmesh_trainer_up 0" in node.send_request("GET", "/metrics")[1]
+
+    with ThreadPoolExecutor(1) as thread:
+        addition = thread.submit(node.client.add_samples, *create_samples(5, seed=2))
+        psutil.Process(node.process.pid).resume()
+        rounds = [round_number]
+        while rounds[-1] == round_number:  # No request may fail.
+            rounds.append(node.client.predict("beam", INPUTS)[0])
+        assert rounds[-1] > round_number
+        assert addition.result()["added_count"] == 5
+    assert b"\nsheafmesh_trainer_up 1" in node.send_request("GET", "/metrics")[1]
+
+
+def test_new_server_has_the_model_although_the_trainer_is_paused(node):
+    node.find_child("trainer").suspend()
+    for _ in range(2):
+        (server := node.find_child("server")).kill()
+        wait_until(lambda server=server: has_ended(server))
+        assert node.is_ready()
+        assert node.client.predict("beam", INPUTS)[1].shape == (3, 4)
+
+    node.process.terminate()
+    assert node.process.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_model_that_learned_deleted_samples_ends_without_a_trainer(node):
+    node.client.delete_samples(SampleSelection())
+    node.kill_trainer_without_restart()
+
+    wait_until(lambda: not node.is_ready())
+    with pytest.raises(NodeRequestError, match="503"):
+        node.client.predict("beam", INPUTS)
+
+
+def test_request_that_needs_pytorch_waits_for_the_next_trainer_and_no_child_outlives_the_supervisor(tmp_path):
+    fleet = build_config(tmp_path).fleet
+    position = replace(fleet.encoders["position"], factory=f"{__name__}:BranchingEncoder", arguments={})
+    with SupervisedNode(tmp_path, fleet=replace(fleet, encoders=fleet.encoders | {"position": position})) as node:
+        node.train_model()
+        old_round = node.client.predict("beam", INPUTS)[0]
+        (trainer := node.find_child("trainer")).kill()
+        wait_until(lambda: has_ended(trainer))
+        assert node.client.predict("beam", INPUTS)[0] >= old_round
+        children = psutil.Process(node.process.pid).children()
+    wait_until(lambda: all(map(has_ended, children)))
+
+
+def test_bad_input_of_the_trainer_ends_the_node_with_status_2(tmp_path):
+    process = SupervisedNode(tmp_path, validation_file=os.devnull).create_process(stderr=subprocess.PIPE, text=True)
+
+    assert process.communicate(timeout=TIMEOUT_SECONDS)[1].splitlines()[-1].startswith("error: node node-a: ")
+    assert process.returncode == 2

@@ -5,6 +5,7 @@
 A node trains on 200 rows in random order (`rows`) or on 8 drives (`drives`). Then each event starts, in a copy of
 that node. The columns are the mean scores on other drives after each number of further rows or drives. `recovery` is
 the median first column within 5 points of the event `none`, and `worst` is the largest loss against `none`.
+The labels that a burst overwrites cannot be recovered, so `excess` is its largest loss against `unlabelled`.
 """
 
 import copy
@@ -18,7 +19,7 @@ from benchmarks.task_study.node import parse_options, run_cases, select_rows
 from benchmarks.task_study.recordings import BEAM_CASES, TEST_DRIVE_FRACTION, load_recording
 from sheafmesh.sheaf.coupling import Sheaf
 
-FAULTS = ("random", "stuck", "reported outlier")
+FAULTS = ("unlabelled", "random", "stuck", "reported outlier")
 EVENTS = ("none", "rotation", "reported rotation", "obstacle", "one beam", *FAULTS)
 INITIAL_COUNTS = {"rows": 200, "drives": 8}
 SCORED_COUNTS = {"rows": (1, 4, 8, 12, 16, 32, 64), "drives": (1, 2, 4, 8)}
@@ -46,6 +47,8 @@ def split_rows(recording, order, rng):
 def change_powers(powers, event, rng):
     """Return the powers of all rows during `event`."""
     beams, best_beams = np.arange(powers.shape[1]), powers.argmax(axis=1)
+    if event == "unlabelled":
+        return np.full_like(powers, np.nan)
     if event in ("none", "random"):
         return powers if event == "none" else rng.permutation(powers)
     if event in ("one beam", "stuck"):
@@ -98,14 +101,17 @@ def main():
         runs[case.split("-")[0], case.split("/")[1]] += results
     for (sensor, order), results in runs.items():
         counts = SCORED_COUNTS[order]
-        print(f"\n| {sensor}, {order} | {' | '.join(map(str, counts))} | recovery | worst |")
-        print("| --- " * (len(counts) + 3) + "|")
+        print(f"\n| {sensor}, {order} | {' | '.join(map(str, counts))} | recovery | worst | excess |")
+        print("| --- " * (len(counts) + 4) + "|")
         for event in EVENTS:
-            scores, unchanged = (np.array([result[name] for result in results]) for name in (event, "none"))
+            scores, unchanged, unlabelled = (
+                np.array([result[name] for result in results]) for name in (event, "none", "unlabelled")
+            )
             first_counts = np.where(scores >= unchanged - 5, counts, np.inf).min(axis=1)
             recovery = "" if event in ("none", *FAULTS) else f"{np.sort(first_counts)[len(results) // 2]:.0f}"
             means = " | ".join(f"{mean:.1f}" for mean in scores.mean(axis=0))
-            print(f"| {event} | {means} | {recovery} | {(unchanged - scores).max():.1f} |")
+            excess = f"{(unlabelled - scores).max():.1f}" if event in ("random", "stuck") else ""
+            print(f"| {event} | {means} | {recovery} | {(unchanged - scores).max():.1f} | {excess} |")
 
 
 if __name__ == "__main__":

@@ -33,7 +33,7 @@ def test_weights_do_not_depend_on_the_unit_of_the_targets():
 
 
 def test_correlated_rows_move_the_weights_less_than_independent_ones():
-    residuals = draw_residuals([1, 2], 20)
+    residuals = draw_residuals([1, 2], 20)[..., :1]
 
     assert 0.5 < stack_models(residuals, independence=0.1)[0] < stack_models(residuals)[0] - 0.1
 
@@ -73,3 +73,13 @@ def test_model_whose_prior_has_faded_has_a_weight_only_if_it_is_better(deviation
     weights = stack_models(draw_residuals([1, deviation], 5000), np.array([0.95, 0.05]))
 
     assert weights[1] == pytest.approx(expected, abs=0.01)
+
+
+@pytest.mark.parametrize(("dimension_count", "copy_count"), [(1, 1), (1, 16), (4, 4), (16, 1)])
+def test_row_counts_once_for_each_independent_target(dimension_count, copy_count):
+    rng = np.random.default_rng(0)
+    residuals = rng.normal(size=(2000, dimension_count)) + rng.normal(0, 0.2, (2, 2000, dimension_count))
+
+    errors = compute_error_model(residuals.repeat(copy_count, axis=2), 1.0)
+
+    assert errors.dimension_count == pytest.approx(dimension_count, rel=0.2)

@@ -388,7 +388,7 @@ def _stack_slots(
         if not (indices := [index for index, key in enumerate(slot_ids) if key in weights]):
             continue
         slots = [selection.slots[slot_ids[index]] for index in indices]
-        own = ErrorModel(errors.row_count, errors.slopes[indices], errors.curvatures[indices][:, indices])
+        own = errors._replace(slopes=errors.slopes[indices], curvatures=errors.curvatures[indices][:, indices])
         gains = [_pool_gain(slot_ids[index], (task, subset), observation, mesh) for index in indices]
         prior = np.array([not is_open, *(_compute_prior(slot, observation) for slot in slots)], np.float64)
         prior /= prior.sum()

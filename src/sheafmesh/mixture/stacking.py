@@ -26,6 +26,7 @@ Array = NDArray[np.float64]
 PRIOR_ROW_COUNT = 5
 POOLED_ROW_COUNT = 30  # Sites differ, so all rows of other nodes count as at most this many of the node's own.
 MAX_ERROR_RATIO = 10  # Of two models. On a few rows, one can be nearly exact by chance.
+MIN_VARIANCE_ROW_COUNT = 3
 MIN_WEIGHT = 0.1  # A smaller weight is not worth a forward pass, and becomes 0.
 
 
@@ -55,8 +56,9 @@ class ErrorModel(NamedTuple):
     """With the weights v on the frozen models, the error is `row_count * (2 * slopes @ v + v @ curvatures @ v)`."""
 
     row_count: float
-    slopes: Array  # (frozen models,), summed over the rows if `row_count` is 1.
+    slopes: Array  # (frozen models,). `add_pooled_gains` sums them over the rows.
     curvatures: Array  # (frozen models, frozen models)
+    dimension_count: float = 1.0  # The independent observations in one row, which has many targets.
 
     def get_gain(self, index: int) -> Gain:
         """Return the terms of the frozen model at `index` alone."""
@@ -70,7 +72,19 @@ def compute_error_model(residuals: NDArray[np.floating], independence: float) ->
     unit = max(errors.min(), errors.max() / MAX_ERROR_RATIO)
     if not 0 < unit < np.inf:
         return ErrorModel(0.0, np.zeros(len(changes)), np.zeros((len(changes), len(changes))))
-    return ErrorModel(residuals.shape[1] * independence, changes @ flat[0] / unit, changes @ changes.T / unit)
+    slopes, curvatures = changes @ flat[0] / unit, changes @ changes.T / unit
+    return ErrorModel(residuals.shape[1] * independence, slopes, curvatures, _estimate_dimension_count(residuals))
+
+
+def _estimate_dimension_count(residuals: NDArray[np.floating]) -> float:
+    """Return the variance that a row's error gain would have with a single target, over its actual variance."""
+    _, row_count, target_count = residuals.shape
+    if row_count < MIN_VARIANCE_ROW_COUNT or len(residuals) < 2:
+        return 1.0
+    errors = np.square(residuals, dtype=np.float64).sum(axis=2)
+    scalar_variance = 4 * np.square(residuals[1:] - residuals[0]).sum(axis=2).mean() * errors[0].mean()
+    variance = (errors[1:] - errors[0]).var(axis=1, ddof=1).mean()
+    return float(np.clip(scalar_variance / max(variance, 1e-30), 1, target_count))
 
 
 def limit_pooled_rows(gain: Gain) -> Gain:
@@ -86,9 +100,8 @@ def add_pooled_gains(own: ErrorModel, gains: Sequence[Gain]) -> ErrorModel:
     np.fill_diagonal(correlations, 1)
     scales = np.sqrt(row_counts * curvatures)
     pooled_curvatures = correlations * np.outer(scales, scales)
-    return ErrorModel(
-        1.0, own.row_count * own.slopes + row_counts * slopes, own.row_count * own.curvatures + pooled_curvatures
-    )
+    total_slopes = own.row_count * own.slopes + row_counts * slopes
+    return ErrorModel(1.0, total_slopes, own.row_count * own.curvatures + pooled_curvatures, own.dimension_count)
 
 
 def compute_weights(errors: ErrorModel, prior: Array, has_current: bool = True) -> Array:
@@ -98,8 +111,8 @@ def compute_weights(errors: ErrorModel, prior: Array, has_current: bool = True) 
     """
     size = len(prior)
     matrix, vector = PRIOR_ROW_COUNT * np.eye(size), PRIOR_ROW_COUNT * prior
-    matrix[1:, 1:] += errors.row_count * errors.curvatures
-    vector[1:] -= errors.row_count * errors.slopes
+    matrix[1:, 1:] += errors.row_count * errors.dimension_count * errors.curvatures
+    vector[1:] -= errors.row_count * errors.dimension_count * errors.slopes
     indices = [0] * has_current + [
         index
         for index in range(1, size)

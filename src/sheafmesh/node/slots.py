@@ -128,7 +128,7 @@ class SlotTable:
             if self._has_served and not _has_many_withdrawals(self.withdrawn_count, shared.buffer):
                 self._freeze_model(previous, Origin.DISCONTINUITY)
             self.withdrawn_count = shared.buffer.withdrawn_row_count
-        elif shared.is_serving and _has_jumped(previous, current):
+        elif self._has_served and _has_jumped(previous, current):
             self._freeze_model(previous, Origin.DISCONTINUITY)
 
     def _freeze_model(self, current: _Round, origin: Origin) -> None:

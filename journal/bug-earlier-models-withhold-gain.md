@@ -1,6 +1,6 @@
 # A small node keeps earlier models that had barely trained, or had trained on deleted labels
 
-- State: open: After a neighbour has replaced many wrong samples, a small node can still score 10 to 46 points less 150 rounds later than without that mistake.
+- State: fixed
 - Rank: 2
 - Promises: P109
 - Scripts: `deletion_freezes_shared_encoder`
@@ -45,3 +45,8 @@ The fix was not enough. On a busy machine, the script failed in 2 of 4 runs of t
 at e8aefe6. Twelve other runs gave no result, since we had started them together on the same ports. A simulated pair with no overload scores
 41.0, against 53.7 without the mistake. We did not check whether the earlier models or the node's spent privacy budget cause that, and
 tried no further fix.
+
+## Resolution
+
+Since [the mixture](mixture.md), every model from before a retraining leaves once the log has relearned. At 3bd0cf0f or shortly after, the script passed five times in a row on four
+busy cores. The small node scored 92.2, 95.4, 97.6, 95.8 and 98.4, against 97.2, 95.8, 89.6, 95.8 and 96.6 without the mistake. The simulated pair passes too.

@@ -1,6 +1,6 @@
 # After a deletion, a stopped node or a pinned model cannot be exported
 
-- State: given up: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`.
+- State: a limit, stated in docs/models.md: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`.
 - Rank: 3
 - Promises: P148
 - Scripts: none
@@ -23,3 +23,5 @@ The stored model's kernel centres are readings of its samples.
 
 None is possible while an export is the served model (P29). A file with the centres reveals the deleted readings (P87),
 and one without them is another model under the same round (P37).
+
+A refit of a pinned model would also learn the samples against which the operator may have pinned it.

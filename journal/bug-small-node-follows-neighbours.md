@@ -1,6 +1,6 @@
 # A node with few labels follows its neighbours to an encoder that is worse for it
 
-- State: given up: A node with too few labels to compare encoders ends a rollout on its neighbours' gain, and lost up to 7 points, or 28 with a one-unit encoder; a `validation_file` prevents that.
+- State: a limit, stated in docs/guarantees.md: A node with too few labels to compare encoders ends a rollout on its neighbours' gain.
 - Rank: 3
 - Promises: P174
 - Scripts: none
@@ -16,3 +16,8 @@ In `upgraded_trial_keeps_rejected_encoder` with `WIPE=1`, a neighbour with 450 l
 
 **Why it stays.** If two models differ on a tenth of the rows, excluding 2 points takes about 700 of the node's own. To require that would
 keep [nearly every node's rollout](bug-small-node-rollout-never-ends.md) open, also where its neighbours gain 20 points.
+
+## The limit
+
+[The guarantees](../docs/guarantees.md#what-a-few-labels-cannot-show) have the argument. It shows that some loss is unavoidable, and not that the measured one is the least.
+A node's own rows now veto from half of their margin.

@@ -1,6 +1,6 @@
 # A node can score less in the mesh than alone
 
-- State: given up: a node with few labels can score less than it would alone: the ray-traced city's worst tenth by 5.3 points in the latest run and 9.4 in an earlier one, and one node with 12 labels by 23 F1 points.
+- State: a limit, stated in docs/guarantees.md: A node with few labels can score less than it would alone.
 - Rank: 2
 - Promises: P4, P30
 - Scripts: none
@@ -44,3 +44,7 @@ All were replays of such fleets.
   `shared` on all three, by 10 to 70%. The shared encoder has already trained on every fold, and a node cannot undo that. It would also cost each small node 78
   further rounds of training.
 - **`local` as an even member.** It gained those three nodes 7 to 21 points, and lost the 49 nodes 3.9 on average.
+
+## The limit
+
+[The guarantees](../docs/guarantees.md#what-a-few-labels-cannot-show) have the argument. It shows that some loss is unavoidable, and not that the measured one is the least.

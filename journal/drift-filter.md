@@ -29,7 +29,10 @@ format is unchanged, so there is no migration step.
 | report and one outlier | 88.8 | 5.6 | 0.8 | 1.0 |
 
 Bold figures are worse than before. Four labels no longer suffice without a report. At the site with the largest position errors a rotation
-can need 16 labels or more. On eight tuning runs with drives, the worst losses were 4 for random labels and 6 for a stuck receiver; the cause of the 20.5 is unknown.
+can need 16 labels or more. On eight tuning runs with drives, the worst losses were 4 for random labels and 6 for a stuck receiver.
+
+**The 20.5 is the cost of the overwritten labels.** On the same sites and seeds, two drives without any labels cost up to 20.8, and two with random ones 21.1. Against the unlabelled
+drives, random labels cost at most 8.1 and a stuck receiver 13.1. After 1, 2 and 4 drives the means are 73.4, 73.5 and 76.1 without labels, and 72.2, 74.0 and 77.1 with random ones.
 
 On camera drives, with seed 101 alone, the scores after 1, 2, 4 and 8 drives were:
 
@@ -69,6 +72,8 @@ Unless stated, these are replays on fixed encoders with tuning seeds.
 
 ## What failed
 
+- A test for outcomes that jump between consecutive frames corrected 98% of bursts on drives, in place of 45%. In a nearest-neighbour replay on seeds 1 to 10, the mean loss fell only from 0.9 to 0.7 points
+  and the worst from 9 to 8, and it changed correct labels in 7% of unchanged histories.
 - Refusing an estimated rotation that the filter does not confirm cost 7 points with a report. The filter's kernel is weak on few rows.
 - Preferring the filter's own rotation cost gradual rotations 2 points on average, and one node 54.
 - An allowance of 0.06 nats a block hid the bias of sampled predictors, but let an obstacle's correction lapse.

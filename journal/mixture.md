@@ -67,6 +67,20 @@ So the mixture costs 0.2 to 0.4 points while the log still learns, and 0.02 at r
 replaced its labels. No weight can notice that. A small node beside a large one with another task once scored as well as alone, but only
 through a switch to `local` in its last round.
 
+## Snapshots while the log still learns
+
+On real lidar the snapshots cost 2 points by round 24. A row of beam powers counted as one observation, so the prior outweighed 18 of them. The variance of the rows' error gains shows
+that each is worth 3 to 5. These are replays of lidar's seed 202 and of 16 small fleets, eight of which are known to lose points. They also chose the variant.
+
+| variant | lidar, rounds 14; 19; 24 | small fleets: final score | their mean largest drop |
+| --- | --- | --- | --- |
+| A row is one observation | 40.8; 44.4; 46.4 | 75.52 | 0.90 |
+| **A row counts for its independent targets** | 41.6; 46.0; 48.2 | 75.51 | 0.91 |
+| Every row counts four times | 41.4; 45.8; 48.0 | 75.51 | 0.91 |
+| A snapshot's prior falls with the log's evidence | 41.4; 45.7; 48.1 | 75.61 | 1.09 |
+| Its prior falls exponentially with its error | 41.3; 45.7; 48.0 | 75.57 | 1.02 |
+| The current model alone | 42.4; 46.6; 48.5 | 75.36 | 1.76 |
+
 ## Measurements
 
 All are simulations. They ran before a snapshot's prior faded with the fleet's labels, and before the last two rows of the table of changes.
@@ -87,17 +101,8 @@ The loss of 3.9 points on lidar's seed 202 has no known cause.
 
 ## Open
 
-- These tests fail at eb0be2e6. The causes marked as likely were not confirmed.
-  - Fault seed 995: a node ends 18 points below its score of round 8.
-  - `test_no_answer_is_worse_after_a_change_or_its_reversal[local-added_task]`: a loss of 2.9 points, where 2 are allowed.
-  - `test_wrong_model_in_a_single_round_is_found`: the checker misses the planted model. Likely the slots still answer correctly beside it.
-  - `test_wiped_node_serves_the_earlier_encoder_...` and `test_disk_that_is_restored_with_its_clock_...`: the node does not return to `shared` alone and in sync.
-    Likely a slot keeps a weight after it has lost its `entry_ids`.
-  - `test_linked_node_learns_a_class_that_arrives_later` still passes `blend` to `ModelState`.
-  - `test_small_node_scores_as_well_as_without_its_neighbours_mistake` is a strict expected failure that now passes. It missed by 0.9 points at an earlier commit.
 - The counts above are far below the 1,000 fault seeds and 200 fault-free fleets that would support the promise.
 - A slot without weight costs nothing in a prediction. Until it leaves after 10 rounds, it is still refitted when samples arrive, since the weights need its residuals.
-- A lost branch that is as good as the winner keeps half of the weight without a time limit, and `encoders_in_sync` stays false meanwhile.
-- A rollout ends on thresholds for the pooled gain, which has no margin. Only a node's own rows or those of equal nodes end the rollout of an added sensor.
+- On a node with under about 25 held-out rows, a lost branch that is as good as the winner keeps its weight, and `encoders_in_sync` stays false meanwhile.
 - `local` is still chosen by a test, and is no member of the mixture. That keeps [a small node worse than alone](bug-worse-than-alone.md).
 - Heads, normalisation and fusion parameters are still one dictionary, `ModelState.private`. Only the members have become typed fields.

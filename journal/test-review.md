@@ -483,6 +483,9 @@ No second reader has checked these.
 | `test_idle_timeout_spares_a_request_in_progress` on `PUT /v1/peers` | The same on `POST /v2/repository/index` | Its server has no trainer. |
 | `test_correction_erases_the_sketches_in_saved_models` waited for `is_ready` after a restart | It waits for the first commit | A restart within the stored round is ready at once, while the erasure resumes in the background. The status used to arrive later only by chance. |
 | The audit's pause and full disk, on one process id | The same on the node's three processes | A node has children. |
+| The arithmetic in `test_hub_whose_snapshots_cannot_fit_...` | It also counts the headers of the new entries. | Without them its margin was under 1%, and depended on the snapshot's compression. The heal's limit is unchanged. |
+| `test_only_the_near_ends_of_a_line_pull_...` | `test_no_node_of_a_line_pulls_and_each_gets_one_copy` | Leaves now get pushes too. |
+| `test_sequencer_role_moves_only_where_...`: 24 nodes, rounds of 1.5 s | 48 nodes, rounds of 0.6 s, random updates | Most holders of the old line are no longer beyond the horizon. |
 | Four tests of supplied declarations in `migrations/test_declarations.py`; `test_upgrade_writes_the_declarations_that_a_new_fleet_lacks` | `model/test_required_declarations.py`; `test_new_fleet_is_refused_until_it_has_its_declarations`. Two cases of `test_answer_paths.py` declare their zero weights. | No probe chooses for a fleet of format 5. Each case is refused with its key. |
 | The reproduction `equal_rows_of_two_files_are_merged` | `test_daily_files_of_a_discrete_sensor_are_refused_whole_and_then_stored_whole` | Equal readings in a second file need `--equal-rows`. |
 | `test_relabelling_whose_erasure_fails_has_changed_nothing`, an expected failure | `test_relabelling_gets_202_until_its_erasure_succeeds` | A failed disk allows no rollback. The status now tells the two cases apart. |

@@ -42,6 +42,7 @@ class BudgetWindow:
         self._unstamped_charges: list[tuple[Priority, int]] = []
         self._class_bytes = [0] * len(Priority)
         self._reservations: dict[Priority, tuple[float, int]] = {}
+        self._reservation_end = inf  # No reservation ends earlier.
 
     @property
     def used_bytes(self) -> int:
@@ -55,11 +56,14 @@ class BudgetWindow:
         while self._charges and self._charges[0][0] <= now:
             _, priority, byte_count = self._charges.popleft()
             self._class_bytes[priority] -= byte_count
-        self._reservations = {key: item for key, item in self._reservations.items() if item[0] > now}
+        if now >= self._reservation_end:
+            self._reservations = {key: item for key, item in self._reservations.items() if item[0] > now}
+            self._reservation_end = min((end for end, _ in self._reservations.values()), default=inf)
 
     def reserve_bytes(self, priority: Priority, byte_count: int, now: float) -> None:
         """Keep `byte_count` bytes of the window for `priority`, including those that it has already used."""
         self._reservations[priority] = (now + self._reservation_seconds, byte_count)
+        self._reservation_end = min(self._reservation_end, now + self._reservation_seconds)
 
     def get_free_bytes(self, priority: Priority) -> int:
         """Return how much `priority` may send now."""

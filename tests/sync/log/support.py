@@ -68,3 +68,16 @@ def block_downloads(simulation, sender_index=0):
 
     simulation.links.transmit_datagram = drop_large_datagrams
     return transmit_datagram
+
+
+def create_mesh(edges, **keys):
+    """Return a lossless simulation of camera holders that are linked by `edges`, which are pairs of indices."""
+    simulation = create_line(["camera"] * (1 + max(map(max, edges))), **keys)
+    city = simulation.deployment.city
+    city.get_neighbors = lambda index, time: [sum(edge) - index for edge in edges if index in edge]
+    city.is_linked = lambda sender, receiver, time: True
+    return simulation
+
+
+def find_sequencer_index(simulation):
+    return simulation.deployment.city.index_by_id[get_encoder_statuses(simulation)[0].sequencer]

@@ -24,14 +24,12 @@ def get_head_indices(simulation):
 
 
 @pytest.mark.parametrize("round_seconds", [10, 0.8])
-def test_only_the_near_ends_of_a_line_pull_and_each_node_gets_one_copy(sent_messages, round_seconds):
+def test_no_node_of_a_line_pulls_and_each_gets_one_copy(sent_messages, round_seconds):
     simulation = create_line(["camera"] * 12, round_seconds=round_seconds, sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 20)
     sent_messages.clear()
     run_round(simulation, 23)
-    ends = [get_relay(simulation, index).state.position for index in (0, 11)]
-    request_count = 3 * sum(min(2, end.depth) for end in ends if end.path_delay <= 250)
-    assert sum(isinstance(message, Request) and message.attempt > 0 for _, message in sent_messages) == request_count
+    assert not any(isinstance(message, Request) and message.attempt for _, message in sent_messages)
     assert len(set(get_head_indices(simulation))) == 1
     assert len(list_entry_receivers(sent_messages)) == 3 * 11
 

@@ -66,6 +66,7 @@ def test_hub_whose_snapshots_cannot_fit_the_usual_bound_heals_within_twice_that(
     assert (usual_rounds, hub_rounds) == (24, 77)
     datagram_count = 16 * (len(chain.snapshot) // MAX_PAYLOAD_BYTES + usual_rounds)  # Snapshots and hellos.
     least_bytes = 16 * len(chain.snapshot) + datagram_count * PAYLOAD_OVERHEAD_BYTES
+    least_bytes += 16 * usual_rounds * len(chain.tip.encode_header())  # The new entries, if they were empty.
     assert least_bytes > usual_rounds * BudgetWindow(fleet.budget_bytes, 1).get_free_bytes(Priority.BULK)
     run_round(simulation, HEAL_ROUND + 2 * usual_rounds - 1)
     assert len({status.entry_hash for status in get_encoder_statuses(simulation, "radar").values()}) == 1

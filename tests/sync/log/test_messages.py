@@ -12,7 +12,7 @@ def test_message_of_unknown_kind_is_skipped():
 def test_unknown_trailing_fields_are_skipped_also_in_nested_records():
     offer = Offer(1, 2, 3, 0, bytes(8), 1, False, SubtreeStatistics(holder_count=5))
     (fields,) = msgspec.msgpack.decode(encode_messages([offer]))
-    fields[-1].append("later statistic")
+    fields[-2].append("later statistic")
     assert decode_messages(encode_messages([[*fields, "later field"]])) == [offer]
 
 

@@ -5,7 +5,7 @@ import pytest
 
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
-from sheafmesh.sync.log import builder, chain, entry, rotation
+from sheafmesh.sync.log import chain, entry
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
 from sheafmesh.sync.log.order import BranchOrder
 from sheafmesh.sync.outer import Replica
@@ -20,19 +20,6 @@ from tests.sync.log.support import (
     is_agreed,
     run_round,
 )
-
-
-@pytest.fixture
-def contributor_counts(monkeypatch):
-    """The number of contributions in each entry that a sequencer builds."""
-    counts, build_entry = [], builder.EntryBuilder.build_entry
-
-    def record_entry(builder, head, digest, is_new_term, total, statistics, time):
-        counts.append(total.contributor_count if total else 0)
-        return build_entry(builder, head, digest, is_new_term, total, statistics, time)
-
-    monkeypatch.setattr(builder.EntryBuilder, "build_entry", record_entry)
-    return counts
 
 
 def test_every_holder_counts_once_in_each_entry(contributor_counts):
@@ -208,11 +195,11 @@ def test_node_whose_peers_are_removed_continues_its_log_out_of_sync():
     assert simulation.hosts[0].node._engine.get_status()["camera"].is_in_sync
 
 
-@pytest.mark.parametrize(("round_seconds", "is_deep"), [(1.5, True), (10, False)])
+@pytest.mark.usefixtures("random_updates")
+@pytest.mark.parametrize(("round_seconds", "is_deep"), [(0.6, True), (10, False)])
 def test_sequencer_role_moves_only_where_most_holders_are_beyond_the_horizon(monkeypatch, round_seconds, is_deep):
-    for module in (entry, rotation):
-        monkeypatch.setattr(module, "SUMS", dataclasses.replace(entry.SUMS, sufficient_contributor_count=3))
-    simulation = create_line(["camera"] * 24, round_seconds=round_seconds, sample_count=UNLIMITED_SAMPLE_COUNT)
+    monkeypatch.setattr(entry, "SUMS", dataclasses.replace(entry.SUMS, sufficient_contributor_count=3))
+    simulation = create_line(["camera"] * 48, round_seconds=round_seconds, sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 5)
     election_count, sequencers = count_events(simulation, "elections"), []
     for round_number in range(6, 27):
@@ -220,7 +207,7 @@ def test_sequencer_role_moves_only_where_most_holders_are_beyond_the_horizon(mon
         sequencers.append(get_encoder_statuses(simulation)[0].sequencer)
     successor_indices = [simulation.deployment.city.index_by_id[node_id] for node_id, _ in groupby(sequencers)][1:]
     assert len(successor_indices) >= 2 if is_deep else not successor_indices
-    assert all(4 <= index < 20 for index in successor_indices)
+    assert all(8 <= index < 40 for index in successor_indices)
     assert count_events(simulation, "elections") == election_count
 
 

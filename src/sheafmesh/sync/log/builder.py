@@ -11,8 +11,8 @@ from sheafmesh.sync.log.deletions import Deletion
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields, Term
 from sheafmesh.sync.log.lag import compute_fleet_lag
 from sheafmesh.sync.log.ledger import LOG_NONCE_COUNT, Credit, Ledger
-from sheafmesh.sync.log.messages import SubtreeStatistics
-from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES
+from sheafmesh.sync.log.messages import CHUNK_BYTES, SubtreeStatistics
+from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, SUMS
 from sheafmesh.sync.log.retraining import advance_branch
 from sheafmesh.sync.log.rotation import is_handover_due
 from sheafmesh.sync.log.store import ObjectStore
@@ -198,18 +198,33 @@ class EntryBuilder:
         else:  # Overload is reported several entries late, so a small size grows in proportion to itself.
             increase_bytes *= min(1.0, factor_bytes / (ENTRIES.initial_factor_fraction * max_bytes))
         factor_bytes = min(max_bytes, factor_bytes + increase_bytes)
-        if not parent.next_factor_bytes or (is_early and progress.step_count < parent.progress.step_count):
-            factor_bytes = ENTRIES.initial_factor_fraction * max_bytes
+        if 0 < parent.index < ENTRIES.unsurveyed_entry_count or not parent.next_factor_bytes:
+            factor_bytes = ENTRIES.reduced_factor_fraction * max_bytes
+        elif parent.index == ENTRIES.unsurveyed_entry_count or (
+            is_early and progress.step_count < parent.progress.step_count
+        ):
+            factor_bytes = max(factor_bytes, ENTRIES.initial_factor_fraction * max_bytes)
         if max_rate < ENTRIES.min_full_size_rate or (is_lagging and not is_early):
             factor_bytes = min(factor_bytes, ENTRIES.catch_up_factor_fraction * max_bytes)
         # Smaller entries do not mend failing links, so only a relay's budget takes them below `reduced_bytes`.
         reduced_bytes = min(factor_bytes, ENTRIES.reduced_factor_fraction * max_bytes)
         late_fraction = 1.0 if is_lagging else statistics.late_count / holder_count
         factor_bytes = max(reduced_bytes, factor_bytes * (1 - late_fraction))
+        if holder_count >= SUMS.sufficient_contributor_count:
+            factor_bytes = min(reduced_bytes, _limit_by_depth(parent, statistics))
+            if parent.origin:  # The floods of the first election overload relays, whatever the size.
+                return max(self._store.codec.minimum_bytes, int(factor_bytes))
         if statistics.max_factor_bytes is None:
             factor_bytes *= 1 - ENTRIES.overload_gain * min(1.0, statistics.overloaded_count / holder_count)
         factor_bytes = min(factor_bytes, statistics.max_factor_bytes or factor_bytes)
         return max(self._store.codec.minimum_bytes, int(factor_bytes))
+
+
+def _limit_by_depth(parent: EntryFields, statistics: SubtreeStatistics) -> float:
+    """Return the factor size for the mesh's depth in time. About half of a path's delay does not depend on the size."""
+    path_delay = max(1, parent.mean_path_delay, statistics.path_delay_sum // max(1, statistics.holder_count))
+    ratio = ENTRIES.max_mean_path_delay_rounds * FRACTION_UNITS / path_delay
+    return max(CHUNK_BYTES, parent.next_factor_bytes * ratio * ratio)
 
 
 def _yields_to_backlog(parent: EntryFields, statistics: SubtreeStatistics) -> bool:

@@ -4,13 +4,15 @@ The budget's window holds the last round's traffic, which predicts this round's.
 it, for the sums and for the neighbours that have no other source.
 """
 
+from collections import deque
 from math import ceil, inf
 
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES, PAYLOAD_OVERHEAD_BYTES
 from sheafmesh.sync.engine import SyncPort
+from sheafmesh.sync.log.entry import FRACTION_UNITS, MAX_FRACTION, Entry
 from sheafmesh.sync.log.messages import CHUNK_BYTES, AnyMessage, Chunk, encode_messages
-from sheafmesh.sync.log.parameters import FLOOD
+from sheafmesh.sync.log.parameters import FLOOD, SUMS
 
 
 def estimate_message_bytes(factor_bytes: int) -> int:
@@ -20,7 +22,7 @@ def estimate_message_bytes(factor_bytes: int) -> int:
 
 
 class Channel:
-    """`reception_times` has when each neighbour was last heard."""
+    """`reception_times` has when each neighbour was last heard, and `training_rounds` how long training takes."""
 
     def __init__(self, port: SyncPort, budget_bytes: int, uplink_bytes_per_round: float = inf) -> None:
         self.port = port
@@ -30,6 +32,8 @@ class Channel:
         self.uplink_bytes_per_round = uplink_bytes_per_round
         self._round_trip = FLOOD.initial_round_trip_rounds
         self._round_trip_count = 0
+        self._samples: deque[float] = deque(maxlen=FLOOD.round_trip_sample_count)
+        self.training_rounds = SUMS.initial_training_rounds
 
     def send_message(
         self, peer_id: str, message: AnyMessage, time: float, priority: Priority = Priority.CONTROL
@@ -47,20 +51,37 @@ class Channel:
             self.port.get_send_time(Priority.ENTRY, byte_count + self.reserved_bytes) <= time + FLOOD.lookahead_rounds
         )
 
+    def is_busy(self) -> bool:
+        """Return whether the last round has left so little of the budget that a repair may have to wait for it."""
+        return self.port.get_free_bytes(Priority.CONTROL) < FLOOD.busy_fraction * self.budget_bytes
+
+    def is_flood_cheap(self, head: Entry) -> bool:
+        """Return whether a large fleet's entries are so small for the budget that redundant copies do not matter."""
+        max_bytes = FLOOD.cheap_entry_fraction * self.budget_bytes
+        return head.fields.is_large_fleet and estimate_message_bytes(head.fields.next_factor_bytes) <= max_bytes
+
     def get_max_sum_bytes(self) -> int:
-        """Return how far a sum may grow: into half of the reserve, and while it leaves within the least timeout."""
-        free_bytes = self.port.get_free_bytes(Priority.UPDATE) - self.reserved_bytes / 2
+        """Return how far a sum may grow: into half of the free bytes, and while it leaves within the least timeout."""
+        free_bytes = (self.port.get_free_bytes(Priority.UPDATE) - self.reserved_bytes / 2) / 2
         return int(min(free_bytes, FLOOD.min_timeout_rounds * self.uplink_bytes_per_round))
 
-    def estimate_hop_rounds(self, factor_bytes: int) -> float:
-        """Return the time from this node's offer of a sum until its parent has that sum."""
-        return self._round_trip + factor_bytes / self.uplink_bytes_per_round
+    def estimate_sum_rounds(self, head: Entry) -> float:
+        """Return how long a large sum for `head` takes on this node's uplink."""
+        return SUMS.large_sum_size_ratio * head.fields.next_factor_bytes / self.uplink_bytes_per_round
+
+    def add_hop_delay(self, path_delay: int, head: Entry) -> int:
+        """Return this node's path delay through a neighbour that has `path_delay`."""
+        hop_rounds = self._round_trip / 2 + self.estimate_sum_rounds(head)
+        return min(path_delay + max(1, round(FRACTION_UNITS * hop_rounds)), MAX_FRACTION)
 
     def record_round_trip(self, rounds: float) -> None:
-        """Take the time from a request to its first chunk."""
+        """Take the time from a request or an offer to its answer."""
         self._round_trip_count += 1
         smoothing = max(FLOOD.round_trip_smoothing, 1 / (1 + self._round_trip_count))
-        self._round_trip += smoothing * (min(rounds, 4 * self._round_trip) - self._round_trip)
+        # Some answers have waited for a retry or for the budget, so only several slow ones in a row count in full.
+        self._samples.append(rounds)
+        rounds = min(rounds, FLOOD.max_round_trip_ratio * min(self._samples), 4 * self._round_trip)
+        self._round_trip += smoothing * (rounds - self._round_trip)
 
     def compute_timeout(self, attempt: int = 0) -> float:
         """Return how long to wait for an answer to request number `attempt`, in rounds."""

@@ -24,7 +24,7 @@ from sheafmesh.sync.log.entry import GENESIS, Entry
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.masking import MaskedWeightCounter
 from sheafmesh.sync.log.parameters import SUMS
-from sheafmesh.sync.log.route import is_beyond_horizon
+from sheafmesh.sync.log.schedule import is_beyond_horizon
 from sheafmesh.sync.log.state import FloodPosition
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Accumulator, Part

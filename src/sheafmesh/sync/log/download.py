@@ -55,7 +55,9 @@ class Downloader:
         self._received_bytes = 0
 
         self._standing_request: tuple[str, Span] | None = None
+        self._push_source: str | None = None
         self._is_trunk = False
+        self._push_end_time = inf
         self._standing_end_time = -inf
         self._usual_delay = self._late_time = self._poll_time = inf
 
@@ -77,7 +79,7 @@ class Downloader:
             self._standing_request = None
         if self._awaited_key and self._awaited_key[1] == position.head.term_id:
             self._awaited_key = None
-        self._is_trunk = False
+        self._push_source, self._push_end_time = None, inf
         self._attempt_counts.clear()
         self._first_request_times.clear()
         self._late_time = self._poll_time = inf
@@ -88,11 +90,13 @@ class Downloader:
             delay = (len(position.upstream) - 1) * FLOOD.poll_rounds
             self._poll_time = self._channel.compute_poll_time(max(time, self._late_time + delay))
 
-    def record_subtree(self, holder_count: int) -> None:
-        """Have the next entry pushed if several holders need it. That request shares a datagram with the offer."""
+    def subscribe_subtree(self, peer_id: str, holder_count: int) -> None:
+        """Have the next entry pushed by the neighbour that has just taken the survey of `holder_count` holders."""
         next_key = (Kind.ENTRY, self._position.head.term_id, self._position.head.index + 1)
         is_requested = any(next_key in upload.pending for upload in self._flood.uploads.values())
         self._is_trunk, self.timer = is_requested or holder_count >= FLOOD.trunk_holder_count, -inf
+        self._is_trunk = self._is_trunk or len(self._channel.port.get_live_peers()) == 1
+        self._push_source = peer_id if holder_count or is_requested else None
 
     def poll_peers(self, peer_ids: Iterable[str]) -> None:
         """Ask neighbours to announce their heads again."""
@@ -150,7 +154,7 @@ class Downloader:
         needs_next = self._state.role is not Role.RELAY or bool(standing_keys)
         if self._head_request is None and (needs_next or self._position.served_peers):
             self.timer = min(self.timer, self._poll_upstream(time))
-        standing_request = self._choose_standing_request(time) if needs_next or self._is_trunk else None
+        standing_request = self._choose_standing_request(time) if needs_next or self._push_source else None
         if standing_request != self._standing_request:
             for peer_id, _ in filter(None, (self._standing_request, standing_request)):
                 self._due_peers.setdefault(peer_id, False)
@@ -190,19 +194,16 @@ class Downloader:
                 self._standing_end_time = time + FLOOD.standing_rounds
                 return request[0], Span(request[1], FLOOD.standing_entry_count)
         is_distant = self._position.path_delay > FLOOD.distant_rounds * FRACTION_UNITS
-        entry_count = (
-            FLOOD.standing_entry_count if is_distant or time < self._standing_end_time else int(self._is_trunk)
-        )
-        if self._position.upstream and entry_count:
-            return self._position.upstream[0], Span((Kind.ENTRY, head.term_id, head.index + 1), entry_count)
-        return None
+        entry_count = FLOOD.standing_entry_count if is_distant or time < self._standing_end_time else 1
+        peer_id = self._push_source or (entry_count > 1 and next(iter(self._position.upstream), None))
+        return (peer_id, Span((Kind.ENTRY, head.term_id, head.index + 1), entry_count)) if peer_id else None
 
     def _list_head_requests(self, demand: dict[ObjectKey, int], time: float) -> list[tuple[str, ObjectKey]]:
         """Return each neighbour that can send a greater head, or the entry of this node's header, with the object."""
         flood, head, requests = self._flood, self._position.head, []
         for peer_id in flood.list_greater_announcers(time):
             key = flood.announcements[peer_id].key
-            if self._state.role is not Role.RELAY or key in demand:
+            if self._state.role is not Role.RELAY or key in demand or self._channel.is_flood_cheap(head):
                 requests.append((peer_id, key))
             elif flood.list_uninformed_peers(key):
                 requests.append((peer_id, (Kind.HEADER, *key[1:])))
@@ -220,6 +221,16 @@ class Downloader:
         if not requests:
             self._head_request = None
             return inf
+        if (
+            current is None
+            and self._standing_request
+            and all(peer != self._standing_request[0] for peer, _ in requests)
+        ):
+            # The push is probably on its way, and a second copy would take another neighbour's budget.
+            wait_rounds = FLOOD.push_wait_timeouts * self._channel.compute_timeout()
+            self._push_end_time = min(self._push_end_time, time + wait_rounds)
+            if time < self._push_end_time and not self._channel.is_flood_cheap(self._position.head):
+                return self._push_end_time
         requests.sort(
             key=lambda request: self._store.order.compute_key(announcements[request[0]].summary), reverse=True
         )
@@ -308,6 +319,7 @@ class Downloader:
             self._due_peers.pop(peer_id, False) or needs_credit,
             is_reported and needs_snapshot,
             is_reported * (children.lagging_count + (time > self.behind_since + SUMS.lagging_rounds)),
+            self._is_trunk or time < self._standing_end_time,
         )
         channel.send_message(peer_id, request, time)
         self._requested_keys[peer_id], self._request_times[peer_id] = set(masks), time

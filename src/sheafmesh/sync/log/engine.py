@@ -52,7 +52,6 @@ class LogEngine:
         self._time = time
         self._training_start_time = time
         self._had_peers = False
-        self._training_rounds = SUMS.initial_training_rounds
 
     @staticmethod
     def restore_weights(
@@ -111,7 +110,7 @@ class LogEngine:
             is_all_ready, due_time = is_all_ready and is_ready, min(due_time, deadline)
         if is_all_ready:
             return round_number
-        margin = 1.5 * self._training_rounds + 0.01
+        margin = 1.5 * self._channel.training_rounds + 0.01
         return max(round_number, min(due_time - margin, round_number + min(SUMS.latest_training_phase, 0.95 - margin)))
 
     def start_training(self, time: float) -> Callable[[], Mapping[str, FloatArray]]:
@@ -164,8 +163,12 @@ class LogEngine:
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         self._advance_time(time)
-        self._training_rounds += 0.25 * (min(abs(time - self._training_start_time), 0.5) - self._training_rounds)
+        training_rounds = min(abs(time - self._training_start_time), 0.5)
+        self._channel.training_rounds += 0.4 * (training_rounds - self._channel.training_rounds)
         is_congested = self._uploader.update_congestion(time)
+        # In a large fleet, the sums of many holders wait for a busy node.
+        is_large = any(relay.state.position.head.fields.is_large_fleet for relay in self._relays)
+        is_congested |= is_large and self._channel.is_busy()
         self._channel.port.set_projection_fraction(1 / CATCH_UP.congested_interval if is_congested else 1.0)
         for sensor, holder in self._holders.items():
             if self._retired_logs.pop(sensor, None):

@@ -93,6 +93,11 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
         return self.mean_contributor_count >= SUMS.sufficient_contributor_count
 
     @property
+    def is_large_fleet(self) -> bool:
+        """Whether there are enough holders for `has_sufficient_contributors`."""
+        return self.mean_holder_count >= SUMS.sufficient_contributor_count
+
+    @property
     def log_nonce(self) -> int:
         """Drawn for a log's first entry. It is 0 in the logs of the first releases."""
         return self.ledger.pool.holder_id

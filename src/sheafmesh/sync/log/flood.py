@@ -9,12 +9,13 @@ reserves a place, and the entry if a child asks for it. So the tree leads to hol
 
 import random
 from collections.abc import Iterable
-from math import ceil, floor, inf
+from math import floor, inf
 
 from sheafmesh.sync.log.channel import Channel, estimate_message_bytes
-from sheafmesh.sync.log.entry import FRACTION_UNITS, MAX_FRACTION, Entry, Kind, ObjectKey
+from sheafmesh.sync.log.entry import Entry, Kind, ObjectKey
 from sheafmesh.sync.log.messages import Announcement, DeletionReport, Request, SubtreeStatistics
-from sheafmesh.sync.log.parameters import ELECTION, FLOOD
+from sheafmesh.sync.log.parameters import ELECTION, FLOOD, SUMS
+from sheafmesh.sync.log.route import extend_path
 from sheafmesh.sync.log.state import FloodPosition, LogState, Role
 from sheafmesh.sync.log.store import ObjectStore, put_item
 from sheafmesh.sync.log.timeout import PartitionTimeout
@@ -43,6 +44,7 @@ class Flood:
         self._store = store
         self._generator = generator
         self._unannounced_peers: list[str] = []
+        self._told_peers: set[str] = set()
         self._batch_time = inf
         self._expired_key: ObjectKey | None = None
 
@@ -115,17 +117,17 @@ class Flood:
             return None
         parent = self.announcements[announcers[0]]
         holder_depth = parent.holder_depth + (self._state.role is not Role.RELAY)
-        hop_delay = ceil(FRACTION_UNITS * self._channel.estimate_hop_rounds(entry.fields.next_factor_bytes))
-        path_delay = min(parent.path_delay + hop_delay, MAX_FRACTION)
         return FloodPosition(
             entry,
             time,
             parent.depth + 1,
             holder_depth,
-            path_delay,
+            self._channel.add_hop_delay(parent.path_delay, entry),
             tuple(announcers),
             fetch_depth=parent.fetch_depth + 1,
             one_way_rounds=parent.one_way_rounds,
+            path=extend_path(self._state.node_id, entry, parent.path),
+            collection_rounds=max(SUMS.min_collection_rounds, self._channel.training_rounds),
         )
 
     def create_announcement(self, peer_id: str, is_pushed: bool = False) -> Announcement:
@@ -148,12 +150,15 @@ class Flood:
             self._state.is_at_head,
             is_pushed,
             max(position.one_way_rounds, head.fields.round - request_round),
+            position.path,
         )
 
     def is_known_to(self, peer_id: str) -> bool:
-        """Return whether a neighbour has announced the head or has received it from this node."""
+        """Return whether a neighbour has the head. A busy node assumes that of each neighbour that it has told."""
         position = self._state.position
-        return peer_id in position.finished_peers or peer_id in self.list_announcers(position.head.key)
+        if peer_id in position.finished_peers or peer_id in self.list_announcers(position.head.key):
+            return True
+        return (peer_id in self._told_peers or peer_id in position.served_peers) and self._channel.is_busy()
 
     def spread_head(self, time: float) -> None:
         """Push a new head to the neighbours whose requests include it, and begin to announce it to the others."""
@@ -163,17 +168,17 @@ class Flood:
         self._generator.shuffle(peer_ids)
         peer_ids.sort(key=lambda peer_id: peer_id in self.announcements and not self.announcements[peer_id].is_at_head)
         parent = self._store.get_header(position.head.fields.parent) or position.head
-        for peer_id, upload in list(self.uploads.items()):
+        for peer_id, upload in sorted(self.uploads.items(), key=lambda item: not item[1].request.is_essential):
             # After a handover, the entry has another term than the one that the standing requests name.
             if mask := upload.pending.pop((Kind.ENTRY, parent.term_id, key[2]), 0):
                 upload.pending[key] = mask
             if time > upload.request_time + FLOOD.standing_entry_count:
                 del self.uploads[peer_id]
             elif position.is_flooded and key in upload.pending and peer_id not in position.upstream:
-                upload.announcement = self.create_announcement(peer_id, is_pushed=True)
                 upload.credit_bytes = max(upload.credit_bytes, len(position.head.data))
-                self._admit_request(peer_id, key, time, is_forced=True)
-        self._batch_time = time
+                self._admit_request(peer_id, key, time, upload.request.is_essential or upload.pending[key] != -1)
+                upload.announcement = self.create_announcement(peer_id, True) if key in upload.pending else None
+        self._batch_time, self._told_peers = time, set()
 
     def announce_batch(self, time: float) -> float:
         """Announce the head to the next few neighbours if one can be admitted, and return when to do so again."""
@@ -185,9 +190,11 @@ class Flood:
             if peer_ids and (
                 self._can_admit(time) or time > position.arrival_time + FLOOD.max_announcement_delay_rounds
             ):
-                for peer_id in peer_ids[: FLOOD.batch_size]:
+                batch_size = len(peer_ids) if self._channel.is_flood_cheap(position.head) else FLOOD.batch_size
+                for peer_id in peer_ids[:batch_size]:
+                    self._told_peers.add(peer_id)
                     self._channel.send_message(peer_id, self.create_announcement(peer_id), time)
-                peer_ids, position.invitation_time = peer_ids[FLOOD.batch_size :], time
+                peer_ids, position.invitation_time = peer_ids[batch_size:], time
                 self._batch_time = time + FLOOD.batch_timeouts * self._channel.compute_timeout()
             self._unannounced_peers, self._batch_time = peer_ids, self._batch_time if peer_ids else inf
         return self._batch_time
@@ -242,7 +249,10 @@ class Flood:
             upload.admission_time = time
 
     def _can_admit(self, time: float) -> bool:
-        """Return whether one more entry fits behind those that are admitted and not yet sent."""
+        """Return whether one more entry fits in this round's share of the budget, and behind the unsent ones."""
         fields = self._state.position.head.fields
         message_bytes = estimate_message_bytes(max(len(fields.factor), fields.next_factor_bytes))
-        return self._channel.has_spare_bytes((1 + self._uploader.count_admitted_heads()) * message_bytes, time)
+        round_count, unsent_count = self._uploader.count_admitted_heads(time)
+        round_bytes = (1 + round_count) * estimate_message_bytes(len(fields.factor))
+        is_in_share = round_bytes <= FLOOD.entry_fraction * self._channel.budget_bytes
+        return is_in_share and self._channel.has_spare_bytes((1 + unsent_count) * message_bytes, time)

@@ -18,7 +18,7 @@ from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.relay import Participant, Relay
 from sheafmesh.sync.log.restore_points import PointSummary, RevertState, select_current_points
 from sheafmesh.sync.log.rotation import compute_successor_score, is_handover_due
-from sheafmesh.sync.log.route import is_beyond_horizon
+from sheafmesh.sync.log.schedule import is_beyond_horizon
 from sheafmesh.sync.log.sequencer import Sequencer
 from sheafmesh.sync.log.state import Role
 from sheafmesh.sync.log.voter import Voter

@@ -28,6 +28,11 @@ _CHUNK_INDEX_COUNT = 2**16
 MAX_SUM_COUNT = 4
 
 ChunkIndex = Annotated[int, msgspec.Meta(ge=0, lt=_CHUNK_INDEX_COUNT)]
+# `route.py` defines paths and links.
+Path = Annotated[bytes, msgspec.Meta(max_length=64)]
+FailedLinks = Annotated[
+    tuple[Annotated[bytes, msgspec.Meta(min_length=2, max_length=4)], ...], msgspec.Meta(max_length=2)
+]
 
 
 class Message(msgspec.Struct, array_like=True, frozen=True):
@@ -53,6 +58,7 @@ class Announcement(Message, tag=0, frozen=True, dict=True):
     is_at_head: bool = False  # The sender is a holder that needs no backlog.
     is_pushed: bool = False
     one_way_rounds: Count = 0
+    path: Path = b""
 
     @cached_property
     def summary(self) -> HeadSummary:
@@ -87,10 +93,11 @@ class Request(Message, tag=1, frozen=True):
     needs_answer: bool = False
     needs_snapshot: bool = False
     lagging_count: Count = 0  # Of the holders, from the sender down, that are slow to catch up.
+    is_essential: bool = False  # Whether the standing span is served without admission.
 
 
 class SumRequest(Message, tag=2, frozen=True):
-    """Accepts an offer, and asks for the sum's missing chunks, if it has contributors."""
+    """`attempt` 0 acknowledges a survey, 1 grants an offer, and a later one asks for the sum's missing chunks."""
 
     span: Span
     attempt: Count = 0
@@ -142,15 +149,19 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
 
 
 class Offer(Message, tag=4, frozen=True):
-    """The sender's subtree is complete. The first neighbour to request the sum, on `basis_hash`, gets it."""
+    """The sender will soon have a sum of about `contributor_count` on `basis_hash`, or has only these `statistics`.
+
+    An offer that `is_repeated` has no other route, and is granted even if the receiver has none.
+    """
 
     sum_name: Count
     round: Count
     sum_index: Annotated[int, msgspec.Meta(ge=0, lt=MAX_SUM_COUNT)]
     basis_hash: Hash
-    contributor_count: Count
-    is_repeated: bool
-    statistics: SubtreeStatistics
+    contributor_count: Count = 0
+    is_repeated: bool = False
+    statistics: SubtreeStatistics | None = None
+    failed_links: FailedLinks = ()
 
     @property
     def key(self) -> ObjectKey:
@@ -158,9 +169,26 @@ class Offer(Message, tag=4, frozen=True):
 
 
 class Rejection(Message, tag=5, frozen=True):
-    """The sender cannot pass the offered sum on."""
+    """The sender cannot pass the offered sum on, or withdraws its own offer."""
 
     sum_name: Count
+    failed_links: FailedLinks = ()
+
+
+class RouteQuery(Message, tag=20, frozen=True):
+    """The sender needs a route that avoids `failed_links`. The query may be passed on `hop_limit` times."""
+
+    head_hash: Hash
+    failed_links: FailedLinks
+    hop_limit: Count
+
+
+class Route(Message, tag=21, frozen=True):
+    """The answer to a `RouteQuery`."""
+
+    head_hash: Hash
+    path_delay: Fraction
+    path: Path
 
 
 class RivalReport(Message, tag=6, frozen=True):
@@ -202,6 +230,7 @@ class Sum(msgspec.Struct, array_like=True, frozen=True):
     contributor_count: Count
     oldest_round: Count
     factor: bytes
+    statistics: SubtreeStatistics = SubtreeStatistics()
 
 
 AnyMessage = (
@@ -211,6 +240,8 @@ AnyMessage = (
     | Chunk
     | Offer
     | Rejection
+    | RouteQuery
+    | Route
     | RivalReport
     | DeletionReport
     | Complaint

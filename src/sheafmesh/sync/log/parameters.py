@@ -18,6 +18,12 @@ class FloodParameters:
 
     # What optional traffic leaves free, for sums and for the children that have no other source.
     reserve_fraction: float = 0.1
+    # Further copies of entries in a round go only to such children.
+    entry_fraction: float = 0.34
+    # A node with less than this free omits what it can.
+    busy_fraction: float = 0.3
+    # Entries this small are announced to all neighbours at once, and all nodes fetch them without waiting.
+    cheap_entry_fraction: float = 0.02
     entry_header_bytes: int = 130
     # A child is admitted only if the budget's window lets the entry leave within this time.
     lookahead_rounds: float = 0.03
@@ -33,20 +39,21 @@ class FloodParameters:
     # A child that asks this often has no other source.
     forcing_attempt: int = 3
     reservation_timeouts: float = 7.0
-    batch_size: int = 2
+    batch_size: int = 3
     batch_timeouts: float = 0.7
     # After this time, a node announces its head even if it can admit no child.
-    max_announcement_delay_rounds: float = 0.06
+    max_announcement_delay_rounds: float = 0.08
     # What each relay that must first fetch the entry adds to a request's timeout.
     fetch_hop_timeouts: float = 0.6
     in_flight_timeouts: float = 0.5
     reorder_timeouts: float = 0.25
     credit_timeouts: float = 2.0
 
-    # A node has a standing request for one entry if its subtree has this many holders,
+    push_wait_timeouts: float = 0.8
+    # A standing request needs no admission if the node's subtree has this many holders.
     trunk_holder_count: int = 3
-    # and for several if its path delay is this long, and during `standing_rounds` after an entry that was this late.
-    distant_rounds: float = 0.25
+    # It names several entries at this path delay, and during `standing_rounds` after an entry that was this late.
+    distant_rounds: float = 0.15
     late_rounds: float = 0.7
     standing_rounds: float = 16.0
     # How many entries a standing request names, and for how many rounds any request stays open.
@@ -59,6 +66,8 @@ class FloodParameters:
 
     initial_round_trip_rounds: float = 0.008
     round_trip_smoothing: float = 0.1
+    round_trip_sample_count: int = 12
+    max_round_trip_ratio: float = 2.0
     min_timeout_rounds: float = 0.012
     max_timeout_rounds: float = 0.3
     backoff_factor: float = 1.7
@@ -95,26 +104,54 @@ class SumParameters:
     acknowledged_name_count: int = 16
     # A further sum with this many contributors may take the budget's reserve.
     large_sum_count: int = 12
+    large_sum_size_ratio: float = 1.8
+    # With enough contributors, a further sum needs one for this many that the node has already sent.
+    further_sum_ratio: int = 12
 
-    earliest_deadline_phase: float = 0.65
-    latest_deadline_phase: float = 0.93
-    min_collection_rounds: float = 0.08
+    # An offer precedes its sum by this much, which covers the grant and one lost datagram.
+    offer_lead_timeouts: float = 1.1
+    # A sum leaves only this soon after a grant. It is lost if the link fails in between.
+    grant_timeouts: float = 2.5
+    # A node waits past its deadline, for at most that long, for a granted sum with one contributor for this many here.
+    awaited_sum_ratio: int = 4
+    max_wait_timeouts: float = 10.0
+
+    # The sequencer's deadline adds this phase, training, and the return from this multiple of the mean path delay.
+    earliest_deadline_phase: float = 0.4
+    depth_factor: float = 1.7
+    latest_deadline_phase: float = 0.92
+    min_collection_rounds: float = 0.05
     max_collection_rounds: float = 0.85
     # The upward pass is given this multiple of the path delay.
     return_factor: float = 2.0
-    # One unanswered offer is more likely a lost datagram than an outage.
-    upstream_attempt_count: int = 2
-    # A sum with a smaller fraction of the contributors is not worth the bytes of a detour.
-    min_detour_fraction: float = 0.01
-    retry_backoff_steps: int = 4
 
     max_part_count: int = 32
     # A smaller further sum is sent only if the spare budget holds this many.
-    small_sum_headroom: int = 3
+    small_sum_headroom: int = 2
     # The fraction of the fleet's contributors that a part needs, by how many rounds it is older than the head.
     min_fractions_by_age: tuple[float, ...] = (0.0, 0.0, 0.03, 0.15)
 
     sufficient_contributor_count: int = 100
+
+
+@dataclass(frozen=True)
+class RouteParameters:
+    """Routing a sum around a failed link."""
+
+    path_node_count: int = 8
+    max_failed_link_count: int = 16
+    # One unanswered offer is more likely a lost datagram than an outage.
+    attempt_count: int = 2
+    # The hop limits of a node's queries. The first has 1 for a sum with `wide_query_count` contributors.
+    hop_limits: tuple[int, ...] = (0, 3, 6, 6)
+    wide_query_count: int = 40
+    query_hop_timeouts: float = 0.6
+    # After the first answer, a node waits this long for a shorter route.
+    answer_timeouts: float = 0.15
+    # A sum with neither more contributors nor a greater fraction of them is not worth the bytes of a query.
+    max_unrouted_count: int = 2
+    max_unrouted_fraction: float = 0.01
+    retry_backoff_steps: int = 3
 
 
 @dataclass(frozen=True)
@@ -145,8 +182,10 @@ class ElectionParameters:
     lead_entry_count: int = 12
 
     # The sequencer hands its role over after this many entries, if the average holder's sum takes this long.
-    min_term_length: int = 7
-    min_rotation_path_delay_rounds: float = 0.2
+    min_term_length: int = 4
+    min_rotation_path_delay_rounds: float = 0.11
+    # The term is longer by this many entries, times the fourth power of the fraction of the holders that count.
+    full_term_length: int = 1000
 
 
 @dataclass(frozen=True)
@@ -158,8 +197,12 @@ class EntryParameters:
     factor_overhead_bytes: int = 465
     initial_factor_fraction: float = 0.75
     increase_fraction: float = 0.06
-    reduced_factor_fraction: float = 0.55  # The least for late sums, and the most for lag in the first steps.
+    reduced_factor_fraction: float = 0.5  # The least for late sums, and the most in a large fleet.
+    # Until this entry, no survey has shown whether the fleet is large.
+    unsurveyed_entry_count: int = 2
     catch_up_factor_fraction: float = 0.22
+    # A large fleet's entries shrink until the average holder's sum takes this long, or until they fit in one chunk.
+    max_mean_path_delay_rounds: float = 0.16
     max_lagging_fraction: float = 0.1
     # Most accuracy is gained in this many steps from the start of the rate schedule, so lag does not shrink them.
     full_size_step_count: int = 24
@@ -277,6 +320,7 @@ class CheckParameters:
 
 FLOOD = FloodParameters()
 SUMS = SumParameters()
+ROUTES = RouteParameters()
 ELECTION = ElectionParameters()
 ENTRIES = EntryParameters()
 CATCH_UP = CatchUpParameters()

@@ -27,12 +27,15 @@ from sheafmesh.sync.log.messages import (
     Request,
     RevertOrder,
     RivalReport,
+    Route,
+    RouteQuery,
     SubtreeStatistics,
     SumRequest,
 )
 from sheafmesh.sync.log.quarantine import Quarantine
 from sheafmesh.sync.log.revert_orders import RevertOrders
 from sheafmesh.sync.log.rivals import Rivals
+from sheafmesh.sync.log.schedule import is_beyond_horizon
 from sheafmesh.sync.log.snapshots import SnapshotLog, SnapshotTransfer
 from sheafmesh.sync.log.state import LogState, Role
 from sheafmesh.sync.log.store import ObjectStore, create_codec
@@ -101,6 +104,7 @@ class Relay:
         self.echo = Echo(
             modality, sensor, channel, self.store, self.accumulator, self.inspector, self.generator, self.state.position
         )
+        self.echo.handle_sent_survey = self.downloader.subscribe_subtree
 
     def set_participant(self, participant: Participant) -> None:
         """Add the node's holder."""
@@ -143,6 +147,11 @@ class Relay:
                 self.rivals.observe_head(message.head, time)
             case Rejection():
                 self.echo.receive_rejection(peer_id, message, time)
+            case RouteQuery() if message.head_hash == self.state.position.head.hash:
+                if not (self.quarantine.is_summing_suspended(time) or is_beyond_horizon(self.state.position)):
+                    self.echo.router.receive_query(peer_id, message, time)
+            case Route() if message.head_hash == self.state.position.head.hash:
+                self.echo.receive_route(peer_id, message, time)
             case Complaint():
                 self.inspector.receive_complaint(peer_id, message, time)
             case RevertOrder():
@@ -160,7 +169,7 @@ class Relay:
             expiry_time = inf
         offer_time, batch_time = inf, self.flood.announce_batch(time)
         if not self.state.is_collecting:
-            offer_time = self.echo.send_offers(participant.is_contribution_pending(), self.create_statistics, time)
+            offer_time = self.echo.send_sums(participant.is_contribution_pending(), self.create_statistics, time)
         request_time = min(self.echo.send_requests(time), self.downloader.send_requests(time))
         self.timer = min(expiry_time, offer_time, batch_time, request_time, participant.get_timer())
 
@@ -176,9 +185,7 @@ class Relay:
             max_factor_bytes=self._uploader.compute_max_factor_bytes(time),
             is_congested=self._uploader.update_congestion(time) and self._uploader.compute_waiting_share(time) == 1,
         )
-        statistics = self._participant.extend_statistics(self.echo.take_statistics().merge(below), time)
-        self.downloader.record_subtree(statistics.holder_count)
-        return statistics
+        return self._participant.extend_statistics(self.echo.take_statistics().merge(below), time)
 
     def start_flood(self, time: float) -> None:
         """Start the round of a head that `state` has just taken."""
@@ -187,8 +194,8 @@ class Relay:
         self._participant.handle_new_head(time)
         self.flood.spread_head(time)
         self.revert_orders.send_pending(time)
-        for announcement in self.flood.announcements.values():
-            self.rivals.observe_head(announcement, time)
+        for peer_id, announcement in self.flood.announcements.items():
+            self._observe_head(peer_id, announcement, time)
         self.wake_transfers()
 
     def wake_transfers(self) -> None:
@@ -213,7 +220,13 @@ class Relay:
         if entry is not None and peer_id in self.flood.list_greater_announcers(time):
             self._consider_head(entry, peer_id, time)
         self.downloader.receive_announcement(peer_id, announcement, time)
-        self.rivals.observe_head(announcement, time)
+        self._observe_head(peer_id, announcement, time)
+
+    def _observe_head(self, peer_id: str, announcement: Announcement, time: float) -> None:
+        if announcement.key == self.state.position.head.key:
+            self.echo.router.record_route(peer_id, announcement)
+        else:
+            self.rivals.observe_head(announcement, time)
 
     def _consider_head(self, entry: Entry, peer_id: str, time: float) -> None:
         is_greater = self.store.order.is_preferred(entry.summary, self.state.position.head.summary)

@@ -1,20 +1,22 @@
 """To whom the sequencer hands its role in a mesh so deep that no node receives most holders' sums in time.
 
-The role keeps moving to a distant holder through which many contributions pass in time. Such a holder is central, and
-has other districts within its horizon. A handover loses most of one step, and gains nothing in a shallower mesh.
+The role moves to a distant holder through which many contributions pass in time. Such a holder is central, and has
+other districts within its horizon. A handover loses most of one step, so the more holders count, the longer a term is.
 journal/deep-meshes.md has the measurements. A sequencer also resigns after an outage has hidden most holders from it.
 """
 
 from sheafmesh.sync.log.entry import FRACTION_UNITS, EntryFields
-from sheafmesh.sync.log.parameters import ELECTION, SUMS
+from sheafmesh.sync.log.parameters import ELECTION
 from sheafmesh.sync.log.state import FloodPosition
 
 
 def is_handover_due(head: EntryFields) -> bool:
     """Return whether the entry after `head` names a successor."""
+    counted_fraction = min(1.0, head.mean_contributor_count / max(1, head.mean_holder_count))
+    term_length = ELECTION.min_term_length + int(ELECTION.full_term_length * counted_fraction**4)
     return head.is_resigning or (
-        head.index + 1 - head.term_start_index >= ELECTION.min_term_length
-        and head.mean_holder_count >= SUMS.sufficient_contributor_count
+        head.index + 1 - head.term_start_index >= term_length
+        and head.is_large_fleet
         and head.mean_path_delay >= ELECTION.min_rotation_path_delay_rounds * FRACTION_UNITS
     )
 

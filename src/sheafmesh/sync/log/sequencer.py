@@ -10,6 +10,7 @@ from sheafmesh.sync.log.election import Election
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import CHECKS, ELECTION, FLOOD
 from sheafmesh.sync.log.relay import Relay
+from sheafmesh.sync.log.route import extend_path
 from sheafmesh.sync.log.state import Role
 from sheafmesh.sync.log.tally import Revert, Tally, is_revert_due
 
@@ -142,5 +143,5 @@ class Sequencer:
                 self._replaced_until = time + CHECKS.trace_entry_count
         relay.store.add_entry(entry)
         relay.inspector.trace_entry(entry, time)
-        relay.state.record_append(entry, time)
+        relay.state.record_append(entry, extend_path(relay.state.node_id, entry), time)
         relay.start_flood(time)

@@ -59,6 +59,8 @@ class FloodPosition:
     invitation_time: float = -inf
     fetch_depth: int = 0
     one_way_rounds: int = 0
+    path: bytes = b""  # See `route.py`.
+    collection_rounds: float = 0.0  # From the arrival until this node can have trained.
 
     @property
     def arrival_delay(self) -> float:
@@ -71,7 +73,7 @@ class LogState:
     def __init__(self, node_id: str, time: float) -> None:
         self.position = FloodPosition(GENESIS, time, is_flooded=False)
         self.role = Role.RELAY
-        self._node_id = node_id
+        self.node_id = node_id
         self._tip: Entry | None = None
         self._appended_hash = b""
 
@@ -90,10 +92,10 @@ class LogState:
         self.position = position
         self._update_role()
 
-    def record_append(self, entry: Entry, time: float) -> None:
+    def record_append(self, entry: Entry, path: bytes, time: float) -> None:
         """Follow an entry that this node has just built."""
         self._appended_hash = entry.hash
-        self.set_flood_position(FloodPosition(entry, time))
+        self.set_flood_position(FloodPosition(entry, time, path=path))
 
     def abandon_head(self, time: float) -> None:
         """Fall back to the node's own tip, which it does not announce, at its start or after the head has expired."""
@@ -113,4 +115,4 @@ class LogState:
         elif self._appended_hash == head.hash:
             self.role = Role.SEQUENCER
         else:
-            self.role = Role.SUCCESSOR if head.fields.successor == self._node_id else Role.FOLLOWER
+            self.role = Role.SUCCESSOR if head.fields.successor == self.node_id else Role.FOLLOWER

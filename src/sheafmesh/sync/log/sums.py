@@ -140,7 +140,11 @@ class Accumulator:
         total, basis = self.take_total(entry), self._store.get_basis(entry)
         if total is None:
             return None
-        factor = total.encoded or self._store.codec.encode_sum(total.values, basis, total.contributor_count, free_bytes)
+        # In a large fleet, a sum's quantisation noise matters only as far as its share of the total does.
+        count = total.contributor_count // max(
+            1, entry.fields.mean_contributor_count // SUMS.sufficient_contributor_count
+        )
+        factor = total.encoded or self._store.codec.encode_sum(total.values, basis, count, free_bytes)
         return Sum(total.weight, total.contributor_count, total.oldest_round, factor)
 
     def _is_convertible(self, part: Part, entry: Entry) -> bool:

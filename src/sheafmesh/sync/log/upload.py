@@ -107,10 +107,15 @@ class Uploader:
         self._excess_time = self._congestion_start_time = self._congestion_end_time = -inf
         self._copy_time = self._overload_start_time = self._overload_time = self._limit_end_time = -inf
 
-    def count_admitted_heads(self) -> int:
-        """Return the number of heads that are admitted and not yet sent, in any modality."""
-        uploads = (upload for uploads in self.uploads.values() for upload in uploads.values())
-        return sum(bool(upload.admitted_key and upload.pending.get(upload.admitted_key)) for upload in uploads)
+    def count_admitted_heads(self, time: float) -> tuple[int, int]:
+        """Return how many copies of heads this round has, with the essential ones to come, and how many are unsent."""
+        round_count = unsent_count = 0
+        for uploads in self.uploads.values():
+            for upload in uploads.values():
+                is_expected = upload.request.is_essential and upload.pending and time < upload.request_time + 1
+                round_count += upload.admission_time >= time // 1 or bool(is_expected)
+                unsent_count += bool(upload.admitted_key and upload.pending.get(upload.admitted_key))
+        return round_count, unsent_count
 
     def count_overloaded_peers(self, time: float) -> int:
         """Return the number of neighbours whose chunks have recently waited for the budget, in any modality."""
@@ -173,12 +178,15 @@ class Uploader:
         """Return the factor size at which this node's entries and sums fit, or None if it needs no such limit."""
         channel, recent_time = self._channel, time - FLOOD.lasting_overload_rounds
         round_bytes = min(channel.budget_bytes, channel.uplink_bytes_per_round)
-        if round_bytes == channel.budget_bytes and time > self._limit_end_time:
+        if round_bytes == channel.budget_bytes and time > self._limit_end_time and not self._is_hub(recent_time):
             return None
         uploads = [upload for uploads in self.uploads.values() for upload in uploads.values()]
         lagging_peers = {item.peer_id for item in self.list_backlogs(time) if item.lagging_count}
         round_bytes *= ENTRIES.lagging_relay_fraction ** (len(lagging_peers) * self.compute_waiting_share(time))
-        message_count = len(self.uploads) + sum(upload.admission_time > recent_time for upload in uploads)
+        # In a large fleet, the last round's children may have other parents by now.
+        is_large = max(self.holder_counts.values(), default=0) >= SUMS.sufficient_contributor_count
+        start_time = time - 1 if is_large else recent_time
+        message_count = len(self.uploads) + sum(upload.admission_time > start_time for upload in uploads)
         message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))
         return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - SUMS.message_overhead_bytes)
 
@@ -205,6 +213,14 @@ class Uploader:
             self._block_overload_time = time
             self.record_overload(time)
         return send_time
+
+    def _is_hub(self, recent_time: float) -> bool:
+        """Return whether this node sends a log's entries to most of its holders, so that its limit is the fleet's."""
+        return any(
+            2 * sum(upload.admission_time > recent_time for upload in uploads.values())
+            > max(2 * SUMS.messages_per_modality, self.holder_counts.get(modality) or inf)
+            for modality, uploads in self.uploads.items()
+        )
 
     def _has_only_backlog_budget(self, time: float) -> bool:
         port = self._channel.port

@@ -67,3 +67,12 @@ It is repeated only when a sixteenth of the rows is new, and thinning reuses its
 | Assigning each row to the nearest scene or unclustered row | A few stragglers attracted a third of the rows: 40 scenes at noise 2 counted 344 to 479. Scenes now have a radius. |
 | Weighting the principal components before clustering | The same purity. |
 | A `chance_row_count` of 1.4 | 25 independent positions counted 16 to 25. |
+
+## Lost returns of a lidar
+
+The ray-traced city was not among the fleets above, and lost 3.1 points. Its range images have a small car, and 1% of their values are lost returns.
+Two rich nodes counted 234 of 866 and 60 of 905 independent rows, and half of the rows did not train. Those spikes hid the car from the linear test of the
+labels, and gave a cluster of under 40 rows a radius that took in 245.
+
+The test now takes ranks, and is repeated on each scene's final members. Those nodes count about 850 and 750. Seed 201 rose from 64.4 to 66.2 at round 20, and
+seed 202 from 69.6 to 69.8. The tests of static scenes pass unchanged; the table above was not measured again.

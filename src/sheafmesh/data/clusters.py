@@ -63,10 +63,14 @@ class SceneClusters(NamedTuple):
         """Return the number of `sketches` in each one's scene, or 1 if it has none. They may include later rows."""
         if not len(self.means):
             return np.ones(len(sketches), np.intp)
+        scenes = self.assign_rows(sketches) + 1
+        return np.where(scenes > 0, np.bincount(scenes)[scenes], 1)
+
+    def assign_rows(self, sketches: Matrix) -> Indices:
+        """Return the index of the nearest scene that contains each of `sketches`, or -1. There must be a scene."""
         distances = _compute_distances(sketches, self.means)
         distances[distances > self.max_distances] = np.inf
-        scenes = np.where(np.isfinite(distances).any(axis=1), distances.argmin(axis=1) + 1, 0)
-        return np.where(scenes > 0, np.bincount(scenes)[scenes], 1)
+        return np.where(np.isfinite(distances).any(axis=1), distances.argmin(axis=1), -1)
 
 
 def find_scene_clusters(sketches: Matrix, labels: Matrix) -> SceneClusters:
@@ -86,7 +90,15 @@ def find_scene_clusters(sketches: Matrix, labels: Matrix) -> SceneClusters:
             break
     if is_free.all():
         return SceneClusters()
-    sketches, groups = sketches[~is_free], _renumber_groups(groups[~is_free])
+    scenes = _enclose_groups(sketches[~is_free], _renumber_groups(groups[~is_free]))
+    # Under heavy-tailed noise, a scene's radius takes in many rows that its cluster lacked.
+    indices = scenes.assign_rows(sketches)
+    masks = (indices == index for index in range(len(scenes.means)))
+    is_static = np.array([not (mask.any() and _are_labels_explained(points[mask], labels[mask])) for mask in masks])
+    return SceneClusters(scenes.means[is_static], scenes.max_distances[is_static])
+
+
+def _enclose_groups(sketches: Matrix, groups: Indices) -> SceneClusters:
     means, row_counts = _compute_means(sketches, groups)
     max_distances = np.zeros(len(means))
     np.maximum.at(max_distances, groups, np.square(sketches - means[groups]).sum(axis=1))
@@ -169,8 +181,15 @@ def _is_concentric(points: Matrix, members: Indices) -> bool:
 
 
 def _are_labels_explained(points: Matrix, labels: Matrix) -> bool:
-    """Test for dependence by the Hilbert-Schmidt criterion with linear kernels, without its diagonal terms."""
-    points, labels = points - points[0], labels - labels[0]  # Equal rows are then exactly 0.
+    """Test for dependence by the Hilbert-Schmidt criterion with linear kernels, without its diagonal terms.
+
+    It takes the ranks of `points`, since spikes such as a lidar's lost returns would hide a small object.
+    """
+    columns = zip(np.sort(points.T), points.T, strict=True)
+    points = np.transpose(
+        [order.searchsorted(values) + order.searchsorted(values, "right") for order, values in columns]
+    )
+    labels = labels - labels[0]  # Equal rows are then exactly 0.
     points, labels = points - points.mean(axis=0), labels - labels.mean(axis=0)
     products = np.triu((points @ points.T) * (labels @ labels.T), 1)
     return bool(products.sum() > PARAMETERS.min_dependence_score * np.linalg.norm(products))

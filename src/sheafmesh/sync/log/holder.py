@@ -18,7 +18,7 @@ from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.relay import Participant, Relay
 from sheafmesh.sync.log.restore_points import PointSummary, RevertState, select_current_points
 from sheafmesh.sync.log.rotation import compute_successor_score, is_handover_due
-from sheafmesh.sync.log.schedule import is_beyond_horizon
+from sheafmesh.sync.log.schedule import compute_contribution_deadline, is_beyond_horizon
 from sheafmesh.sync.log.sequencer import Sequencer
 from sheafmesh.sync.log.state import Role
 from sheafmesh.sync.log.voter import Voter
@@ -111,7 +111,9 @@ class Holder(Participant):
             return (False, behind_since + SUMS.gap_repair_rounds) if behind_since >= round_number else (True, inf)
         is_recent = self._state.position.arrival_time >= round_number - 1 + SUMS.latest_training_phase
         is_ready = is_recent and self.is_contribution_pending()
-        return is_ready, self._relay.echo.deadline if is_ready else inf
+        if not (is_ready and self._state.position.upstream):
+            return is_ready, inf
+        return True, compute_contribution_deadline(self._state.position, self._relay.echo.deadline)
 
     def start_replay(self) -> Callable[[], Replay]:
         """Return the function that computes the weights of the present chain."""

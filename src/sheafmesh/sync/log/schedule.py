@@ -27,5 +27,10 @@ def compute_deadline(position: FloodPosition) -> float:
     return earliest + min((deadline - earliest) % 1, SUMS.max_collection_rounds)
 
 
+def compute_contribution_deadline(position: FloodPosition, deadline: float) -> float:
+    """Return when this node's own update must exist to count in the round of `deadline`, if only in a further sum."""
+    return max(deadline, deadline // 1 + SUMS.latest_deadline_phase - _compute_return_rounds(position.path_delay))
+
+
 def _compute_return_rounds(path_delay: float) -> float:
     return SUMS.return_factor * path_delay / FRACTION_UNITS

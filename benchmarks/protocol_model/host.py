@@ -78,6 +78,9 @@ class EngineHost:
         self._peers = {self._deployment.node_ids[index]: index for index in neighbors}
         self._up_times = {peer_id: time for peer_id, time in self._up_times.items() if peer_id in self._peers}
 
+    def supply_requests(self, round_number):
+        pass
+
     def supply_samples(self):
         pass
 

@@ -43,6 +43,9 @@ class RecordFile:
         with suppress(OSError):  # The node may still serve its stored model, and `write_record` reports the fault.
             sync_path(self.path)
             sync_path(self.path.parent)
+            # Linux may cache the file as one large folio, all of which each write would then dirty.
+            with self.path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         slots = [_decode_slot(content[offset : offset + SLOT_BYTES]) for offset in (0, SLOT_BYTES)]
         self._sequence, self.record = max(slots, key=lambda slot: slot[0])
 

@@ -311,6 +311,12 @@ class Node:
         return self._selector.has_pending_request
 
     @property
+    def is_converged(self) -> bool:
+        """Whether the served model is on the shared encoders, and those have stopped training."""
+        result = self._committed_result
+        return bool(result and result.is_converged and self.served and not self.served.private_sensors)
+
+    @property
     def needs_new_boot_id(self) -> bool:
         """Whether the driver must start another incarnation, because this one is running out of nonces."""
         return self._transport.link_table.needs_new_boot_id

@@ -59,6 +59,7 @@ class JobResult:
     snapshots: Mapping[int, LogSnapshot | None] = field(default_factory=dict)
     live_scores: LiveScores = field(default_factory=LiveScores)
     reading_sketches: Sequence[NDArray[np.float64]] = ()  # `TrainingRows.sketches`
+    is_converged: bool = False  # `TrainingPlan.is_converged`
 
     def get_candidates(self) -> RoundCandidates:
         """Return `fitted`, or SHARED alone if the job had no other candidates."""
@@ -132,7 +133,16 @@ class Learner:
         link_weights, snapshots = self._sheaf.get_link_weights(), job.create_snapshots()
         sketches = buffer.get_rows().sketches
         return JobResult(
-            job.round, training, records, projections, link_weights, fitted, snapshots, live_scores, sketches
+            job.round,
+            training,
+            records,
+            projections,
+            link_weights,
+            fitted,
+            snapshots,
+            live_scores,
+            sketches,
+            is_converged=plan.is_converged,
         )
 
     def _start_sheaf_round(self, job: JobInput, encoders: Mapping[str, FloatArray], plan: TrainingPlan) -> None:

@@ -564,7 +564,8 @@ class NodeDriver:
 
         if withdrawn_count is None:
             return
-        if served and self._archive.is_due(served):
+        idle_state = (self.manifest.last_sequence, self.manifest.sample_bytes, withdrawn_count)
+        if served and self._archive.is_due(served, idle_state if self.node.is_converged else None):
             try:
                 await self.run_on_storage_thread(add_model, served)
             except (StorageError, OSError) as error:

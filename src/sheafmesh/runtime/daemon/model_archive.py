@@ -48,12 +48,17 @@ class ModelArchive:
         self._directory = Path(config.data_directory)
         rounds = self._list_rounds()
         self.next_round = rounds[-1] + LIMITS.interval_rounds if rounds else 0
-        self._saved_heads: object = None
+        self._idle_state: object = None
+        self._is_saved = False
 
-    def is_due(self, served: ServedModel) -> bool:
-        """Return whether to save `served`. A model that has kept the heads of the last saved one answers like it."""
-        is_new = served.pinned_round is None and served.model.private is not self._saved_heads
-        return is_new and served.round >= self.next_round
+    def is_due(self, served: ServedModel, idle_state: object) -> bool:
+        """Return whether to save `served`. Call it after each commit.
+
+        `idle_state` identifies the samples while the encoders are converged. One model is saved for each such state.
+        """
+        if idle_state is None or idle_state != self._idle_state:
+            self._idle_state, self._is_saved = idle_state, False
+        return not self._is_saved and served.pinned_round is None and served.round >= self.next_round
 
     def add_model(self, served: ServedModel, has_withdrawn_samples: bool = False) -> None:
         """Save `served`, and delete the models that exceed the limits. Raise `StorageError` if the disk fails.
@@ -64,7 +69,7 @@ class ModelArchive:
         record = msgspec.msgpack.encode(saved.remove_kernel_heads() if has_withdrawn_samples else saved)
         self.next_round = served.round + max(LIMITS.interval_rounds, len(record) // LIMITS.bytes_per_round)
         self._write_file(self._get_path(served.round), record)
-        self._saved_heads = served.model.private
+        self._is_saved = True
         rounds = self._list_rounds()
         count = min(max(LIMITS.max_total_bytes // len(record), LIMITS.min_model_count), LIMITS.max_model_count)
         for round_number in set(rounds) - set(select_rounds(rounds, count)):

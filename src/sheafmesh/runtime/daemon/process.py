@@ -1,5 +1,6 @@
 """The entry point of a trainer process."""
 
+import math
 import os
 import sys
 import threading
@@ -10,6 +11,7 @@ import uvloop
 from sheafmesh.allocator import configure_allocator
 from sheafmesh.config import InputError, NodeConfig, validate_node_config
 from sheafmesh.mesh.identity import Identity
+from sheafmesh.runtime.daemon.cpu_quota import pace_process, read_cpu_quota
 from sheafmesh.runtime.daemon.descriptors import reserve_descriptors
 from sheafmesh.runtime.daemon.lifecycle import NodeLifecycle
 from sheafmesh.runtime.daemon.log_handler import log_to_stderr
@@ -42,7 +44,7 @@ def run_node(
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_SECONDS)
     try:
         identity = identity or load_identity(config.identity_file)
-        with log_to_stderr():
+        with log_to_stderr(), pace_process(read_cpu_quota() if channels else math.inf):
             uvloop.run(NodeLifecycle(config, config_path, identity, channels).run_until_stopped())
     except StorageError as error:
         raise InputError(str(error)) from error

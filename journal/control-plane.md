@@ -23,6 +23,8 @@ neighbour time for its own reload and an outage. A reload waits for the neighbou
 
 ## The transfer
 
+[The streaming transfer](streaming-transfer.md) has since replaced this one.
+
 Rounds until 99% of `district` has 2.25 MB at 100 kbps, on seeds 1 and 2, by `benchmarks/control_plane.py`:
 
 | change | rounds | kept |
@@ -54,7 +56,6 @@ finish in one step, on real files.
 - `ingest` with a copy of a running node's `node.toml` writes beside that copy, with exit status 0.
 - An independent tester used about 10 processes. Nothing has run on 100.
 - `enroll` still copies each weights file into every node's directory, although only holders need it.
-- Snapshots still have their own transfer.
 - A node that is deployed afresh during a published rollout has no `fleet.earlier-*.toml` unless `enroll` wrote one.
 - Nothing shrinks `nodes` in the manifest. At 256 KiB the operator must redeploy the nodes, and delete `baselines.json` and the manifests.
 - One node stayed in a rollout for 450 rounds with a positive gain and no `required_action`.

@@ -141,3 +141,24 @@ with 0.1M parameters. Each cell is `product`'s `local` / `central`; `plain` has 
 | radar only | 55.9 / 86.1 | 55.0 / 86.6 | 56.0 / 85.7 |
 | position only | 59.2 / 80.5 | 53.2 / 78.1 | 63.5 / 82.0 |
 | a constant answer | | 16.6 | 51.3 |
+
+## `central` with the mesh's optimizer
+
+The mesh still beat `central`, by up to 18% of the gap. We guessed that the sheaf and the mixture explain that. They do not. Test points on `demo`:
+
+| | seed 1 | seed 2 |
+| --- | --- | --- |
+| The simulated mesh | 81.6 | 83.8 |
+| `central` with AdamW, as reported | 80.2 | 83.1 |
+| Its fifth checkpoint, with heads of 5 rounds; of 20 | 79.4; 79.1 | 82.5; 82.4 |
+| The same with the sheaf | 79.4; 79.2 | 82.8; 82.9 |
+| The mean answer of three checkpoints | 79.6 | 82.7 |
+| The mean answer of three runs | 80.4 | |
+| The mesh's optimizer with whole matrices, at round 50 | 78.1 | |
+| The same with low-rank entries of 1,020 bytes | 81.4 | |
+| **`lossless.py`: low-rank entries, with no noise, loss or held-out rows** | 81.6 | 84.7 |
+
+So the byte limit is no handicap on a small fleet: the low rank regularises. `central` now has that trainer too. It takes about 1.6 core-seconds a node for each
+reference round, and so is left out above 200 nodes; its lead was not measured there. The sheaf's 0.5 points at most were not worth a topology in the references.
+
+On `label-stream`, seed 401, `central` rose from 85.0 to 86.2, and the rounds to the target from 16 to 21. Reports give both.

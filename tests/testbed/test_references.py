@@ -94,7 +94,7 @@ def test_the_better_trainer_counts_and_a_weak_plain_one_is_trained_once(
     monkeypatch, plain_points, expected_points, is_plain_in_all_rounds
 ):
     def run_jobs(jobs, process_count, report_progress):
-        points = {"plain": plain_points, "product": 60}
+        points = {"plain": plain_points, "product": 60, "lossless": 55}
         return {
             key: {node.config.id: {"points": points[job.trainer]} for node in job.nodes} for key, job in jobs.items()
         }
@@ -109,3 +109,12 @@ def test_the_better_trainer_counts_and_a_weak_plain_one_is_trained_once(
         expected_points
     }
     assert ("plain_local" in results[1][0], "plain_local" in results[20][0]) == (is_plain_in_all_rounds, True)
+
+
+def test_mesh_optimizer_trains_only_the_central_reference_of_a_small_fleet(monkeypatch):
+    nodes = build_nodes(("position",), [20, 300, 300])
+    scores = compute_scores(nodes)
+    assert scores["lossless_central"]["points"] > scores["product_local"]["points"] + 5
+    assert "lossless_local" not in scores
+    monkeypatch.setattr(references, "MAX_LOSSLESS_NODES", 2)
+    assert "lossless_central" not in compute_scores(nodes)

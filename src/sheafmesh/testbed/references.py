@@ -1,7 +1,8 @@
 """The `local` and `central` references, between which the mesh's score is placed.
 
 `local` trains each scored node on its own samples; `central` trains shared encoders on all nodes' samples, with
-per-node heads. Each is trained twice: with the product's objective (`pooled`) and in plain PyTorch (`plain`). Each run
+per-node heads. Each is trained twice: with the product's objective (`pooled`) and in plain PyTorch (`plain`). A small
+fleet's `central` is also trained with the mesh's own optimizer (`lossless`). Each run
 keeps the checkpoint that scores best on validation samples, which no mesh node has, and is cached under a digest of
 its samples and its code.
 
@@ -33,7 +34,7 @@ from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.drift.reports import RotationPrior
 from sheafmesh.tasks.drift.tracking import estimate_correction
-from sheafmesh.testbed import plain, pooled, reference_cache
+from sheafmesh.testbed import lossless, plain, pooled, reference_cache
 from sheafmesh.testbed.allocator import retain_freed_memory
 from sheafmesh.testbed.reference_cache import NodeMetrics
 from sheafmesh.testbed.samples import Evaluation
@@ -47,6 +48,7 @@ MAX_EXTRA_CHECKPOINTS = 15
 GAIN_WINDOW = 3
 MIN_GAIN_POINTS = 0.2
 MAX_VALIDATION_NODES = 64
+MAX_LOSSLESS_NODES = 200  # Its time is proportional to the node count.
 PROGRESS_INTERVAL_SECONDS = 0.5
 _COMMON_SOURCES = (
     "tasks/*.py",
@@ -56,9 +58,11 @@ _COMMON_SOURCES = (
     "testbed/*samples.py",
     "testbed/scoring.py",
 )
+_MODEL_SOURCES = ("model/*.py", "data/*.py", "tasks/**/*.py", "testbed/pooled.py")
 _TRAINER_SOURCES = {
-    "product": ("model/*.py", "data/*.py", "tasks/**/*.py", "testbed/pooled.py"),
+    "product": _MODEL_SOURCES,
     "plain": ("testbed/plain.py",),
+    "lossless": (*_MODEL_SOURCES, "sync/*.py", "sync/log/labels.py", "testbed/lossless.py"),
 }
 TRAINERS = tuple(_TRAINER_SOURCES)
 
@@ -103,6 +107,8 @@ class _Job(NamedTuple):
 
     def estimate_cost(self) -> float:
         """Return the time relative to other jobs. The step count has a floor and a ceiling."""
+        if self.trainer == "lossless":
+            return 1_000.0 * len(self.nodes)
         return float(np.clip(sum(len(node.samples) for node in self.nodes), 200, 50_000))
 
 
@@ -126,8 +132,10 @@ def compute_references(
         for trainer in TRAINERS if groups else ():
             if trainer == "plain" and not (has_plain and all(plain.can_train_plain(node.config) for node in nodes)):
                 continue
+            if trainer == "lossless" and not 1 < len(nodes) <= MAX_LOSSLESS_NODES:
+                continue
             code_digest = _compute_code_digest(trainer, [node.config for node in nodes], seed)
-            for system, members in [("central", list(nodes)), *groups]:
+            for system, members in [("central", list(nodes)), *(groups if trainer != "lossless" else ())]:
                 digests = [code_digest, system.encode(), *(node.digest for node in members)]
                 keys.append(hashlib.sha256(b"".join(digests)).hexdigest())
                 jobs[keys[-1]] = _Job(trainer, system, members, seed)
@@ -275,7 +283,12 @@ def _train_product(job: _Job, selector: _Selector) -> None:
     def train_best_model(batches: Sequence[SampleBatch], decay_epochs: float) -> pooled.PooledModel:
         extra_count = MAX_EXTRA_CHECKPOINTS if job.system == "central" else 0
         points: list[float] = []
-        for model in pooled.train_pooled([node.config for node in nodes], batches, decay_epochs, job.seed, extra_count):
+        configs = [node.config for node in nodes]
+        for model in (
+            lossless.train_lossless(configs, batches, job.seed)
+            if job.trainer == "lossless"
+            else pooled.train_pooled(configs, batches, decay_epochs, job.seed, extra_count)
+        ):
             candidates = (partial(predict_tasks, model, count) for count in (0, pooled.HEAD_ROUND_COUNT))
             points.append(selector.offer_candidate(*candidates))
             if len(points) == 1 or points[-1] > max(points[:-1]):
@@ -295,7 +308,15 @@ def _train_product(job: _Job, selector: _Selector) -> None:
 def _compute_code_digest(trainer: str, configs: Sequence[NodeConfig], seed: int) -> bytes:
     """Return a digest of the model's definition, the trainer's source, and the user's factories and weights."""
     fleet, package = configs[0].fleet, Path(__file__).parents[1]
-    fields = (trainer, seed, fleet.seed, fleet.embedding_size, fleet.encoders, fleet.tasks)
+    fields = (
+        trainer,
+        seed,
+        fleet.seed,
+        fleet.embedding_size,
+        fleet.encoders,
+        fleet.tasks,
+        fleet.budget_bytes * (trainer == "lossless"),
+    )
     digest = hashlib.sha256(msgspec.json.encode(fields))
     paths = {path for pattern in (*_COMMON_SOURCES, *_TRAINER_SOURCES[trainer]) for path in package.glob(pattern)}
     paths |= {Path(encoder.pretrained_weights) for encoder in fleet.encoders.values() if encoder.pretrained_weights}

@@ -23,7 +23,7 @@ from sheafmesh.testbed.report.measurements import (
 from sheafmesh.testbed.report.page import render_page
 from sheafmesh.testbed.report.reference_rounds import train_references
 from sheafmesh.testbed.report.schema import CurvePoint, GroupResult, Report, ViolationExample, encode_json
-from sheafmesh.testbed.report.scores import SYSTEMS, References, ScoreSet, build_score_sets
+from sheafmesh.testbed.report.scores import ADAMW_CENTRAL, SYSTEMS, References, ScoreSet, build_score_sets
 
 MAX_EXAMPLE_COUNT = 20
 
@@ -80,6 +80,9 @@ def build_report(run: Run, references: References, target_score: float | None = 
         worst_decile_harm=last_scores.compute_worst_decile_harm(),
         central_worst_decile_harm=last_scores.compute_worst_decile_harm("central"),
         rounds_to_target=find_rounds_to_target(run, score_sets),
+        rounds_to_adamw_target=find_rounds_to_target(
+            run, {number: scores.replace_central(ADAMW_CENTRAL) for number, scores in score_sets.items()}
+        ),
         target_score=target_score,
         rounds_to_score=None if target_score is None else find_rounds_to_score(score_sets, target_score),
         max_round_bytes=max((row.max_bytes for row in traffic), default=0),

@@ -9,13 +9,18 @@ import numpy as np
 
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.record.schedule import Schedule
-from sheafmesh.testbed.references import TRAINERS, ReferenceMetrics, ReferenceNode, compute_references
-from sheafmesh.testbed.report.scores import References
+from sheafmesh.testbed.references import ReferenceMetrics, ReferenceNode, compute_references
+from sheafmesh.testbed.report.scores import ADAMW_CENTRAL, References
 
 # The references are trained again whenever the typical node's label count has grown by this factor.
 MAX_SAMPLE_GROWTH = 1.5
 # The plain references are trained for the earlier rounds only if one is this close to the product's in the last.
 PLAIN_MARGIN_POINTS = 5.0
+_REFERENCE_NAMES = {
+    "local": ("product_local", "plain_local"),
+    "central": ("product_central", "plain_central", "lossless_central"),
+    ADAMW_CENTRAL: ("product_central", "plain_central"),
+}
 
 
 def list_reference_rounds(deployment: Deployment, schedule: Schedule) -> list[int]:
@@ -89,10 +94,8 @@ def train_references(
     references = {}
     for round_number, result in zip(rounds, results, strict=True):
         # The trainer with the higher fleet mean counts. A choice for each node would select for noise.
-        best_names = {
-            system: max((f"{trainer}_{system}" for trainer in TRAINERS), key=partial(_average_points, result, weights))
-            for system in ("local", "central")
-        }
+        get_points = partial(_average_points, result, weights)
+        best_names = {system: max(names, key=get_points) for system, names in _REFERENCE_NAMES.items()}
         references[round_number] = {
             deployment.city.index_by_id[node_id]: metrics
             | {system: metrics[name] for system, name in best_names.items()}

@@ -74,6 +74,7 @@ class Report(Struct, frozen=True, kw_only=True):
     worst_decile_harm: float | None
     central_worst_decile_harm: float | None
     rounds_to_target: int | None
+    rounds_to_adamw_target: int | None
     target_score: float | None
     rounds_to_score: int | None
     max_round_bytes: int

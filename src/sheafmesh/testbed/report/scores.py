@@ -3,13 +3,14 @@
 import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from sheafmesh.testbed.checkers.run import Run
 
 SYSTEMS = ("mesh", "local", "central")
+ADAMW_CENTRAL = "adamw_central"  # `central` as releases up to 0.4.0 trained it.
 MIN_CONCLUSIVE_GAP_POINTS = 5.0
 WORST_FRACTION = 0.1
 
@@ -72,6 +73,11 @@ class ScoreSet:
         weights = np.array([node.weight for node in self.nodes])[order]
         worst_weight = math.ceil(round(WORST_FRACTION * weights.sum(), 6))
         return float(np.average(harms[order], weights=np.diff(weights.cumsum().clip(max=worst_weight), prepend=0)))
+
+    def replace_central(self, name: str) -> "ScoreSet":
+        """Return the nodes that have the reference `name`, with it as their `central`."""
+        nodes = (node for node in self.nodes if name in node.metrics)
+        return ScoreSet([replace(node, metrics={**node.metrics, "central": node.metrics[name]}) for node in nodes])
 
     def split_groups(self) -> dict[str, "ScoreSet"]:
         """Return the nodes of each group."""

@@ -8,7 +8,7 @@ from rich.table import Table
 from rich.text import Text
 
 from sheafmesh.testbed.report.schema import Report
-from sheafmesh.testbed.report.scores import SYSTEMS
+from sheafmesh.testbed.report.scores import ADAMW_CENTRAL, SYSTEMS
 
 MAX_LISTED_GROUP_COUNT = 12
 SUMMARY_METRICS = ("points", "top_1", "top_3", "power_loss_db", "rmse")
@@ -50,7 +50,9 @@ def _build_score_table(report: Report) -> Table:
 def _build_metric_table(report: Report) -> Table:
     """The fleet's main metrics under the mesh and each trainer's references."""
     names = [name for name in report.metrics if name.rpartition(".")[2] in SUMMARY_METRICS]
-    systems = [system for system in report.metrics.get("points", ()) if system not in ("local", "central")]
+    systems = [
+        system for system in report.metrics.get("points", ()) if system not in ("local", "central", ADAMW_CENTRAL)
+    ]
     table = Table("metric", box=box.SIMPLE_HEAD)
     for system in systems:
         table.add_column(system.replace("_", " "), justify="right")
@@ -63,12 +65,13 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
     violations = ", ".join(f"{kind} {count:,}" for kind, count in report.violations.items() if count)
     figures = [
         ("rounds to 90% of the gap", str(report.rounds_to_target or "not reached")),
+        ("the same, against AdamW alone", str(report.rounds_to_adamw_target or "not reached")),
         ("worst tenth of the nodes", _describe_harm(report.worst_decile_harm)),
         ("final disagreement", _format_number(report.curve[-1].disagreement, ".3f")),
         ("most bytes in a round", f"{report.max_round_bytes:,} of {report.budget_bytes:,}"),
     ]
     if report.target_score is not None:
-        figures.insert(1, (f"rounds to {report.target_score:g} points", str(report.rounds_to_score or "not reached")))
+        figures.insert(2, (f"rounds to {report.target_score:g} points", str(report.rounds_to_score or "not reached")))
     for heal in report.heals:
         outcome = "no agreement" if heal.heal_rounds is None else f"agreement after {heal.heal_rounds} rounds"
         figures.append((f"{heal.kind} until round {heal.round}", f"{outcome} (bound {heal.bound_rounds or 'none'})"))

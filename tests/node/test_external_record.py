@@ -86,7 +86,8 @@ def test_round_that_a_lone_node_committed_with_a_fast_clock_does_not_spread():
     other.start_process()
     simulation.run_until(30.9)
     assert other.node.served.round == 30 < fast_round < host.node.served.round
-    assert other.node.served.is_in_sync and host.node.served.is_in_sync
+    assert other.get_status().encoders["radar"].is_in_sync and host.node.served.is_in_sync
+    assert other.node.served.sources[0] == "shared"  # It has lost a fork, and keeps its branch while that is better.
 
 
 def test_intact_node_that_starts_cut_off_commits_and_answers_in_every_round():

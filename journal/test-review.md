@@ -479,6 +479,8 @@ No second reader has checked these.
 
 | old test | new test | why |
 | --- | --- | --- |
+| `test_every_side_of_every_matrix_gets_noise_at_the_snr` | The same, with one SNR for all sides | Output sides had four times the SNR, and leaked. |
+| `test_samples_that_arrive_one_by_one_earn_no_more_than_all_at_once` | `..._earn_a_third_of_the_budget_of_all_at_once` | The whole budget revealed a stream's oldest samples. |
 | `model/test_acceleration.py`; the batcher tests of `test_http_api.py` and `test_server.py` | `model/test_compiler.py`; `runtime/test_batching.py` | The trainer compiles programs ahead of requests. Tolerances and limits are unchanged, and `test_answer_paths.py` now also asserts which encoders get a program. |
 | `test_new_model_is_loaded_ahead_for_each_format_of_a_busy_node`, `test_rare_format_gets_no_program` | `test_signature_is_demanded_once_it_is_frequent_and_until_an_interval_has_no_pass` | The server reports its frequent formats, and repeats no request. |
 | `test_idle_timeout_spares_a_request_in_progress` on `PUT /v1/peers` | The same on `POST /v2/repository/index` | Its server has no trainer. |

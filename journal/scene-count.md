@@ -75,4 +75,5 @@ Two rich nodes counted 234 of 866 and 60 of 905 independent rows, and half of th
 labels, and gave a cluster of under 40 rows a radius that took in 245.
 
 The test now takes ranks, and is repeated on each scene's final members. Those nodes count about 850 and 750. Seed 201 rose from 64.4 to 66.2 at round 20, and
-seed 202 from 69.6 to 69.8. The tests of static scenes pass unchanged; the table above was not measured again.
+seed 202 from 69.6 to 69.8. A removed scene's rows can fall into another, so the test repeats until no scene is removed; that gained seed 204 another 1.2.
+The tests of static scenes pass unchanged; the table above was not measured again.

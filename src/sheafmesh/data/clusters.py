@@ -91,11 +91,14 @@ def find_scene_clusters(sketches: Matrix, labels: Matrix) -> SceneClusters:
     if is_free.all():
         return SceneClusters()
     scenes = _enclose_groups(sketches[~is_free], _renumber_groups(groups[~is_free]))
-    # Under heavy-tailed noise, a scene's radius takes in many rows that its cluster lacked.
-    indices = scenes.assign_rows(sketches)
-    masks = (indices == index for index in range(len(scenes.means)))
-    is_static = np.array([not (mask.any() and _are_labels_explained(points[mask], labels[mask])) for mask in masks])
-    return SceneClusters(scenes.means[is_static], scenes.max_distances[is_static])
+    # Under heavy-tailed noise, a radius takes in many rows that its cluster lacked, also those of a removed scene.
+    while len(scenes.means):
+        masks = scenes.assign_rows(sketches) == np.arange(len(scenes.means))[:, None]
+        is_static = [not (mask.any() and _are_labels_explained(points[mask], labels[mask])) for mask in masks]
+        if all(is_static):
+            break
+        scenes = SceneClusters(scenes.means[is_static], scenes.max_distances[is_static])
+    return scenes
 
 
 def _enclose_groups(sketches: Matrix, groups: Indices) -> SceneClusters:

@@ -2,7 +2,7 @@
 
 This change is not built, and nothing below is measured.
 
-A frozen `ModelArtifact` is to replace `ModelState.private`, after the ensemble's members have left that dictionary. The change touches about
+A frozen `ModelArtifact` is to replace `ModelState.private`, which the mixture's members have already left. The change touches about
 100 files. One pair of functions maps these fields to the stored keys:
 
 | field | stored key |

@@ -32,6 +32,8 @@ def list_slot_rounds(
             labels = {"beam": kept.labels["beam"][::-1].copy()} if has_new_labels else kept.labels
             trainer.add_samples(replace(kept, labels=labels, is_replacement=True, withdrawn_count=20))
         plan = TrainingPlan(evidence={"position": log}, positions={"position": LogPosition((1, 1, number), bool)})
+        if log.has_lost_fork:
+            trained = replace(trained, model=replace(trained.model, encoders={"position": -encoders["position"]}))
         result = replace(trained, updates={}) if number % step_interval else trained
         shared = SharedRound(number, result, encoders, plan, trainer.buffer, LabelCoupler({}), b"", ())
         shared = shared._replace(is_serving=number <= last_serving_round)
@@ -70,6 +72,13 @@ def test_only_withdrawn_rows_that_a_model_has_learned_count_against_it(kept_coun
         list_slot_rounds([TRAINED] * 15, deletion_round=14, kept_count=kept_count, has_new_labels=has_new_labels)
         == expected
     )
+
+
+@pytest.mark.parametrize(("last_serving_round", "expected"), [(1000, [3]), (1, [3]), (0, [])])
+def test_lost_branch_is_frozen_also_during_a_catch_up(last_serving_round, expected):
+    logs = [TRAINED] * 3 + [TRAINED._replace(has_lost_fork=True)]
+
+    assert list_slot_rounds(logs, last_serving_round=last_serving_round) == expected
 
 
 def test_node_that_has_never_served_freezes_nothing():

@@ -6,8 +6,8 @@
     before a log retrains after a deletion      once that log has relearned this node's labels
 
 Each also leaves once it has learned many of this node's labels that were since deleted, and once a log has relearned
-after another holder's deletion. `mixture/selection.py` removes the slots that have no weight, and those of a finished
-rollout.
+after another holder's deletion. `mixture/selection.py` removes the slots that have no weight, and those that the
+current model has superseded.
 """
 
 import zlib

@@ -25,6 +25,7 @@ from latency_study.nodes import create_nodes
 from sheafmesh.runtime.client import encode_inference_request
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.testbed.cluster.request_pool import encode_http_request
+from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
 # The label count, the shape of the only sensor's images if any, and the request rates.
 CASES = {"small": (80, None, [1000]), "large": (2000, None, [5000, 15000]), "camera": (300, (45, 80, 3), [100])}
@@ -75,6 +76,7 @@ def summarize_outcomes(outcomes, scores_by_round):
     return dict(zip(("p50_ms", "p99_ms", "p999_ms"), quantiles, strict=True)) | {
         "p99_send_delay_ms": round(1000 * np.quantile(outcomes["send_time"] - outcomes["due_time"], 0.99), 2),
         "gap_seconds": round(np.diff(np.sort([*answers["end_time"], *outcomes["due_time"][[0, -1]]])).max(), 3),
+        "answered_hz": round(len(answers) / (outcomes["end_time"].max() - outcomes["due_time"][0])),
         "failed_count": len(outcomes) - len(answers),
         "checked_count": checked_count,
         "unchecked_count": len(answers) - checked_count,
@@ -131,6 +133,16 @@ def measure_case(name, options, resources):
             "pss_mib": sum(process.memory_full_info().pss for process in processes) // 2**20,
         }
         yield {"rate_hz": rate_hz, "killed": role} | usage, outcomes
+    if options.triton_directory and options.label == "current":
+        from latency_study.triton_server import run_triton
+
+        model = restore_model(node.config, checkpoints[round_number := max(checkpoints)])
+        arguments = directory, options.node_cores, node.config, model, round_number, inputs
+        with run_triton(options.triton_directory, *arguments) as address:  # The node trains on the same cores.
+            generator.send_requests(address, rates[0], 1)
+            for rate_hz in options.rates or rates:
+                outcomes = generator.send_requests(address, rate_hz, options.phase_seconds)
+                yield {"version": "triton", "rate_hz": rate_hz}, outcomes
     for process in nodes:
         process.kill_process()
     models = {number: restore_model(node.config, checkpoint) for number, checkpoint in checkpoints.items()}
@@ -148,6 +160,7 @@ def main():
     parser.add_argument("--round-seconds", type=float, default=3.0)
     parser.add_argument("--phase-seconds", type=float, default=15.0)
     parser.add_argument("--baseline-python", help="the interpreter of another installation, which runs alternately")
+    parser.add_argument("--triton-directory", type=Path, help="pytriton/tritonserver of an installed nvidia-pytriton")
     parser.add_argument("--repeat-count", type=int, default=1)
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--label", help=argparse.SUPPRESS)
@@ -160,6 +173,7 @@ def main():
             labels = {"version": options.label, "case": options.cases[0], "seed": options.seed}
             print(json.dumps(labels | fields | summarize_outcomes(outcomes, scores_by_round)), flush=True)
         return
+    os.environ.update(SINGLE_THREAD_ENVIRONMENT)
     interpreters = {"current": sys.executable, "baseline": options.baseline_python}
     for index, name, label in product(range(options.repeat_count), options.cases, interpreters):
         if interpreters[label]:

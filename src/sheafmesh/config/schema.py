@@ -225,6 +225,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     shared_antenna_peer_ids: tuple[Name, ...] = ()
     listen_address: str = "127.0.0.1:7400"
     http_address: str = "127.0.0.1:8000"
+    grpc_address: str | None = None  # The inference protocol over gRPC. It needs the extra `grpc`.
     data_directory: str = "data"
     identity_file: str = DEFAULT_IDENTITY_FILE
     token_file: str | None = None

@@ -97,9 +97,9 @@ def validate_node_config(config: NodeConfig) -> None:
     if config.id in config.shared_antenna_peer_ids:
         raise InputError(f"shared_antenna_peer_ids: {config.id!r} is this node's own id")
     parse_address(config.listen_address, "listen_address")
-    http_host, _ = parse_address(config.http_address, "http_address")
-    if config.token_file is None and not is_loopback_host(http_host):
-        raise InputError(f"http_address = {config.http_address!r} is not a loopback address, so token_file is required")
+    for key, address in (("http_address", config.http_address), ("grpc_address", config.grpc_address)):
+        if address is not None and not is_loopback_host(parse_address(address, key)[0]) and config.token_file is None:
+            raise InputError(f"{key} = {address!r} is not a loopback address, so token_file is required")
 
 
 def validate_fleet(fleet: FleetDefinition) -> None:

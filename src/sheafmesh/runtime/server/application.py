@@ -4,12 +4,12 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import AbstractAsyncContextManager, closing, contextmanager, nullcontext
 
 import uvloop
 from aiohttp import web
 
-from sheafmesh.config import NodeConfig
+from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.runtime.http.middleware import RequestGuard
 from sheafmesh.runtime.http.tensors import format_node_header
 from sheafmesh.runtime.keys import load_node_token
@@ -39,6 +39,7 @@ class Server:
 
     def __init__(self, config: NodeConfig) -> None:
         self._config, self._token, self._certificate = config, load_node_token(config), ServerCertificate(config)
+        self._serve_grpc = _import_grpc_service(config)
         self.listening_socket = open_listening_socket(config.http_address)
         self.channels = Channels()
 
@@ -99,7 +100,8 @@ class Server:
                 endpoint.list_active_descriptors,
             )
             with closing(models), closing(endpoint), closing(listener):
-                async with asyncio.TaskGroup() as group:
+                grpc_service = self._serve_grpc(self._config, self._certificate, guard, models, service)
+                async with grpc_service, asyncio.TaskGroup() as group:
                     loops = link.run_until_cancelled(), feed_watchdog(self.channels.management), _expire_demand(demand)
                     tasks = list(map(group.create_task, loops))
                     await wait_for_stop()
@@ -108,6 +110,16 @@ class Server:
         finally:
             await runner.cleanup()
             logger.removeFilter(guard.filter_server_log)
+
+
+def _import_grpc_service(config: NodeConfig) -> Callable[..., AbstractAsyncContextManager[None]]:
+    if config.grpc_address is None:
+        return lambda *_: nullcontext()
+    try:
+        from sheafmesh.runtime.server.grpc_service import serve_grpc
+    except ImportError as error:
+        raise InputError(f"grpc_address = {config.grpc_address!r} needs sheafmesh's extra 'grpc': {error}") from error
+    return serve_grpc
 
 
 def _list_management_routes(proxy: ManagementProxy) -> list[web.RouteDef]:

@@ -92,7 +92,7 @@ class InferenceRoutes:
         json_length = request.headers.get(tensors.JSON_LENGTH_HEADER)
         results: asyncio.Queue[Reply | BaseException] = asyncio.Queue(1)
         self._service.submit_request(
-            Submission(self._get_task(request), body, json_length, results.put_nowait, path.get("version"))
+            Submission(path["task"], body, json_length, results.put_nowait, path.get("version"))
         )
         if not isinstance(result := await results.get(), Reply):
             raise result

@@ -61,6 +61,9 @@ class PredictionService:
 
     def _start_prediction(self, submission: Submission) -> None:
         self._batcher.check_capacity()
+        if self._models.schema is None and submission.body.find(b'"id"', 0, tensors.MAX_JSON_BYTES) >= 0:
+            self._schedule_retry(submission, None)  # Feedback needs its readings, and only the trainer has the schema.
+            return
         schema, now = self._models.get_schema(task := submission.task), read_node_seconds()
         request = schema.decoder.decode_request(task, submission.body, submission.json_length)
         # A request that finds no model is logged too, so that a new node can learn from feedback alone.
@@ -126,7 +129,7 @@ class PredictionService:
             references = {name: item for name, item in self._models.get_references().items() if name in sensors}
         return partial(advice.compute_advice, schema.config, options, threshold, references, request.inputs)
 
-    def _schedule_retry(self, submission: Submission, model: LoadedModel) -> None:
+    def _schedule_retry(self, submission: Submission, model: LoadedModel | None) -> None:
         """A request that needs PyTorch waits for a trainer that has the served model."""
         self._models.load_publication()
         now, size_bytes = read_node_seconds(), len(submission.body)
@@ -139,7 +142,7 @@ class PredictionService:
         if self._waiting_count >= batching.MAX_PENDING_REQUESTS or self._waiting_bytes >= MAX_WAITING_BYTES:
             submission.callback(OverloadError(f"{self._waiting_count} requests are already waiting for the trainer"))
         elif now >= deadline:
-            reason = f"it needs PyTorch for this request, and no trainer has run for {TRAINER_TIMEOUT_SECONDS:g} s"
+            reason = f"this request needs the trainer, and none has answered for {TRAINER_TIMEOUT_SECONDS:g} s"
             submission.callback(web.HTTPServiceUnavailable(text=f"model {submission.task} is not ready: {reason}"))
         else:
             self._waiting_count, self._waiting_bytes = self._waiting_count + 1, self._waiting_bytes + size_bytes

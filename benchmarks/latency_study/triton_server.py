@@ -1,0 +1,60 @@
+"""NVIDIA Triton from the package nvidia-pytriton, with dynamic batching, serving one model of a node."""
+
+import shutil
+import site
+import subprocess
+import sys
+import time
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from urllib.request import urlopen
+
+import psutil
+
+import sheafmesh
+from latency_study.nodes import find_free_port
+from sheafmesh.executor.program import Signature, describe_inputs
+from sheafmesh.model.compiler import ModelCompiler
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.runtime.daemon.publisher import create_model_file
+from sheafmesh.runtime.server.publication import BATCH_CAPACITY
+from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
+
+
+@contextmanager
+def run_triton(triton_directory, directory, cores, config, model, round_number, inputs):
+    """Yield the server's address. `triton_directory` is the package's `tritonserver`."""
+    (version_directory := directory / f"models/beam/{round_number}").mkdir(parents=True)
+    shutil.copy(Path(__file__).with_name("triton_model.py"), version_directory / "model.py")
+    python_version = "{}.{}".format(*sys.version_info)
+    stub_path = triton_directory / f"python_backend_stubs/{python_version}/triton_python_backend_stub"
+    version_directory.with_name(stub_path.name).symlink_to(stub_path)
+    signatures = [Signature(describe_inputs(inputs), True, capacity) for capacity in (1, BATCH_CAPACITY)]
+    with create_model_file(ModelCompiler(Predictor(config)), model, signatures, inputs, {}) as file:
+        file.seek(0)
+        version_directory.with_name("programs").write_bytes(file.read())
+    tensors = [("input", name, list(rows.shape[1:])) for name, rows in inputs.items()] + [("output", "scores", [-1])]
+    lines = [f'{kind} {{ name: "{name}" data_type: TYPE_FP32 dims: {shape} }}' for kind, name, shape in tensors]
+    lines += ['backend: "python"', "max_batch_size: 64", "dynamic_batching {}"]
+    version_directory.with_name("config.pbtxt").write_text("\n".join(lines))
+    command = ["taskset", "-c", ",".join(map(str, cores)), triton_directory / "bin/tritonserver"]
+    command += [f"--model-repository={directory}/models", f"--backend-directory={triton_directory}/backends"]
+    command += ["--http-address=127.0.0.1", f"--http-port={(port := find_free_port())}"]
+    command += ["--allow-grpc=false", "--allow-metrics=false"]
+    python_path = ":".join([str(Path(sheafmesh.__file__).parents[1]), *site.getsitepackages()])
+    environment = {
+        "PYTHONPATH": python_path,
+        "PYTHONHOME": sys.base_prefix,
+        "LD_LIBRARY_PATH": f"{sys.base_prefix}/lib",
+    }
+    process = psutil.Popen(command, env=environment | SINGLE_THREAD_ENVIRONMENT, stdout=subprocess.DEVNULL)
+    try:
+        while process.poll() is None:
+            with suppress(OSError), urlopen(f"http://127.0.0.1:{port}/v2/health/ready"):
+                break
+            time.sleep(0.2)
+        yield f"127.0.0.1:{port}"
+    finally:
+        if process.poll() is None:
+            process.terminate()
+        process.wait()

@@ -7,9 +7,11 @@ from tests.mesh.network import Network
 CLOCK_ERROR_SECONDS = 1000
 
 
-def run_fast_pair(network):
+def run_fast_pair(network, leaf_ids=""):
     """Start `c` and `d` behind `b`, which runs with `a`. Return how far `a`'s mesh time then leads the true time."""
-    network.start_node("a", "b")
+    network.start_node("a", "b" + leaf_ids)
+    for leaf_id in leaf_ids:
+        network.start_node(leaf_id, "a")
     network.start_node("b", "ac")
     network.run_rounds(3)
     network.clock_error_seconds = CLOCK_ERROR_SECONDS
@@ -28,6 +30,13 @@ def test_fast_pair_takes_the_time_of_a_running_fleet_behind_a_slower_link():
     network = Network()
     network.path_delays = {("b", "c:1"): [0.2], ("c", "b:1"): [0.2]}
     assert run_fast_pair(network) < 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-fast-clocks-move-round.md")
+def test_fast_pair_that_boots_cut_off_does_not_move_the_time_of_a_larger_fleet():
+    network = Network()
+    network.blocked_pairs = {frozenset("bc")}
+    assert run_fast_pair(network, leaf_ids="efg") < 1
 
 
 def test_fleet_steps_to_the_time_of_a_fast_pair_that_booted_cut_off():

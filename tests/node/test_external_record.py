@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.node.ledger import MARKS_RECORD, select_marks
+from sheafmesh.testbed.simulator.host import CrashPoint
 from tests.node.test_readiness import HOUR_SECONDS, TIMEOUT_ROUNDS, list_served_models, wait_until_ready
 from tests.sync.log.support import block_downloads, create_line, cut_link
 
@@ -71,7 +72,8 @@ def test_node_that_was_down_catches_up_first_although_its_clock_was_set_back_by_
     assert not any(list_served_models(simulation, host, 41.7))
 
 
-def test_round_that_a_lone_node_committed_with_a_fast_clock_does_not_spread():
+def rejoin_after_fast_commits():
+    """Return a pair at round 30, and the last round that its second host committed alone with a fast clock."""
     simulation = create_line(["radar"] * 2)
     other, host = simulation.hosts[0], simulation.hosts[1]
     simulation.run_until(3)
@@ -85,6 +87,16 @@ def test_round_that_a_lone_node_committed_with_a_fast_clock_does_not_spread():
     host.start_process()
     other.start_process()
     simulation.run_until(30.9)
+    return other, host, fast_round
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-fork-loser-reports-no-sync.md")
+def test_fork_loser_answers_in_sync_after_the_heal():
+    assert rejoin_after_fast_commits()[0].node.served.is_in_sync
+
+
+def test_round_that_a_lone_node_committed_with_a_fast_clock_does_not_spread():
+    other, host, fast_round = rejoin_after_fast_commits()
     assert other.node.served.round == 30 < fast_round < host.node.served.round
     assert other.get_status().encoders["radar"].is_in_sync and host.node.served.is_in_sync
     assert other.node.served.sources[0] == "shared"  # It has lost a fork, and keeps its branch while that is better.
@@ -208,5 +220,19 @@ def test_restarted_node_answers_within_a_round_whatever_its_first_job_takes(job_
     simulation.timing = Mock(
         draw_job_times=lambda time, _: (time, time + job_rounds), draw_commit_time=lambda time, _: time
     )
+    host.start_process()
+    wait_until_ready(simulation, [host], 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-jobs-outlast-short-rounds.md")
+def test_node_that_was_killed_inside_a_commit_answers_within_a_round_despite_a_slow_job():
+    simulation = create_line(["radar"] * 2)
+    host = simulation.hosts[1]
+    simulation.run_until(9.95)
+    host.arm_crash(CrashPoint.BEFORE_WRITE)
+    while host.crash_point:
+        simulation.run_until(simulation.time + 0.01)
+    host.kill_process()
+    simulation.timing = Mock(draw_job_times=lambda time, _: (time, time + 3), draw_commit_time=lambda time, _: time)
     host.start_process()
     wait_until_ready(simulation, [host], 1)

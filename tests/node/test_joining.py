@@ -9,9 +9,9 @@ from tests.sync.log.support import block_downloads
 START_ROUND = 20
 
 
-def start_leaf_without_downloads(has_served, has_external_record=False):
+def start_leaf_without_downloads(has_served, has_external_record=False, is_encoder_large=True):
     """Return a hub's leaf that starts with an empty disk and 400 labels, and the link model's own method."""
-    simulation = create_star(2, {"hidden_sizes": [280, 280]}, budget_bytes=6400)
+    simulation = create_star(2, {"hidden_sizes": [280, 280]}, budget_bytes=6400) if is_encoder_large else create_star(2)
     hub, leaf = simulation.hosts.values()
     store_site_samples(hub, 1000)
     if not has_served:
@@ -53,3 +53,15 @@ def test_identity_that_has_run_before_catches_up_first(has_served, has_external_
     assert not any(list_served_models(simulation, leaf, START_ROUND + 2 * TIMEOUT_ROUNDS))
     simulation.links.transmit_datagram = transmit_datagram
     assert min(wait_until_ready(simulation, [leaf], 30)) > START_ROUND
+
+
+@pytest.mark.parametrize("has_external_record", [False, True])
+@pytest.mark.parametrize("has_served", [False, True])
+def test_any_node_with_a_small_encoder_catches_up_first(has_served, has_external_record):
+    simulation, leaf, transmit_datagram = start_leaf_without_downloads(
+        has_served, has_external_record, is_encoder_large=False
+    )
+    simulation.hosts[0].restart_process()
+    assert not any(list_served_models(simulation, leaf, START_ROUND + 2 * TIMEOUT_ROUNDS))
+    simulation.links.transmit_datagram = transmit_datagram
+    assert min(wait_until_ready(simulation, [leaf], 12)) > START_ROUND

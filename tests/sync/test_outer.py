@@ -228,3 +228,15 @@ def test_one_wrong_running_statistic_pulls_no_harder_than_a_moderate_one():
     deltas[:, VECTOR] = [[0.5], [1000]]
     moderate, wrong = (weigh_update(EncoderUpdate(delta, 100))[0] for delta in deltas)
     assert np.array_equal(moderate, wrong)
+
+
+@pytest.mark.parametrize(("stored_weight", "expected_decay"), [(8, 0.125), (32, 0.2), (4000, 0.2)])
+def test_weight_decay_has_a_limit_that_rises_with_the_stored_labels(stored_weight, expected_decay):
+    progress = Progress(step_count=1, scaled_mean_weight=UNITS, last_stored_weight=stored_weight)
+    codec, plan = FactorCodec(((20, 20),)), compute_step_plan(progress)._replace(weight_decay=0.4)
+    basis = codec.derive_basis(b"", 1, 400)
+    factor = build_entry_factor(codec, np.zeros(basis.shape.value_count, np.float32), 1, basis, plan)
+
+    replica = apply_entry(Replica.create(np.ones(400, np.float32)), codec, factor, basis, progress)
+
+    assert 1 - replica.weights.mean() == pytest.approx(expected_decay, abs=0.004)  # An entry rounds the decay up.

@@ -1,11 +1,11 @@
 # Two neighbours that boot with the same fast clock move the fleet's round for good (K19)
 
-- State: a limit, stated in docs/guarantees.md: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin.
+- State: open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin.
 - Rank: 3
 - Promises: P45
 - Scripts: none
 - Found by: the journal
-- Tests: `tests/mesh/test_fast_clocks.py::test_fast_pair_takes_the_time_of_a_running_fleet_behind_a_slower_link`, `tests/mesh/test_fast_clocks.py::test_fleet_steps_to_the_time_of_a_fast_pair_that_booted_cut_off`, `tests/mesh/test_reset_clocks.py::test_reset_clock_spreads_a_fast_time_only_if_neither_hears_the_running_fleet`
+- Tests: `tests/mesh/test_fast_clocks.py::test_fast_pair_takes_the_time_of_a_running_fleet_behind_a_slower_link`, `tests/mesh/test_fast_clocks.py::test_fleet_steps_to_the_time_of_a_fast_pair_that_booted_cut_off`, `tests/mesh/test_reset_clocks.py::test_reset_clock_spreads_a_fast_time_only_if_neither_hears_the_running_fleet`, `tests/mesh/test_fast_clocks.py::test_fast_pair_that_boots_cut_off_does_not_move_the_time_of_a_larger_fleet`
 
 ## How it showed
 
@@ -32,3 +32,8 @@ The same holds for [a fast clock beside a reset one](bug-reset-clock-spreads-fas
 ## Attempts that failed
 
 None. A longer wait for a running node would only move the limit, and would delay every pair with right clocks.
+
+## Reopened
+
+[An independent model](test-review.md#bugs-that-were-closed-as-limits) did not accept this as a limit. The pair cannot know that its time is wrong. But the fleet has to follow it only because mesh time also orders
+the updates. With separate sequence numbers, the larger side's time could win.

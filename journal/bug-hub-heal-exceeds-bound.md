@@ -1,6 +1,6 @@
 # The leaves of a hub catch up after the bound
 
-- State: fixed
+- State: open: More than five leaves of a hub that lose a fork together have a larger reconvergence bound than their snapshots require: eight with four sensors take 36 to 44 rounds, where the usual bound is 23.
 - Rank: 2
 - Promises: P18, P59
 - Scripts: `hub_heal_exceeds_bound`
@@ -88,3 +88,9 @@ A congested hub then took one step in 32, sent a 32nd of its projections, omitte
 budget's full rate. Twelve leaves took 36 rounds instead of 39, and sixteen 68 instead of 73, against the bound of 24. Raising the stall
 limit from 4 heads to 32 changed nothing. Twelve snapshots alone take 15.5 rounds of the budget, and entries took 9. With sixteen
 leaves the hub sent 36 budgets of snapshots, where one copy each needs 21; we did not find why. None of this was kept.
+
+## Reopened
+
+[An independent model](test-review.md#bugs-that-were-closed-as-limits) did not accept this as a limit. A bound must grow with the leaves, and 24 rounds cannot carry sixteen of these snapshots.
+But twelve need 15.5 rounds of the budget and take 31 to 33, and the snapshots of eight leaves with four sensors would fit too. The rest is this protocol's overhead.
+The checker allows 38 rounds where the heal takes 18 to 22. No test expects this failure.

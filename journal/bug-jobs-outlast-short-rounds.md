@@ -1,11 +1,11 @@
 # A job that takes longer than a round delays commits and the first answer
 
-- State: closed: the first answer is fixed. That a heal needs CPU time is a limit, which docs/guarantees.md states.
+- State: open: If a node's jobs outlast its rounds, as `late_round_fraction` shows, it commits late, and after a kill inside a commit it answers only when its first job ends.
 - Rank: 3
 - Promises: P22, P106
 - Scripts: none
 - Found by: the audit
-- Tests: `tests/node/test_external_record.py::test_restarted_node_answers_within_a_round_whatever_its_first_job_takes`
+- Tests: `tests/node/test_external_record.py::test_restarted_node_answers_within_a_round_whatever_its_first_job_takes`, `tests/node/test_external_record.py::test_node_that_was_killed_inside_a_commit_answers_within_a_round_despite_a_slow_job`
 
 ## How it showed
 
@@ -35,3 +35,8 @@ A second replay of the logs, on the event loop, in a start whose first job is la
 ## Attempts that failed
 
 Starting the first job a round earlier fixed K9 only where that job takes under about two rounds.
+
+## Reopened
+
+[An independent model](test-review.md#bugs-that-were-closed-as-limits) did not accept this as a limit. A heal does need CPU time. An answer from a stored model needs no job, yet a node that was killed inside a commit
+answered after 3 rounds, the length of its job, where the promise is one.

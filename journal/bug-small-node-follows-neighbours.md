@@ -1,6 +1,6 @@
 # A node with few labels follows its neighbours to an encoder that is worse for it
 
-- State: a limit, stated in docs/guarantees.md: A node with too few labels to compare encoders ends a rollout on its neighbours' gain.
+- State: open: A node with too few labels to compare encoders ends a rollout on its neighbours' gain; in 0.4.0 that cost up to 7 points, or 28 with a one-unit encoder, which a `validation_file` prevents.
 - Rank: 3
 - Promises: P174
 - Scripts: none
@@ -21,3 +21,8 @@ keep [nearly every node's rollout](bug-small-node-rollout-never-ends.md) open, a
 
 [The guarantees](../docs/guarantees.md#what-a-few-labels-cannot-show) have the argument. It shows that some loss is unavoidable, and not that the measured one is the least.
 A node's own rows now veto from half of their margin.
+
+## Reopened
+
+[An independent model](test-review.md#bugs-that-were-closed-as-limits) did not accept this as a limit. The argument holds for a few points on 12 labels. It does not explain the loss of 28 points on 60 labels:
+even 6 held-out rows include a disputed one with a probability of 86%. That node had no earlier encoder to compare with.

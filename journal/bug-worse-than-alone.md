@@ -1,6 +1,6 @@
 # A node can score less in the mesh than alone
 
-- State: a limit, stated in docs/guarantees.md: A node with few labels can score less than it would alone.
+- State: open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points.
 - Rank: 2
 - Promises: P4, P30
 - Scripts: none
@@ -48,3 +48,9 @@ All were replays of such fleets.
 ## The limit
 
 [The guarantees](../docs/guarantees.md#what-a-few-labels-cannot-show) have the argument. It shows that some loss is unavoidable, and not that the measured one is the least.
+
+## Reopened
+
+[An independent model](test-review.md#bugs-that-were-closed-as-limits) did not accept this as a limit. The argument counts only the held-out tenth of the rows, which is this design's choice.
+A node that scored each label before training on it would miss a difference of 10 points on 60 labels with a probability of 0.2%, not 53%. And one that served `local`
+until it had evidence would never score less than alone, at a cost on average.

@@ -1,25 +1,26 @@
 # Bugs since 0.3.0
 
-Of 350 bugs, 335 are fixed, 4 are closed otherwise, and 11 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 352 bugs, 336 are fixed, 4 are closed otherwise, and 12 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
 | --- | --- | --- |
-| 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | given up: a node with few labels can score less than it would alone: the ray-traced city's worst tenth by 5.3 points in the latest run and 9.4 in an earlier one, and one node with 12 labels by 23 F1 points. |
-| 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | given up: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
+| 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
-| 2 | [A small node keeps earlier models that had barely trained, or had trained on deleted labels](bug-earlier-models-withhold-gain.md) | open: After a neighbour has replaced many wrong samples, a small node can still score 10 to 46 points less 150 rounds later than without that mistake. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
-| 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | given up: A node with too few labels to compare encoders ends a rollout on its neighbours' gain, and lost up to 7 points, or 28 with a one-unit encoder; a `validation_file` prevents that. |
-| 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bug-export-waits-for-refit.md) | given up: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`. |
+| 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: More than five leaves of a hub that lose a fork together have a larger reconvergence bound than their snapshots require: eight with four sensors take 36 to 44 rounds, where the usual bound is 23. |
+| 3 | [A fork's loser answers with `encoders_in_sync` false long after the heal](bug-fork-loser-reports-no-sync.md) | open: A node that keeps a lost branch in its mixture answers with `encoders_in_sync` false indefinitely, although it follows the log; each encoder's `is_in_sync` shows the heal. |
+| 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | open: If a node's jobs outlast its rounds, as `late_round_fraction` shows, it commits late, and after a kill inside a commit it answers only when its first job ends. |
+| 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | open: A node with too few labels to compare encoders ends a rollout on its neighbours' gain; in 0.4.0 that cost up to 7 points, or 28 with a one-unit encoder, which a `validation_file` prevents. |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
-| 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | given up: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
+| 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
+| 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | open: If the labels are beam indices, a turned antenna is corrected only after 6 or more new ones, even with a neighbour's report. |
 | 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%. |
 | 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, looks up indices after a branch on them, packs its sequences, or has a sparse attribute. |
-| 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | closed: the first answer is fixed. That a heal needs CPU time is a limit, which docs/guarantees.md states. |
+| 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | a limit, stated in docs/guarantees.md: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
 | 3 | [A relabelling succeeds before its erasure if the disk fails in between](bug-relabelling-outlasts-disk.md) | closed: it is a limit, which docs/api.md states. |
 | 3 | [A valid CSV file with a column of `None` is refused](bug-none-column-refuses-csv.md) | closed as a limit: a short row does not show which cell it lacks, so every ragged row is refused. |
-| 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | a limit, stated in docs/drift.md: If the labels are beam indices, a turned antenna is corrected only after 6 or more new ones, even with a neighbour's report. |
+| 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bug-export-waits-for-refit.md) | a limit, stated in docs/models.md: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`. |
 | 1 | [A branch that loses to a log with four times its evidence is discarded uncompared](bug-lost-fork-skips-blend.md) | fixed |
 | 1 | [A change of the fleet discards the better half of a served blend](bug-change-discards-blend.md) | fixed |
 | 1 | [A class that is added after another was removed inherits its samples](bug-added-class-inherits-labels.md) | fixed |
@@ -130,6 +131,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A fork's loser ends its blend although the winning branch is worse for it](bug-blend-ends-on-worse-branch.md) | fixed |
 | 2 | [A frozen parameter that only large batches or late steps change is not stored](bug-probe-misses-frozen-state.md) | fixed |
 | 2 | [A holder that deleted samples and left hides another holder's deletion](bug-departed-holder.md) | fixed |
+| 2 | [A joining node never answers beside a holder with a one-way link](bug-one-way-link-blocks-joining-node.md) | fixed |
 | 2 | [A link counts as up although one direction is lost, or all its datagrams are stale](bug-link-up-without-delivery.md) | fixed |
 | 2 | [A log's new idle rows are taken for samples that it no longer has](bug-new-rows-replace-trimmed-samples.md) | fixed |
 | 2 | [A long drive far from the site rescales its route](bug-distant-drive.md) | fixed |
@@ -160,6 +162,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A scene that is repeated beside many distinct rows stands out in a node's updates (K14)](bug-repeated-scene-stands-out.md) | fixed |
 | 2 | [A sensor that only buses with over three candidates hold is never in sync](bug-bus-sensor-never-in-sync.md) | fixed |
 | 2 | [A sequencer behind a failing link keeps its role, and the fleet settles far below its level](bug-failing-leaf-keeps-sequencer-role.md) | fixed |
+| 2 | [A small node keeps earlier models that had barely trained, or had trained on deleted labels](bug-earlier-models-withhold-gain.md) | fixed |
 | 2 | [A stored peer list returns after it has ended, or prevents the start](bug-stored-peer-lists.md) | fixed |
 | 2 | [A substitute keeps its own rollout open after the fleet's has ended](bug-finished-rollout-reopens.md) | fixed |
 | 2 | [A suspended machine's clock stands still, and sets a neighbour's round back](bug-suspended-clock.md) | fixed |
@@ -232,7 +235,6 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [The client pads a short reading, and refuses valid ones](bug-client-guesses-shapes.md) | fixed |
 | 2 | [The exported model differed from the node, or could not be written](bug-export-differs-from-node.md) | fixed |
 | 2 | [The idle timeout closes connections with a request in progress](bug-idle-timeout-closes-requests.md) | fixed |
-| 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | fixed |
 | 2 | [The reserve does not cover an outdated start, or one beside another writer](bug-reserve-does-not-cover-start.md) | fixed |
 | 2 | [The sections of a fork's losers lower the winners' scores](bug-losers-sections-misdirect-winners.md) | fixed |
 | 2 | [The status scores only one half of a served blend](bug-status-scores-half-of-blend.md) | fixed |

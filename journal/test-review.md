@@ -458,9 +458,54 @@ Hubs and blackouts:
 | `test_leaves_of_a_hub_catch_up_within_the_bound[16-14-0]`, an expected failure; the `reconvergence` checker's bound | `test_hub_whose_snapshots_exceed_the_usual_bound_heals_within_four_fifths_of_its_own` | **The bound is larger** where one node alone connects more than five healed parts. [The arithmetic](bug-hub-heal-exceeds-bound.md#the-bound-of-a-hub) shows that the old one cannot hold there. |
 | `test_fleet_that_starts_together_is_in_sync_before_the_timeout`, `test_fleet_that_restarts_without_one_node_is_in_sync_after_the_timeout` | the same, with the same deadlines for being in sync | Intact disks must now be ready within 3 rounds, so their first model is not yet in sync. |
 
-## 0.5.0, changed after the review
+## 0.5.0, second review
 
-No second reader has checked these.
+An independent model, which wrote none of the changes, read every changed or deleted test, checker and expected failure since 0ad7d9cd, and `guarantees.md`.
+It ran only the cases for which it gives a result, and planted no bug. Changes in the authors' two lists below that these tables do not name are as strict,
+or follow a changed rule and are as strict under it. Nobody has checked the tests that it added.
+
+### Bugs that were closed as limits
+
+| bug | verdict | reason |
+| --- | --- | --- |
+| [A missed revocation](bug-uninformed-node-accepts-revoked-key.md) | A limit | The inputs are equal, and the test compares them. Keys that expire would stop cut-off nodes, or need an authority that is online. |
+| [A relabelling on a failing disk](bug-relabelling-outlasts-disk.md) | A limit | Both the erasure and a rollback need a write. The status 202 says what happened. |
+| [The export of a pinned model](bug-export-waits-for-refit.md) | A limit | A model that holds deleted readings cannot be exported both exactly and without them. |
+| [Ragged CSV rows](bug-none-column-refuses-csv.md) | A limit | A short row is ambiguous. The refusal names the line and loses nothing. |
+| [Slow jobs](bug-jobs-outlast-short-rounds.md#reopened) | Reopened in part | A heal needs CPU time. The first answer after a kill inside a commit does not need a job, and took 3 rounds. |
+| [Fast clocks](bug-fast-clocks-move-round.md#reopened) | Reopened | It follows from ordering updates by mesh time. |
+| [Worse than alone](bug-worse-than-alone.md#reopened) | Reopened | The argument holds only for a held-out tenth, and for `shared` as the default. |
+| [Following the neighbours](bug-small-node-follows-neighbours.md#reopened) | Reopened | The argument explains a few points, not 28. |
+| [Beam indices](bug-index-labels-need-six.md#reopened) | Reopened | It has no argument, and its test is still an expected failure. |
+| [A hub's heal](bug-hub-heal-exceeds-bound.md#reopened), marked as fixed | Reopened | Sixteen snapshots cannot fit in 24 rounds. Those of 8 to 12 leaves could, and the bound was raised for them too. |
+
+The three bugs that are given up remain known issues, which is right.
+
+### Weaker since the first review
+
+| check | change | evidence |
+| --- | --- | --- |
+| `reconvergence` at a hub | 38 to 77 rounds, from 23 or 24 in 0.4.0. | A known issue again. The test of 16 leaves is stricter than at the first review: 48 rounds, from 67. |
+| `test_round_that_a_lone_node_committed_with_a_fast_clock_...` | It no longer requires `encoders_in_sync`. | The flag is false 108 rounds after the heal. [A new known issue](bug-fork-loser-reports-no-sync.md). |
+| `test_joining.py` (not listed) | A larger encoder, with 30 rounds to catch up, from 10 and 12. | A new node serves early only in such a fleet. Others wait, as in 0.4.0. |
+| `test_correlated_rows_move_the_weights_less_...` | One target, from four. | With four, the weights differ by 0.057, against a limit of 0.1. That follows the new rule, which has its own test. |
+| `test_wrong_model_in_a_single_round_is_found` | The planted bug is larger. | No test shows that the checker finds one wrong member of a mixture. |
+| `test_requests_wait_for_each_other_only_...` | It sets the interval itself. | No test derives it from the trainer's wait for a core. A supervised server uses none. |
+| `test_correction_erases_the_sketches_in_saved_models` | An interrupted erasure may end after the node is ready. | That correction was never acknowledged. |
+| Promise 1 (not listed) | Damaged values of a sample are found when they are read, not at the start. | The guarantee says so. |
+
+### Restored in the second review
+
+| check | now |
+| --- | --- |
+| A wiped node with a small encoder catches up within 12 rounds | It passes in `test_joining.py`, and also covers a new node. |
+| The limit on the weight decay, whose test was deleted before the limit was raised again (not listed) | It passes in `test_outer.py`. |
+| The fast pair, the fork loser's flag, and the first answer during a slow job | Strict expected failures. |
+
+The five expected failures that 543c2c4a and b6f90eec added to `tests/node`, and that of seed 995, are gone, and their assertions are back.
+Not reviewed: added tests other than replacements, the simulator's `publisher.py`, the benchmarks and the references.
+
+### The authors' list of changes after the first review
 
 | test | change |
 | --- | --- |
@@ -475,7 +520,7 @@ No second reader has checked these.
 | `test_record_depends_on_the_seed_and_not_on_the_worker_count` | The new table of file bytes may be empty. |
 | Seed 90517; `test_small_node_scores_as_well_as_without_its_neighbours_mistake` | No longer expected failures. Their bugs stay open. |
 
-## 0.5.0, awaiting review
+### The authors' list of replaced tests
 
 | old test | new test | why |
 | --- | --- | --- |
@@ -499,3 +544,8 @@ No second reader has checked these.
 | `test_node_takes_a_new_boot_id_before_its_counter_ends` read the counters | It counts the datagrams of each boot id, with the same limit | A bare introduction has the time in that field, and needs no nonce. |
 | The `reconvergence` bound at a hub of 16 leaves: 84 rounds, and 67 in its test | 77, and 48 in `test_hub_whose_snapshots_cannot_fit_the_usual_bound_heals_within_twice_that` | **Still weaker than the 24 of 0.4.0,** which [the bytes rule out](bug-hub-heal-exceeds-bound.md#the-bound-of-a-hub). The test asserts that arithmetic. |
 | `test_recurring_outages_shorten_the_steps_of_a_long_log` | The same, with `converged_averaging_rate=0` | Both of its fleets would have converged, and not move at all, by round 100. |
+
+## 0.5.0, awaiting review
+
+| old test | new test | why |
+| --- | --- | --- |

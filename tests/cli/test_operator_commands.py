@@ -259,7 +259,11 @@ def test_corrupt_database_stops_the_node_and_is_left_as_it_is(run_command):
     path = Path("fleet/nodes/pole/data/node.sqlite")
     path.parent.mkdir()
     path.write_bytes(b"damaged" * 1000)
-    assert "node.sqlite is corrupt" in run_command("node fleet/nodes/pole/node.toml", 2)
+    # The command forks, which a test process with threads must not do.
+    arguments = [sys.executable, "-m", "sheafmesh", "node", "fleet/nodes/pole/node.toml"]
+    result = subprocess.run(arguments, capture_output=True, text=True, timeout=120, check=False)
+    assert result.returncode == 2
+    assert "node.sqlite is corrupt" in result.stderr
     assert path.read_bytes() == b"damaged" * 1000
 
 

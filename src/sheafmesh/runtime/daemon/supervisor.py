@@ -14,6 +14,7 @@ import sys
 import time
 import traceback
 from collections.abc import Callable
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -114,18 +115,23 @@ def supervise_node(config: NodeConfig, config_path: Path | None) -> int:
 
     trainer = _Child("trainer", run_trainer)
     children = [trainer, _Child("server", lambda: uvloop.run(server.run_until_stopped(_wait_for_termination)))]
-    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-    signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
     configure_allocator()
-    gc.freeze()  # A collection in a child would copy the pages of these objects.
-    while not any(child.poll_exit() and child.has_fatal_error() for child in children):
+    with ExitStack() as cleanup:
+        cleanup.callback(server.close)
+        cleanup.callback(signal.signal, signal.SIGCHLD, signal.signal(signal.SIGCHLD, signal.SIG_DFL))
+        cleanup.callback(signal.pthread_sigmask, signal.SIG_SETMASK, signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS))
+        gc.freeze()  # A collection in a child would copy the pages of these objects.
+        cleanup.callback(gc.unfreeze)
+        while not any(child.poll_exit() and child.has_fatal_error() for child in children):
+            for child in children:
+                if child.process_id is None:
+                    child.start_process()
+            if signal.sigwait(_SIGNALS) in _STOP_SIGNALS:
+                break
         for child in children:
-            if child.process_id is None:
-                child.start_process()
-        if signal.sigwait(_SIGNALS) in _STOP_SIGNALS:
-            break
-    for child in children:
-        child.stop_process()
+            child.stop_process()
+        while signal.sigpending() & _STOP_SIGNALS:  # A repeated one would replace the exit status.
+            signal.sigwait(_STOP_SIGNALS)
     return max(0, *(child.exit_code or 0 for child in children))
 
 

@@ -34,3 +34,15 @@ def test_files_keep_to_their_budget_and_all_else_to_the_other(file_budget_bytes)
     assert (round_bytes.max(axis=0) <= [fleet.budget_bytes, file_budget_bytes or 0]).all()
     assert round_bytes[:, 1].max() >= 0.8 * (file_budget_bytes or 0)
     assert all(network.nodes[node_id].control.distributor.transfer.get_blob(info).is_complete for node_id in "abc")
+
+
+def test_node_that_has_just_booted_reports_no_fleet_of_one():
+    network, node_counts = Network(), set()
+    network.start_node("b", ["a"])
+    network.run_rounds(3)
+    network.start_node("a", ["b"])
+    for _ in range(16):
+        if result := network.nodes["a"].control.request_summary(network.now):
+            node_counts.add(result[0].node_count)
+        network.run_rounds(0.5)
+    assert node_counts == {2}

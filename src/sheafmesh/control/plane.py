@@ -17,6 +17,8 @@ from sheafmesh.mesh.wire import MAX_DATAGRAM_BYTES, PAYLOAD_OVERHEAD_BYTES, Fram
 
 # The most that manifests and surveys take from training, whatever the peers send.
 _URGENT_BUDGET_FRACTION = 0.4
+# A node that has just begun to send has no links, and its neighbours may be reloading the same manifest.
+_SURVEY_DELAY_ROUNDS = 3.0
 CONTROL_FRAME_TYPES = (FrameType.MANIFEST, FrameType.BLOB, FrameType.SURVEY)
 
 
@@ -83,7 +85,9 @@ class ControlPlane:
 
     def request_summary(self, now: float) -> tuple[FleetSummary, float] | None:
         """Start or follow a survey. Return the latest summary and its age in rounds, if there is one."""
-        self._survey.request_summary(time := self._advance_time(now))
+        time = self._advance_time(now)
+        if now >= self._transport.silent_until + _SURVEY_DELAY_ROUNDS * self._round_seconds:
+            self._survey.request_summary(time)
         return (result.summary, max(0.0, time - result.start_time)) if (result := self._survey.result) else None
 
     def get_live_peers(self) -> list[str]:

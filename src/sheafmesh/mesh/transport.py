@@ -41,10 +41,10 @@ class Transport:
         self._node_id = config.id
         self._fleet = config.fleet
         self._clock = clock
-        self._silent_until = now + config.fleet.round_seconds
+        self.silent_until = now + config.fleet.round_seconds
         self._extra_hello_counts: Counter[tuple[str, bool]] = Counter()
         self._requested_hellos: list[tuple[str, bool]] = []
-        self._hello_at = self._silent_until
+        self._hello_at = self.silent_until
         self._probe_tokens = count()
         self.discovery = Discovery(config, link_table, max_link_count)
         self.link_table = link_table
@@ -62,7 +62,7 @@ class Transport:
 
     def is_exchanging(self, now: float) -> bool:
         """Return whether updates may be sent and accepted."""
-        return self._clock.is_confirmed and now >= self._silent_until
+        return self._clock.is_confirmed and now >= self.silent_until
 
     def get_live_peers(self, now: float) -> list[str]:
         """Return the ids of the peers whose links are up."""
@@ -78,7 +78,7 @@ class Transport:
         With `is_introduction` it answers a datagram that may be a replay, and has the introduction and no frames.
         """
         request = (peer_id, is_introduction)
-        is_due = now >= self._silent_until and self._extra_hello_counts[request] < MAX_EXTRA_HELLOS_PER_ROUND
+        is_due = now >= self.silent_until and self._extra_hello_counts[request] < MAX_EXTRA_HELLOS_PER_ROUND
         if is_due and request not in self._requested_hellos and (not is_introduction or self._admit_reply(now)):
             self._extra_hello_counts[request] += 1
             self._requested_hellos.append(request)
@@ -126,7 +126,7 @@ class Transport:
         was_confirmed = self._clock.is_confirmed
         self._clock.observe_peer_time(packet.time, peer_state, max_age_rounds, now)
         if self._clock.is_confirmed and not was_confirmed:
-            self._hello_at = max(now, self._silent_until)
+            self._hello_at = max(now, self.silent_until)
         if not frames or not self.is_exchanging(now):
             return peer_id, ()
         if not is_current:
@@ -233,7 +233,7 @@ class Transport:
     def _negotiate_link(self, delivery: Delivery, source_address: str | None, now: float) -> bool:
         """Handle a datagram on a link that is on standby, and return whether the link has become active."""
         link = self.link_table.get_link(delivery.peer_id)
-        if link is None or now < self._silent_until:
+        if link is None or now < self.silent_until:
             return False
         frames = delivery.packet.frames if delivery.packet else ()
         tokens = dict(decode_path_message(data) for kind, data in frames if kind is wire.FrameType.PATH)
@@ -295,7 +295,7 @@ class Transport:
 
     def _admit_reply(self, now: float) -> bool:
         """All links open in the first round of sending, which has no quota."""
-        return now < self._silent_until + self._fleet.round_seconds or self._reply_limiter.admit_reply(now)
+        return now < self.silent_until + self._fleet.round_seconds or self._reply_limiter.admit_reply(now)
 
     def _send_probe(
         self,
@@ -307,7 +307,7 @@ class Transport:
         request_boot_id: bytes | None = None,
     ) -> None:
         token, monotonic_rounds = next(self._probe_tokens), now / self._fleet.round_seconds
-        is_due = now >= self._silent_until and link.path.is_probe_due(address, is_repeatable, monotonic_rounds)
+        is_due = now >= self.silent_until and link.path.is_probe_due(address, is_repeatable, monotonic_rounds)
         is_active = link.peer.id in self.link_table.links
         if is_due and self._reply_limiter.admit_probe(address, is_active, now, is_replay):
             is_up = is_active and self.link_table.is_up(link, now)
@@ -321,7 +321,7 @@ class Transport:
 
     def _send_path_frames(self, link: Link, address: str, frames: Sequence[wire.Frame], now: float) -> None:
         """The introduction goes with it, because the peer may have restarted."""
-        if now >= self._silent_until:
+        if now >= self.silent_until:
             destination = link.peer.id + _ADDRESS_SEPARATOR + address
             item = Item(destination, frames, now + self._fleet.round_seconds, True)
             self.outbox.enqueue_item(item, Priority.CONTROL)

@@ -54,3 +54,12 @@ def test_later_fields_are_skipped_and_invalid_data_is_refused():
     for data in (b"\xff", zlib.compress(msgspec.msgpack.encode([-1]), wbits=-15)):
         with pytest.raises(ValueError, match="the summary is invalid"):
             decode_summary(data)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_frequent_problem_hides_no_other(seed):
+    nodes = [RankedNode(5, 90, f"late-{index}", "late") for index in range(20)]
+    nodes += [RankedNode(8, 10, "sick", "scoring badly"), RankedNode(11, 5, "healthy", "")]
+    random.Random(seed).shuffle(nodes)
+    total = reduce(merge_summaries, (FleetSummary(1, worst_nodes=(node,)) for node in nodes))
+    assert [node.problem for node in total.worst_nodes] == ["late"] * 7 + ["scoring badly"]

@@ -147,8 +147,9 @@ def test_simulate_scores_the_mesh_and_all_references_with_the_tasks_metrics(writ
     assert min(report["metrics"]["weather"].values()) > 75
     assert min(report["metrics"]["beam"].values()) > 40, report["metrics"]["beam"]
     points = report["metrics"]["points"]
-    for system in ("local", "central"):
-        assert report["score"][system] == max(points[f"product_{system}"], points[f"plain_{system}"])
+    assert report["score"]["local"] == max(points["product_local"], points["plain_local"])
+    assert points["adamw_central"] == max(points["product_central"], points["plain_central"])
+    assert report["score"]["central"] == max(points["adamw_central"], points["lossless_central"])
     assert report["coverage"]["searched_datagrams"] > 0
 
 

@@ -3,6 +3,7 @@
 import zlib
 from collections import Counter
 from collections.abc import Mapping
+from itertools import groupby
 from math import inf
 from typing import Annotated, NamedTuple
 
@@ -60,10 +61,9 @@ def name_encoder(sensor: str, digest: str) -> str:
 def merge_summaries(left: FleetSummary, right: FleetSummary) -> FleetSummary:
     """Return the summary of the nodes of both."""
     counts = [_add_counts(getattr(left, name), getattr(right, name)) for name in _COUNT_FIELDS]
-    worst_nodes = sorted({*left.worst_nodes, *right.worst_nodes}, key=_get_order_key)
     merged = FleetSummary(
         left.node_count + right.node_count,
-        worst_nodes=tuple(worst_nodes[:MAX_LISTED_COUNT]),
+        worst_nodes=_select_worst_nodes({*left.worst_nodes, *right.worst_nodes}),
         quarantined_ids=tuple(sorted({*left.quarantined_ids, *right.quarantined_ids})[:MAX_LISTED_COUNT]),
         unreachable_ids=tuple(sorted({*left.unreachable_ids, *right.unreachable_ids})[:MAX_LISTED_COUNT]),
     )
@@ -94,6 +94,13 @@ def decode_summary(data: bytes) -> FleetSummary:
         return msgspec.msgpack.decode(decompressor.decompress(data, _MAX_DECODED_BYTES), type=FleetSummary)
     except (zlib.error, msgspec.DecodeError) as error:
         raise ValueError(f"the summary is invalid: {error}") from error
+
+
+def _select_worst_nodes(nodes: set[RankedNode]) -> tuple[RankedNode, ...]:
+    """The problems take turns, so that a frequent one hides no other. Healthy nodes fill the remaining rows."""
+    groups = groupby(sorted(nodes, key=_get_order_key), lambda node: node.rank)
+    turns = {node: (not node.problem, index, node.rank) for _, group in groups for index, node in enumerate(group)}
+    return tuple(sorted(sorted(turns, key=turns.__getitem__)[:MAX_LISTED_COUNT], key=_get_order_key))
 
 
 def _get_order_key(node: RankedNode) -> tuple[int, float, str]:

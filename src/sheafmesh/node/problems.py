@@ -30,7 +30,12 @@ def find_own_problems(status: Status) -> Iterator[tuple[str, str]]:
         yield "late", f"in {late_fraction:.0%} of its recent rounds"
     if sensors := [sensor for sensor, item in faults if item["is_disputed"]]:
         yield "suspect", f"no other holder computes its {'+'.join(sensors)} weights"
-    if sensors := [sensor for sensor, encoder in status["encoders"].items() if not encoder["is_in_sync"]]:
+    rollout_sensors = (status.get("rollout") or {}).get("sensors", ())  # Their replaced encoders serve by design.
+    if sensors := [
+        sensor
+        for sensor, encoder in status["encoders"].items()
+        if (encoder.get("is_behind") if sensor in rollout_sensors else not encoder["is_in_sync"])
+    ]:
         yield "behind", "+".join(sensors)
     if (drop := status.get("live_score_drop") or 0) > MAX_SCORE_DEFICIT_POINTS:
         yield "scoring badly", f"its live score dropped by {drop:.0f} points"

@@ -3,12 +3,12 @@
     objects        source                                          moves when
     the new head   an announcer                                    it is silent for a timeout
     backlog        an upstream neighbour, or a holder at the head  it sends nothing for a quarter round
-    next entries   the parent                                      the parent changes
+    next entries   the neighbour that took the last sum            another takes a sum
 
-A node asks for the next entries, a *standing request*, while several holders depend on it and after an entry was late.
-They are then pushed without admission, which takes one direction of the link, and relays fetch them while the link is
-down. So the trunk of the tree is stable, and only its leaves adapt to the budgets. A request is sent when its objects
-change, when its credit is nearly used, and as a *poll* while something is overdue.
+A node asks for the next entry in advance, a *standing request*, and for several after an entry was late. They are then
+pushed, which takes one direction of the link. Pushes to the trunk of the tree need no admission, so only its leaves
+adapt to the budgets. A request is sent when its objects change, when its credit is nearly used, and as a *poll* while
+something is overdue.
 """
 
 from collections import Counter, defaultdict

@@ -1,0 +1,53 @@
+# Returning the sums of a large fleet
+
+**Problem.** In release 0.4.0, 58% of the contributions were on time at 1,000 nodes and about 12% at 12,000; with 5M parameters, 28% and 2%.
+The targets were 80%, 50%, 45% and 40%. [The round's page](../docs/round.md) has the design and its figures. The earlier design is that of release 0.4.0, whose
+`benchmarks/log_protocol.py` measures it.
+
+## Method
+
+The engine takes 15 to 45 ms per node and round, so we chose the design in a packet model in C++, which is not in the repository. It has the testbed's links, the sliding
+budget window, relays' headers and the tree's upkeep, but no elections, restarts or surveys. The engine's figures are from a driver of `LogEngine`, `Outbox` and
+`LinkModel` without arithmetic, which has elections and moving buses, but no restarts. All are simulated.
+
+## What each change gains
+
+The model at 12,000 nodes, with 930-byte factors and central sequencers. Each row changes one thing in the design, which counted 0.38 to 0.42 on three seeds.
+Each is one run of 16 entries. Changes that should not matter gave up to +0.05, so read smaller differences as none.
+
+| change | on time |
+| --- | --- |
+| no pushes | -0.19 |
+| a sum is offered only when it is complete | -0.18 |
+| sequencers at random rooftops | -0.14 |
+| no route queries (-0.21 at 1,000 nodes and three times the budget) | -0.09 |
+| sums graded by their count, not by their share | -0.03 |
+| no limit on the copies per round; no fewer projections (-0.05; -0.14 at 1,000 nodes) | -0.01; +0.03 |
+| **pushes come from the neighbour that took the sum, not from the last entry's sender** (kept) | +0.13 |
+| one beacon per log and round | +0.01 |
+| one sequencer for all logs; with a shared beacon every 3 s | -0.04; -0.11 |
+| 600-byte factors | +0.11 |
+| three times the budget | +0.14 |
+
+With 5M parameters and 1,100-byte factors, announcing to all and fetching without a wait took 0.24 to 0.36.
+
+**The shared beacon was not built.** An earlier model, with an ideal tree and a budget that is empty at each round's start, gained 0.24 by it. With the sliding window, one tree for
+four logs puts every repair and every further sum on the same relays four times. The beacon removed a third to a half of the failed hops, but queries repair those for fewer bytes, and only where a sum
+needs it. Our parameters were tuned without the beacon, which favours our design. No node is shared by the logs, so elections are unchanged.
+
+**Smaller entries were not taken,** although 600 bytes would meet the target in the model. Doubling the bytes saves [about three rounds](push-flood.md), and three times the
+contributors [one or two](deep-meshes.md). With 5M parameters, a limit of 0.1 round on the mean delay gave 0.80 at 1,130 bytes, and 0.16 gave 0.78 at 2,970, on two different seeds.
+
+## What failed
+
+- **Offers with an expected time, and polls at that time.** Each delay made every ancestor poll. Offers and grants took 5 to 7 kB of the busiest nodes' budget, against 2 now.
+- **Verifying the route every 2 s,** or once before the deadline: 0.15 and 0.17 against 0.26. Detours that were taken early then failed in turn.
+- **Waiting for a quorum of last round's weight** in place of a deadline: 0.27 and 0.28 against 0.26.
+- **Letting holders beyond the horizon send at once.** Their sums travel singly, and use the trunk's budget. That made four times as many further sums.
+- **Switching to a shorter route without a failure:** about -0.05, since that neighbour does not wait for the sum.
+- **Starting at 1,240 bytes.** At 3,000 nodes the engine's flood then took more than a round, and rounds 4 to 6 counted 0.13, 0.04 and 0.03. From 830 bytes they counted 0.27, 0.26 and 0.46.
+- **Round trips from all offers.** Waits for the budget doubled the path delays, and with them the timeouts. A sample now counts for at most twice the least recent one.
+
+## Open
+
+OPEN

@@ -133,6 +133,8 @@ class Downloader:
             self._received_bytes += len(chunk.data)
             if self._received_bytes >= CATCH_UP.renewal_fraction * channel.budget_bytes:
                 self._due_peers.setdefault(peer_id, False)
+        elif is_new and self._head_request is None and chunk.key[2] > self._position.head.index:
+            self._poll_time = min(self._poll_time, time + channel.compute_timeout())  # Its announcement may be lost.
 
     def send_requests(self, time: float) -> float:
         """Send the requests that are due, and return the time of the next."""
@@ -290,7 +292,7 @@ class Downloader:
         """While the next entry is late, poll each upstream neighbour until it answers, and then once per round."""
         if time >= self._poll_time:
             self._poll_time = self._channel.compute_poll_time(time)
-            for peer_id in self._position.upstream:
+            for peer_id in filter(None, (*self._position.upstream, self._push_source)):
                 request_time = self._request_times[peer_id]
                 if request_time <= self._late_time or not self._channel.has_heard(peer_id, max(request_time, time - 1)):
                     self._due_peers[peer_id] = True

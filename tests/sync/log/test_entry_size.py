@@ -21,3 +21,13 @@ def test_small_entries_recover_quickly_only_in_the_first_steps_and_without_overl
 
 def test_restart_of_the_schedule_restores_the_initial_size():
     assert choose_factor_bytes(100, 3) > 1_200
+
+
+def test_large_fleet_has_smaller_entries_the_deeper_its_mesh_is():
+    builder = EntryBuilder("a", Mock(codec=Mock(minimum_bytes=100)), random.Random(0), 40_000, 0.0)
+
+    def choose_size(holder_count, path_delay):
+        parent = EntryFields(origin=0, progress=Progress(30), next_factor_bytes=8000, mean_path_delay=path_delay)
+        return builder._choose_factor_bytes(parent, Progress(31), SubtreeStatistics(holder_count), max_rate=1.0)
+
+    assert choose_size(50, 300) > 8000 > choose_size(500, 50) > choose_size(500, 300) > choose_size(500, 900) == 1095

@@ -134,7 +134,8 @@ class Downloader:
             if self._received_bytes >= CATCH_UP.renewal_fraction * channel.budget_bytes:
                 self._due_peers.setdefault(peer_id, False)
         elif is_new and self._head_request is None and chunk.key[2] > self._position.head.index:
-            self._poll_time = min(self._poll_time, time + channel.compute_timeout())  # Its announcement may be lost.
+            # Its announcement may have been lost.
+            self._poll_time, self._late_time = time + channel.compute_timeout(), max(self._late_time, time)
 
     def send_requests(self, time: float) -> float:
         """Send the requests that are due, and return the time of the next."""

@@ -89,6 +89,13 @@ class Flood:
         )
         return [peer for peer, head in greater if abs(time - head.round) < max_age and head.key != self._expired_key]
 
+    def is_head_extended(self) -> bool:
+        """Return whether a neighbour has announced a later entry of the head's term, so its sequencer was alive."""
+        head = self._state.position.head
+        return any(
+            item.term_id == head.term_id and item.entry_index > head.index for item in self.announcements.values()
+        )
+
     def list_announcers(self, key: ObjectKey) -> list[str]:
         """Return the neighbours whose head has this key."""
         return [peer_id for peer_id, announcement in self.announcements.items() if announcement.key == key]

@@ -67,7 +67,10 @@ class Sequencer:
         """Append an entry, or first poll for one that was lost."""
         if time >= self.get_timer():
             relay = self._relay
-            if relay.state.is_collecting or not self._remaining_poll_count:
+            backup_time = relay.state.position.arrival_time + ELECTION.backup_timeout_rounds
+            if time < backup_time and not relay.state.is_collecting and relay.flood.is_head_extended():
+                self.election.schedule_at(backup_time, 1.0)
+            elif relay.state.is_collecting or not self._remaining_poll_count:
                 self._append_entry(time)
             else:
                 self._remaining_poll_count -= 1

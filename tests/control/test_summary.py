@@ -34,7 +34,9 @@ def test_merge_does_not_depend_on_the_order():
     parts = [summarize_node(rng, 8) for _ in range(50)]
     total = reduce(merge_summaries, parts)
     assert total == reduce(merge_summaries, parts[::-1]) == decode_summary(encode_summary(total))
-    assert list(total.worst_nodes) == sorted(part.worst_nodes[0] for part in parts)[:8]
+    nodes = sorted(part.worst_nodes[0] for part in parts)
+    by_turn = sorted(nodes, key=lambda node: sum(other.rank == node.rank and other < node for other in nodes))
+    assert list(total.worst_nodes) == sorted(by_turn[:8])
 
 
 def test_summary_of_unlike_nodes_fits_a_datagram_with_its_totals():

@@ -7,11 +7,11 @@ Six lidar nodes with beam labels scored 40.3 by themselves, and 14.6 once twelve
 
 ## Decision
 
-A consistency loss between a node's sensors (`model/consistency.py`), on by default, and a reservoir of requests (`model/reservoir.py`).
+A consistency loss between a node's sensors (`model/consistency.py`), on by default, and a reservoir of requests (`model/reservoir.py`), off by default.
 The loss is added at the encoders' outputs, with the norm of the label gradient, so on labelled rows it needs no further pass.
 
 All figures are points at round 16 in lockstep, with compression, losses and privacy noise. Seeds 1 to 3 tuned, and 101 to 103 report.
-**Only the city's holdout sites were generated, so they tuned too.** The recordings have 4 or 6 nodes with 60 or 100 consecutive labels,
+**Only the city's holdout sites were generated, so they tuned too.** Fifteen of them had 304 rows in place of 1,000. The recordings have 4 or 6 nodes with 60 or 100 consecutive labels,
 and every second node has the second sensor. Seeds differ by up to 10 points there, and by about 1.5 in the city.
 
 ## Options
@@ -39,7 +39,7 @@ and every second node has the second sensor. Seeds differ by up to 10 points the
 | seeds 101, 102, 103 | without the loss | with it | mean change |
 | --- | --- | --- | --- |
 | lidar nodes, who score 45.3, 31.8, 48.2 without peers | 14.4, 12.7, 12.5 | 54.2, 51.3, 57.8 | 41.2, which is 12.7 above no peers |
-| the same, with the bridges' 1,000 unlabelled rows | | 56.4, 54.6, 56.3 | 1.3 more |
+| the same, with each bridge's 304 rows as a fixed reservoir | | 56.4, 54.6, 56.3 | 1.3 more |
 | the bridges | 74.3, 78.3, 73.5 | 80.7, 80.9, 78.0 | 4.5 |
 | the mixed city | 70.0, 69.8, 69.7 | 68.8, 70.9, 68.2 | **-0.6** |
 | DeepSense masks and GPS | 34.8, 46.4, 42.3 | 38.0, 47.1, 47.5 | 3.0 |
@@ -49,10 +49,15 @@ and every second node has the second sensor. Seeds differ by up to 10 points the
 
 No recording loses on average, and no gain on them exceeds the noise. The other recordings have no CNN, and train as before.
 
+The real reservoir formed no generation on those bridges: they have too few rows, and the scene count takes 304 lidar frames for 10 to 210 scenes.
+Other sensors' readings in place of the missing labels hardly raised that count. With three bridges that have a camera, a radar, 80 blockage labels and
+1,000 rows, it formed one in round 5. Three camera nodes with beam labels then scored 58.2, 58.2 and 54.3 at round 20, against 57.1, 56.9 and 54.4.
+That gain of 0.8 does not justify letting every client of the API influence the shared encoders.
+
 ## Open
 
 - The mixed city lost on two of three fresh seeds, after gains on both tuning seeds. More seeds must tell whether that is noise.
-- The unlabelled rows of these runs were fixed, and present from round 0. A real reservoir needs 512 requests first, and only tests have run it.
+- `cross-sensor.toml` has not run in the simulator, nor the reservoir on real processes.
 - A fleet with only a small task, a useless second sensor and an unused task in its definition has no gate.
 - No reconstruction attack models the consistency gradient. The generations' size follows from attacks on the label gradient of an MLP.
 - With or without this loss, a node with a mask and a drifting GPS can score 8 to 24 points, where its mask alone scores about 50.

@@ -15,6 +15,7 @@ from tests.model import support
 from tests.model.test_consistency import RADAR_CNN
 
 CONFIG = support.build_config(("camera", "radar", "position"), ("blockage",), camera=support.CNN, radar=RADAR_CNN)
+CONFIG = replace(CONFIG, settings=Settings(encoder=EncoderSettings(trains_on_requests=True)))
 LABELLED_COUNT = 40
 
 
@@ -94,15 +95,15 @@ def test_only_a_node_with_two_cnns_and_enough_memory_keeps_requests():
     assert list_reservoir_sensors(CONFIG) == list(CONFIG.sensors)
     for fields in (
         {"sensors": ("camera", "position")},
-        {"settings": Settings(encoder=EncoderSettings(trains_on_requests=False))},
-        {"settings": Settings(storage=StorageSettings(buffer_limit_bytes=2**20))},
+        {"settings": Settings()},
+        {"settings": replace(CONFIG.settings, storage=StorageSettings(buffer_limit_bytes=2**20))},
     ):
         assert not list_reservoir_sensors(replace(CONFIG, **fields))
 
 
 def test_node_trains_on_its_requests_until_a_deletion():
     group = {"name": "site", "node_count": 1, "sensor_sets": ["camera+radar"], "sample_count_range": [40, 40]}
-    simulation = create_simulation(group=[group | {"request_rate_hz": 10}])
+    simulation = create_simulation(["encoder.trains_on_requests=true"], group=[group | {"request_rate_hz": 10}])
     deployment, host = simulation.deployment, simulation.hosts[0]
     encoders = deployment.fleet.encoders | {"camera": support.CNN, "radar": RADAR_CNN}
     deployment.fleet = replace(deployment.fleet, encoders=encoders)

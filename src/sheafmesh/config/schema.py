@@ -147,8 +147,9 @@ class EncoderSettings(Section, frozen=True, kw_only=True):
     # "off" contributes every update without noise. A fleet in which no node has 70 samples then gains 7 points, but a
     # neighbour can reconstruct the node's readings: use it only among trusted peers. See journal/reading-privacy.md.
     privacy: Literal["budget", "off"] = "budget"
-    # Whether a node with two or more CNNs trains them on the readings of its requests. See journal/cross-sensor.md.
-    trains_on_requests: bool = True
+    # Whether a node with two or more CNNs trains them on the readings of its requests. That gains under 1 point, and
+    # lets clients influence the shared encoders: use it with few labels and trusted clients (journal/cross-sensor.md).
+    trains_on_requests: bool = False
     # "immediate" serves a new encoder without a comparison, and so starts with its untrained accuracy. Use it when the
     # previous encoder can no longer be built. See journal/rollout.md.
     rollout: Literal["compared", "immediate"] = "compared"

@@ -34,4 +34,4 @@ class, equal indices are different classes, and a correction was undone. Such a 
 
 ## Not built
 
-A start still runs `PRAGMA integrity_check`, and an erasure scans every leaf page of `samples`.
+An erasure scans every leaf page of `samples`.

@@ -95,3 +95,31 @@ it had evicted, so a repeated ingest took the evicted rows for new ones and evic
 
 What remains for small rows is Python work per row: 9 us to encode, which is done twice without ids, and 12 us of SQL.
 For frames it is SQLite, which writes each 2 KiB page to the log and then to the database, at 135 MB per CPU second.
+
+## Version 5: write amplification
+
+kB per transaction, by `write_bytes` on ext4, one run each. Samples have four sensors and 3.1 kB, in a store of 8,000. Each column adds one change.
+
+| transaction | before | lazy index of readings | a record is emptied first | a log of 8 MiB |
+| --- | --- | --- | --- | --- |
+| 1 sample | 52 | 27 | | 23 |
+| 10 samples | 336 | 110 | | 97 |
+| 100 samples | 2,365 | 902 | | 867 |
+| Commit with 70 kB of heads | 182 | | 136 | 126 |
+| Commit with 1.1 MB of heads | 3,274 | | 2,292 | 1,294 |
+
+- The index of readings has random keys, so each sensor of each sample dirtied a page. Only rows without ids need it, and they now extend it.
+- SQLite writes a replaced value to new pages before it frees and zeroes the old ones.
+- The log grows only with the commits, since samples gain little from it. On a nearly full disk it stays at 1 MiB.
+- Linux cached the state file as one folio, and counted 32 kB for each write of 7 kB. Dropping it from the cache once gives 8. Whether ext4 sent all 32 to the device was not measured.
+- An idle node saved a 4 MB model after each refit, which was half of its writes. It now saves one.
+
+Values in append-only files would be written once, and not twice. That was not built: backups, restores, readers and the erasure all rest on one
+file with one transaction. Ten such samples a second are 2.7 GB a day, so two copies alone exceed the target of 5.
+
+## Version 5: reads
+
+A start ran `integrity_check` on the whole file. It now checks every table but `samples`, whose totals and index of ids it verifies from the
+leaf pages. Damage to a value, or to its chain of overflow pages, shows by its checksum when it is read. SQLite before 3.33 still checks everything.
+
+An erasure still scans all leaf pages of `samples`. Scanning only those near the deleted row was rejected: nothing bounds how far a row has moved from a page with its old copy.

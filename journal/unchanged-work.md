@@ -19,10 +19,39 @@ The commit still holds exactly the model that is served: the log's encoders with
 
 ## Results
 
-A quarter of `district` (25 nodes, 0.1M parameters, simulated, seed 1), without and with kept heads:
+A quarter of `district` (25 nodes, 0.1M parameters, simulated). The tolerance was not tuned. CPU times are from a busy machine, and vary by a third.
 
-| round | 40 | 60 | 80 | 100 | 120 |
-| --- | --- | --- | --- | --- | --- |
-| mean score, always refitted | 82.27 | 82.39 | 82.47 | 82.46 | 82.84 |
-| mean score, kept | 82.27 | 82.31 | 82.43 | 82.50 | 82.90 |
-| rounds that keep their heads | 1% | 50% | 77% | 89% | 81% |
+| seed | score at round 100: always refitted; kept | rounds 81 to 90 that keep their heads | their CPU seconds per node and round |
+| --- | --- | --- | --- |
+| 1 | 82.46; 82.50 | 86% | 0.103; 0.078 |
+| 2 | 82.84; 82.81 | 80% | 0.125; 0.062 |
+| 3 | 83.25; 83.24 | 87% | 0.060; 0.053 |
+
+The largest difference in any scored round was 0.09 points. The first 32 rounds after a start are unchanged, bit for bit.
+
+## Wrong guesses
+
+- A refit every 32 rounds seemed cheap. Each drift estimate also refitted both frozen models, 1.1 MB each. An estimate without a correction now
+  leaves them alone, and the interval doubles up to 512 rounds while no evidence arrives.
+- The rule first included the encoders' movement since the stepped weights' last step. Once converged nodes took no steps, that never fell, and no round kept its heads.
+
+## Where a learning round goes
+
+The same fleet on real processes took 0.160 CPU seconds per node and round in its first 20 rounds (one run on two cores, before the serving process).
+The target is 0.09. In the simulator, which has no requests, disk or cold caches, such a round takes 0.08:
+
+| part | share of the samples of py-spy |
+| --- | --- |
+| Kernel heads | 18% |
+| The other heads and their scores | 15% |
+| Local steps | 15% |
+| Embeddings | 4% |
+| Received datagrams | 4% |
+
+No function has more than 7%. The encoders change in each of these rounds, so none of that work is repeated.
+
+## Open
+
+- Both CPU targets. Learning needs fewer kernel fits or fewer steps, which changes results. In a converged round, LOCAL is an eighth and the mesh a third.
+- Under a stream, each new label refits and rewrites the heads of all three models while they have kernels: up to 3 MB a round.
+- A snapshot entry rounds the weights of a converged log too. That moved one encoder's embeddings by 9%, and causes a refit.

@@ -5,14 +5,16 @@ from msgspec.structs import replace
 from torch import nn
 
 from sheafmesh.config import AdapterDefinition
+from sheafmesh.data.stage import Frame
 from sheafmesh.model.cost import measure_cost
 from sheafmesh.model.encoders import build_mlp_encoder
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.model.rows import get_row_cost
+from sheafmesh.model.rows import SensorRows, get_row_cost
 from sheafmesh.storage.ragged import build_ragged
 from sheafmesh.storage.types import SampleBatch
 from tests.data.support import build_config
+from tests.model import support
 from tests.model.support import create_encoders, create_trainer, run_rounds
 from tests.support import BEAM_COUNT
 
@@ -82,3 +84,16 @@ def test_adapter_sees_bounded_chunks_and_each_row_once():
 )
 def test_cost_includes_the_products_of_fused_kernels(function, input_shape, product_flops):
     assert product_flops <= measure_cost(function, torch.ones(2, *input_shape)).flops < 2 * product_flops
+
+
+def test_kept_normalised_readings_equal_computed_ones_and_are_never_shared():
+    config = support.build_config(("radar",), ("beam",))
+    samples = support.render_samples(config, 20)
+    state = Frame(np.full((1, 1), 0.3), np.full((1, 1), 0.01)).encode_state()
+    kept, computed = (SensorRows(config, "radar", samples, {"input/radar": state}) for _ in range(2))
+    kept.keep_normalized_readings()
+    for indices in map(np.array, ([3, 1], [1, 19, 3, 4], range(20))):
+        assert kept.load_features(indices).equal(computed.load_features(indices))
+        kept.load_features(indices).zero_()
+    kept._compute_inputs = None
+    assert kept.load_features(indices).equal(computed.load_features(indices))

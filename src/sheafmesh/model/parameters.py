@@ -40,6 +40,8 @@ class WorkLimits:
     chunk_flops: float = 2e10
     # Per sensor. The outputs of frozen layers for further rows are computed on each use.
     frozen_feature_bytes: int = 256 * MEBIBYTE
+    # Per sensor that takes steps. More readings are normalised on each use, and each step then loads only a few.
+    normalized_reading_bytes: int = 48 * MEBIBYTE
     # A row on which an encoder failed is left out of training for this long.
     failure_retry_rounds: int = 32
 

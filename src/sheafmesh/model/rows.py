@@ -23,7 +23,7 @@ from sheafmesh.model.failures import FailedRows
 from sheafmesh.model.objective import TaskTargets, limit_targets, prepare_targets
 from sheafmesh.model.parameters import LIMITS, STEPS
 from sheafmesh.model.state import RowIndices
-from sheafmesh.storage.ragged import get_lengths, group_by_length, pad_readings
+from sheafmesh.storage.ragged import get_lengths, group_by_length, is_ragged, pad_readings
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 from sheafmesh.tasks.isolation import has_user_code
@@ -79,6 +79,7 @@ class SensorRows:
         scaling = self._prototype.manifest.scaling
         is_normalized = self.state is not None and scaling.is_normalized and not scaling.raw_columns
         self.has_pixel_noise = is_new and is_normalized and is_color_image(config.fleet.encoders[sensor].input_shape)
+        self._normalized: tuple[Tensor, NDArray[np.bool_]] | None = None  # With whether each row has been filled.
         self._features: dict[int, Tensor] = {}
         if previous and previous.state is self.state:
             features = previous._features.copy()
@@ -104,6 +105,13 @@ class SensorRows:
             chunk_rows = cost.scale_rows(self.get_relative_lengths(indices[group]).max()).get_chunk_rows()
             for start in range(0, len(group), chunk_rows):
                 yield indices[group[start : start + chunk_rows]]
+
+    def keep_normalized_readings(self) -> None:
+        """Normalise each row only once from now on, if all fit in the limit. The steps load a row many times."""
+        is_suitable = self.state is not None and self._stage.adapter is None and not is_ragged(self._readings)
+        is_small = self._readings.size * torch.float32.itemsize <= LIMITS.normalized_reading_bytes
+        if self._normalized is None and is_suitable and is_small and not self._is_cached:
+            self._normalized = torch.empty(self._readings.shape, device=self.device), np.zeros_like(self.is_usable)
 
     def load_inputs(self, indices: RowIndices) -> Tensor:
         """Return the usable rows at `indices` after the input stage, padded to the longest of them."""
@@ -141,6 +149,15 @@ class SensorRows:
         return indices[np.array([key not in self._features for key in self.keys[indices].tolist()], np.bool_)]
 
     def _run_stage(self, indices: RowIndices) -> Tensor:
+        if self._normalized is None:
+            return self._compute_inputs(indices)
+        values, is_filled = self._normalized
+        if len(missing := indices[~is_filled[indices]]):
+            values[torch.from_numpy(missing)] = self._compute_inputs(missing)
+            is_filled[missing] = True
+        return values.index_select(0, torch.tensor(indices, device=self.device))
+
+    def _compute_inputs(self, indices: RowIndices) -> Tensor:
         readings = torch.from_numpy(pad_readings(self._readings[indices]))
         with torch.no_grad():
             if self._stage.adapter is None:
@@ -208,8 +225,9 @@ class TrainingSet:
         for name, task in get_tasks(self.config).items():
             labels = self.labels[name][indices]
             if (has_label := find_labelled_rows(labels)).any():
-                targets = np.ma.masked_invalid(limit_targets(task.compute_targets(labels[has_label])))
-                errors[has_label] += np.square(targets.anom(axis=0).filled(0)).sum(axis=1)
+                is_known = np.isfinite(targets := limit_targets(task.compute_targets(labels[has_label])))
+                means = np.where(is_known, targets, 0).sum(axis=0) / is_known.sum(axis=0).clip(min=1)
+                errors[has_label] += np.square(np.where(is_known, targets - means, 0)).sum(axis=1)
                 is_labelled |= has_label
         participation_ratio = float(errors.sum() ** 2 / max(errors @ errors, 1e-30))
         trained_count = min(int(is_labelled.sum()), participation_ratio / _MIN_PARTICIPATION_FRACTION)
@@ -269,6 +287,8 @@ class TrainingSet:
         ]
         if not targets:
             return None
+        for rows in self.sensors.values():
+            rows.keep_normalized_readings()
         sensors = {
             sensor: SensorBatch(rows, rows.load_features(indices[has_sensor]))
             for (sensor, rows), has_sensor in zip(self.sensors.items(), is_present.T, strict=True)

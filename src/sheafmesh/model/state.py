@@ -58,6 +58,23 @@ class ModelState:
         """Return the weights on which the heads are fitted."""
         return self.encoders[sensor]
 
+    def is_identical(self, other: "ModelState") -> bool:
+        """Return whether `other` consists of the same array objects, with equal weights for its members."""
+        own, others = (
+            {
+                (index, key): id(array)
+                for index, part in enumerate((model.encoders, model.private))
+                for key, array in part.items()
+            }
+            for model in (self, other)
+        )
+        if own != others or self.config is not other.config or len(self.members) != len(other.members):
+            return False
+        pairs = zip(self.members, other.members, strict=True)
+        return all(
+            first.weights == second.weights and first.model.is_identical(second.model) for first, second in pairs
+        )
+
 
 class Member(NamedTuple):
     """A further model of a mixture. It has its own `config`, and no members."""

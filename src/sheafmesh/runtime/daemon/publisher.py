@@ -11,6 +11,7 @@ import math
 import os
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -41,6 +42,18 @@ SHORT_TIMEOUT_SECONDS, COMPILATION_TIMEOUT_SECONDS = 2.0, 20.0
 # The least time between two batches of a server thread, for each round that the latest job has waited for a core.
 # A machine with many nodes thus delays requests before it delays the log.
 BATCH_INTERVAL_SECONDS = 0.05
+
+
+class _FileInputs(NamedTuple):
+    """What a model's file depends on. A converged node's rounds have the same inputs, and so share one file."""
+
+    model: ModelState
+    signatures: list[Signature]
+    sketches: Mapping[str, Matrix]
+
+    def is_identical(self, other: "_FileInputs") -> bool:
+        has_same_sketches = list(map(id, self.sketches.values())) == list(map(id, other.sketches.values()))
+        return has_same_sketches and self.signatures == other.signatures and self.model.is_identical(other.model)
 
 
 class ModelPublisher:
@@ -108,6 +121,7 @@ class ModelPublisher:
         return self._served is not None and (served.model is self._served.model and served.round == self._served.round)
 
     async def _compile_models(self) -> None:
+        compiled: tuple[io.FileIO, _FileInputs] | None = None
         while await self._needs_compilation.wait():
             self._needs_compilation.clear()
             if (served := (driver := self._driver).node.served) is None:
@@ -118,12 +132,17 @@ class ModelPublisher:
             )
             self._compiling, withdrawn_count = served, driver.manifest.fitted_withdrawn_count
             arguments = self._compiler, served.model, signatures, driver.example_readings, driver.reading_sketches
+            inputs = _FileInputs(served.model, signatures, driver.reading_sketches)
+            if compiled and compiled[0] is self._file and compiled[1].is_identical(inputs):
+                self._publish_model(served, self._file, withdrawn_count)
+                continue
             future = self._loop.run_in_executor(self._executor, create_model_file, *arguments)
             is_urgent = self._description is not None and self._description.withdrawn_count < withdrawn_count
             timeout_seconds = SHORT_TIMEOUT_SECONDS if is_urgent else COMPILATION_TIMEOUT_SECONDS
             while not (await asyncio.wait([future], timeout=timeout_seconds))[0]:
                 self._publish_model(self._driver.node.served)
             file, latest = future.result(), driver.node.served
+            compiled = (file, inputs) if file else None
             if latest and (self._compiling is served or self._is_published(served)):
                 self._publish_model(latest if latest.round == served.round else served, file, withdrawn_count)
             elif file:
@@ -150,7 +169,7 @@ class ModelPublisher:
         self._has_published.set()
 
     def _replace_file(self, file: io.FileIO | None) -> None:
-        if self._file:
+        if self._file and self._file is not file:
             self._file.close()
         self._file = file
 

@@ -35,6 +35,18 @@ Behind a relay that dropped packets above 1,124 bytes, the link stayed up and no
 The node already ran. `export` failed, since PyTorch's compiler needs a temporary directory at its import, and so would any encoder that imports it.
 SQLite needs one to convert an earlier database. Both now fall back to the node's volume (`tests/runtime/test_read_only_root.py`).
 
+## CPU quotas
+
+Linux stops a whole cgroup once its quota is used, whatever the priorities. The trainer now pauses after every 4 ms of CPU time, so that it takes 70% of the quota.
+A script emulated a quota of 50 ms per 100 ms by stopping the node's processes. With two sensors, 1,000 labels, 2 s rounds and 100 requests a second, for 16 s each, alternately:
+
+| | p99, ms | rounds served |
+| --- | --- | --- |
+| Without pauses | 55.4, 55.3, 56.1 | 9, 9, 8 |
+| With pauses | 4.6, 5.7, 5.5 | 9, 8, 7 |
+
 ## Open
 
-- CPU quotas are untested.
+- No real cgroup was used. The reading of `cpu.max` is tested on copies of its files.
+- A pause begins only after the current operator, so one that takes longer than the quota still stops the server. `--single-process` is not paced.
+- The status does not show a link's lowered datagram size.

@@ -123,3 +123,12 @@ A start ran `integrity_check` on the whole file. It now checks every table but `
 leaf pages. Damage to a value, or to its chain of overflow pages, shows by its checksum when it is read. SQLite before 3.33 still checks everything.
 
 An erasure still scans all leaf pages of `samples`. Scanning only those near the deleted row was rejected: nothing bounds how far a row has moved from a page with its old copy.
+
+## Version 5: a real idle node
+
+Two real nodes with four sensors wrote 242 kB per round, over commits 129 to 192, with kept heads alone. Converged logs without steps, together with the state file's
+change, gave 123. Saving one model gave 87, or 0.8 GB a day at 10 s; the target is 0.5. Each figure is one run. Most rounds take 32 to 49 kB. The rest
+comes from restore points every 16 entries, and from the refits and the one saved model that follow a snapshot entry.
+
+At 10 labels a second in one request each second, `benchmarks/node_writes.py` gave 15.0 GB a day in rounds 33 to 64 (one run): 10.6 for samples and 4.3 for
+commits. The target of 5 is missed. The next steps are values outside the write-ahead log, and a `live_score` record that is appended to (49 kB a round).

@@ -35,6 +35,12 @@ The largest difference in any scored round was 0.09 points. The first 32 rounds 
   leaves them alone, and the interval doubles up to 512 rounds while no evidence arrives.
 - The rule first included the encoders' movement since the stepped weights' last step. Once converged nodes took no steps, that never fell, and no round kept its heads.
 
+## Other repeated work
+
+- A trainer that takes steps keeps its normalised readings, up to 48 MiB for each sensor. Rounds 3 to 7 of the eight Raymobtime lidar nodes (simulated, under
+  cProfile, one run each) went from 0.48 to 0.39 CPU seconds, with the same heads, bit for bit.
+- A round that serves the same arrays publishes the same compiled file. That gain was not measured.
+
 ## Where a learning round goes
 
 The same fleet on real processes took 0.160 CPU seconds per node and round in its first 20 rounds (one run on two cores, before the serving process).

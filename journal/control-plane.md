@@ -49,7 +49,7 @@ A reload first replaced the whole HTTP server, which reset any connection that w
 application behind the connections changes.
 
 We had expected the fault search to need a rewrite of `ManifestAgent` without I/O. It needed only an injected clock, generator and thread call: the coroutines then
-finish in one step, on real files.
+finish in one step, on real files. Of seeds 0 to 43, two failed because the search itself froze the buses' links; both pass since.
 
 ## Open
 

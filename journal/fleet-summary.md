@@ -48,3 +48,8 @@ Then the previous wave stayed alive beside the next, and the root waited for 98%
 - About 1% of the nodes, mostly buses, have no link in both directions when the wave passes.
 - A first request has no earlier count, so on lossy links it waits the full 8 rounds.
 - The simulator's scenarios cannot ask for a summary yet, so it is unmeasured beside training.
+
+## On 100 real processes
+
+An independent model found three faults that the simulation could not show. A node that had just reloaded surveyed a fleet of one, and cached that. Every canary
+counted as `behind`. And those filled the list of the worst nodes, which then named no sick one. All three are fixed.

@@ -21,6 +21,9 @@ from sheafmesh.allocator import configure_allocator
 from sheafmesh.data import buffer
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.storage.types import SampleBatch
+from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.scenario import load_scenario
+from sheafmesh.testbed.simulator.simulation import Simulation
 
 NODE_COUNT = 6
 DAY_ROUND_COUNT = 40
@@ -30,6 +33,7 @@ TEST_ROW_COUNT = 200
 ALIGNMENT_WINDOW_ROWS = 32
 SCENARIO = """dataset = "{}"
 mean_degree = 3
+round_count = 1000
 [[group]]
 name = "camera"
 node_count = 6
@@ -76,12 +80,40 @@ def load_rows(path):
         return arrays["camera"][is_valid], (powers / powers.max(axis=1, keepdims=True)).astype(np.float32)
 
 
+class LockstepFleet(lockstep.Fleet):
+    def add_samples(self, index, batch):
+        self.trainers[index].add_samples(batch)
+
+
+class SimulatedFleet:
+    """Whole nodes on simulated links, with the interface of `LockstepFleet`."""
+
+    def __init__(self, scenario):
+        self.simulation = Simulation(Deployment(scenario))
+        self.configs = [host.config for host in self.simulation.hosts.values()]
+        self.sample_count = 0
+        self.simulation.run_until(0)
+
+    @property
+    def models(self):
+        return [host.node.served.model for host in self.simulation.hosts.values()]
+
+    def add_samples(self, index, batch):
+        self.sample_count += len(batch)
+        self.simulation.hosts[index].store_samples(range(self.sample_count - len(batch), self.sample_count), batch)
+
+    def run_round(self, round_number):
+        self.simulation.run_until(self.simulation.time + 1)
+
+
 def create_fleet(options):
     with tempfile.TemporaryDirectory() as directory:
         (path := Path(directory, "scenario.toml")).write_text(SCENARIO.format(options.dataset.resolve()))
+        if options.simulate:
+            return SimulatedFleet(load_scenario(path, options.seed))
         settings = {"entry_bytes": 8000, "lost_fraction": 0, "late_fraction": 0, "snapshot_interval": 64}
         settings |= {"scenario": path, "scored_node_count": NODE_COUNT, "no_privacy": False, "seed": options.seed}
-        return lockstep.Fleet(argparse.Namespace(**settings))
+        return LockstepFleet(argparse.Namespace(**settings))
 
 
 def score_fleet(fleet, frames, powers):
@@ -103,7 +135,7 @@ def run_experiment(options):
 
     def add_rows(index, rows, shift):
         inputs = {"camera": shift_frames(node_frames[index][rows], shift, rng)}
-        fleet.trainers[index].add_samples(SampleBatch(inputs, {"beam": node_powers[index][rows]}))
+        fleet.add_samples(index, SampleBatch(inputs, {"beam": node_powers[index][rows]}))
 
     for index in range(NODE_COUNT):
         add_rows(index, slice(-NEW_LABEL_COUNT), "none")
@@ -133,6 +165,7 @@ def main():
     parser.add_argument("--shift", choices=SHIFTS, default="night")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--round-count", type=int, default=40, help="after the shift")
+    parser.add_argument("--simulate", action="store_true", help="run whole nodes in the simulator, not in lockstep")
     parser.add_argument("--align", action="store_true", help="measure `alignment`")
     parser.add_argument("--label-all", action="store_true", help="give the sixth node new labels too")
     parser.add_argument("--buffer-row-count", type=int, default=buffer.MAX_BUFFERED_ROWS, help="from the shift on")

@@ -41,3 +41,19 @@ Privacy is the remaining limit. With linear heads and the earlier constants, thr
   The shrinking is what removes the obstacles from the features. `label-stream` did not change.
 - **No least variance is needed.** At 1e-8, in float64, the shrinking went on until the ReLUs had died, on one seed of three: 23 points.
 - Pixel noise on the lidar grids costs 10 points. Sharpening the sum's singular values, and ten times less damping of the columns, were within the noise.
+
+## Against release 0.4.0
+
+Simulated at several commits with these changes. The cameras' and the lidar's earlier figures are recorded ones; the others were run again with the same scorer.
+
+| fleet, seeds, round | 0.4.0 | now |
+| --- | --- | --- |
+| real cameras, 201 to 203, round 25 | 97.4, 97.8, 97.7 | 97.6, 98.1, 97.4 |
+| real lidar, 201 to 203 | 52.7, 52.5, 52.5 at round 50 | 51.4, 51.7, 52.5 at round 25 |
+| `district`, every second node, 201 to 203, round 10 | 81.9, 82.5, 83.8 | 81.3, 81.7, 83.9 |
+| the same, round 12 | 82.5, 82.7, 84.6 | 82.6, 82.6, 84.8 |
+| ray-traced holdout, 201 and 202, round 10 | 66.4, 70.8 | 65.1, 70.0 |
+| the same, 203 to 207, round 12 | 70.3, 70.6, 71.4, 68.4, 71.8 | 69.4, 68.6, 71.5, 68.0, 71.4 |
+
+The lidar's recorded targets are 51.5, 51.9 and 53.9, so round 25 misses them by 0.1, 0.2 and 1.4. Its seed 202 also tuned the constants.
+The city's roadside sites had 304 rows in each file. It remains 0.8 points lower. Without the thinning of [scenes](scene-count.md), five seeds were 0.4 lower.

@@ -6,7 +6,7 @@ The step size and the served average fell with the step count. A fleet whose lab
 weights of its first rounds, and a converged fleet hardly followed nightfall. The buffer kept only the newest rows, so a
 sensor at 100 Hz scored below one at 10 Hz, and nothing limited the samples that waited for a round.
 
-Figures are from lockstep unless marked. Seeds 1 to 3 tuned, and seeds 201 to 203 are reported in [the docs](../docs/streams.md).
+Figures are from lockstep unless marked. Seeds 1 to 3 tuned, and others are reported in [the docs](../docs/streams.md).
 
 - *Stream*: points of 20 synthetic nodes with 10 to 30 initial labels and 0.2 to 5 more a round, on seed 1.
 - *Night*: `benchmarks/input_shift.py`, 40 rounds after the shift: five nodes with labels / one without.
@@ -99,20 +99,66 @@ The window is never better than the frame's own statistics, and it would make an
 Standardising each frame needs no state, and an encoder can do it. It is no default, since glare loses 35 points, and the level of
 a depth or radar image carries the label.
 
+## Training ends without new labels
+
+A log has converged when its freshness is 0 and its averaging rate is below 1/128. That is 512 steps in a large fleet, where `district` had gained only 0.3 points
+from round 200 to 400. Holders then take no step and send no sum. Empty entries and surveys continue, since elections and deletions depend on them.
+The saving in CPU and bytes has not been measured by itself.
+
+## Nightfall on whole nodes
+
+Simulated, 40 rounds after the shift: five nodes with labels / one without. The target is 94 / 75.
+
+| variant, by itself | seed 301 | 302 | 303 |
+| --- | --- | --- | --- |
+| the defaults | 93.8 / 82.0 | 86.3 / 38.5 | 60.6 / 12.5 |
+| in lockstep | | | 74.3 / 41.0 |
+| all of a budget's growth can be spent | | | 80.0 / 17.0 |
+| no cluster counts as a scene (unsafe) | | 96.1 / 82.5 | 96.7 / 85.0 |
+
+So [the scene count](scene-count.md) causes the miss, not the network. A node's night frames are one isolated cluster, whose sketches are mostly noise. They count as
+one sample, and nearly all are thinned. With the test on ranks, three of five nodes recognise them, after 50 to 120 frames; before, none did.
+
+## Agreement against accuracy
+
+100 streaming nodes, seed 201, simulated. The rows are from two commits, before and after the redesign of the round, so they are not a clean comparison.
+
+| least averaging rate | points at round 20; 25; 30 | largest disagreement in rounds 21 to 30 |
+| --- | --- | --- |
+| `0.2 F` | 72.3; 74.0; 75.8 | 0.20 |
+| **`0.4 F`** | 73.1; 76.0; 78.1 | 0.28 |
+| the target | 77.9; 79.7; 80.0 | 0.05 |
+
+Half the rate is still four times over the threshold, so it stays. `0.8 F` cost 20 nodes 1 point at round 20, and 10 local steps at least gained nothing.
+
+## A day
+
+Three nodes with 0.5, 0.1 and 0.02 labels a round, seed 401, in 74 minutes of one core, before training could end and before the changes of [the first steps](cold-start.md).
+The references are the product's trainers only.
+
+| hour | mesh | local | central | RSS of all, MiB | largest database, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 67.3 | 62.9 | 70.2 | 400 | 3.1 |
+| 2 | 77.8 | 70.3 | 76.2 | 421 | 3.8 |
+| 6 | 85.1 | 77.8 | 83.5 | 514 | 5.1 |
+| 12 | 88.5 | | | 568 | 7.1 |
+| 24 | 89.5 | 85.8 | 87.8 | 583 | 12.9 |
+
+The largest node has 4,394 samples at the end, so no buffer or store has reached its limit, and the disk is not level yet.
+
 ## Open
 
-- Five times the nodes miss the target: 87% of the gap at round 30, in one simulated run. It had 32 elections and 90 branch switches, and some holders
-  were behind in most rounds. Lockstep was not run at that size, so the network's part in the miss is not separated.
-- A faster average makes each missed entry count for more. While labels stream, holders behind an outage disagreed by up to 0.38 for six rounds,
-  and that run of 100 nodes ended at 0.30. The lag limit starts only at step 40. Applying it to the freshness earlier is the first thing to try.
-- A simulated day of the 20 nodes has not been run; it takes about 8 hours of one core. `district` on real processes and the lidar scenario were not
-  run with these changes. In lockstep, lidar has a freshness under 0.05, and the schedule's rates apply.
+- Nightfall misses its target. The cluster test could use that consecutive labels of a drive are correlated, unlike random ones. It needs the privacy attacks first.
+- Five times the nodes close 75% of the gap at round 25 and 82% at round 30, against 87% before the privacy budgets were tightened; that cause is not confirmed.
+  A trace from before the redesign of the round had entries of 170 to 240 bytes for five rounds. Each restart of the schedule also reset their size.
+- Copies disagree by up to 0.45 in a young stream's outages. Untried: a holder that misses entries could continue its average toward its last trained weights.
+- In one run of 20 nodes, a log had eight empty entries and then one with all their weight, which raised `mean_weight` and shortened later steps.
+- The day has not been run with 20 nodes, nor `district` on real processes.
 - The day's score after a night that is longer than the buffer has not been measured. Only the rows' survival is tested.
 - The database grows by about 150 bytes for each evicted sample, up to a million of them.
-- The served weights go quiet, but holders still train and send entries at the least step rate. CPU and bytes do not fall.
+- A converged log still has one empty entry a round.
 - `evict_oldest` ends the history at the store's limit. Thinning the store by the same rule would give a camera node a history by default.
 - A head could drop the history that its newest rows contradict, as `subset_fitting.py` does for a rare sensor.
 - A node at 100 Hz has no held-out score, as before.
 - The attacks of `benchmarks/reading_privacy` have not been run on weighted draws.
 - Surprises are not durable, so a restart during a shift slows that node's part.
-- The distinct count of night frames is too low, since they are close on the day's scale. That delays their privacy budget.

@@ -549,3 +549,4 @@ Not reviewed: added tests other than replacements, the simulator's `publisher.py
 
 | old test | new test | why |
 | --- | --- | --- |
+| `test_private_encoder_never_reaches_the_peer_...`: within 0.1 of the weights served when the peer arrived | Equal to those of a lone twin after that round | At phase 0.01 the round was still running, so the old limit measured one step of the lone node, now 0.1005. |

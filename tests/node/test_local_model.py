@@ -69,9 +69,13 @@ def compute_distance(weights, reference):
 def test_private_encoder_never_reaches_the_peer_and_is_still_served_after_a_restart(is_restarted, phase):
     mesh, solo_weights, transcript = join_hub(10, 0, is_restarted, phase)
     initial_weights = create_initial_weights(transcript.config.fleet, "position")
+    if not is_restarted:  # The round in which the peer arrives ends as it would without one.
+        lone_mesh = create_mesh(Case("position", 10, seed=1), transcript)
+        start_without_peers(lone_mesh, transcript, SOLO_ROUND_COUNT + 0.99)
+        solo_weights = get_served_weights(lone_mesh, "leaf")
 
     mesh.run_until(18 * ROUND_SECONDS)
-    assert compute_distance(get_served_weights(mesh, "leaf"), solo_weights) < 0.1
+    np.testing.assert_array_equal(get_served_weights(mesh, "leaf"), solo_weights)
     mesh.run_until(36 * ROUND_SECONDS)
     weights = get_served_weights(mesh, "leaf")
     mesh.start_node("leaf", transcript.stored)

@@ -57,3 +57,21 @@ One entry moves the outputs by 0.06 to 0.08 at that age, and one lidar entry mov
 of two rounds ago would not help. We multiplied the averaging rate by (14 / step)^3 from step 14 on, down to 0.03. That gave 0.120 at round 24, left the peak
 of 0.173 at round 21, and cost 0.3 points at round 32. It was not kept. Still untried: a holder that misses entries could continue its average toward its last
 training weights, if the checkers allowed its served weights to differ from its entry's.
+
+## After the redesign of the round
+
+Seed 90517 failed through a fork: a holder lost one chunk of an entry, its requests got no answer, and it elected itself within the round. A holder that knows of a later entry
+in its term now waits three rounds. Chunks that arrive without their announcement cause a poll.
+
+With [the new round](round.md), `district` with seed 1 is at 0.081 at round 24, from 0.173, and at 0.135 at round 23, in one run. That is still over the threshold.
+The mean squared lag of its holders, in entries, with random updates on seeds 1 to 3:
+
+| | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| the least that any delivery can reach | 0.014 | 0.000 | 0.001 |
+| the least over links that work in both directions | 0.024 | 0.012 | 0.013 |
+| of the head | 0.072 | 0.009 | 0.012 |
+| of the served entry | 0.174 | 0.047 | 0.117 |
+
+So most lag arises after the head has arrived. On seed 3, half is at holders that trained before their gap was filled, and a third at holders that still wait for backlog.
+A holder that was behind in the last round trains at once; letting it wait is untried.

@@ -48,6 +48,37 @@ contributors [one or two](deep-meshes.md). With 5M parameters, a limit of 0.1 ro
 - **Starting at 1,240 bytes.** At 3,000 nodes the engine's flood then took more than a round, and rounds 4 to 6 counted 0.13, 0.04 and 0.03. From 830 bytes they counted 0.27, 0.26 and 0.46.
 - **Round trips from all offers.** Waits for the budget doubled the path delays, and with them the timeouts. A sample now counts for at most twice the least recent one.
 
+## The engine
+
+Seeds 1 to 3 were used for tuning. The page's figures are of seeds 101 and 102. Seed 103 counted 0.84, with 1,240 bytes one entry earlier. Before the last two fixes,
+3,000 nodes counted 0.45 in rounds 4 to 11, against 0.32, and 0.55 to 0.66 after a handover that cost most of one step. A fleet of 20 nodes has 3% empty entries on four seeds, against 8%.
+
+**The small start costs a small fleet accuracy.** `district` with real training, points on seeds 1 and 2:
+
+| round | 4 | 6 | 8 | 10 |
+| --- | --- | --- | --- | --- |
+| the commit before | 71.2, 73.4 | 75.8, 77.7 | 77.8, 80.2 | 79.3, 81.3 |
+| **two steps of 830 bytes** | 70.0, 71.8 | 74.7, 77.1 | 76.3, 80.0 | 78.4, 81.1 |
+| one such step | 69.7, 72.4 | 74.9, 76.5 | 77.1, 79.2 | 79.0, 80.7 |
+
+That is up to one round. The first step's size is the likely cause, but we did not run the new design with a large first step.
+
 ## Open
 
-OPEN
+**12,000 nodes miss the target.** One run of `benchmarks/log_protocol.py --engine-only`, seed 101, which takes 8 core-minutes a round:
+
+| round | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| holders on the leading log | 0.44 | 0.47 | 0.78 | 0.97 | 1.00 | 1.00 | 0.97 |
+| mean depth | 29 | 41 | 59 | 70 | 58 | 62 | 56 |
+| contributions sent | 0.92 | 0.68 | 0.40 | 0.21 | 0.37 | 0.32 | 0.20 |
+| counted | 0.12 | 0.16 | 0.12 | 0.07 | 0.03 | 0.08 | 0.03 |
+
+Three logs handed over in round 8. These rounds are no better than release 0.4.0, and far below the model's 0.26 from random rooftops.
+
+- The tree is 56 to 70 hops deep, where the mean distance from a rooftop is 39. Pushes preserve the winding tree of the first flood. A node could request its push from a neighbour with a much shorter path.
+- The winning log took five rounds to spread. Its flood probably waits for `entry_fraction`, which the local log's entry has used up. An entry of another term could be exempt.
+- The first sequencers are chosen by labels and links, not by centrality.
+- `fleet.toml` could state the fleet's size, so that a small fleet starts with large entries again.
+- Surveys that were stuck arrive in bursts of up to three times the holders, which `is_large_fleet` and the handover rule take at face value.
+- Not measured with this design: 12,000 nodes with 5M parameters, partitions and restarts at 1,000 nodes or more, rounds to the target, the accuracy of any large fleet, and real processes.

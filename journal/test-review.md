@@ -460,8 +460,10 @@ Hubs and blackouts:
 
 ## 0.5.0, second review
 
-An independent model, which wrote none of the changes, read every changed or deleted test, checker and expected failure since 0ad7d9cd, and `guarantees.md`.
-It ran only the cases for which it gives a result, and planted no bug. Changes in the authors' two lists below that these tables do not name are as strict,
+An independent model, which wrote none of the changes, read every changed or deleted test, checker and expected failure from 0ad7d9cd to d33011d9, and `guarantees.md`.
+It ran only the cases for which it gives a result. The tests found all four bugs that it planted: an early answer of a new node with a small encoder, a higher
+weight decay, a mixed member with fewer targets, and a late change of the boot id.
+Changes in the authors' two lists below that these tables do not name are as strict,
 or follow a changed rule and are as strict under it. Nobody has checked the tests that it added.
 
 ### Bugs that were closed as limits

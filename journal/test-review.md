@@ -460,7 +460,7 @@ Hubs and blackouts:
 
 ## 0.5.0, second review
 
-An independent model, which wrote none of the changes, read every changed or deleted test, checker and expected failure from 0ad7d9cd to d33011d9, and `guarantees.md`.
+An independent model, which wrote none of the changes, read every changed or deleted test, checker and expected failure from 0ad7d9cd to e90592a8, and `guarantees.md`.
 It ran only the cases for which it gives a result. The tests found all four bugs that it planted: an early answer of a new node with a small encoder, a higher
 weight decay, a mixed member with fewer targets, and a late change of the boot id.
 Changes in the authors' two lists below that these tables do not name are as strict,
@@ -546,9 +546,9 @@ Not reviewed: added tests other than replacements, the simulator's `publisher.py
 | `test_node_takes_a_new_boot_id_before_its_counter_ends` read the counters | It counts the datagrams of each boot id, with the same limit | A bare introduction has the time in that field, and needs no nonce. |
 | The `reconvergence` bound at a hub of 16 leaves: 84 rounds, and 67 in its test | 77, and 48 in `test_hub_whose_snapshots_cannot_fit_the_usual_bound_heals_within_twice_that` | **Still weaker than the 24 of 0.4.0,** which [the bytes rule out](bug-hub-heal-exceeds-bound.md#the-bound-of-a-hub). The test asserts that arithmetic. |
 | `test_recurring_outages_shorten_the_steps_of_a_long_log` | The same, with `converged_averaging_rate=0` | Both of its fleets would have converged, and not move at all, by round 100. |
+| `test_private_encoder_never_reaches_the_peer_...`: within 0.1 of the weights served when the peer arrived | Equal to those of a lone twin after that round | At phase 0.01 the round was still running, so the old limit measured one step of the lone node, now 0.1005. |
 
 ## 0.5.0, awaiting review
 
 | old test | new test | why |
 | --- | --- | --- |
-| `test_private_encoder_never_reaches_the_peer_...`: within 0.1 of the weights served when the peer arrived | Equal to those of a lone twin after that round | At phase 0.01 the round was still running, so the old limit measured one step of the lone node, now 0.1005. |

@@ -10,7 +10,7 @@
 ## How it showed
 
 `sheafmesh simulate scenarios/drift-small.toml --seed 201` closes 85.2% of the gap to central training, and expects 90%.
-Seed 0 passes.
+Seed 0 passes. With the noise filter and the stricter budgets of 0.5.0, seed 201 closes 87.2%.
 
 ## Cause
 

@@ -116,10 +116,18 @@ A median of 25 readings varies by 0.02 between draws, even for an attack that kn
 Changes 2 and 3 are undone; with 3, a private encoder came within 0.118 of what a test limits to 0.1. A new node lost its second update, since its first
 commit reserved only one. With that fixed, `label-stream` takes 20, 22 and 19 rounds on seeds 401 to 403, and has closed 25 to 35% of the gap at round 10.
 
+**The target is missed.** With the later step schedule, seeds 501 to 503 close 81, 87 and 72% of the gap at round 20, and none reaches 90% by round 22.
+The seeds differ, not the code: on 501 and 503 the earlier code scores 71.0 and 68.9 points at round 20, and the later 70.2 and 69.4.
+`drift-small` closes 87% on seed 201, and expects 90%.
+
+The fast attacks, on seeds 101 to 103 for 30 rounds, gain 0.035 on noisy frames of 40 radar scenes, 0.033 on those of 20 positions, 0.029 on 5 scenes
+among distinct samples, and 0.045 and 0.036 on 50 radar and camera samples. The worst seed gains 0.081.
+
 Faster spending gains about one round, so it stays at 8%. In lockstep on seeds 1 to 3, points at rounds 10 and 17 are 58.5 and 69.1 with 8%,
 59.8 and 69.5 with 14%, and 59.5 and 69.3 with 22%.
 
 ## Open
 
+- Both misses call for fleet-wide masked sums, which are not built.
 - Some early entries of `label-stream` have no weight, as many as 5 of one log's first 8. The cause is unknown, and may be worth the missing rounds.
 - Unrolled inversion has run on single seeds for each case, and never on a CNN, on noisy static scenes or on a stream of over 125 samples.

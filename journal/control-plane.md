@@ -40,6 +40,11 @@ The guess that a source's fan-out was the limit was mostly wrong: waiting for lo
 
 45 MB at 12,000 nodes was not run: it is 500 million datagrams. Ten times the 164 rounds of 4.5 MB at 1,000 nodes, measured before the last change of the retry, would be 4.6 hours.
 
+## On 100 real processes
+
+An independent model followed the manual on 100 nodes with 5 s rounds, through one of them. It killed five, and twice stopped a bridge to nine more. A setting reached the 87
+reachable nodes in 27 s. A canary, its abort, an added node and a promotion worked, and all nodes had the latest manifest 40 s after the heal. It did not try weights files there.
+
 ## What failed
 
 The first canary put the other revision's log among the node's encoder digests. A canary node then loaded the stable log's records as its own, and sent entries that its
@@ -54,9 +59,9 @@ finish in one step, on real files. Of seeds 0 to 43, two failed because the sear
 ## Open
 
 - `ingest` with a copy of a running node's `node.toml` writes beside that copy, with exit status 0.
-- An independent tester used about 10 processes. Nothing has run on 100.
+- In a canary, `rollout status` shows the served mixture's live score beside the new digest, and no `gain`. It also omits how many nodes are enrolled.
+- After an abort, `enroll` still writes the aborted encoder into the nodes' directories.
+- The first `status --mesh` after a reload waits 6 to 11 rounds without a message.
 - `enroll` still copies each weights file into every node's directory, although only holders need it.
 - A node that is deployed afresh during a published rollout has no `fleet.earlier-*.toml` unless `enroll` wrote one.
 - Nothing shrinks `nodes` in the manifest. At 256 KiB the operator must redeploy the nodes, and delete `baselines.json` and the manifests.
-- One node stayed in a rollout for 450 rounds with a positive gain and no `required_action`.
-- Two nodes whose readings changed from metres to a unit box, with eight changes of encoder, stayed at 40% for 1,200 rounds, mostly on frozen models. The cause is unknown.

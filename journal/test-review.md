@@ -552,3 +552,5 @@ Not reviewed: added tests other than replacements, the simulator's `publisher.py
 
 | old test | new test | why |
 | --- | --- | --- |
+
+Not reviewed: seed 34 of `test_no_node_falls_below_its_best_in_fault_free_fleets` is an expected failure again, as in 0.4.0, but not a strict one. It passed at 474133de.

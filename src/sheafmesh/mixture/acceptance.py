@@ -38,9 +38,9 @@ class Comparison(NamedTuple):
 
     @property
     def is_noninferior(self) -> bool:
-        """Whether neither the score nor the lower bound of `error_gain` is a relevant loss."""
+        """Whether the lower bound of `error_gain` is no relevant loss, nor the score by more than a standard error."""
         error_bound = self.error_gain - ONE_SIDED_FRACTION * self.error_margin
-        return self.points >= MIN_GAIN_POINTS and error_bound >= 100 * MIN_ERROR_GAIN
+        return self.points >= min(MIN_GAIN_POINTS, -self.margin / 2) and error_bound >= 100 * MIN_ERROR_GAIN
 
 
 def is_favorable(gain: Gain) -> bool:

@@ -102,6 +102,10 @@ class SlotTable:
         if has_added_task and model.private and not self.replaced:
             self._freeze_model(current, Origin.ADDED_TASK)
         restored_ids = self._restore_slots(current)
+        if restored_ids:
+            last_round = max(self.models[key].slot.round for key in restored_ids)
+            later_ids = [key for key, item in self.models.items() if item.slot.round > last_round]
+            self.remove_slots([key for key in later_ids if self.models[key] is not self.replaced])
         outdated_ids = [key for key, item in self.models.items() if self._is_outdated(item.slot, shared)]
         self.remove_slots(outdated_ids)
         if outdated_ids or self.replaced or not (model.private and shared.plan.evidence):

@@ -44,7 +44,8 @@ The largest difference in any scored round was 0.09 points. The first 32 rounds 
 ## Where a learning round goes
 
 The same fleet on real processes took 0.160 CPU seconds per node and round in its first 20 rounds (one run on two cores, before the serving process).
-The target is 0.09. In the simulator, which has no requests, disk or cold caches, such a round takes 0.08:
+A second run, at 386c59ea, took 0.205. The runs did not alternate, so the rise may be the machine's load or a change in between.
+Converged rounds were not measured on real processes. The target is 0.09. In the simulator, which has no requests, disk or cold caches, such a round takes 0.08:
 
 | part | share of the samples of py-spy |
 | --- | --- |

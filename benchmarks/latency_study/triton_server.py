@@ -1,7 +1,5 @@
 """NVIDIA Triton from the package nvidia-pytriton, with dynamic batching, serving one model of a node."""
 
-import shutil
-import site
 import subprocess
 import sys
 import time
@@ -11,7 +9,6 @@ from urllib.request import urlopen
 
 import psutil
 
-import sheafmesh
 from latency_study.nodes import find_free_port
 from sheafmesh.executor.program import Signature, describe_inputs
 from sheafmesh.model.compiler import ModelCompiler
@@ -25,10 +22,13 @@ from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 def run_triton(triton_directory, directory, cores, config, model, round_number, inputs):
     """Yield the server's address. `triton_directory` is the package's `tritonserver`."""
     (version_directory := directory / f"models/beam/{round_number}").mkdir(parents=True)
-    shutil.copy(Path(__file__).with_name("triton_model.py"), version_directory / "model.py")
+    source = Path(__file__).with_name("triton_model.py").read_text()
+    (version_directory / "model.py").write_text(f"import sys\nsys.path[:0] = {sys.path!r}\n{source}")
     python_version = "{}.{}".format(*sys.version_info)
     stub_path = triton_directory / f"python_backend_stubs/{python_version}/triton_python_backend_stub"
-    version_directory.with_name(stub_path.name).symlink_to(stub_path)
+    (backend_directory := directory / "backends/python").mkdir(parents=True)
+    for path in (stub_path, *(triton_directory / "backends/python").iterdir()):
+        (backend_directory / path.name).symlink_to(path)
     signatures = [Signature(describe_inputs(inputs), True, capacity) for capacity in (1, BATCH_CAPACITY)]
     with create_model_file(ModelCompiler(Predictor(config)), model, signatures, inputs, {}) as file:
         file.seek(0)
@@ -38,14 +38,12 @@ def run_triton(triton_directory, directory, cores, config, model, round_number, 
     lines += ['backend: "python"', "max_batch_size: 64", "dynamic_batching {}"]
     version_directory.with_name("config.pbtxt").write_text("\n".join(lines))
     command = ["taskset", "-c", ",".join(map(str, cores)), triton_directory / "bin/tritonserver"]
-    command += [f"--model-repository={directory}/models", f"--backend-directory={triton_directory}/backends"]
+    command += [f"--model-repository={directory}/models", f"--backend-directory={directory}/backends"]
     command += ["--http-address=127.0.0.1", f"--http-port={(port := find_free_port())}"]
     command += ["--allow-grpc=false", "--allow-metrics=false"]
-    python_path = ":".join([str(Path(sheafmesh.__file__).parents[1]), *site.getsitepackages()])
     environment = {
-        "PYTHONPATH": python_path,
         "PYTHONHOME": sys.base_prefix,
-        "LD_LIBRARY_PATH": f"{sys.base_prefix}/lib",
+        "LD_LIBRARY_PATH": f"{sys.base_prefix}/lib:{triton_directory.parents[1]}/nvidia_pytriton.libs",
     }
     process = psutil.Popen(command, env=environment | SINGLE_THREAD_ENVIRONMENT, stdout=subprocess.DEVNULL)
     try:
@@ -53,6 +51,8 @@ def run_triton(triton_directory, directory, cores, config, model, round_number, 
             with suppress(OSError), urlopen(f"http://127.0.0.1:{port}/v2/health/ready"):
                 break
             time.sleep(0.2)
+        if process.poll() is not None:
+            raise RuntimeError(f"Triton exited with status {process.returncode}")
         yield f"127.0.0.1:{port}"
     finally:
         if process.poll() is None:

@@ -53,6 +53,8 @@ contributors [one or two](deep-meshes.md). With 5M parameters, a limit of 0.1 ro
 Seeds 1 to 3 were used for tuning. The page's figures are of seeds 101 and 102. Seed 103 counted 0.84, with 1,240 bytes one entry earlier. Before the last two fixes,
 3,000 nodes counted 0.45 in rounds 4 to 11, against 0.32, and 0.55 to 0.66 after a handover that cost most of one step. A fleet of 20 nodes has 3% empty entries on four seeds, against 8%.
 
+At 500 nodes, a district that was cut off from round 6 to 20 agreed again by round 28 (seed 101). Its catch-up took the factors to 175 bytes, and they had regained only 60 by round 32.
+
 **The small start costs a small fleet accuracy.** `district` with real training, points on seeds 1 and 2:
 
 | round | 4 | 6 | 8 | 10 |
@@ -75,6 +77,7 @@ That is up to one round. The first step's size is the likely cause, but we did n
 | counted | 0.12 | 0.16 | 0.12 | 0.07 | 0.03 | 0.08 | 0.03 |
 
 Three logs handed over in round 8. These rounds are no better than release 0.4.0, and far below the model's 0.26 from random rooftops.
+Rounds 9 to 14 counted 0.07, 0.16, 0.30, 0.21, 0.16, 0.23, with factors of 802, 673, 377, 380, 401, 766 bytes. We stopped the run there.
 
 - The tree is 56 to 70 hops deep, where the mean distance from a rooftop is 39. Pushes preserve the winding tree of the first flood. A node could request its push from a neighbour with a much shorter path.
 - The winning log took five rounds to spread. Its flood probably waits for `entry_fraction`, which the local log's entry has used up. An entry of another term could be exempt.

@@ -1,6 +1,6 @@
 # A node with few labels falls below its best score
 
-- State: open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits.
+- State: open: in 3 of 118 small fleets, a node still falls 2 to 9 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits.
 - Rank: 2
 - Promises: P63, P65
 - Scripts: none
@@ -50,6 +50,14 @@ Each removes a rule and changes no constant. The first three columns give the wo
 | All three | passes | 2.8 | passes | not run |
 
 None was kept. The mean final score of the 148 unused nodes moved by at most 0.05, and members that never fade [cost a large fleet 0.4 points](ensemble.md).
+
+## With the mixture
+
+The aim was at most 1 of 200 fresh fault-free fleets. Of 88 from seed 170000, just before e5c0f05b, and 30 from 170100 at dc06f9a1, three fail: 170031 by 2.5 points,
+170065 by 8.7 and 170129 by 2.2. None of the 118 has a revert or a quarantine. In 170065, the current model of a node with 14 labels and one held-out row falls from 49 to 29 F1 points.
+
+The second snapshot is nearly the current model, and lowers the first one's weight from a half to a third. Doubling the first one's prior on nodes with under three held-out rows cut the loss in fleet 34 only from 2.4 to 2.1 points,
+and the mean largest drop of 16 replayed fleets from 0.91 to 0.86. It was not kept.
 
 ## A related report
 

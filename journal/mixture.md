@@ -101,7 +101,9 @@ The loss of 3.9 points on lidar's seed 202 has no known cause.
 
 ## Open
 
-- The counts above are far below the 1,000 fault seeds and 200 fault-free fleets that would support the promise.
+- [3 of 118 fresh fault-free fleets](bug-few-labels-fall-below-best.md) break promise 5, where the aim is 1 of 200.
+- The count of independent targets was measured on lidar's seed 202 alone, which also chose it.
+- `mixture/selection.py` holds both the weights and the rollout's pooling, and should be split.
 - A slot without weight costs nothing in a prediction. Until it leaves after 10 rounds, it is still refitted when samples arrive, since the weights need its residuals.
 - On a node with under about 25 held-out rows, a lost branch that is as good as the winner keeps its weight, and `encoders_in_sync` stays false meanwhile.
 - `local` is still chosen by a test, and is no member of the mixture. That keeps [a small node worse than alone](bug-worse-than-alone.md).

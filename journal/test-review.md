@@ -554,3 +554,5 @@ Not reviewed: added tests other than replacements, the simulator's `publisher.py
 | --- | --- | --- |
 
 Not reviewed: seed 34 of `test_no_node_falls_below_its_best_in_fault_free_fleets` is an expected failure again, as in 0.4.0, but not a strict one. It passed at 474133de.
+
+**Narrower, and not reviewed:** `test_gain_is_near_zero_for_a_node_that_trains_alone` allows `retained` beside `shared`. Its node briefly chooses `local`, and keeps that model, which scores 9 points more on its 45 held-out rows. The limits on the gain are unchanged.

@@ -1,25 +1,40 @@
 # Targets of release 0.5.0
 
-Simulated unless stated, at various commits before the latest. [Those of 0.3.0](targets-0.3.0.md) have the earlier figures.
+Simulated unless stated, at various commits before the latest, and on a busy machine. [Those of 0.3.0](targets-0.3.0.md) have the earlier figures.
+`central` is [stronger now](references.md#central-with-the-meshs-optimizer), which adds 3 to 5 rounds. Only the rows that say so distinguish the two.
 
 | target | measured | verdict |
 | --- | --- | --- |
-| `label-stream` by round 20 | 12, 17, 19, with two changes that are since undone | Open: unmeasured without them ([stream privacy](stream-privacy.md)). |
-| Five times the nodes by round 25 | 87% of the gap at round 30; one seed | Missed ([streams](streams.md)). |
-| Nightfall: 94; 75 | 96 to 98; 86 to 91, in lockstep | Met in lockstep. |
+| `label-stream` by round 20 | 20, 22, 19 against the earlier `central`; three later seeds close 72 to 87% at round 20 | Missed ([stream privacy](stream-privacy.md)). |
+| Five times the nodes by round 25 | 75% of the gap; one seed | Missed ([streams](streams.md)). |
+| A day at a tenth of the rates | 3 nodes: 60% after an hour, and over 100% from the second | Missed. |
+| Nightfall: 94; 75 | 94; 82, then 86; 39, then 61; 13 | Missed ([streams](streams.md)). |
 | 8 of 64 beams within 3 points | 1.2 at most; the camera's top-1 is 5.0 lower | Met on the score ([radio loop](radio-loop.md)). |
 | `beam_set` covers 93 to 97% | 13 of 15 cases; two cover 98 to 99% | Nearly met. |
-| No privacy attack gains 0.1 | Up to 0.16 near 50 samples; 0.14 in 0.4.0 | Missed. |
+| Beam-only lidar nodes gain 10 | 12.7, in lockstep | Met in lockstep ([cross-sensor](cross-sensor.md)). |
+| Real lidar by round 25 | 0.1, 0.2 and 1.4 points short | Missed ([cold start](cold-start.md)). |
+| `district` on real processes: 13, 11, 9 rounds | 16, and 19 against the new `central`; one seed | Missed. Smaller first entries cost up to one round; the rest is unexplained. |
+| No real dataset scores less | The ray-traced city is 0.8 lower, and one lidar seed 2.4 | Missed. |
+| No privacy attack gains 0.1 | At most 0.08, on a part of the benchmark | Open. |
 | `drift-small` closes 90% | 87% | Missed. |
-| `district` takes no more rounds | 13, 12, 12 against 12, 11, 11 | Missed; the cause is not found. |
-| No real dataset scores less | Lidar: 3 to 4 points lower on two of six seeds; cameras: 0.9 on one of three | Missed. |
-| One node or 5% faulty costs under 1 point | 0.16 to 0.86; 0.56 on real processes; one seed each | Met on one seed ([faulty nodes](faulty-nodes.md)). |
-| 120 fault-free fleets without a revert | One false revert; the threshold was raised, and only that fleet rerun | Open. |
-| 1,000 fault seeds; 200 fault-free fleets | 2 of 123 and 3 of 100 failed; 0 of 34 | Open ([mixture](mixture.md)). |
-| Promise 4 in `district` | Disagreement of 0.17 at round 24; 0.30 in a stream of 100 nodes | Missed. |
-| 503s after a blackout: 3 rounds | 99% after 3, all after 4, at 250 nodes | Nearly met ([local faults](local-faults-and-starts.md)). |
-| A manifest reaches 99% in 5 rounds, all in 15 | 0.9 to 2.7; 6.4 to 12.2, without training traffic | Met in that model ([control plane](control-plane.md)). |
+| One node or 5% faulty costs under 1 point | 5%: at most 0.77. Rooftops: up to 1.32. Real processes, overloaded: 1.7 and 2.2 | Missed ([faulty nodes](faulty-nodes.md)). |
+| 1,000 fault seeds | 0 of 200 failed at 9eb7b625. Before that, 2 of about 330, both fixed | Open. |
+| At most 1 of 200 fault-free fleets fails; none reverts | 3 of 118 fail, by 2.2 to 8.7 points; no revert or quarantine | Missed ([mixture](mixture.md)). |
+| On time at 1,000 nodes: 0.8; with 5M 0.45 | 0.81 and 0.88; 0.78 on one seed; no restarts or training | Met in that model ([round](round.md)). |
+| On time at 12,000: 0.5; with 5M 0.4 | 0.16 to 0.30 in one run; not run | Missed: holders are 43 to 70 hops deep. |
+| Rounds to the target at 12,000, and at 1,000 with 5M | Not run | Open: `city-12000-streams` and `city-1000-large-model` are ready. |
+| A partition at 12,000 heals in 12; a 5M district in 45 | 6 at 3,000 nodes; 34 at 1,000, with three of four snapshots | Open ([transfer](streaming-transfer.md)). |
+| Promise 4 in `district` | Disagreement of 0.081 at round 24 | Missed. |
+| 503s after a blackout: 3 rounds | 2.0 on average and at most 3.7, at 249 nodes | Nearly met ([local faults](local-faults-and-starts.md)). |
+| A manifest reaches 99% in 5 rounds, all in 15 | 1.3 to 2.6; 6.4 to 12.2 with the earlier transfer; no training traffic | Met in that model ([control plane](control-plane.md)). |
 | The fleet's status is 10 rounds old, for 1% | 10 to 13 rounds, for 1.1%; 76 to 99% of the nodes | Missed ([summary](fleet-summary.md)). |
-| 45 MB in 4 hours | Not run; 4.6 hours by extrapolation from 1,000 nodes | Open. |
-| The round's redesign at 12,000 nodes; transfer between sensors; all cost targets | Not started | Open. |
-| At most 50,000 lines in `src` | About 60,000 | Open. |
+| 45 MB in 4 hours | 2.6 hours at 100 nodes; 3.0 by extrapolation at 1,000 | Open. |
+| p99 of 2 ms at 1,000 requests/s | 5.4 ms, of which the busy generator may be most | Open ([serving process](serving-process.md)). |
+| 15,000 requests/s, and twice Triton | Saturates at 9,500 to 11,800; Triton's answers failed the check | Missed: 84 µs a request on one core. |
+| p99 of 6 ms for the camera CNN | 4.9 ms; one run | Met once. |
+| A gap of 0.5 s after a kill | 0.06 s over HTTP, and 1 s over gRPC; real processes | Met for HTTP. |
+| 0.5 GB a day when idle; 5 at 10 labels/s | 0.8; 15 | Missed ([storage](storage.md)). |
+| 0.09 CPU s a round; 0.04 when converged | 0.26 in one real `district`; 0.05 to 0.08 | Missed ([unchanged work](unchanged-work.md)). |
+| 1 GiB with the 4.9M CNN | A lone node: PSS 917 MiB, and RSS 1,113 in all | Open. |
+| ResNet-18 on a GPU | Not run | Open ([devices](devices.md)). |
+| At most 50,000 lines in `src` | About 65,000 | Missed. |

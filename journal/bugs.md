@@ -1,10 +1,12 @@
 # Bugs since 0.3.0
 
-Of 352 bugs, 336 are fixed, 4 are closed otherwise, and 12 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 354 bugs, 336 are fixed, 4 are closed otherwise, and 14 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
 | --- | --- | --- |
+| 1 | [A recording at 100 Hz gives wrong beams](bug-fast-recording-loses-beams.md) | open: A real node that starts with 99,900 frames recorded at 100 Hz scores 18 on beams, where one with a tenth of them scores 94. |
+| 1 | [Night frames count as one scene](bug-night-frames-count-as-one-scene.md) | open: After nightfall, a camera's new frames can count as one scene and hardly train: 40 rounds later, nodes with labels scored as little as 61, and one without 12. |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |

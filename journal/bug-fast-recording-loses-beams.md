@@ -7,7 +7,7 @@
 
 ## What is known
 
-A lone node ingests 333 synthetic scenes of 300 consecutive camera frames, and runs for 40 rounds. Five runs at four commits, from 474133de on, scored 17 to 22 on beams.
+A lone node ingests 333 synthetic scenes of 300 consecutive camera frames, and runs for 40 rounds. Five runs, at commits from 474133de on, scored 17 to 22 on beams.
 Blockage is unaffected. When the history was built, the same run scored 93.2.
 
 A `Trainer` by itself scores 91 on the same rows, also through the loader, with no drift correction and no outdated unit. So the cause is in the rest of the node.

@@ -49,7 +49,7 @@ Simulated at several commits with these changes. The cameras' and the lidar's ea
 | fleet, seeds, round | 0.4.0 | now |
 | --- | --- | --- |
 | real cameras, 201 to 203, round 25 | 97.4, 97.8, 97.7 | 97.6, 98.1, 97.4 |
-| real lidar, 201 to 203 | 52.7, 52.5, 52.5 at round 50 | 51.4, 51.7, 52.5 at round 25 |
+| real lidar, 201 to 203 | 52.7, 52.5, 52.5 at round 50 | 51.4, 51.7, 52.5 at round 25; at a later commit, 53.0, 50.7, 51.7 at round 50 |
 | `district`, every second node, 201 to 203, round 10 | 81.9, 82.5, 83.8 | 81.3, 81.7, 83.9 |
 | the same, round 12 | 82.5, 82.7, 84.6 | 82.6, 82.6, 84.8 |
 | ray-traced holdout, 201 and 202, round 10 | 66.4, 70.8 | 65.1, 70.0 |

@@ -162,3 +162,4 @@ The largest node has 4,394 samples at the end, so no buffer or store has reached
 - A node at 100 Hz has no held-out score, as before.
 - The attacks of `benchmarks/reading_privacy` have not been run on weighted draws.
 - Surprises are not durable, so a restart during a shift slows that node's part.
+- The reproduction `score_ignores_shift` failed in one of two runs, and is not diagnosed.

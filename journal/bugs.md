@@ -1,17 +1,17 @@
 # Bugs since 0.3.0
 
-Of 354 bugs, 336 are fixed, 4 are closed otherwise, and 14 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 355 bugs, 337 are fixed, 4 are closed otherwise, and 14 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
 | --- | --- | --- |
-| 1 | [A recording at 100 Hz gives wrong beams](bug-fast-recording-loses-beams.md) | open: A real node that starts with 99,900 frames recorded at 100 Hz scores 18 on beams, where one with a tenth of them scores 94. |
 | 1 | [Night frames count as one scene](bug-night-frames-count-as-one-scene.md) | open: After nightfall, a camera's new frames can count as one scene and hardly train: 40 rounds later, nodes with labels scored as little as 61, and one without 12. |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
-| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
+| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 118 small fleets, a node still falls 2 to 9 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: More than five leaves of a hub that lose a fork together have a larger reconvergence bound than their snapshots require: eight with four sensors take 36 to 44 rounds, where the usual bound is 23. |
 | 3 | [A fork's loser answers with `encoders_in_sync` false long after the heal](bug-fork-loser-reports-no-sync.md) | open: A node that keeps a lost branch in its mixture answers with `encoders_in_sync` false indefinitely, although it follows the log; each encoder's `is_in_sync` shows the heal. |
+| 3 | [A healthy node reports a drop of its live score](bug-false-live-score-drop.md) | open: A node without a known fault can briefly be `scoring badly`, by a `live_score_drop` of 33 to 69 points. |
 | 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | open: If a node's jobs outlast its rounds, as `late_round_fraction` shows, it commits late, and after a kill inside a commit it answers only when its first job ends. |
 | 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | open: A node with too few labels to compare encoders ends a rollout on its neighbours' gain; in 0.4.0 that cost up to 7 points, or 28 with a one-unit encoder, which a `validation_file` prevents. |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
@@ -41,6 +41,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [A null, a repeated parameter or a truncated body widens a deletion](bug-request-widens-deletion.md) | fixed |
 | 1 | [A parameter of size 0 crashes the node at every start](bug-empty-parameter-crashes-node.md) | fixed |
 | 1 | [A reboot ends a rollout without a comparison](bug-restart-adopts-trial-encoder.md) | fixed |
+| 1 | [A recording at 100 Hz gives wrong beams](bug-fast-recording-loses-beams.md) | fixed |
 | 1 | [A repeated ingest brings back deleted samples and removed labels after a late label or a change of tasks](bug-repeated-ingest-undoes-corrections.md) | fixed |
 | 1 | [A request was answered from other clients' rows (K11)](bug-requests-share-rows.md) | fixed |
 | 1 | [A request with some of a node's sensors gets a head that was not fitted for them](bug-sensor-subsets.md) | fixed |

@@ -20,6 +20,12 @@ Indices = NDArray[np.intp]
 MAX_BLOCK_STEP = 0.3
 MAX_BLOCK_PATH_LENGTH = 1.0
 STEP_WINDOW_SIZE = 7  # A step counts as at least the median of these, since independent rows can be near by chance.
+# At a high frame rate, a step is mostly noise. Rows then move less than the distance within the second of these lags,
+# and the distance at the third is at least the ratio times that at the first.
+SLOW_LAGS = (1, 16, 64)
+SLOW_WINDOW_SIZE = 32
+MAX_SLOW_DISTANCE = 0.5
+MIN_TRAVEL_RATIO = 1.5
 # The kernels' widths, over the root mean square distance between two rows, and their exponents.
 KERNEL_SHAPES = ((0.025, 1.5), (0.08, 1.5), (0.08, 3.0), (0.25, 3.0), (0.25, 6.0), (0.8, 12.0))
 OUTLIER_PROBABILITY = 0.05
@@ -145,16 +151,37 @@ def _assign_blocks(spaces: list[FloatArray], outcomes: Indices) -> Indices:
     speeds, jumps = windows.clip(max=1).mean(axis=-1), np.maximum(steps, np.median(windows, axis=-1))
     is_constant = ~windows[0].any(axis=-1)  # As from a stuck receiver. It does not show whether the readings changed.
     speeds[0, is_constant] = jumps[0, is_constant] = np.inf
-    is_start = jumps.min(axis=0) >= MAX_BLOCK_STEP
-    is_start |= np.diff(speeds.min(axis=0).cumsum() // MAX_BLOCK_PATH_LENGTH, prepend=0) > 0
+    slow_speeds = np.min([_compute_slow_speeds(points) for points in spaces], axis=0)
+    is_start = np.minimum(jumps.min(axis=0), slow_speeds) >= MAX_BLOCK_STEP
+    is_start |= np.diff(np.minimum(speeds.min(axis=0), slow_speeds).cumsum() // MAX_BLOCK_PATH_LENGTH, prepend=0) > 0
     return np.append(0, is_start.cumsum())
 
 
-def _compute_steps(points: FloatArray) -> FloatArray:
-    """Return the distances of consecutive rows in two principal components. Noise would lengthen a path in more."""
+def _compute_slow_speeds(points: FloatArray) -> FloatArray:
+    """Return each step's length without its noise where the rows travel slowly, and infinity elsewhere.
+
+    Independent rows from a small area are near each other too, but their distance does not grow with the lag.
+    """
+    if len(points) <= 2 * SLOW_LAGS[-1]:
+        return np.full(len(points) - 1, np.inf, np.float32)
+
+    def compute_median_distances(lag: int) -> FloatArray:
+        padding = lag + SLOW_WINDOW_SIZE - 2
+        padded = np.pad(_compute_steps(points, lag), (padding // 2, padding - padding // 2), mode="reflect")
+        return np.asarray(np.median(sliding_window_view(padded, SLOW_WINDOW_SIZE), axis=-1))
+
+    short, medium, long = map(compute_median_distances, SLOW_LAGS)
+    long = np.pad(long, SLOW_LAGS[-1] // 2, mode="edge")
+    long = np.minimum(long[: len(short)], long[-len(short) :])  # At such an area's edge, it grows in one direction.
+    return np.where((medium < MAX_SLOW_DISTANCE) & (long > MIN_TRAVEL_RATIO * short), medium / SLOW_LAGS[1], np.inf)
+
+
+def _compute_steps(points: FloatArray, lag: int = 1) -> FloatArray:
+    """Return the distances of rows `lag` apart in two principal components. Noise would lengthen a path in more."""
     components = points @ np.linalg.eigh(points.T @ points).eigenvectors[:, -2:]
     shuffled = np.random.default_rng(0).permutation(components)
-    steps, random_steps = (np.linalg.norm(np.diff(item, axis=0), axis=1) for item in (components, shuffled))
+    steps = np.linalg.norm(components[lag:] - components[:-lag], axis=1)
+    random_steps = np.linalg.norm(np.diff(shuffled, axis=0), axis=1)
     return np.asarray(steps / max(np.median(random_steps), random_steps.mean() / 2, 1e-12))
 
 

@@ -24,6 +24,7 @@ Where rows travel slowly, their speed is measured over 16 steps. These are the l
 | Before | 73% | |
 | Rows that are near at a lag of 16 are slow | 0 | Two tests failed: independent rows beside an obstacle are near too. |
 | The distance must also grow with the lag | 0 | One failed: it grows at the edge of such an area. |
-| **It must grow in both directions** | 1.2% | |
+| It must grow in both directions | 1.2% | Two failed, as with the previous rule: a drive that turns back is near its earlier rows. |
+| **A step must also be mostly noise** | 2.1% | |
 
-The remaining 1.2% are still false corrections. The drift benchmarks and the real drives have not been run again with this rule.
+The remaining 2.1% are still false corrections. The drift benchmarks and the real drives have not been run again with this rule.

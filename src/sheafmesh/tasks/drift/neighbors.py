@@ -26,6 +26,7 @@ SLOW_LAGS = (1, 16, 64)
 SLOW_WINDOW_SIZE = 32
 MAX_SLOW_DISTANCE = 0.5
 MIN_TRAVEL_RATIO = 1.5
+MAX_NOISY_RATIO = 4.0  # Of the distances at the second and the first lag. Without noise it is 16.
 # The kernels' widths, over the root mean square distance between two rows, and their exponents.
 KERNEL_SHAPES = ((0.025, 1.5), (0.08, 1.5), (0.08, 3.0), (0.25, 3.0), (0.25, 6.0), (0.8, 12.0))
 OUTLIER_PROBABILITY = 0.05
@@ -173,7 +174,8 @@ def _compute_slow_speeds(points: FloatArray) -> FloatArray:
     short, medium, long = map(compute_median_distances, SLOW_LAGS)
     long = np.pad(long, SLOW_LAGS[-1] // 2, mode="edge")
     long = np.minimum(long[: len(short)], long[-len(short) :])  # At such an area's edge, it grows in one direction.
-    return np.where((medium < MAX_SLOW_DISTANCE) & (long > MIN_TRAVEL_RATIO * short), medium / SLOW_LAGS[1], np.inf)
+    is_noisy = medium < np.minimum(MAX_SLOW_DISTANCE, MAX_NOISY_RATIO * short)
+    return np.where(is_noisy & (long > MIN_TRAVEL_RATIO * short), medium / SLOW_LAGS[1], np.inf)
 
 
 def _compute_steps(points: FloatArray, lag: int = 1) -> FloatArray:

@@ -11,7 +11,7 @@
 #endif
 #define INLINE static inline __attribute__((always_inline))
 
-enum { AXIS_COUNT = 6, LAST = AXIS_COUNT - 1, PANEL_WIDTH = 32, TILE_HEIGHT = 4 };
+enum { AXIS_COUNT = 6, LAST = AXIS_COUNT - 1, PANEL_WIDTH = 32, TILE_HEIGHT = 4, LANE_COUNT = 8 };
 enum { PRODUCT = 1, COPY, ADD, SUBTRACT, MULTIPLY, DIVIDE, MAXIMUM, MINIMUM, COPYSIGN, POWER, ABSOLUTE, EXP, LOG1P };
 
 typedef struct {
@@ -75,6 +75,16 @@ INLINE float compute_exponential(float x) {
     return x < -86.0f ? 0 : x > 89.0f ? INFINITY : 2 * sum * power;
 }
 
+/* Independent partial sums vectorise, and round less than one running sum. */
+INLINE float sum_values(const float *values, int64_t count) {
+    float sums[LANE_COUNT] = {0}, total = 0;
+    for (; count >= LANE_COUNT; count -= LANE_COUNT, values += LANE_COUNT)
+        for (int lane = 0; lane < LANE_COUNT; lane++) sums[lane] += values[lane];
+    for (int lane = 0; lane < LANE_COUNT; lane++) total += sums[lane];
+    for (int64_t index = 0; index < count; index++) total += values[index];
+    return total;
+}
+
 #define LOOP(result_stride, first_stride, second_stride, expression)                 \
     for (int64_t index = 0; index < count; index++) {                                \
         float x = first[index * (first_stride)], y = second[index * (second_stride)]; \
@@ -107,6 +117,10 @@ FOR_EACH_CPU static void map_values(const Instruction *item, float *result, cons
     int64_t count = item->shape[LAST], result_stride = get_stride(&item->result, LAST);
     int64_t first_stride = get_stride(&item->first, LAST), second_stride = get_stride(&item->second, LAST);
     int is_contiguous = result_stride == 1 && first_stride == 1;
+    if (item->opcode == ADD && result_stride == 0 && second_stride == 1) {
+        *result = *first + sum_values(second, count);
+        return;
+    }
     switch (item->opcode) {
         CASE(COPY, x)
         CASE(ADD, x + y)
@@ -119,7 +133,7 @@ FOR_EACH_CPU static void map_values(const Instruction *item, float *result, cons
         CASE(POWER, powf(x, y))
         CASE(ABSOLUTE, fabsf(x))
         CASE(EXP, compute_exponential(x))
-        CASE(LOG1P, log1pf(x))
+        CASE(LOG1P, x == 0 ? x : log1pf(x)) /* The input stage passes 0 for all but outliers. */
     }
 }
 

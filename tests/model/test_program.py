@@ -42,6 +42,9 @@ FUNCTIONS = {
     "group normalisation": lambda x: (
         functional.group_norm(x + 9, 2, MATRIX[0, :4], MATRIX[1, :4]) + functional.group_norm(x, 1)
     ),
+    "group normalisation with channels last": lambda x: functional.group_norm(
+        x.contiguous(memory_format=torch.channels_last), 2, MATRIX[0, :4], MATRIX[1, :4]
+    ),
     "layer normalisation": lambda x: functional.layer_norm(x, (7,), MATRIX[0], MATRIX[1]) + x.std(1, keepdim=True),
     "batch normalisation": lambda x: functional.batch_norm(x, *MATRIX[:4, :4].abs() + 0.5),
     "activations": lambda x: sum(

@@ -76,11 +76,11 @@ def _build_affine(result: Array, weight: Array | None, bias: Array | None, axis_
 
 def _build_standardization(results: Sequence[Array], values: Array, epsilon: float) -> Steps:
     """`results` are the standardised values, and the mean and the inverse deviation of each run of them."""
-    if not all(array.flags.c_contiguous for array in results):
-        raise TypeError("expected contiguous results")
-    groups, means, scales = (array.reshape(results[1].size, -1) for array in results)
+    result, *statistics = results
+    buffer = result if result.flags.c_contiguous else result.copy("C")  # An image may have its channels last in memory.
+    groups, means, scales = (array.reshape(statistics[0].size, -1) for array in (buffer, *statistics))
     return [
-        *build_copy(results[0], values),
+        *build_copy(buffer, values),
         *_build_mean(means, groups, [1], True),
         *build_step(Opcode.SUBTRACT, groups, groups, means),
         *build_step(Opcode.MULTIPLY, squares := np.empty_like(groups), groups),
@@ -88,6 +88,7 @@ def _build_standardization(results: Sequence[Array], values: Array, epsilon: flo
         *build_step(Opcode.ADD, scales, scales, epsilon),
         *build_step(Opcode.POWER, scales, scales, -0.5),
         *build_step(Opcode.MULTIPLY, groups, groups, scales),
+        *([] if buffer is result else build_copy(result, buffer)),
     ]
 
 

@@ -26,7 +26,7 @@ def add_rows(driver, rows):
     return driver.add_new_samples(write)
 
 
-def test_samples_beyond_the_limit_are_refused_whole_until_the_next_round(tmp_path, monkeypatch):
+def test_samples_beyond_the_limit_wait_for_the_next_round_or_are_refused_whole(tmp_path, monkeypatch):
     limit_bytes = SAMPLES.select_rows(slice(15)).count_bytes()
     config = build_config(tmp_path, settings=Settings(storage=StorageSettings(buffer_limit_bytes=limit_bytes)))
     monkeypatch.setattr(driver_module, "MIN_PENDING_SAMPLE_BYTES", 0)
@@ -35,17 +35,19 @@ def test_samples_beyond_the_limit_are_refused_whole_until_the_next_round(tmp_pat
         async with run_driver(config) as driver:
             with monkeypatch.context() as patch:
                 patch.setattr(driver.node, "_get_training_time", lambda: math.inf)
+                patch.setattr(driver_module, "BACKPRESSURE_TIMEOUT_SECONDS", 0)
                 await add_rows(driver, slice(10))
                 await add_rows(driver, slice(10, 20))
                 with pytest.raises(OverloadError, match="buffer_limit_bytes"):
                     await add_rows(driver, slice(20, 30))
+                patch.setattr(driver_module, "BACKPRESSURE_TIMEOUT_SECONDS", 60)
+                addition = asyncio.create_task(add_rows(driver, slice(20, 30)))
+                assert not (await asyncio.wait([addition], timeout=0.3))[0]
                 assert driver.manifest.sample_count == 20
                 assert (
                     await driver.correct_samples(lambda store: store.begin_deletion(SampleSelection(since=1e12))) == 0
                 )
-            while driver.node.count_pending_sample_bytes():
-                await asyncio.sleep(0.01)
-            await add_rows(driver, slice(20, 30))
+            await addition
             assert driver.manifest.sample_count == 30
 
     asyncio.run(run_requests())

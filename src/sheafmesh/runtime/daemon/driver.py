@@ -64,6 +64,7 @@ LEASE_TIMEOUT_ROUNDS = 0.6
 TIMER_RESOLUTION_SECONDS = 0.001
 POLL_INTERVAL_SECONDS = 0.1
 MIN_PENDING_SAMPLE_BYTES = 2**26  # A small buffer should not slow the ingest of an archive.
+BACKPRESSURE_TIMEOUT_SECONDS = 30.0  # Samples beyond the pending limit wait for this long, plus two rounds.
 # A stopping node abandons a round whose training takes longer. The next start repeats it from the last commit.
 STOP_TIMEOUT_SECONDS = 2.0
 
@@ -205,7 +206,8 @@ class NodeDriver:
         return result
 
     async def add_new_samples(self, write: Callable[[Store], tuple[ResultT, SampleBatch | None]]) -> ResultT:
-        """Like `add_samples`, but raise `OverloadError`, with nothing stored, if too many wait for the next round."""
+        """Like `add_samples`, but wait while too many are pending. A timeout raises `OverloadError` before `write`."""
+        deadline = read_node_seconds() + BACKPRESSURE_TIMEOUT_SECONDS + 2 * self.config.fleet.round_seconds
         limit_bytes = max(self.config.settings.storage.buffer_limit_bytes, MIN_PENDING_SAMPLE_BYTES)
 
         def write_samples(store: Store) -> tuple[ResultT, SampleBatch | None]:
@@ -216,7 +218,13 @@ class NodeDriver:
                 )
             return write(store)
 
-        return await self.add_samples(write_samples)
+        while True:
+            try:
+                return await self.add_samples(write_samples)
+            except OverloadError:
+                if read_node_seconds() >= deadline:
+                    raise
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def correct_samples(self, write: Callable[[Store], int]) -> int:
         """Call `write`, which deletes or relabels samples and returns their number, and train on the result."""

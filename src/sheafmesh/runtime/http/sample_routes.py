@@ -102,7 +102,8 @@ class SampleRoutes:
             return batches.summarize_receipt(self._config, batch, receipt), samples
 
         async with self._get_write_slot():
-            counts = await self._driver.run_on_node_loop(self._driver.add_new_samples(store_samples))
+            addition = self._driver.run_on_node_loop(self._driver.add_new_samples(store_samples))
+            counts = await wait_with_keep_alive(request, addition)
         return build_json_response(counts)
 
     async def delete_samples(self, request: web.Request) -> web.Response:

@@ -1,21 +1,24 @@
 """The gRPC form of the inference protocol, through its reference client."""
 
+import socket
 from contextlib import closing
 
 import grpc
 import numpy as np
+import psutil
 import pytest
 import tritonclient.grpc as triton
 from msgspec.structs import replace
 from tritonclient.utils import InferenceServerException
 
-from sheafmesh.config import InputError, load_node_config, validate_node_config
+from sheafmesh.config import InputError, load_node_config, parse_address, validate_node_config
 from sheafmesh.runtime.keys import load_node_token, write_private_file
 from tests.cli.test_upgrades import enroll_addresses
 from tests.runtime.support import NodeProcess, find_free_address, wait_until
 from tests.runtime.test_supervisor import SupervisedNode, has_ended
 from tests.support import CONFIG, poll_until
 
+HTTP2_SETTINGS_FRAME_TYPE = 4
 POSITIONS = np.array([[-0.8, -0.8], [0.8, -0.8], [-0.8, 0.8], [np.nan, 0.8]], np.float32)
 
 
@@ -79,6 +82,21 @@ def test_new_server_takes_typed_contents(node):
         )
 
     assert np.frombuffer(response.raw_output_contents[0], "<f4").argmax() == 1
+
+
+def test_port_accepts_connections_between_two_servers(node):
+    (supervisor := psutil.Process(node.process.pid)).suspend()
+    try:
+        wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+        (server := node.find_child("server")).kill()
+        wait_until(lambda: has_ended(server))
+        connection = socket.create_connection(parse_address(node.config.grpc_address), 60)
+    finally:
+        supervisor.resume()
+
+    with connection:
+        connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
+        assert connection.recv(9)[3] == HTTP2_SETTINGS_FRAME_TYPE
 
 
 def test_token_and_tls_apply(tmp_path):

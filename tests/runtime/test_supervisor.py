@@ -2,8 +2,10 @@
 
 import os
 import pickle
+import signal
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,10 +15,11 @@ import pytest
 from msgspec.structs import replace
 from torch import nn
 
+from sheafmesh.config import EncoderDefinition
 from sheafmesh.runtime.client import NodeRequestError, SampleSelection
 from sheafmesh.runtime.keys import write_private_file
 from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config, wait_until
-from tests.support import AUTHORITY, create_samples
+from tests.support import AUTHORITY, create_samples, poll_until
 
 SCRIPT = """
 import pickle, sys
@@ -36,6 +39,12 @@ class BranchingEncoder(nn.Linear):
         if readings.isinf().any():
             raise ValueError("infinite reading")
         return super().forward(readings)
+
+
+def block_process(input_shape, embedding_size):
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    print("blocked", flush=True)
+    threading.Event().wait()
 
 
 class SupervisedNode(NodeProcess):
@@ -138,6 +147,46 @@ def test_request_that_needs_pytorch_waits_for_the_next_trainer_and_no_child_outl
         assert node.client.predict("beam", INPUTS)[0] >= old_round
         children = psutil.Process(node.process.pid).children()
     wait_until(lambda: all(map(has_ended, children)))
+
+
+def test_request_before_the_first_publication_gets_503_and_can_get_feedback(tmp_path):
+    node = SupervisedNode(tmp_path)
+    node.process = node.create_process()
+    try:
+        (trainer := poll_until(lambda: node.find_child("trainer"), TIMEOUT_SECONDS, (StopIteration,))).suspend()
+        for task in ("sonar", "beam"):
+            with pytest.raises(NodeRequestError, match="the node is starting"):
+                node.client.advise_beams(task, INPUTS, "early")
+        trainer.resume()
+
+        assert node.client.send_feedback("early", {"beam": [0, 1, 2]})["added_count"] == 3
+    finally:
+        node.kill_process()
+
+
+def test_sigterm_ends_a_node_whose_trainer_is_stuck(tmp_path):
+    fleet = build_config(tmp_path).fleet
+    position = replace(fleet.encoders["position"], factory=f"{__name__}:block_process", arguments={})
+    node = SupervisedNode(tmp_path, fleet=replace(fleet, encoders=fleet.encoders | {"position": position}))
+    with node.create_process(stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline() == b"blocked\n"
+            process.terminate()
+            assert process.wait(TIMEOUT_SECONDS) == 0
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("shape", [(18, 32, 3), (3, 18, 32), (18, 32)])
+def test_server_answers_the_first_image_without_a_trainer(tmp_path, shape):
+    fleet = replace(build_config(tmp_path).fleet, encoders={"camera": EncoderDefinition(input_shape=shape)})
+    images = np.random.default_rng(0).integers(256, size=(24, *shape), dtype=np.uint8)
+    with SupervisedNode(tmp_path, fleet=fleet, sensors=("camera",), tasks=("beam",)) as node:
+        node.client.ingest({"id": np.arange(24).astype(str), "camera": images, "beam": np.arange(24) % 4})
+        wait_until(node.is_ready)
+        node.kill_trainer_without_restart()
+
+        assert node.client.predict("beam", {"camera": images[:2]})[1].shape == (2, 4)
 
 
 def test_bad_input_of_the_trainer_ends_the_node_with_status_2(tmp_path):

@@ -1,4 +1,4 @@
-"""The process of `sheafmesh node`. It holds the HTTP port, and keeps a server and a trainer running as its children.
+"""The process of `sheafmesh node`. It holds the ports, and keeps a server and a trainer running as its children.
 
 It has imported all of the server and nothing of PyTorch, so a new server answers within milliseconds, while new
 connections wait in the port's backlog. The kernel kills both children if this process ends.
@@ -33,6 +33,8 @@ logger = logging.getLogger(__name__)
 # A child that exits by itself sooner after its start would probably do so again, and ends the node.
 MIN_HEALTHY_SECONDS = 60.0
 MIN_START_INTERVAL_SECONDS = 0.2
+# Since the stop request. SIGKILL loses nothing that was confirmed, and keeps the exit within 5 s under any load.
+STOP_TIMEOUTS_SECONDS = {"trainer": 3.75, "server": 4.5}
 EXIT_FAILURE, EXIT_BAD_INPUT = 1, 2
 _PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15  # Of prctl(2).
 _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
@@ -69,11 +71,15 @@ class _Child:
         is_early = time.monotonic() < self.start_time + MIN_HEALTHY_SECONDS
         return self.exit_code == EXIT_BAD_INPUT or (is_early and self.exit_code is not None and self.exit_code >= 0)
 
-    def stop_process(self) -> None:
-        if self.process_id is not None:
-            os.kill(self.process_id, signal.SIGTERM)
-            os.kill(self.process_id, signal.SIGCONT)
-            self.poll_exit(0)
+    def stop_process(self, deadline: float) -> None:
+        """Send SIGTERM, and SIGKILL at `deadline`."""
+        if (process_id := self.process_id) is not None:
+            os.kill(process_id, signal.SIGTERM)
+            os.kill(process_id, signal.SIGCONT)
+            while not self.poll_exit():
+                if signal.sigtimedwait([signal.SIGCHLD], max(deadline - time.monotonic(), 0)) is None:
+                    os.kill(process_id, signal.SIGKILL)
+                    self.poll_exit(0)
 
     def _run_function(self, parent_id: int) -> int:
         control_process = ctypes.CDLL(None).prctl
@@ -106,7 +112,7 @@ def supervise_node(config: NodeConfig, config_path: Path | None) -> int:
     server = Server(config)
 
     def run_trainer() -> None:
-        server.listening_socket.close()
+        server.close_ports()
         from sheafmesh.runtime.daemon.process import run_node
 
         # A published change may have replaced the files since the first start.
@@ -128,8 +134,9 @@ def supervise_node(config: NodeConfig, config_path: Path | None) -> int:
                     child.start_process()
             if signal.sigwait(_SIGNALS) in _STOP_SIGNALS:
                 break
+        stop_time = time.monotonic()
         for child in children:
-            child.stop_process()
+            child.stop_process(stop_time + STOP_TIMEOUTS_SECONDS[child.name])
         while signal.sigpending() & _STOP_SIGNALS:  # A repeated one would replace the exit status.
             signal.sigwait(_STOP_SIGNALS)
     return max(0, *(child.exit_code or 0 for child in children))

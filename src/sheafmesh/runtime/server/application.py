@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import AbstractAsyncContextManager, closing, contextmanager, nullcontext
+from contextlib import AbstractAsyncContextManager, ExitStack, closing, contextmanager, nullcontext
 
 import uvloop
 from aiohttp import web
@@ -35,17 +35,22 @@ MANAGEMENT_RESOURCES = ("status", "models", "peers", "revocations", "mesh", "man
 
 
 class Server:
-    """Holds the port and the `channels`, for any number of successive runs. Raises `InputError` if it cannot start."""
+    """Holds the ports and the `channels`, for any number of successive runs. Raises `InputError` if it cannot start."""
 
     def __init__(self, config: NodeConfig) -> None:
         self._config, self._token, self._certificate = config, load_node_token(config), ServerCertificate(config)
         self._serve_grpc = _import_grpc_service(config)
-        self.listening_socket = open_listening_socket(config.http_address)
-        self.channels = Channels()
+        with ExitStack() as ports:
+            self.listening_socket = ports.enter_context(open_listening_socket(config.http_address))
+            self._grpc_socket = None
+            if config.grpc_address is not None:
+                self._grpc_socket = ports.enter_context(open_listening_socket(config.grpc_address, "grpc_address"))
+            self.channels = Channels()
+            self.close_ports = ports.pop_all().close
 
     def close(self) -> None:
-        """Release the port and the channels."""
-        self.listening_socket.close()
+        """Release the ports and the channels."""
+        self.close_ports()
         self.channels.close()
 
     @contextmanager
@@ -75,7 +80,7 @@ class Server:
         application.add_routes(
             [
                 *InferenceRoutes(models, service).list_routes(),
-                web.post("/v1/feedback", FeedbackRoutes(models.feedback, proxy).add_feedback, name="feedback"),
+                web.post("/v1/feedback", FeedbackRoutes(models, proxy).add_feedback, name="feedback"),
                 web.get("/metrics", metrics.get_metrics, name="metrics"),
                 *_list_management_routes(proxy),
             ]
@@ -100,7 +105,9 @@ class Server:
                 endpoint.list_active_descriptors,
             )
             with closing(models), closing(endpoint), closing(listener):
-                grpc_service = self._serve_grpc(self._config, self._certificate, guard, models, service)
+                grpc_service = self._serve_grpc(
+                    self._grpc_socket, self._config, self._certificate, guard, models, service
+                )
                 async with grpc_service, asyncio.TaskGroup() as group:
                     loops = link.run_until_cancelled(), feed_watchdog(self.channels.management), _expire_demand(demand)
                     tasks = list(map(group.create_task, loops))

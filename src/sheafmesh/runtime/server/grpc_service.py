@@ -2,9 +2,11 @@
 
 import asyncio
 import json
+import secrets
+import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -19,12 +21,14 @@ from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
 from sheafmesh.runtime.server.batching import MAX_PENDING_REQUESTS
 from sheafmesh.runtime.server.grpc_messages import MESSAGES
 from sheafmesh.runtime.server.inference_routes import SERVER_METADATA
+from sheafmesh.runtime.server.listener import BACKLOG
 from sheafmesh.runtime.server.models import ModelRepository
 from sheafmesh.runtime.server.predictions import PredictionService, Submission
 from sheafmesh.runtime.tls import ServerCertificate
 
 SERVICE_NAME = "inference.GRPCInferenceService"
 SHUTDOWN_TIMEOUT_SECONDS = 0.5
+RELAY_CHUNK_BYTES = 2**18
 _STATUS_CODES = {
     400: grpc.StatusCode.INVALID_ARGUMENT,
     401: grpc.StatusCode.UNAUTHENTICATED,
@@ -39,30 +43,49 @@ _STATUS_CODES = {
 
 @asynccontextmanager
 async def serve_grpc(
+    listening_socket: socket.socket,
     config: NodeConfig,
     certificate: ServerCertificate,
     guard: RequestGuard,
     models: ModelRepository,
     service: PredictionService,
 ) -> AsyncIterator[None]:
-    """Serve at `config.grpc_address` for the duration of the context, or raise `InputError`."""
+    """Serve the connections of `listening_socket` for the duration of the context.
+
+    grpcio cannot adopt a socket, and a port of its own would refuse connections between two server processes. So it
+    listens on an abstract Unix socket, to which each connection is relayed with its TLS intact.
+    """
+    socket_name = f"sheafmesh-grpc-{secrets.token_hex(16)}"
+
+    async def relay_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(OSError, asyncio.CancelledError):
+            (connection := socket.socket(socket.AF_UNIX)).setblocking(False)
+            connection.connect(f"\0{socket_name}")  # uvloop cannot connect to an abstract name.
+            grpc_reader, grpc_writer = await asyncio.open_unix_connection(sock=connection)
+            await asyncio.gather(_copy_stream(reader, grpc_writer), _copy_stream(grpc_reader, writer))
+
     server = grpc.aio.server(
         handlers=[grpc.method_handlers_generic_handler(SERVICE_NAME, _Methods(guard, models, service).list_handlers())],
-        options=[("grpc.so_reuseport", 0), ("grpc.max_receive_message_length", MAX_BODY_BYTES)],
+        options=[("grpc.max_receive_message_length", MAX_BODY_BYTES)],
         maximum_concurrent_rpcs=MAX_PENDING_REQUESTS,
     )
-    try:
-        if config.tls:
-            server.add_secure_port(config.grpc_address, _create_credentials(config, certificate))
-        else:
-            server.add_insecure_port(config.grpc_address)
-    except RuntimeError as error:
-        raise InputError(f"grpc_address = {config.grpc_address!r}: cannot bind to it") from error
+    if config.tls:
+        server.add_secure_port(f"unix-abstract:{socket_name}", _create_credentials(config, certificate))
+    else:
+        server.add_insecure_port(f"unix-abstract:{socket_name}")
     await server.start()
     try:
-        yield
+        with closing(await asyncio.start_server(relay_connection, sock=listening_socket, backlog=BACKLOG)):
+            yield
     finally:
         await server.stop(SHUTDOWN_TIMEOUT_SECONDS)
+
+
+async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    with closing(writer), suppress(OSError):
+        while (data := await reader.read(RELAY_CHUNK_BYTES)) and not writer.is_closing():
+            writer.write(data)
+            await writer.drain()
 
 
 def _create_credentials(config: NodeConfig, certificate: ServerCertificate) -> Any:

@@ -36,14 +36,14 @@ class ConnectionLimits:
     idle_timeout_seconds: float = 75.0
 
 
-def open_listening_socket(http_address: str) -> socket.socket:
+def open_listening_socket(address: str, field_name: str = "http_address") -> socket.socket:
     """Return a non-blocking socket, or raise `InputError`."""
-    host, port = parse_address(http_address)
+    host, port = parse_address(address)
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
         listening_socket = socket.create_server((host, port), family=family, backlog=BACKLOG)
     except (OSError, TypeError) as error:
-        raise InputError(f"http_address = {http_address!r}: {error}") from error
+        raise InputError(f"{field_name} = {address!r}: {error}") from error
     listening_socket.setblocking(False)
     return listening_socket
 

@@ -61,9 +61,8 @@ class PredictionService:
 
     def _start_prediction(self, submission: Submission) -> None:
         self._batcher.check_capacity()
-        if self._models.schema is None and submission.body.find(b'"id"', 0, tensors.MAX_JSON_BYTES) >= 0:
-            self._schedule_retry(submission, None)  # Feedback needs its readings, and only the trainer has the schema.
-            return
+        if self._models.schema is None:
+            self._models.defer_logging(submission.task, submission.body, submission.json_length)
         schema, now = self._models.get_schema(task := submission.task), read_node_seconds()
         request = schema.decoder.decode_request(task, submission.body, submission.json_length)
         # A request that finds no model is logged too, so that a new node can learn from feedback alone.
@@ -129,7 +128,7 @@ class PredictionService:
             references = {name: item for name, item in self._models.get_references().items() if name in sensors}
         return partial(advice.compute_advice, schema.config, options, threshold, references, request.inputs)
 
-    def _schedule_retry(self, submission: Submission, model: LoadedModel | None) -> None:
+    def _schedule_retry(self, submission: Submission, model: LoadedModel) -> None:
         """A request that needs PyTorch waits for a trainer that has the served model."""
         self._models.load_publication()
         now, size_bytes = read_node_seconds(), len(submission.body)

@@ -1,9 +1,17 @@
 # Night frames count as one scene
 
-- State: open: After nightfall, a camera's new frames can count as one scene and hardly train: 40 rounds later, nodes with labels scored as little as 61, and one without 12.
+- State: fixed
 - Rank: 1
 - Scripts: `python -m benchmarks.input_shift CAMERA --simulate --seed 303`
-- Tests: none
+- Tests: `tests/data/test_clusters.py::test_low_contrast_frames_of_a_moving_car_count_as_distinct_and_train`
+
+## Resolution
+
+The labels are also tested against [pooled readings](scene-count.md#low-contrast-frames). Seed 303 scores 97.0 and 79.0.
+
+## How it showed
+
+40 rounds after nightfall, nodes with labels scored as little as 61, and one without 12.
 
 ## Cause
 

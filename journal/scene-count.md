@@ -77,3 +77,40 @@ labels, and gave a cluster of under 40 rows a radius that took in 245.
 The test now takes ranks, and is repeated on each scene's final members. Those nodes count about 850 and 750. Seed 201 rose from 64.4 to 66.2 at round 20, and
 seed 202 from 69.6 to 69.8. A removed scene's rows can fall into another, so the test repeats until no scene is removed; that gained seed 204 another 1.2.
 The tests of static scenes pass unchanged; the table above was not measured again.
+
+## Low-contrast frames
+
+[Night frames counted as one scene](bug-night-frames-count-as-one-scene.md). A sketch keeps 128 of a frame's 10,800 dimensions, and so 1% of a vehicle's energy.
+Sums of adjacent values keep most of it. So each scene whose labels vary is tested again, on up to 512 such cells (`data/dependence.py`).
+
+Median z-scores over six nodes of DeepSense 6G scenario 5, at a quarter of the contrast with a noise of 4 levels. The threshold is 4.
+
+| test | consecutive frames: 16 | 32 | 120 | random frames: 32 | 120 |
+| --- | --- | --- | --- | --- | --- |
+| ranks of the sketches, as before | 1.9 | 2.0 | 3.0 | 2.2 | 3.5 |
+| ranks of all pixels | 3.4 | 5.5 | 16.6 | 3.1 | 13.7 |
+| ranks of the cells | 4.3 | 7.0 | 14.6 | 2.5 | 11.0 |
+| the same, with both sides partly whitened | 4.5 | 8.6 | 14.0 | 2.5 | 10.7 |
+| **the cells without ranks, partly whitened** | 5.6 | 11.3 | 24.4 | 5.7 | 21.8 |
+
+The last two rows use the variance under permutation. The product estimates it from the summed terms, which a few outliers cannot exploit.
+
+Percentage of the shifted frames that are in no scene, before / now, with other noise:
+
+| shift | consecutive frames: 16 | 32 | 120 | random frames: 32 | 64 | 120 |
+| --- | --- | --- | --- | --- | --- | --- |
+| night | 0 / 100 | 0 / 100 | 17 / 100 | 0 / 83 | 0 / 100 | 33 / 100 |
+| fog | 17 / 83 | 33 / 100 | 100 / 100 | 0 / 83 | 33 / 100 | 84 / 100 |
+| gamma 2.5 | 83 / 100 | 100 / 100 | 100 / 100 | 33 / 50 | 84 / 98 | 84 / 100 |
+| inverted grey at half the contrast | 0 / 100 | 17 / 100 | 100 / 100 | 0 / 33 | 17 / 98 | 50 / 100 |
+| **a tenth of the contrast, noise 6** | 0 / 0 | 0 / 33 | 0 / 67 | 0 / 0 | 0 / 0 | 0 / 50 |
+
+No count changes in 29 kinds of static scenes on seeds 211 to 213, with equal or random labels.
+
+Rejected without a run:
+
+- **A cluster whose labels vary is no scene.** A frozen or idle camera has such labels, and its mean is a reading.
+- **Consecutive labels are correlated.** So is fading at a parked vehicle, and independent night frames would stay one scene.
+- **Limit only the cluster's mean.** It can be projected out of a linear first layer's update, but not out of a CNN's later layers.
+
+Requests have no labels, so `model/reservoir.py` still leaves night frames out of a generation that also has frames of the day.

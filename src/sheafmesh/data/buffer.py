@@ -131,8 +131,8 @@ class SampleBuffer:
         index = self._indexes[sensor]
         rows = np.flatnonzero(index.find_present_rows() & ~index.is_outdated)
         if index.uncounted_row_count > RECOUNT_FRACTION * len(rows):
-            sketches = index.sketches.values[rows]
-            index.clusters = find_scene_clusters(sketches, self._label_sketches.values[rows])
+            sketches, source = index.sketches.values[rows], (self._columns[sensor].values, rows)
+            index.clusters = find_scene_clusters(sketches, self._label_sketches.values[rows], source)
             count = estimate_scene_count(sketches, index.clusters)
             index.distinct_count, index.uncounted_row_count = min(count, len(np.unique(self._scenes[rows]))), 0
         return index.distinct_count

@@ -6,9 +6,9 @@ distances. Independent samples of a class that differ only by white noise cannot
 repeats. journal/scene-count.md has the measurements.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,11 +16,13 @@ from scipy.cluster.hierarchy import fcluster, linkage
 from scipy.sparse import csr_array
 from scipy.spatial.distance import squareform
 
+from sheafmesh.data.dependence import Matrix, score_rank_dependence, score_whitened_dependence
 from sheafmesh.data.duplicates import compute_squared_distances
-from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE
+from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE, pool_readings
+from sheafmesh.storage.types import Readings
 
 Indices = NDArray[np.intp]
-Matrix = NDArray[np.floating[Any]]
+CellLoader = Callable[[Indices], Matrix]
 
 
 @dataclass(frozen=True)
@@ -46,6 +48,7 @@ class ClusterParameters:
     near_duplicate_radius: float = 0.03
     refinement_count: int = 2
     max_clustered_row_count: int = 2048
+    max_pooled_row_count: int = 512
     max_part_count: int = 512  # More scenes than this have no privacy limit.
     max_probe_count: int = 256
 
@@ -73,8 +76,13 @@ class SceneClusters(NamedTuple):
         return np.where(np.isfinite(distances).any(axis=1), distances.argmin(axis=1), -1)
 
 
-def find_scene_clusters(sketches: Matrix, labels: Matrix) -> SceneClusters:
-    """Return the scenes among finite `sketches`, in which noise that is white in the readings is white."""
+def find_scene_clusters(
+    sketches: Matrix, labels: Matrix, source: tuple[Readings, Indices] | None = None
+) -> SceneClusters:
+    """Return the scenes among finite `sketches`, in which noise that is white in the readings is white.
+
+    `source` has the readings, and the index of each sketch in them. Without it, low-contrast readings can be one scene.
+    """
     rows = _draw_rows(len(sketches), PARAMETERS.max_clustered_row_count)
     sketches, labels, groups = sketches[rows], labels[rows], np.arange(len(rows))
     if len(rows) < 4:
@@ -84,17 +92,21 @@ def find_scene_clusters(sketches: Matrix, labels: Matrix) -> SceneClusters:
     while (free_count := np.count_nonzero(is_free)) > 1:
         clusters = {members.tobytes(): members for members in _iterate_isolated_clusters(points, groups, is_free)}
         for members in sorted(clusters.values(), key=len):
-            if not _is_concentric(points, members) and not _are_labels_explained(points[members], labels[members]):
+            if not _is_concentric(points, members) and not _are_labels_explained(points, labels, members):
                 groups[members], is_free[members] = groups.max() + 1, False
         if np.count_nonzero(is_free) > (1 - PARAMETERS.straggler_fraction) * free_count:
             break
     if is_free.all():
         return SceneClusters()
     scenes = _enclose_groups(sketches[~is_free], _renumber_groups(groups[~is_free]))
+    load_cells = None if source is None else lambda members: pool_readings(source[0], source[1][rows[members]])
     # Under heavy-tailed noise, a radius takes in many rows that its cluster lacked, also those of a removed scene.
     while len(scenes.means):
         masks = scenes.assign_rows(sketches) == np.arange(len(scenes.means))[:, None]
-        is_static = [not (mask.any() and _are_labels_explained(points[mask], labels[mask])) for mask in masks]
+        is_static = [
+            not (mask.any() and _are_labels_explained(points, labels, np.flatnonzero(mask), load_cells))
+            for mask in masks
+        ]
         if all(is_static):
             break
         scenes = SceneClusters(scenes.means[is_static], scenes.max_distances[is_static])
@@ -183,19 +195,17 @@ def _is_concentric(points: Matrix, members: Indices) -> bool:
     return bool(np.square(sides[0].mean(axis=0) - sides[1].mean(axis=0)).sum() < margin * chance_distance)
 
 
-def _are_labels_explained(points: Matrix, labels: Matrix) -> bool:
-    """Test for dependence by the Hilbert-Schmidt criterion with linear kernels, without its diagonal terms.
-
-    It takes the ranks of `points`, since spikes such as a lidar's lost returns would hide a small object.
-    """
-    columns = zip(np.sort(points.T), points.T, strict=True)
-    points = np.transpose(
-        [order.searchsorted(values) + order.searchsorted(values, "right") for order, values in columns]
-    )
-    labels = labels - labels[0]  # Equal rows are then exactly 0.
-    points, labels = points - points.mean(axis=0), labels - labels.mean(axis=0)
-    products = np.triu((points @ points.T) * (labels @ labels.T), 1)
-    return bool(products.sum() > PARAMETERS.min_dependence_score * np.linalg.norm(products))
+def _are_labels_explained(
+    points: Matrix, labels: Matrix, members: Indices, load_cells: CellLoader | None = None
+) -> bool:
+    """Test the sketches of `members`, and then their cells, in which a small object is far above the noise."""
+    if not np.ptp(labels[members], axis=0).any():
+        return False
+    score = score_rank_dependence(points[members], labels[members])
+    if load_cells and score <= PARAMETERS.min_dependence_score:
+        members = members[: PARAMETERS.max_pooled_row_count]
+        score = score_whitened_dependence(load_cells(members), labels[members])
+    return score > PARAMETERS.min_dependence_score
 
 
 def _project_on_sphere(points: Matrix) -> Matrix:

@@ -23,10 +23,13 @@ class SceneCounter:
         labels = np.concatenate([values[indices] for values in rows.samples.labels.values()], axis=1)
         if (key := hashlib.blake2b(rows.keys[indices].tobytes() + labels.tobytes()).digest()) not in self._counts:
             fraction = 1.0
-            for sketches in (values[indices] for values in rows.sketches):
-                if row_count := int((is_present := ~np.isnan(sketches[:, 0])).sum()):
-                    clusters = find_scene_clusters(sketches[is_present], compute_sketches(labels[is_present]))
-                    fraction = min(fraction, estimate_scene_count(sketches[is_present], clusters) / row_count)
+            for readings, sketches in zip(rows.samples.inputs.values(), rows.sketches, strict=True):
+                is_present = ~np.isnan(sketches[indices, 0])
+                if len(present := indices[is_present]):
+                    clusters = find_scene_clusters(
+                        sketches[present], compute_sketches(labels[is_present]), (readings, present)
+                    )
+                    fraction = min(fraction, estimate_scene_count(sketches[present], clusters) / len(present))
             if len(self._counts) >= _MAX_CACHED_COUNTS:
                 self._counts.clear()
             self._counts[key] = fraction * len(indices)

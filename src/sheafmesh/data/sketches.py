@@ -13,6 +13,7 @@ from sheafmesh.storage.types import Readings
 
 DIGEST_SKETCH_SIZE = 32
 SIMILARITY_SKETCH_SIZE = 128
+MAX_CELL_COUNT = 512
 
 
 def compute_sketches(readings: Readings, size: int = DIGEST_SKETCH_SIZE) -> NDArray[np.float64]:
@@ -45,6 +46,26 @@ def compute_similarity_sketches(readings: Readings) -> NDArray[np.float64]:
     value_count = math.prod(readings.shape[1:])
     gains = np.bincount(np.arange(value_count) % SIMILARITY_SKETCH_SIZE, np.square(_draw_weights(value_count))) ** 0.5
     return np.asarray(compute_sketches(readings, len(gains)) / gains)
+
+
+def pool_readings(readings: Readings, rows: NDArray[np.intp]) -> NDArray[np.float64]:
+    """Return up to `MAX_CELL_COUNT` sums of adjacent values for each of `rows`. Ragged readings give their sketches.
+
+    A cell keeps most of a small object's energy. A sketch keeps the same fraction of it as of the noise.
+    """
+    if is_ragged(readings):
+        return compute_similarity_sketches(readings[rows])
+    shape = list(readings.shape[1:])
+    while math.prod(shape) > MAX_CELL_COUNT:
+        shape[shape.index(max(shape))] = (max(shape) + 1) // 2
+    starts = [np.arange(count) * size // count for count, size in zip(shape, readings.shape[1:], strict=True)]
+    cells = np.empty((len(rows), math.prod(shape)))
+    for index, row in enumerate(rows):
+        values = np.where(np.isfinite(readings[row]), readings[row], np.float64(0))
+        for axis, axis_starts in enumerate(starts):
+            values = np.add.reduceat(values, axis_starts, axis)
+        cells[index] = values.ravel()
+    return cells
 
 
 def compute_row_digests(arrays: Iterable[Readings]) -> NDArray[np.uint64]:

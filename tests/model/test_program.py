@@ -101,6 +101,15 @@ def test_function_that_depends_on_the_values_is_refused(function):
         record_program(function, 1, [MATRIX], WeightStore([MATRIX]))
 
 
+def test_log1p_is_accurate_over_the_whole_range_of_float32():
+    program = record_program(torch.log1p, 1, [], WeightStore([]))
+    values = np.random.default_rng(0).integers(2**32, size=(500, *ROW_SHAPE), dtype=np.uint32).view(np.float32)
+    values.flat[:6] = 0, -1, -1 + 2**-24, np.inf, -np.inf, np.finfo(np.float32).max
+
+    expected = torch.tensor(values).double().log1p().numpy()
+    np.testing.assert_allclose(run_recording(program, {"x": values}), expected, rtol=5e-7)
+
+
 def test_programs_follow_the_weights_in_their_store_and_not_the_module():
     module = nn.Sequential(nn.Conv2d(4, 2, 1), nn.Linear(7, 40), nn.LayerNorm(40)).requires_grad_(False)
     tensors, values = list(module.parameters()), draw_tensor(3, *ROW_SHAPE)

@@ -75,6 +75,23 @@ INLINE float compute_exponential(float x) {
     return x < -86.0f ? 0 : x > 89.0f ? INFINITY : 2 * sum * power;
 }
 
+/* Unlike log1pf, it vectorises: 1 + x = 2^n m with m near 1, and ln(m) = 2 atanh((m - 1) / (m + 1)). */
+INLINE float compute_log1p(float x) {
+    const int32_t min_mantissa_bits = 0x3f3504f3; /* sqrt(1 / 2) */
+    float value = 1 + x, mantissa, sum = 0;
+    int32_t bits;
+    memcpy(&bits, &value, sizeof bits);
+    bits = (bits & INT32_MAX) - min_mantissa_bits;
+    float n = bits >> 23;
+    bits = (bits & 0x7fffff) + min_mantissa_bits;
+    memcpy(&mantissa, &bits, sizeof mantissa);
+    float ratio = (mantissa - 1) / (mantissa + 1), rounding_error = (x - (value - 1)) / value;
+#pragma GCC unroll 5
+    for (int order = 9; order > 0; order -= 2) sum = 2.0f / order + sum * ratio * ratio;
+    float result = n * (float)M_LN2 + (sum * ratio + rounding_error);
+    return value == INFINITY ? value : value > 0 ? result : value == 0 ? -INFINITY : NAN;
+}
+
 /* Independent partial sums vectorise, and round less than one running sum. */
 INLINE float sum_values(const float *values, int64_t count) {
     float sums[LANE_COUNT] = {0}, total = 0;
@@ -85,24 +102,31 @@ INLINE float sum_values(const float *values, int64_t count) {
     return total;
 }
 
-#define LOOP(result_stride, first_stride, second_stride, expression)                 \
-    for (int64_t index = 0; index < count; index++) {                                \
-        float x = first[index * (first_stride)], y = second[index * (second_stride)]; \
-        result[index * (result_stride)] = (expression);                              \
-        (void)y;                                                                     \
+#define FOR_EACH_ROW                                                                      \
+    for (int64_t row = 0; row < row_count; row++, result += result_row_stride, first += first_row_stride, \
+                 second += second_row_stride)
+
+/* An operand is either the result itself or does not overlap it, so the iterations are independent. */
+#define LOOP(result_stride, first_stride, second_stride, expression)                      \
+    FOR_EACH_ROW _Pragma("GCC ivdep") for (int64_t index = 0; index < count; index++) {   \
+        float x = first[index * (first_stride)], y = second[index * (second_stride)];     \
+        result[index * (result_stride)] = (expression);                                   \
+        (void)y;                                                                          \
     }
 
 /* The compiler vectorises the loops with constant strides. A result stride of 0 reduces `second` into `first`. */
 #define CASE(opcode, expression)                                         \
     case opcode:                                                         \
         if (result_stride == 0) {                                        \
-            float x = *first;                                            \
-            for (int64_t index = 0; index < count; index++) {            \
-                float y = second[index * second_stride];                 \
-                x = (expression);                                        \
-                (void)y;                                                 \
+            FOR_EACH_ROW {                                               \
+                float x = *first;                                        \
+                for (int64_t index = 0; index < count; index++) {        \
+                    float y = second[index * second_stride];             \
+                    x = (expression);                                    \
+                    (void)y;                                             \
+                }                                                        \
+                *result = x;                                             \
             }                                                            \
-            *result = x;                                                 \
         } else if (is_contiguous && second_stride == 1) {                \
             LOOP(1, 1, 1, expression)                                    \
         } else if (is_contiguous && second_stride == 0) {                \
@@ -112,13 +136,15 @@ INLINE float sum_values(const float *values, int64_t count) {
         }                                                                \
         break;
 
-/* Applies an elementwise operation along the last axis. As in NumPy, MAXIMUM and MINIMUM propagate NaN. */
+/* Applies an elementwise operation along the last two axes. As in NumPy, MAXIMUM and MINIMUM propagate NaN. */
 FOR_EACH_CPU static void map_values(const Instruction *item, float *result, const float *first, const float *second) {
+    int64_t row_count = item->shape[LAST - 1], result_row_stride = get_stride(&item->result, LAST - 1);
+    int64_t first_row_stride = get_stride(&item->first, LAST - 1), second_row_stride = get_stride(&item->second, LAST - 1);
     int64_t count = item->shape[LAST], result_stride = get_stride(&item->result, LAST);
     int64_t first_stride = get_stride(&item->first, LAST), second_stride = get_stride(&item->second, LAST);
     int is_contiguous = result_stride == 1 && first_stride == 1;
     if (item->opcode == ADD && result_stride == 0 && second_stride == 1) {
-        *result = *first + sum_values(second, count);
+        FOR_EACH_ROW *result = *first + sum_values(second, count);
         return;
     }
     switch (item->opcode) {
@@ -133,12 +159,12 @@ FOR_EACH_CPU static void map_values(const Instruction *item, float *result, cons
         CASE(POWER, powf(x, y))
         CASE(ABSOLUTE, fabsf(x))
         CASE(EXP, compute_exponential(x))
-        CASE(LOG1P, x == 0 ? x : log1pf(x)) /* The input stage passes 0 for all but outliers. */
+        CASE(LOG1P, compute_log1p(x))
     }
 }
 
 static void run_axis(const Instruction *item, int axis, float *result, const float *first, const float *second) {
-    int inner_axis = item->opcode == PRODUCT ? LAST - 2 : LAST;
+    int inner_axis = item->opcode == PRODUCT ? LAST - 2 : LAST - 1;
     while (axis < inner_axis && item->shape[axis] == 1) axis++;
     if (axis == inner_axis) {
         (item->opcode == PRODUCT ? multiply_matrices : map_values)(item, result, first, second);

@@ -5,7 +5,7 @@ from contextlib import asynccontextmanager, closing
 
 import uvloop
 
-from sheafmesh.runtime.server.listener import ConnectionLimits, HttpListener, open_listening_socket
+from sheafmesh.runtime.server.listener import ConnectionLimits, HttpListener, bind_socket
 from tests.runtime.support import TIMEOUT_SECONDS, find_free_address
 
 
@@ -21,7 +21,7 @@ class LineEcho(asyncio.Protocol):
 @asynccontextmanager
 async def serve_echo(limits):
     """Yield a function that opens a connection."""
-    listening_socket = open_listening_socket(find_free_address())
+    listening_socket = bind_socket(find_free_address())
     with closing(HttpListener(listening_socket, LineEcho, lambda: None, limits)):
         async with asyncio.timeout(TIMEOUT_SECONDS):
             yield lambda: asyncio.open_connection(*listening_socket.getsockname())

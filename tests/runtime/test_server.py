@@ -17,6 +17,7 @@ from tests.support import CONFIG
 async def run_server():
     """Yield a function that opens a connection."""
     server, stop_request = application.Server(replace(CONFIG, http_address=find_free_address())), asyncio.Event()
+    server.listening_socket.listen()
     task = asyncio.create_task(server.run_until_stopped(stop_request.wait))
     try:
         async with asyncio.timeout(TIMEOUT_SECONDS):

@@ -19,7 +19,7 @@ from sheafmesh.config import EncoderDefinition
 from sheafmesh.runtime.client import NodeRequestError, SampleSelection
 from sheafmesh.runtime.keys import write_private_file
 from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config, wait_until
-from tests.support import AUTHORITY, create_samples, poll_until
+from tests.support import AUTHORITY, create_samples
 
 SCRIPT = """
 import pickle, sys
@@ -149,28 +149,15 @@ def test_request_that_needs_pytorch_waits_for_the_next_trainer_and_no_child_outl
     wait_until(lambda: all(map(has_ended, children)))
 
 
-def test_request_before_the_first_publication_gets_503_and_can_get_feedback(tmp_path):
-    node = SupervisedNode(tmp_path)
-    node.process = node.create_process()
-    try:
-        (trainer := poll_until(lambda: node.find_child("trainer"), TIMEOUT_SECONDS, (StopIteration,))).suspend()
-        for task in ("sonar", "beam"):
-            with pytest.raises(NodeRequestError, match="the node is starting"):
-                node.client.advise_beams(task, INPUTS, "early")
-        trainer.resume()
-
-        assert node.client.send_feedback("early", {"beam": [0, 1, 2]})["added_count"] == 3
-    finally:
-        node.kill_process()
-
-
-def test_sigterm_ends_a_node_whose_trainer_is_stuck(tmp_path):
+def test_node_whose_first_trainer_is_stuck_refuses_connections_and_ends_on_sigterm(tmp_path):
     fleet = build_config(tmp_path).fleet
     position = replace(fleet.encoders["position"], factory=f"{__name__}:block_process", arguments={})
     node = SupervisedNode(tmp_path, fleet=replace(fleet, encoders=fleet.encoders | {"position": position}))
     with node.create_process(stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout.readline() == b"blocked\n"
+            with pytest.raises(ConnectionRefusedError):
+                node.send_request("GET", "/v2/health/live")
             process.terminate()
             assert process.wait(TIMEOUT_SECONDS) == 0
         finally:

@@ -9,6 +9,7 @@ import ctypes
 import gc
 import logging
 import os
+import select
 import signal
 import sys
 import time
@@ -119,8 +120,13 @@ def supervise_node(config: NodeConfig, config_path: Path | None) -> int:
         current_config = config if trainer.exit_code is None or config_path is None else load_node_config(config_path)
         run_node(current_config, config_path=config_path, channels=server.channels)
 
+    def run_server() -> None:
+        # The ports stay closed until the first trainer has accepted the configuration and the store.
+        select.select([server.channels.mailbox.receiver], [], [])
+        uvloop.run(server.run_until_stopped(_wait_for_termination))
+
     trainer = _Child("trainer", run_trainer)
-    children = [trainer, _Child("server", lambda: uvloop.run(server.run_until_stopped(_wait_for_termination)))]
+    children = [trainer, _Child("server", run_server)]
     configure_allocator()
     with ExitStack() as cleanup:
         cleanup.callback(server.close)

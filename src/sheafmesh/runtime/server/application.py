@@ -19,7 +19,7 @@ from sheafmesh.runtime.server.demand import EXPIRY_INTERVAL_SECONDS, DemandTrack
 from sheafmesh.runtime.server.feedback import FeedbackRoutes
 from sheafmesh.runtime.server.inference_routes import InferenceRoutes
 from sheafmesh.runtime.server.link import TrainerLink
-from sheafmesh.runtime.server.listener import ConnectionLimits, HttpListener, open_listening_socket
+from sheafmesh.runtime.server.listener import ConnectionLimits, HttpListener, bind_socket
 from sheafmesh.runtime.server.metrics import ServerMetrics
 from sheafmesh.runtime.server.models import ModelRepository
 from sheafmesh.runtime.server.predictions import PredictionService
@@ -41,10 +41,10 @@ class Server:
         self._config, self._token, self._certificate = config, load_node_token(config), ServerCertificate(config)
         self._serve_grpc = _import_grpc_service(config)
         with ExitStack() as ports:
-            self.listening_socket = ports.enter_context(open_listening_socket(config.http_address))
+            self.listening_socket = ports.enter_context(bind_socket(config.http_address))
             self._grpc_socket = None
             if config.grpc_address is not None:
-                self._grpc_socket = ports.enter_context(open_listening_socket(config.grpc_address, "grpc_address"))
+                self._grpc_socket = ports.enter_context(bind_socket(config.grpc_address, "grpc_address"))
             self.channels = Channels()
             self.close_ports = ports.pop_all().close
 
@@ -57,6 +57,7 @@ class Server:
     def run_on_thread(self, on_failure: Callable[[], object] = lambda: None) -> Iterator[None]:
         """Serve for the duration of the context, whose exit raises the error of a server that has failed."""
         stop_request = Future[None]()
+        self.listening_socket.listen()
         with ThreadPoolExecutor(1, "server") as thread:
             result = thread.submit(uvloop.run, self.run_until_stopped(lambda: asyncio.wrap_future(stop_request)))
             result.add_done_callback(lambda _: stop_request.done() or on_failure())
@@ -80,7 +81,7 @@ class Server:
         application.add_routes(
             [
                 *InferenceRoutes(models, service).list_routes(),
-                web.post("/v1/feedback", FeedbackRoutes(models, proxy).add_feedback, name="feedback"),
+                web.post("/v1/feedback", FeedbackRoutes(models.feedback, proxy).add_feedback, name="feedback"),
                 web.get("/metrics", metrics.get_metrics, name="metrics"),
                 *_list_management_routes(proxy),
             ]

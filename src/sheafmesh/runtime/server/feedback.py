@@ -1,6 +1,5 @@
 """`POST /v1/feedback`, which labels the readings of a recent prediction request."""
 
-import asyncio
 import json
 from collections.abc import Mapping
 from typing import Annotated, Any
@@ -16,10 +15,9 @@ from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.middleware import build_json_response
 from sheafmesh.runtime.http.tensors import check_json_size, parse_json
-from sheafmesh.runtime.server.link import TRAINER_TIMEOUT_SECONDS
-from sheafmesh.runtime.server.models import ModelRepository
 from sheafmesh.runtime.server.proxy import ManagementProxy
 from sheafmesh.serving import request_log
+from sheafmesh.serving.feedback_state import FeedbackState
 from sheafmesh.serving.request_log import LoggedRequest
 
 
@@ -34,16 +32,12 @@ class _Feedback(Section, frozen=True, kw_only=True):
 class FeedbackRoutes:
     """The labelled rows become samples, in one transaction, and then calibrate the beam sets."""
 
-    def __init__(self, models: ModelRepository, proxy: ManagementProxy) -> None:
-        self._state, self._has_schema, self._proxy = models.feedback, models.has_schema, proxy
+    def __init__(self, state: FeedbackState, proxy: ManagementProxy) -> None:
+        self._state, self._proxy = state, proxy
 
     async def add_feedback(self, request: web.Request) -> web.StreamResponse:
         check_json_size(body := await read_body(request), "label fewer rows in one request")
         feedback = convert_table(parse_json(body), _Feedback, "request")
-        try:
-            await asyncio.wait_for(self._has_schema.wait(), TRAINER_TIMEOUT_SECONDS)
-        except TimeoutError:
-            raise web.HTTPServiceUnavailable(text="the node's trainer is starting") from None
         entry = self._get_logged_request(feedback.id)
         table = {"labels": feedback.labels, "sample_ids": self._state.request_log.list_sample_ids(entry)}
         async with self._proxy.send_request(request, encode_arrays(table, entry.inputs)) as response:

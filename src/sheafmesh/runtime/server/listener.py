@@ -36,16 +36,19 @@ class ConnectionLimits:
     idle_timeout_seconds: float = 75.0
 
 
-def open_listening_socket(address: str, field_name: str = "http_address") -> socket.socket:
-    """Return a non-blocking socket, or raise `InputError`."""
+def bind_socket(address: str, field_name: str = "http_address") -> socket.socket:
+    """Return a non-blocking TCP socket, which refuses connections until it listens, or raise `InputError`."""
     host, port = parse_address(address)
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
-        listening_socket = socket.create_server((host, port), family=family, backlog=BACKLOG)
+        with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as bound_socket:
+            bound_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            if bound_socket.family == socket.AF_INET6:
+                bound_socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 1)
+            bound_socket.bind((host, port))
+            bound_socket.setblocking(False)
+            return bound_socket.dup()
     except (OSError, TypeError) as error:
         raise InputError(f"{field_name} = {address!r}: {error}") from error
-    listening_socket.setblocking(False)
-    return listening_socket
 
 
 class HttpListener:
@@ -61,6 +64,7 @@ class HttpListener:
     ) -> None:
         self._list_active_descriptors = list_active_descriptors
         self._socket = listening_socket
+        listening_socket.listen(BACKLOG)
         self._create_protocol = create_protocol
         self._get_tls_context = get_tls_context
         self._limits = limits

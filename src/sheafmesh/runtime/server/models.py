@@ -7,7 +7,6 @@ The latest publication's model answers. It goes on while no trainer runs, and du
 import asyncio
 import math
 import os
-from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from typing import Any
@@ -16,12 +15,11 @@ from aiohttp import web
 
 from sheafmesh.executor.program import Signature
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
-from sheafmesh.runtime.http.tensors import MAX_JSON_BYTES, RequestDecoder
+from sheafmesh.runtime.http.tensors import RequestDecoder
 from sheafmesh.runtime.server.channels import Mailbox
 from sheafmesh.runtime.server.publication import LoadedModel, Publication, decode_publication
 from sheafmesh.serving.feedback_state import FeedbackState
 from sheafmesh.serving.outliers import ReferenceCache, SensorReference
-from sheafmesh.serving.request_log import ENTRY_OVERHEAD_BYTES, MAX_LOG_BYTES
 
 # A running trainer replaces a model within this time after a deletion or relabelling.
 WITHDRAWAL_TIMEOUT_ROUNDS = 2
@@ -45,10 +43,7 @@ class ModelRepository:
         self._model: LoadedModel | None = None
         self._expiry_time = self._withdrawal_deadline = math.inf
         self.schema: ServedSchema | None = None
-        self.has_schema = asyncio.Event()
         self.feedback = FeedbackState()
-        self._early_requests: deque[tuple[str, bytes, str | None, float]] = deque()
-        self._early_request_bytes = 0
         self._references = ReferenceCache(lambda: model.load_sketches() if (model := self._model) else {})
         self.batch_interval_seconds = 0.0
         asyncio.get_running_loop().add_reader(mailbox.event_descriptor, self._handle_event)
@@ -73,14 +68,6 @@ class ModelRepository:
         """Note that the model is orphaned."""
         self.load_publication()
         self._expiry_time = min(self._expiry_time, self._withdrawal_deadline)
-
-    def defer_logging(self, task: str, body: bytes, json_length: str | None) -> None:
-        """Keep a prediction request for the request log, until the first publication has the schema to decode it."""
-        if body.find(b'"id"', 0, MAX_JSON_BYTES) >= 0:
-            self._early_requests.append((task, body, json_length, read_node_seconds()))
-            self._early_request_bytes += len(body) + ENTRY_OVERHEAD_BYTES
-        while self._early_request_bytes > MAX_LOG_BYTES:
-            self._early_request_bytes -= len(self._early_requests.popleft()[1]) + ENTRY_OVERHEAD_BYTES
 
     def get_model(self) -> LoadedModel | None:
         """Return the model that may answer now."""
@@ -172,9 +159,3 @@ class ModelRepository:
         if not self.schema or (self.schema.config, self.schema.tasks) != (latest.config, latest.tasks):
             self.schema = ServedSchema(latest)
             self.feedback.apply_tasks(latest.tasks)
-            self.has_schema.set()
-        while self._early_requests:
-            task, body, json_length, arrival_seconds = self._early_requests.popleft()
-            with suppress(Exception):  # An invalid request has had its 503, and must not affect the publication.
-                if (request := self.schema.decoder.decode_request(task, body, json_length)).id:
-                    self.feedback.request_log.add_request(request.id, request.inputs, arrival_seconds)

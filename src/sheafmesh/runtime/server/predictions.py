@@ -61,8 +61,6 @@ class PredictionService:
 
     def _start_prediction(self, submission: Submission) -> None:
         self._batcher.check_capacity()
-        if self._models.schema is None:
-            self._models.defer_logging(submission.task, submission.body, submission.json_length)
         schema, now = self._models.get_schema(task := submission.task), read_node_seconds()
         request = schema.decoder.decode_request(task, submission.body, submission.json_length)
         # A request that finds no model is logged too, so that a new node can learn from feedback alone.

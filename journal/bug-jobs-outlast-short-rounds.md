@@ -1,6 +1,6 @@
 # A job that takes longer than a round delays commits and the first answer
 
-- State: open: If a node's jobs outlast its rounds, as `late_round_fraction` shows, it commits late, and after a kill inside a commit it answers only when its first job ends.
+- State: open: If a node's jobs outlast its rounds, as `late_round_fraction` shows, it commits and heals late.
 - Rank: 3
 - Promises: P22, P106
 - Scripts: none
@@ -23,9 +23,10 @@ The fixes since 0.3.0 [cost 40 to 50% more CPU](fix-costs.md), so this shows mor
 ## Fix
 
 If the first job has taken 0.6 rounds, the stored model serves under its stored round. That needs a disk whose commit is the last one that the node
-began, so a node that was killed inside a commit still waits for its job.
+began. After a kill inside a commit, the disk looks like a copy that is one commit old, whose successor may have served. The node then commits the
+stored model under a new round while the job runs, and serves it. That commit keeps the stored mesh round, so the disk does not look newer than it is.
 
-A commit without a finished job was not built. It cannot store the log's new entries, since the heads must match the encoders. It would only give
+No later commit proceeds without a finished job. It cannot store the log's new entries, since the heads must match the encoders. It would only give
 the same model a later round number, and heal nothing.
 
 ## Cost
@@ -39,4 +40,4 @@ Starting the first job a round earlier fixed K9 only where that job takes under 
 ## Reopened
 
 [An independent model](test-review.md#bugs-that-were-closed-as-limits) did not accept this as a limit. A heal does need CPU time. An answer from a stored model needs no job, yet a node that was killed inside a commit
-answered after 3 rounds, the length of its job, where the promise is one.
+answered after 3 rounds, the length of its job, where the promise is one. That part is now fixed.

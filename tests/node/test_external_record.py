@@ -2,6 +2,7 @@
 
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -224,15 +225,44 @@ def test_restarted_node_answers_within_a_round_whatever_its_first_job_takes(job_
     wait_until_ready(simulation, [host], 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-jobs-outlast-short-rounds.md")
-def test_node_that_was_killed_inside_a_commit_answers_within_a_round_despite_a_slow_job():
+def restart_inside_commit(job_rounds, commit_rounds=0):
     simulation = create_line(["radar"] * 2)
     host = simulation.hosts[1]
     simulation.run_until(9.95)
+    stored = host.node.served
     host.arm_crash(CrashPoint.BEFORE_WRITE)
     while host.crash_point:
         simulation.run_until(simulation.time + 0.01)
     host.kill_process()
-    simulation.timing = Mock(draw_job_times=lambda time, _: (time, time + 3), draw_commit_time=lambda time, _: time)
+    simulation.timing = Mock(
+        draw_job_times=lambda time, _: (time, time + job_rounds), draw_commit_time=lambda time, _: time + commit_rounds
+    )
     host.start_process()
-    wait_until_ready(simulation, [host], 1)
+    return simulation, host, stored
+
+
+def test_node_that_was_killed_inside_a_commit_answers_within_a_round_despite_a_slow_job():
+    simulation, host, stored = restart_inside_commit(job_rounds=3)
+    for _ in range(2):
+        wait_until_ready(simulation, [host], 1)
+        served = host.node.served
+        assert served.round == host.store.load_checkpoint().round > stored.round + 1
+        assert np.array_equal(served.model.encoders["radar"], stored.model.encoders["radar"])
+        assert all(np.array_equal(served.model.private[key], array) for key, array in stored.model.private.items())
+        host.kill_process()
+        host.start_process()
+
+
+@pytest.mark.parametrize("is_disk_full", [False, True])
+@pytest.mark.parametrize("job_rounds", [0.7, 0.9, 1.5])
+def test_first_job_is_committed_if_it_ends_during_or_after_the_commit_of_the_stored_model(job_rounds, is_disk_full):
+    simulation, host, _ = restart_inside_commit(job_rounds, commit_rounds=0.2)
+    host.is_disk_full = is_disk_full
+    simulation.run_until(simulation.time + 0.85)
+    assert host.get_status().is_ready != is_disk_full
+    host.is_disk_full = False
+    simulation.run_until(20)
+    status = host.get_status()
+    assert status.is_ready
+    assert status.counters["commits"] >= 2
+    assert status.round_lead == 0

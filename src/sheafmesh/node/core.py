@@ -219,6 +219,7 @@ class Node:
         self._lateness = LatenessMonitor(config.id, fleet.round_seconds)
         self.served: ServedModel | None = None
         self._resumed_model: ModelState | None = None
+        self._suspended_phase = _Phase.IDLE  # That which follows the commit of `_resumed_model`.
         self._is_job_early = False
         # The disk may be an old copy, so its round is reported only if no later one can exist yet.
         is_unchanged = had_model and records.decode_definition(stored) == describe_model(config, digests)
@@ -226,7 +227,7 @@ class Node:
         was_serving = records.decode_serving_state(stored) is records.ServingState.SERVING
         # What serves if the first job is late, or if commits fail from the start.
         self._fallback = (
-            Checkpoint(durable_round or 0, stored) if is_unchanged and was_serving and history.is_disk_latest else None
+            Checkpoint(durable_round or 0, stored) if is_unchanged and was_serving and history.is_disk_intact else None
         )
         self._has_commit_failed = False
         self._fallback_deadline = now + _FIRST_JOB_TIMEOUT_ROUNDS * fleet.round_seconds
@@ -413,6 +414,9 @@ class Node:
     def finish_job(self, result: JobResult, now: float) -> None:
         """Take the result of the function from `take_job`."""
         self._result = result
+        if self._resumed_model:
+            self._suspended_phase = _Phase.EARLY
+            return
         if self._is_job_early and now < self._rounds.next_round_seconds:
             self._phase = _Phase.EARLY
             return
@@ -445,9 +449,10 @@ class Node:
         self._in_sync_deadline = now + _IN_SYNC_LIFETIME_ROUNDS * self._config.fleet.round_seconds
         commit_id_record = self._history.begin_commit()
         if self._resumed_model:
+            changes = {**self._commit.records, **commit_id_record}
             # Without the mesh round, the disk would look outdated after a few starts that each end before a job does.
-            changes = {**self._commit.records, **encode_round_records(current_round, self._clock)}
-            changes |= self._encode_serving_state(is_frozen=True) | commit_id_record
+            if self._selector.selection.is_frozen:
+                changes |= encode_round_records(current_round, self._clock) | self._encode_serving_state(is_frozen=True)
             self._commit = Commit(self._rounds.claim_round(current_round), changes, ())
             self._phase = _Phase.COMMITTING
             return self._commit
@@ -488,7 +493,7 @@ class Node:
             self._rounds.record_commit(self._commit.round, has_model=True)
             resumed = self._selector.create_served_model(self._commit.round, model, is_log_in_sync=False)
             self.served, self._resumed_model = resumed if self._may_serve() else None, None
-            self._is_job_early = True
+            self._phase, self._is_job_early = self._suspended_phase, True
             return
         result = self._result
         is_late = self._committed_result is not None and floor(time) > result.round
@@ -520,15 +525,22 @@ class Node:
         self._exchange.count_event("failed_commits")
         self._selector.finish_commit(is_durable=False)
         self._ledger.requeue_updates(self._commit.applied_updates)
-        self._phase, self._resumed_model, self._has_commit_failed = _Phase.IDLE, None, True
+        self._phase = self._suspended_phase if self._resumed_model else _Phase.IDLE
+        self._resumed_model, self._has_commit_failed = None, True
         self._serve_stored_model(now)
 
     def _serve_stored_model(self, now: float) -> None:
-        """Serve the disk's model under its own round, which no later one has followed."""
-        if self._fallback and not self.served and self._may_serve() and self._readiness.may_serve_stored_model(now):
-            stored = self._fallback.records
-            if model := self._restore_model(stored, records.restore_encoders(self._config, self._digests, stored)):
-                self.served = self._selector.create_served_model(self._fallback.round, model, is_log_in_sync=False)
+        """Serve the disk's model under its own round. If a later one may have served, commit it under a new round."""
+        if not self._fallback or self.served or not (self._may_serve() and self._readiness.may_serve_stored_model(now)):
+            return
+        needs_commit, stored = not self._history.is_disk_latest, self._fallback.records
+        if needs_commit and (self._has_commit_failed or now < self._readiness.get_first_commit_time()):
+            return
+        model = self._restore_model(stored, records.restore_encoders(self._config, self._digests, stored))
+        if model and needs_commit:
+            self._resumed_model, self._suspended_phase, self._phase = model, self._phase, _Phase.TRAINED
+        elif model:
+            self.served = self._selector.create_served_model(self._fallback.round, model, is_log_in_sync=False)
 
     @property
     def is_estimate_contradicted(self) -> bool:

@@ -495,10 +495,9 @@ class NodeDriver:
             for data, address in datagrams:
                 self.udp_socket.send_datagram(data, address)
         if is_running and (job := self.node.take_job(read_node_seconds())) is not None:
-            self._fitted_withdrawn_count = self._withdrawn_count
-            self._job_task = self._start_task(self._run_job(job))
+            self._job_task = self._start_task(self._run_job(job, self._withdrawn_count))
         if (commit := self.node.take_commit(read_node_seconds())) is not None:
-            self._start_task(self._write_commit(commit))
+            self._start_task(self._write_commit(commit, self._fitted_withdrawn_count))
         if is_running:
             self._set_timer(self.node.get_timer())
 
@@ -513,8 +512,9 @@ class NodeDriver:
             delay_seconds = deadline - read_node_seconds() + TIMER_RESOLUTION_SECONDS
             self._timer = self._loop.call_later(max(delay_seconds, 0), self.update_node, self._handle_timer)
 
-    async def _run_job(self, job: Callable[[], JobResult]) -> None:
+    async def _run_job(self, job: Callable[[], JobResult], withdrawn_count: int) -> None:
         result = await self._loop.run_in_executor(self._training_executor, self._train_on_leased_core, job)
+        self._fitted_withdrawn_count = withdrawn_count
         self._fitted_sketches = dict(zip(self.config.sensors, result.reading_sketches, strict=False))
         self.node.finish_job(result, read_node_seconds())
         self._drain_node()
@@ -527,8 +527,8 @@ class NodeDriver:
             self._scheduler.core_wait_seconds, self.core_wait_rounds = wait_seconds, wait_seconds / round_seconds
             return job()
 
-    async def _write_commit(self, commit: Commit) -> None:
-        failure, withdrawn_count, sketches = None, self._fitted_withdrawn_count, self._fitted_sketches
+    async def _write_commit(self, commit: Commit, withdrawn_count: int | None) -> None:
+        failure, sketches = None, self._fitted_sketches
         external_record, is_serving = self.node.create_external_record(time.time()), self.node.served is not None
         failure_record = self.node.create_failure_record(external_record)
         slot_backup = self.node.get_slot_backup()

@@ -59,19 +59,21 @@ class MemoryLayout:
     """Gives each array of some recordings an offset. Arrays that overlap form a segment, which moves as a whole."""
 
     def __init__(self, recordings: Iterable[Recording]) -> None:
-        self._arrays = [
-            array
+        self._arrays = {
+            id(array): array
             for inputs, outputs, steps in recordings
             for array in (*inputs.values(), *outputs, *(array for step in steps for array in step.arrays))
             if array.size
-        ]
+        }
+        bounds = {key: byte_bounds(array) for key, array in self._arrays.items()}
         segments: list[list[int]] = []
-        for start, end in sorted(map(byte_bounds, self._arrays)):
+        for start, end in sorted(bounds.values()):
             if segments and start < segments[-1][1]:
                 segments[-1][1] = max(segments[-1][1], end)
             else:
                 segments.append([start, end])
         self._starts, self._offsets = [start for start, _ in segments], []
+        self._segment_indices = {key: bisect_right(self._starts, start) - 1 for key, (start, _) in bounds.items()}
         self._buffers: list[Any] = []
         self.size_bytes = 0
         for start, end in segments:
@@ -118,7 +120,8 @@ class MemoryLayout:
         return table.tobytes()
 
     def _find_segment(self, array: Array) -> int:
-        return bisect_right(self._starts, array.ctypes.data) - 1
+        index = self._segment_indices.get(id(array))
+        return bisect_right(self._starts, array.ctypes.data) - 1 if index is None else index
 
     def _find_offset(self, array: Array) -> int:
         index = self._find_segment(array)

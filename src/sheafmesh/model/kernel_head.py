@@ -24,7 +24,6 @@ from sheafmesh.model.kernel import (
     ENCODER_PRIOR,
     PARAMETERS,
     READINGS_PRIOR,
-    Kernel,
     KernelFeatures,
     compute_kernel_features,
 )
@@ -37,6 +36,8 @@ TUNING_KEY_PREFIX = "tuning/"  # Followed by task/source.
 STEPPED_KEY_PREFIX = "stepped/"  # Followed by a sensor: the weights of the source `STEPPED`, in float16.
 SHARED, STEPPED, READINGS = "shared", "stepped", "readings"
 PRIORS = {SHARED: ENCODER_PRIOR, STEPPED: ENCODER_PRIOR, READINGS: READINGS_PRIOR}
+# A module's centres are padded to a multiple of this, so that a new sample rarely needs a new program.
+_CENTRE_BLOCK_SIZE = 32
 
 
 class KernelContext(NamedTuple):
@@ -105,8 +106,10 @@ def fit_kernel_head(
 ) -> KernelFit:
     """Fit on the rows that have the most frequent set of `sensors`. The other arguments are the linear head's."""
     layers, is_present = features.layers, features.find_readings().numpy()
-    patterns, counts = np.unique(np.packbits(is_present, axis=1), axis=0, return_counts=True)
-    is_used = np.unpackbits(patterns[counts.argmax()], count=len(sensors)).astype(np.bool_)
+    is_used = is_present[0]
+    if not is_present.all():
+        patterns, counts = np.unique(np.packbits(is_present, axis=1), axis=0, return_counts=True)
+        is_used = np.unpackbits(patterns[counts.argmax()], count=len(sensors)).astype(np.bool_)
     is_complete = np.asarray(is_present[:, is_used].all(axis=1))
     values = scale_task_features(task, features.values[rows := torch.from_numpy(is_complete)])
     if source == READINGS:
@@ -132,13 +135,17 @@ def compute_prior_head(linear: HeadFit, coupled_head: FloatArray) -> FloatArray:
 
 
 class KernelHead(nn.Module):
-    """Computes the correction that `KernelFit.encode_arrays` has stored for the task `name` and `source`."""
+    """Computes the correction that `KernelFit.encode_arrays` has stored for the task `name` and `source`.
+
+    Its buffers are the parts of `Kernel.evaluate_rows` that do not depend on the rows.
+    """
 
     head: Tensor
     coefficients: Tensor
-    amplitudes: Tensor
-    frames: Tensor
-    centres: Tensor
+    offsets: Tensor
+    scales: Tensor
+    doubled_centres: Tensor
+    biases: Tensor
 
     def __init__(
         self, task: Task, name: str, source: str, sensors: Sequence[str], private: Mapping[str, FloatArray]
@@ -150,24 +157,40 @@ class KernelHead(nn.Module):
         self.sensor_indices = None if len(own_sensors) == len(sensors) else list(map(sensors.index, own_sensors))
         head = torch.tensor(private[f"{prefix}head"])
         head = functional.pad(head, (private[name].shape[1] - head.shape[1], 0))
-        self.register_buffer("head", scale_task_features(task, head))
-        for field in ("coefficients", "amplitudes"):
-            self.register_buffer(field, torch.tensor(private[prefix + field]))
-        for buffer_name, field in (("frames", "frame"), ("centres", "centres")):
-            arrays = [private[f"{prefix}{field}/{sensor}"] for sensor in own_sensors]
-            self.register_buffer(buffer_name, torch.from_numpy(np.stack(arrays, dtype=np.float32)))
+        frames, centres = (
+            np.stack([private[f"{prefix}{field}/{sensor}"] for sensor in own_sensors], dtype=np.float32)
+            for field in ("frame", "centres")
+        )
+        centres = centres.transpose(2, 0, 3, 1).reshape(centres.shape[2], -1, centres.shape[1])
+        log_amplitudes = torch.tensor(private[f"{prefix}amplitudes"]).log().numpy()
+        arrays = {
+            "head": scale_task_features(task, head).numpy().T,
+            "offsets": frames[:, 0],
+            "scales": frames[:, 1],
+            "doubled_centres": _pad_centres(2 * centres),
+            "biases": _pad_centres(log_amplitudes[:, None, None] - np.square(centres).sum(axis=1, keepdims=True)),
+            "coefficients": _pad_centres(private[f"{prefix}coefficients"]).T,
+        }
+        for field, array in arrays.items():
+            self.register_buffer(field, torch.from_numpy(array.copy()))
 
     def forward(self, features: Tensor, layers: Tensor, is_present: Tensor | None) -> Tensor:
         """Take the fused features, and the layers and the presence of the model's `sensors`."""
-        layers = self._select_sensors(layers[:, :, self.layer_indices])
-        values = Kernel(self.frames, self.centres, self.amplitudes).evaluate_rows(layers)
-        outputs = features @ self.head.T + values @ self.coefficients.T
+        rows = (self._select_sensors(layers[:, :, self.layer_indices]) - self.offsets) * self.scales
+        rows = rows.permute(2, 0, 1, 3).flatten(2)
+        values = (torch.bmm(rows, self.doubled_centres) + self.biases - (rows * rows).sum(2, True)).exp().sum(dim=0)
+        outputs = features @ self.head + values @ self.coefficients
         return outputs if is_present is None else outputs.where(self._select_sensors(is_present).all(1, True), 0)
 
     def _select_sensors(self, values: Tensor) -> Tensor:
         """A recorded program cannot index with a list."""
         indices = self.sensor_indices
         return values if indices is None else torch.cat([values[:, index : index + 1] for index in indices], 1)
+
+
+def _pad_centres(array: FloatArray) -> FloatArray:
+    padding = np.zeros((*array.shape[:-1], -array.shape[-1] % _CENTRE_BLOCK_SIZE), np.float32)
+    return np.concatenate([array, padding], axis=-1)
 
 
 def load_kernel_heads(task: Task, name: str, sensors: Sequence[str], private: Mapping[str, FloatArray]) -> nn.Module:

@@ -22,7 +22,7 @@ from sheafmesh.model.fusion import FUSION_KEY, fuse_embeddings, stack_embeddings
 from sheafmesh.model.kernel_head import STEPPED, STEPPED_KEY_PREFIX, load_kernel_heads
 from sheafmesh.model.layers import run_encoder, sketch_readings
 from sheafmesh.model.recall_head import RecallHead
-from sheafmesh.model.state import Member
+from sheafmesh.model.state import Member, ModelState
 from sheafmesh.model.subset_heads import SubsetHeads, list_sensor_priorities, select_used_sensors
 from sheafmesh.model.validation import ALL_SENSORS, join_subset, split_subset
 from sheafmesh.storage.types import FloatArray
@@ -45,10 +45,12 @@ class NodeModel(nn.Module):
         private: Mapping[str, FloatArray],
         tasks: Collection[str],
         members: Sequence[Member] = (),
+        cache: "ModuleCache | None" = None,
     ) -> None:
         super().__init__()
+        load_encoder = cache.load_stepped_encoder if cache else copy_encoder
         self.members = nn.ModuleList(
-            _Member(member, list(encoders), names)
+            _Member(member, list(encoders), names, cache or ModuleCache())
             for member in members
             if (names := [name for name in tasks if name in private and _has_weight(member, name, encoders)])
         )
@@ -79,7 +81,7 @@ class NodeModel(nn.Module):
         )
         self.recall_heads = nn.ModuleList(RecallHead(name, self.sensors, private) for name in self.tasks)
         self.stepped_encoders = nn.ModuleList(
-            copy_encoder(config, sensor, private[STEPPED_KEY_PREFIX + sensor].astype(np.float32))
+            load_encoder(config, sensor, private[STEPPED_KEY_PREFIX + sensor].astype(np.float32))
             for sensor in (encoders if any(STEPPED in heads for heads in self.kernel_heads) else ())
         )
         prototypes = [get_prototype(config.fleet, sensor) for sensor in encoders]
@@ -186,17 +188,44 @@ class NodeModel(nn.Module):
         return embeddings, torch.stack([embeddings, hidden, torch.stack(sketches, dim=1)], dim=2)
 
 
-class _Member(nn.Module):
-    """A `Member` for requests with `sensors`. It has no weight for a row that lacks all of its own sensors."""
+class ModuleCache:
+    """The submodules that one thread's successive models share. Building one takes as long as several passes."""
 
-    def __init__(self, member: Member, sensors: Sequence[str], tasks: Collection[str]) -> None:
-        super().__init__()
-        model, config = member.model, member.model.config
+    def __init__(self) -> None:
+        self._members: list[tuple[ModelState, object, NodeModel]] = []
+        self._stepped_encoders: dict[str, Encoder] = {}
+
+    def retain_members(self, members: Sequence[Member]) -> None:
+        """Discard the modules of all other members."""
+        self._members = [item for item in self._members if any(item[0].is_identical(x.model) for x in members)]
+
+    def load_member(self, model: ModelState, sensors: Sequence[str], tasks: Collection[str]) -> NodeModel:
+        """Return the module of a member's `model`, for those of `sensors` that it has."""
+        selection, config = (tuple(sensors), tuple(tasks)), model.config
+        for cached_model, cached_selection, module in self._members:
+            if cached_selection == selection and cached_model.is_identical(model):
+                return module
         assert config is not None
         encoders = {
             name: copy_encoder(config, name, model.encoders[name]) for name in sensors if name in model.encoders
         }
-        self.model, self.sensors = NodeModel(config, encoders, model.private, tasks), list(sensors)
+        self._members.append((model, selection, module := NodeModel(config, encoders, model.private, tasks)))
+        return module
+
+    def load_stepped_encoder(self, config: NodeConfig, sensor: str, weights: FloatArray) -> nn.Module:
+        """Return a module that has `weights` until the next call for `sensor`."""
+        if sensor not in self._stepped_encoders:
+            self._stepped_encoders[sensor] = Encoder(get_prototype(config.fleet, sensor))
+        self._stepped_encoders[sensor].bind(weights)
+        return self._stepped_encoders[sensor].module
+
+
+class _Member(nn.Module):
+    """A `Member` for requests with `sensors`. It has no weight for a row that lacks all of its own sensors."""
+
+    def __init__(self, member: Member, sensors: Sequence[str], tasks: Collection[str], cache: ModuleCache) -> None:
+        super().__init__()
+        self.model, self.sensors = cache.load_member(member.model, sensors, tasks), list(sensors)
         self._serves_complete_rows = False
         for index, task in enumerate(self.model.tasks):
             patterns, weights = zip(*_list_weights(member, task, sensors), strict=True)

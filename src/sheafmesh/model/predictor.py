@@ -15,7 +15,7 @@ from sheafmesh.data.readings import are_readings_complete, find_usable_readings,
 from sheafmesh.model.cost import Cost, add_costs
 from sheafmesh.model.encoders import Encoder, get_encoder
 from sheafmesh.model.failures import EncoderError
-from sheafmesh.model.network import NodeModel
+from sheafmesh.model.network import ModuleCache, NodeModel
 from sheafmesh.model.rows import get_row_cost
 from sheafmesh.model.state import ModelState, RowIndices
 from sheafmesh.storage.ragged import is_ragged, iterate_dense_groups
@@ -32,6 +32,7 @@ class _ThreadState(threading.local):
         self.encoders: dict[str, Encoder] = {}
         self.model: ModelState | None = None
         self.modules: dict[tuple[tuple[str, ...], tuple[str, ...]], NodeModel] = {}
+        self.cache = ModuleCache()
 
 
 class Predictor:
@@ -121,13 +122,16 @@ class Predictor:
         thread, sensors = self._thread, tuple(sensor for sensor in self._config.sensors if sensor in inputs)
         if model is not thread.model:
             thread.model, thread.modules = model, {}
+            thread.cache.retain_members(model.members)
         for sensor in sensors:
             if sensor not in thread.encoders:
                 thread.encoders[sensor] = get_encoder(self._config.fleet, sensor)
             thread.encoders[sensor].bind(model.encoders[sensor])
         if (sensors, tasks) not in thread.modules:
             encoders = {sensor: thread.encoders[sensor].module for sensor in sensors}
-            thread.modules[sensors, tasks] = NodeModel(self._config, encoders, model.private, tasks, model.members)
+            thread.modules[sensors, tasks] = NodeModel(
+                self._config, encoders, model.private, tasks, model.members, thread.cache
+            )
         return thread.modules[sensors, tasks]
 
     def _run_model(

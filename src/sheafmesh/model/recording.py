@@ -196,8 +196,8 @@ def _run_operator(operator: Callable[[], Any], targets: list[Tensor]) -> None:
 
 
 def _map_tensors(function: Callable[[Tensor], Any], value: Any) -> Any:
-    if isinstance(value, dict):
-        return {name: _map_tensors(function, item) for name, item in value.items()}
-    if isinstance(value, list | tuple):
-        return [_map_tensors(function, item) for item in value]
-    return function(value) if isinstance(value, Tensor) else value
+    if isinstance(value, Tensor):
+        return function(value)
+    if isinstance(value, (list, tuple)):
+        return [item if type(item) is int else _map_tensors(function, item) for item in value]
+    return {name: _map_tensors(function, item) for name, item in value.items()} if isinstance(value, dict) else value

@@ -93,11 +93,11 @@ def test_gain_is_near_zero_for_a_node_that_trains_alone(monkeypatch):
     assert status.served_sources[0] == Source.SHARED
     # The status has 45 held-out rows, each worth 2.2 points, so the gain itself is measured on new rows.
     host, samples = simulation.hosts[0], render_samples(simulation, 2_000)
-    models = host.node._committed_result.training.model, local_results[-1].model
-    shared, local = (score_model(host.config, model, samples) for model in models)
-    gain = shared.points - local.points
-    assert abs(gain) < 3
-    assert max(abs(status.mesh_gain.points), abs(status.mesh_gain.points - gain)) < status.mesh_gain.margin
+    local_points = score_model(host.config, local_results[-1].model, samples).points
+    for model in host.node._committed_result.training.model, host.node.served.model:
+        gain = score_model(host.config, model, samples).points - local_points
+        assert abs(gain) < 3
+        assert max(abs(status.mesh_gain.points), abs(status.mesh_gain.points - gain)) < status.mesh_gain.margin
 
 
 @pytest.mark.usefixtures("untrained_log")

@@ -1,5 +1,7 @@
 """Nodes with too few labels to tell which of their models is better."""
 
+import re
+
 import pytest
 from msgspec.structs import replace
 
@@ -53,13 +55,15 @@ def test_small_node_keeps_its_score_through_a_wipe():
     assert run_eroding_fleet(30) == []
 
 
-OPEN_BUG = pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-few-labels-fall-below-best.md")
-
-
-@pytest.mark.parametrize("seed", [62033, pytest.param(34, marks=OPEN_BUG)])
+@pytest.mark.parametrize("seed", [62033, 34])
 def test_no_node_falls_below_its_best_in_fault_free_fleets(seed):
-    """Seed 34 is 0.4 points over the limit, so another CPU's rounding may let it pass."""
-    assert run_eroding_fleet(seed=seed) == []
+    """One node of seed 34 loses 2.9 points, depending on the CPU's rounding. Only its loss of under 4 is expected."""
+    failures = run_eroding_fleet(seed=seed)
+    known_failure = re.compile(r"regression: .* 1 ready nodes of group survivor score [23]\.\d points below")
+
+    if seed == 34 and failures and all(map(known_failure.match, failures)):
+        pytest.xfail("journal/bug-few-labels-fall-below-best.md")
+    assert failures == []
 
 
 def test_loser_of_a_fork_keeps_its_score_although_its_rows_cannot_show_the_loss():

@@ -4,9 +4,9 @@ import json
 import math
 import re
 import struct
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import lru_cache
-from typing import Annotated, Any, Literal, NamedTuple
+from typing import Annotated, Any, Literal
 
 import msgspec
 import numpy as np
@@ -102,13 +102,8 @@ class InferenceRequest(msgspec.Struct, frozen=True):
     input_format: InputFormat
     is_complete: bool = False  # True only if every value is a usable reading.
     advice_request: advice.AdviceRequest | None = None  # None if only the task's own output is requested.
-
-
-class _BinaryLayout(NamedTuple):
-    """A valid JSON header whose tensors are all binary FP32: its request without inputs, and each tensor's layout."""
-
-    request: InferenceRequest
-    tensors: list[tuple[str, int, list[int]]]
+    # The name, byte offset and shape of each input, if the JSON header was cached: all are binary FP32.
+    binary_tensors: Sequence[tuple[str, int, list[int]]] = ()
 
 
 def format_node_header(config: NodeConfig) -> str:
@@ -131,12 +126,17 @@ def parse_json(data: bytes) -> Any:
         raise InputError(f"the body is not valid JSON: {error}") from error
 
 
+def are_values_usable(body: bytes, offset: int) -> bool:
+    """Return True only if each float32 from `offset` on is a usable reading. Unlike NumPy, it keeps the GIL."""
+    return not body[offset + 3 :: 4].translate(None, _USABLE_HIGH_BYTES)
+
+
 class RequestDecoder:
     """Decodes request bodies. A client repeats its JSON header in every binary request, so that is validated once."""
 
     def __init__(self, config: NodeConfig, tasks: Mapping[str, advice.TaskSchema]) -> None:
         self._config, self._tasks = config, tasks
-        self._layouts: dict[tuple[str, bool, bytes, int], _BinaryLayout] = {}
+        self._layouts: dict[tuple[str, bool, bytes, int], InferenceRequest] = {}
 
     def decode_request(self, task: str, body: bytes, json_length: str | None) -> InferenceRequest:
         """Parse a request body, whose `JSON_LENGTH_HEADER` is `json_length`, or raise `InputError`."""
@@ -144,12 +144,11 @@ class RequestDecoder:
         json_data = body[:offset]
         id_match = _ID_PREFIX.match(json_data)
         key = (task, not id_match, json_data[id_match.end() :] if id_match else json_data, len(body) - offset)
-        # Unlike a NumPy reduction, this check of the values keeps the GIL.
-        if (layout := self._layouts.get(key)) and not body[offset + 3 :: 4].translate(None, _USABLE_HIGH_BYTES):
+        if (layout := self._layouts.get(key)) and are_values_usable(body, offset):
             data = body[offset:]  # The copy aligns the values.
-            inputs = {sensor: np.ndarray(shape, _FP32, data, start) for sensor, start, shape in layout.tensors}
-            request_id = id_match[1].decode() if id_match else layout.request.id
-            return msgspec.structs.replace(layout.request, inputs=inputs, id=request_id)
+            inputs = {sensor: np.ndarray(shape, _FP32, data, start) for sensor, start, shape in layout.binary_tensors}
+            request_id = id_match[1].decode() if id_match else layout.id
+            return msgspec.structs.replace(layout, inputs=inputs, id=request_id)
         is_raw = json_length is not None and offset == 0
         table = _build_raw_header(self._config, len(body)) if is_raw else parse_json(json_data)
         header = convert_table(table, _RequestHeader, "request")
@@ -182,12 +181,13 @@ def _build_raw_header(config: NodeConfig, size_bytes: int) -> dict[str, Any]:
     }
 
 
-def _build_layout(request: InferenceRequest, header: _RequestHeader) -> _BinaryLayout:
+def _build_layout(request: InferenceRequest, header: _RequestHeader) -> InferenceRequest:
+    """Return `request` without its inputs, and with their positions in the body."""
     tensors, start = [], 0
     for tensor in header.inputs:
         tensors.append((tensor.name, start, tensor.shape))
         start += _FP32.itemsize * math.prod(tensor.shape)
-    return _BinaryLayout(msgspec.structs.replace(request, inputs={}, missing_row_count=0, is_complete=True), tensors)
+    return msgspec.structs.replace(request, inputs={}, missing_row_count=0, is_complete=True, binary_tensors=tensors)
 
 
 @lru_cache(MAX_CACHED_HEADERS)
@@ -315,6 +315,15 @@ def encode_inference_response(
         binary_parts += [data] * is_binary
     json_data = _encode_response_json(request.id, *response, outputs)
     return b"".join([json_data, *binary_parts]), _build_binary_headers(len(json_data)) if binary_parts else JSON_HEADERS
+
+
+def encode_row_responses(
+    request: InferenceRequest, values: FloatArray, round_number: int, is_in_sync: bool
+) -> tuple[list[bytes], Headers]:
+    """Return a body for each row of `values`, and their headers. `request` is one complete row with a binary output."""
+    shape = (1, *values.shape[1:])
+    json_data, headers = _encode_plain_header(request.task, round_number, is_in_sync, 0, request.output_name, shape)
+    return [json_data + row.tobytes() for row in values.astype(_FP32, copy=False)], headers
 
 
 def _encode_tensor(values: NDArray[Any], class_count: int, is_binary: bool) -> tuple[dict[str, Any], bytes]:

@@ -14,7 +14,7 @@ limits on a batch bound the latency of answers and of refusals alike.
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
@@ -26,7 +26,7 @@ from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.http.tensors import InferenceRequest
 from sheafmesh.runtime.server.demand import DemandTracker
 from sheafmesh.runtime.server.link import ModelUnavailableError, PredictionCallback, TrainerLink
-from sheafmesh.runtime.server.publication import BATCH_CAPACITY, LoadedModel
+from sheafmesh.runtime.server.publication import BATCH_CAPACITY, MIN_WIDE_BATCH_ROWS, WIDE_BATCH_CAPACITY, LoadedModel
 from sheafmesh.storage.types import FloatArray, Readings
 
 MAX_PENDING_REQUESTS = 256
@@ -47,10 +47,13 @@ class _PendingRequest(NamedTuple):
 
 
 class PredictionBatcher:
-    """Runs predictions for the running event loop. Batches start at least `interval_seconds` apart."""
+    """Runs predictions for the running event loop. Batches start at least `interval_seconds` apart.
 
-    def __init__(self, link: TrainerLink, demand: DemandTracker) -> None:
-        self._link, self._demand = link, demand
+    Each batch starts with `on_batch`, which must release all requests that its caller has reserved.
+    """
+
+    def __init__(self, link: TrainerLink, demand: DemandTracker, on_batch: Callable[[], None] = lambda: None) -> None:
+        self._link, self._demand, self._on_batch, self._is_scheduled = link, demand, on_batch, False
         self._loop = asyncio.get_running_loop()
         self.interval_seconds = self._next_batch_time = 0.0
         self._pending: defaultdict[Hashable, list[_PendingRequest]] = defaultdict(list)
@@ -65,24 +68,45 @@ class PredictionBatcher:
 
     def submit_request(self, model: LoadedModel, request: InferenceRequest, callback: PredictionCallback) -> None:
         """Call `callback` later with the (row_count, outputs) values, or with the forward pass's error."""
-        flops, user_code_names = model.description.count_flops(request.inputs), model.description.user_code_names
+        flops = model.description.count_flops(request.inputs)
         if request.row_count > MAX_INLINE_ROWS or flops > MAX_INLINE_FLOPS:
             if len(self._large_tasks) >= MAX_PENDING_LARGE_REQUESTS:
                 raise OverloadError(f"{MAX_PENDING_LARGE_REQUESTS} large prediction requests are already waiting")
             self._large_tasks.add(task := self._loop.create_task(self._run_large_request(model, request, callback)))
             task.add_done_callback(self._large_tasks.remove)
             return
-        if not self._pending:
-            self._loop.call_later(self._next_batch_time - time.monotonic(), self._run_pending_requests)
-        is_shared = request.task not in user_code_names and user_code_names.isdisjoint(request.inputs)
+        is_shared = model.description.can_share_pass(request.task, request.inputs)
         key = (model, request.input_format, request.task, request.is_complete) if is_shared else len(self._pending)
         self._pending[key].append(_PendingRequest(model, request, callback, flops))
+        self.reserve_request(flops)
+
+    def reserve_request(self, flops: float) -> None:
+        """Count one request against the limits, and schedule the next batch."""
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            self._loop.call_later(self._next_batch_time - time.monotonic(), self._run_pending_requests)
         self._pending_count += 1
         self._pending_flops += flops
+
+    def release_requests(self, request_count: int, flops: float) -> None:
+        """Invert `request_count` calls of `reserve_request`."""
+        self._pending_count -= request_count
+        self._pending_flops -= request_count * flops
+
+    def run_rows(
+        self, model: LoadedModel, request: InferenceRequest, inputs: Mapping[str, Readings]
+    ) -> FloatArray | None:
+        """Return the values for `inputs` in the format of `request`, or None if they need the trainer."""
+        program = self._select_program(model, request, len(next(iter(inputs.values()))))
+        return _run_program(program, inputs) if program else None
 
     def _select_program(self, model: LoadedModel, request: InferenceRequest, row_count: int) -> Program | None:
         signature = Signature(request.input_format, request.is_complete, 1 if row_count == 1 else BATCH_CAPACITY)
         self._demand.count_pass(signature)
+        if row_count >= MIN_WIDE_BATCH_ROWS and model.get_program(request.task, signature):
+            self._demand.count_pass(wide_signature := signature._replace(capacity=WIDE_BATCH_CAPACITY))
+            if wide_program := model.get_program(request.task, wide_signature):
+                return wide_program
         if (program := model.get_program(request.task, signature)) is None and row_count > 1:
             self._demand.count_pass(signature._replace(capacity=1))  # Several rows may be too large for a program.
         return program or model.find_substitute(request.task, signature)
@@ -119,7 +143,8 @@ class PredictionBatcher:
 
     def _run_pending_requests(self) -> None:
         groups, self._pending = self._pending, defaultdict(list)
-        self._next_batch_time = time.monotonic() + self.interval_seconds
+        self._next_batch_time, self._is_scheduled = time.monotonic() + self.interval_seconds, False
+        self._on_batch()
         for group in groups.values():
             self._run_group(group)
 
@@ -129,8 +154,7 @@ class PredictionBatcher:
         inputs = request.inputs
         if len(group) > 1:
             inputs = {sensor: np.concatenate([item.request.inputs[sensor] for item in group]) for sensor in inputs}
-        program = self._select_program(model, request, max(len(group), request.row_count))
-        if program and (values := _run_program(program, inputs)) is not None:
+        if (values := self.run_rows(model, request, inputs)) is not None:
             self._finish_group(group, values)
         else:
             finish_group = partial(self._finish_group, group)
@@ -143,8 +167,7 @@ class PredictionBatcher:
             return
         offset = 0
         for _, request, callback, flops in group:
-            self._pending_count -= 1
-            self._pending_flops -= flops
+            self.release_requests(1, flops)
             start, offset = offset, offset + request.row_count
             callback(result if isinstance(result, BaseException) else result[start:offset])
 

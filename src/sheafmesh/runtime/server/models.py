@@ -7,7 +7,7 @@ The latest publication's model answers. It goes on while no trainer runs, and du
 import asyncio
 import math
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from typing import Any
 
@@ -46,6 +46,7 @@ class ModelRepository:
         self.feedback = FeedbackState()
         self._references = ReferenceCache(lambda: model.load_sketches() if (model := self._model) else {})
         self.batch_interval_seconds = 0.0
+        self.on_model_change: Callable[[], None] = lambda: None
         asyncio.get_running_loop().add_reader(mailbox.event_descriptor, self._handle_event)
         self.load_publication()
 
@@ -156,6 +157,7 @@ class ModelRepository:
         latest = self._latest
         assert latest is not None
         self._model, self._expiry_time = model, math.inf
+        self.on_model_change()
         if not self.schema or (self.schema.config, self.schema.tasks) != (latest.config, latest.tasks):
             self.schema = ServedSchema(latest)
             self.feedback.apply_tasks(latest.tasks)

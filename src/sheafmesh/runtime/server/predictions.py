@@ -3,7 +3,8 @@
 import asyncio
 import math
 import random
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Mapping
 from functools import partial
 
 from aiohttp import web
@@ -11,6 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from sheafmesh.data.readings import find_rows_with_readings
+from sheafmesh.executor.program import Signature
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.http import tensors
@@ -20,9 +22,10 @@ from sheafmesh.runtime.server.demand import DemandTracker
 from sheafmesh.runtime.server.link import TRAINER_TIMEOUT_SECONDS, ModelUnavailableError, RequestSample, TrainerLink
 from sheafmesh.runtime.server.models import ModelRepository, ServedSchema
 from sheafmesh.runtime.server.publication import LoadedModel
+from sheafmesh.runtime.server.row_format import RowFormat, has_row_format
 from sheafmesh.serving import advice
 from sheafmesh.serving.request_log import LoggedRequest
-from sheafmesh.storage.types import FloatArray
+from sheafmesh.storage.types import FloatArray, Readings
 
 RETRY_INTERVAL_SECONDS = 0.05
 MAX_WAITING_BYTES = 2**26
@@ -47,29 +50,66 @@ class PredictionService:
 
     def __init__(self, models: ModelRepository, link: TrainerLink, demand: DemandTracker) -> None:
         self._models, self._feedback, self._link = models, models.feedback, link
-        self._batcher = batching.PredictionBatcher(link, demand)
+        self._batcher = batching.PredictionBatcher(link, demand, self._answer_pending_rows)
+        # By task, JSON length and body size. All belong to the served model.
+        self._row_formats: dict[tuple[str, str | None, int], RowFormat] = {}
+        self._pending_rows: defaultdict[RowFormat, list[Submission]] = defaultdict(list)
+        models.on_model_change = self._row_formats.clear
         self._loop = asyncio.get_running_loop()
         self._waiting_count = self._waiting_bytes = 0
         self._next_sample_time = 0.0
 
-    def submit_request(self, submission: Submission) -> None:
+    def submit_request(self, submission: Submission, may_use_row_format: bool = True) -> None:
         """Call its callback once, with the reply or the reason for a refusal."""
         try:
-            self._start_prediction(submission)
+            self._batcher.check_capacity()
+            if (
+                may_use_row_format
+                and submission.version is None
+                and (
+                    row_format := self._row_formats.get((submission.task, submission.json_length, len(submission.body)))
+                )
+                and row_format.model is self._models.get_model()
+                and row_format.matches_body(submission.body)
+            ):
+                self._pending_rows[row_format].append(submission)
+                self._batcher.reserve_request(row_format.flops)
+            else:
+                self._start_prediction(submission)
         except Exception as error:
             submission.callback(error)
 
+    def _answer_pending_rows(self) -> None:
+        groups, self._pending_rows = self._pending_rows, defaultdict(list)
+        for row_format, submissions in groups.items():
+            self._batcher.release_requests(len(submissions), row_format.flops)
+            model, request, now = row_format.model, row_format.request, read_node_seconds()
+            inputs = row_format.decode_bodies([submission.body for submission in submissions])
+            if (values := self._batcher.run_rows(model, request, inputs)) is None:
+                for submission in submissions:
+                    self.submit_request(submission, may_use_row_format=False)
+                continue
+            is_in_sync = now <= model.description.in_sync_deadline
+            bodies, headers = tensors.encode_row_responses(request, values, model.description.round, is_in_sync)
+            for submission, body in zip(submissions, bodies, strict=True):
+                submission.callback(Reply(200, body, headers))
+            self._sample_row(inputs, len(submissions), now)
+
+    def _sample_row(self, inputs: Mapping[str, Readings], row_count: int, now: float) -> None:
+        """Send a random row to the trainer's reservoir, if one is due."""
+        sensors = self._models.schema.reservoir_sensors if self._models.schema else None
+        if now >= self._next_sample_time and sensors and sensors <= inputs.keys():
+            self._next_sample_time, index = now + SAMPLE_INTERVAL_SECONDS, random.randrange(row_count)
+            sample = RequestSample({name: rows[index : index + 1].copy() for name, rows in inputs.items()})
+            self._loop.call_later(SAMPLE_INTERVAL_SECONDS, self._link.send_sample, sample)  # After the reply.
+
     def _start_prediction(self, submission: Submission) -> None:
-        self._batcher.check_capacity()
         schema, now = self._models.get_schema(task := submission.task), read_node_seconds()
         request = schema.decoder.decode_request(task, submission.body, submission.json_length)
         # A request that finds no model is logged too, so that a new node can learn from feedback alone.
         entry = self._feedback.request_log.add_request(request.id, request.inputs, now) if request.id else None
-        is_sampled = schema.reservoir_sensors and schema.reservoir_sensors <= request.inputs.keys()
-        if is_sampled and now >= self._next_sample_time and submission.retry_deadline is None:
-            self._next_sample_time, index = now + SAMPLE_INTERVAL_SECONDS, random.randrange(request.row_count)
-            sample = RequestSample({name: rows[index : index + 1] for name, rows in request.inputs.items()})
-            self._loop.call_later(SAMPLE_INTERVAL_SECONDS, self._link.send_sample, sample)  # After the reply.
+        if submission.retry_deadline is None:
+            self._sample_row(request.inputs, request.row_count, now)
         model = self._models.get_served_model(task, submission.version)
         if not request.inputs.keys() <= (sensors := model.description.sensors_by_task[task]):
             if not (inputs := {sensor: rows for sensor, rows in request.inputs.items() if sensor in sensors}):
@@ -78,6 +118,14 @@ class PredictionService:
                     text=f"model {task} is not ready for {', '.join(request.inputs)}: {reason}"
                 )
             request = replace(request, missing_row_count=int((~find_rows_with_readings(schema.config, inputs)).sum()))
+        elif (
+            has_row_format(request)
+            and model.description.can_share_pass(task, request.inputs)
+            and model.find_substitute(task, Signature(request.input_format, True, 1))
+            and len(self._row_formats) < tensors.MAX_CACHED_HEADERS
+        ):
+            key = (task, submission.json_length, len(submission.body))
+            self._row_formats[key] = RowFormat(model, request, submission.body)
         self._batcher.interval_seconds = self._models.batch_interval_seconds
         self._batcher.submit_request(
             model, request, partial(self._send_reply, submission, schema, model, request, entry)

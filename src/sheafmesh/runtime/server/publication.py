@@ -15,8 +15,11 @@ from sheafmesh.serving.advice import TaskSchema
 from sheafmesh.serving.outliers import Matrix
 from sheafmesh.storage.types import Readings
 
-# Other row counts run in chunks of this many. A program of 8 rows saves only a seventh (journal/serving.md).
+# Several rows run in chunks of this many.
 BATCH_CAPACITY = 4
+# A busy server's batches use this capacity, which reads the weights less often. Below `MIN_WIDE_BATCH_ROWS`, its
+# padding costs more than that saves (journal/serving-throughput.md).
+WIDE_BATCH_CAPACITY, MIN_WIDE_BATCH_ROWS = 16, 9
 
 ProgramCodes = Mapping[tuple[str, Signature], ProgramCode]
 
@@ -34,6 +37,10 @@ class ModelDescription(NamedTuple):
     def count_flops(self, inputs: Mapping[str, Readings]) -> float:
         """Return the cost of a forward pass."""
         return sum(rows.size * self.flops_per_value.get(sensor, 0) for sensor, rows in inputs.items())
+
+    def can_share_pass(self, task: str, inputs: Mapping[str, Readings]) -> bool:
+        """Return whether no user's code would see the rows of several requests."""
+        return task not in self.user_code_names and self.user_code_names.isdisjoint(inputs)
 
 
 class Publication(NamedTuple):

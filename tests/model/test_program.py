@@ -4,6 +4,7 @@ import torch
 from torch import nn
 from torch.nn import functional
 
+from sheafmesh.executor.program import MemoryLayout
 from sheafmesh.model.recording import WeightStore, record_pass
 from tests.model.compiled import run_recording
 
@@ -108,6 +109,12 @@ def test_log1p_is_accurate_over_the_whole_range_of_float32():
 
     expected = torch.tensor(values).double().log1p().numpy()
     np.testing.assert_allclose(run_recording(program, {"x": values}), expected, rtol=5e-7)
+
+
+def test_memory_of_activations_does_not_grow_with_the_step_count():
+    recordings = [record_program(nn.Sequential(*[nn.Softmax(1)] * count), 4, [], WeightStore([])) for count in (3, 30)]
+
+    assert len({MemoryLayout([recording]).size_bytes for recording in recordings}) == 1
 
 
 def test_programs_follow_the_weights_in_their_store_and_not_the_module():

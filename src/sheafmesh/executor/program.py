@@ -9,8 +9,9 @@ import io
 import os
 import pickle
 from bisect import bisect_right
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import groupby
+from itertools import chain, groupby
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -55,16 +56,31 @@ def describe_inputs(inputs: Mapping[str, Array]) -> InputFormat:
     return tuple(sorted((name, rows.shape[1:], rows.dtype.str) for name, rows in inputs.items()))
 
 
+class _Access(NamedTuple):
+    operands: list[Array]
+    results: list[Array]
+
+
+def _list_accesses(recording: Recording) -> list[_Access]:
+    """Return the arrays of each step, without empty ones. The inputs are read first, and the outputs last."""
+    accesses = [(list(recording.inputs.values()), list[Array]())]
+    for step in recording.steps:
+        arrays, result_count = list(step.arrays), len(step.results) if isinstance(step, Operation) else 1
+        accesses.append((arrays[result_count:], arrays[:result_count]))
+    accesses.append((recording.outputs, []))
+    return [_Access(*([array for array in arrays if array.size] for arrays in access)) for access in accesses]
+
+
 class MemoryLayout:
-    """Gives each array of some recordings an offset. Arrays that overlap form a segment, which moves as a whole."""
+    """Gives each array of some recordings an offset. Arrays that overlap form a segment, which moves as a whole.
+
+    A *temporary* segment is one that a single recording writes completely before it reads it. Temporary segments whose
+    lifetimes are disjoint share memory, so that the activations of a pass do not evict its weights from the cache.
+    """
 
     def __init__(self, recordings: Iterable[Recording]) -> None:
-        self._arrays = {
-            id(array): array
-            for inputs, outputs, steps in recordings
-            for array in (*inputs.values(), *outputs, *(array for step in steps for array in step.arrays))
-            if array.size
-        }
+        accesses = list(map(_list_accesses, recordings))
+        self._arrays = {id(array): array for steps in accesses for step in steps for array in chain(*step)}
         bounds = {key: byte_bounds(array) for key, array in self._arrays.items()}
         segments: list[list[int]] = []
         for start, end in sorted(bounds.values()):
@@ -72,18 +88,27 @@ class MemoryLayout:
                 segments[-1][1] = max(segments[-1][1], end)
             else:
                 segments.append([start, end])
-        self._starts, self._offsets = [start for start, _ in segments], []
+        self._starts, self._sizes = [start for start, _ in segments], [end - start for start, end in segments]
         self._segment_indices = {key: bisect_right(self._starts, start) - 1 for key, (start, _) in bounds.items()}
+        lifetimes = list(map(self._find_lifetimes, accesses))
+        recording_counts = Counter(chain(*lifetimes))
+        self._offsets, self._temporary_bytes = [-1] * len(segments), 0
+        for items in lifetimes:
+            self._assign_offsets(
+                {index: item for index, item in items.items() if item and recording_counts[index] == 1}
+            )
         self._buffers: list[Any] = []
-        self.size_bytes = 0
-        for start, end in segments:
-            padding_bytes = (start % _MAX_ITEM_BYTES - self.size_bytes) % ALIGNMENT_BYTES
-            self._buffers += [bytes(padding_bytes), (ctypes.c_char * (end - start)).from_address(start)]
-            self._offsets.append(self.size_bytes + padding_bytes)
-            self.size_bytes += padding_bytes + end - start
+        self.size_bytes = self._temporary_bytes
+        for index, (start, end) in enumerate(segments):
+            if self._offsets[index] < 0:
+                padding_bytes = (start % _MAX_ITEM_BYTES - self.size_bytes) % ALIGNMENT_BYTES
+                self._buffers += [bytes(padding_bytes), (ctypes.c_char * (end - start)).from_address(start)]
+                self._offsets[index] = self.size_bytes + padding_bytes
+                self.size_bytes += padding_bytes + end - start
 
     def write_memory(self, descriptor: int, offset: int) -> None:
         """Write the arrays' current values to a file, from `offset` on."""
+        offset += self._temporary_bytes
         for index in range(0, len(self._buffers), _MAX_BUFFERS_PER_WRITE):
             buffers = self._buffers[index : index + _MAX_BUFFERS_PER_WRITE]
             if (written_bytes := os.pwritev(descriptor, buffers, offset)) < sum(map(len, buffers)):
@@ -112,6 +137,40 @@ class MemoryLayout:
 
         ArrayPickler(code := io.BytesIO()).dump((recording.inputs, outputs, encoded_steps))
         return code.getvalue()
+
+    def _find_lifetimes(self, accesses: list[_Access]) -> dict[int, range | None]:
+        """Return the steps of each segment that is written completely before it is read, and None for any other."""
+        lifetimes: dict[int, range | None] = {}
+        written_masks: dict[int, Array] = {}  # By byte, for each segment that no step has read yet.
+        for step_index, (operands, results) in enumerate(accesses):
+            for position, array in enumerate((*operands, *results)):
+                if (index := self._find_segment(array)) not in lifetimes:
+                    lifetimes[index], written_masks[index] = (
+                        range(step_index, step_index + 1),
+                        np.zeros(self._sizes[index], np.uint8),
+                    )
+                if lifetime := lifetimes[index]:
+                    lifetimes[index] = range(lifetime.start, step_index + 1)
+                if index not in written_masks:
+                    continue
+                if position >= len(operands):
+                    offset = array.ctypes.data - self._starts[index]
+                    np.ndarray(array.shape, f"i{array.itemsize}", written_masks[index], offset, array.strides).fill(-1)
+                elif not written_masks.pop(index).all():
+                    lifetimes[index] = None
+        return lifetimes
+
+    def _assign_offsets(self, lifetimes: dict[int, range]) -> None:
+        """Give each temporary segment of one recording, in the order of their first steps, the lowest free offset."""
+        allocations: list[tuple[int, int, int]] = []  # The start, the end, and the first step at which it is free.
+        for index, lifetime in lifetimes.items():
+            allocations = sorted(item for item in allocations if item[2] > lifetime.start)
+            offset, size_bytes = 0, -(-self._sizes[index] // ALIGNMENT_BYTES) * ALIGNMENT_BYTES
+            for start, end, _ in allocations:
+                if offset + size_bytes > start:
+                    offset = end
+            allocations.append((offset, offset + size_bytes, lifetime.stop))
+            self._offsets[index], self._temporary_bytes = offset, max(self._temporary_bytes, offset + size_bytes)
 
     def _encode_table(self, instructions: list[Instruction]) -> bytes:
         table = np.array([instruction.fields for instruction in instructions], np.int64)

@@ -39,8 +39,11 @@ INLINE void multiply_tile(const Instruction *item, float *result, const float *r
             for (int column = 0; column < PANEL_WIDTH; column++)
                 sums[row][column] += rows[row * row_stride] * panel[column];
     for (int row = 0; row < height; row++)
-        for (int64_t column = 0; column < width; column++)
-            result[row * result_stride + column * column_stride] = sums[row][column];
+        if (width == PANEL_WIDTH && column_stride == 1)
+            memcpy(result + row * result_stride, sums[row], sizeof sums[row]);
+        else
+            for (int64_t column = 0; column < width; column++)
+                result[row * result_stride + column * column_stride] = sums[row][column];
 }
 
 /* The last three axes are rows, columns and depth. `panels` is contiguous: (panels, depth, PANEL_WIDTH). */

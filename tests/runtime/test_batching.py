@@ -77,7 +77,7 @@ def test_requests_wait_for_each_other_only_with_a_batch_interval(interval_second
 def test_large_response_is_encoded_outside_the_event_loop(monkeypatch):
     monkeypatch.setattr(tensors, "encode_inference_response", lambda *_: (current_thread(), ()))
     models, (body, headers) = Mock(batch_interval_seconds=0), encode_inference_request(create_inputs(17))
-    models.get_schema.return_value = ServedSchema(Publication(CONFIG, describe_tasks(CONFIG), None))
+    models.schema = models.get_schema.return_value = ServedSchema(Publication(CONFIG, describe_tasks(CONFIG), None))
     models.get_served_model.return_value = create_model()
 
     async def find_encoding_thread():

@@ -9,7 +9,7 @@ import io
 import logging
 import math
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -42,6 +42,8 @@ SHORT_TIMEOUT_SECONDS, COMPILATION_TIMEOUT_SECONDS = 2.0, 20.0
 # The least time between two batches of a server thread, for each round that the latest job has waited for a core.
 # A machine with many nodes thus delays requests before it delays the log.
 BATCH_INTERVAL_SECONDS = 0.05
+# The last process to release a model's file frees its pages, at 0.4 ms for each MB. It should not be the server.
+FILE_CLOSE_DELAY_SECONDS = 0.25
 
 
 class _FileInputs(NamedTuple):
@@ -68,6 +70,7 @@ class ModelPublisher:
         self._demand: frozenset[Signature] = frozenset()
         self._needs_compilation, self._has_published = asyncio.Event(), asyncio.Event()
         self._file: io.FileIO | None = None
+        self._close_previous_file: Callable[[], None] = lambda: None
         self._compiling: ServedModel | None = None
         self._description: ModelDescription | None = None
         self.set_driver(driver)
@@ -89,6 +92,7 @@ class ModelPublisher:
         self._link.close()
         self._executor.shutdown(wait=False)
         self._replace_file(None)
+        self._close_previous_file()
 
     async def wait_until_published(self) -> None:
         """Return once the mailbox has the model that the node serves now, or a later state."""
@@ -170,7 +174,9 @@ class ModelPublisher:
 
     def _replace_file(self, file: io.FileIO | None) -> None:
         if self._file and self._file is not file:
-            self._file.close()
+            self._close_previous_file()
+            self._close_previous_file = self._file.close
+            self._loop.call_later(FILE_CLOSE_DELAY_SECONDS, self._file.close)
         self._file = file
 
     def _send_publication(self) -> None:

@@ -16,7 +16,8 @@ def parse_arguments() -> argparse.Namespace:
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="deploy a fleet, apply faults, record a history and check it")
     changes = commands.add_parser("changes", help="as run, with faults during pins, deletions and rollouts")
-    for command in (run, changes):
+    operate = commands.add_parser("operate", help="as run, with feedback, manifests and kills of single processes")
+    for command in (run, changes, operate):
         command.add_argument("--round-seconds", type=float, default=1.25, help="raise it on a slow or busy machine")
     rollout = commands.add_parser("rollout", help="as run, on recordings, with faults during a rollout")
     rollout.add_argument("dataset", type=Path, help="a directory with model.toml and sites/NAME/{train,test}.npz")
@@ -33,13 +34,13 @@ def parse_arguments() -> argparse.Namespace:
     attach = commands.add_parser("attach", help="record a history against a running cluster and check it")
     attach.add_argument("cluster_directory", type=Path, help="the cluster's --output")
     attach.add_argument("--last-round", type=int, required=True, help="at least 30 s before the cluster's end")
-    for command in (run, changes, rollout, shard, attach):
+    for command in (run, changes, operate, rollout, shard, attach):
         command.add_argument("--output", type=Path, required=True, help="the directory for the history")
         command.add_argument("--seed", type=int, default=0)
     check = commands.add_parser("check", help="check the recorded histories of one fleet")
     check.add_argument("directories", type=Path, nargs="+")
     arguments = parser.parse_args()
-    if arguments.command in ("run", "changes", "rollout") and arguments.output.exists():
+    if arguments.command in ("run", "changes", "operate", "rollout") and arguments.output.exists():
         parser.error(f"--output {arguments.output} already exists")
     return arguments
 
@@ -75,6 +76,7 @@ def run_command() -> int:
     elif arguments.command != "attach":
         from audit.changes import ChangeSchedule  # Imports PyTorch, which the other commands do not need.
         from audit.fleet import Installation
+        from audit.operate import CANARY_IDS, OperationSchedule
         from audit.recordings import load_installation
         from audit.rollout import RolloutSchedule
         from audit.schedule import Schedule, run_schedule
@@ -82,7 +84,14 @@ def run_command() -> int:
         mode, seed, installation = arguments.command, arguments.seed, Installation()
         if mode == "rollout":
             installation = load_installation(arguments.dataset.resolve(), arguments.sensor, seed)
-        schedule_type = {"run": Schedule, "changes": ChangeSchedule, "rollout": RolloutSchedule}[mode]
+        elif mode == "operate":
+            installation = Installation(groups=dict.fromkeys(CANARY_IDS, "canary"))
+        schedule_type = {
+            "run": Schedule,
+            "changes": ChangeSchedule,
+            "operate": OperationSchedule,
+            "rollout": RolloutSchedule,
+        }[mode]
         run_schedule(schedule_type, mode, installation, arguments.output.resolve(), seed, arguments.round_seconds)
     else:
         from audit.attach import attach_to_cluster

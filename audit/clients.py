@@ -35,6 +35,7 @@ STATUS_REQUESTS_PER_ROUND = 5
 TIMESTAMP_PATTERN = r"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d,\d{3})"
 START_LOG_PATTERN = re.compile(TIMESTAMP_PATTERN + r" .* started: durable round (\d+|None)")
 BOOT_LOG_PATTERN = re.compile(TIMESTAMP_PATTERN + " .* boots, and sends nothing for one round")
+RELOAD_LOG_PATTERN = re.compile(TIMESTAMP_PATTERN + " .* reloads its configuration")
 
 
 @dataclass
@@ -48,6 +49,18 @@ class Target:
     pid: int | None = None
     last_status: Record = field(default_factory=dict)
     acknowledged_batches: list[int] = field(default_factory=list)
+    server_kill_count: int = 0
+    trainer_kill_count: int = 0
+
+    @property
+    def server_generation(self) -> tuple[int | None, int]:
+        """Changes when the node's connections are reset."""
+        return self.pid, self.server_kill_count
+
+    @property
+    def process_generation(self) -> tuple[int | None, int, int]:
+        """Changes when any of the node's processes is replaced."""
+        return *self.server_generation, self.trainer_kill_count
 
 
 def load_configuration(node_directory: Path) -> tuple[Record, Record]:
@@ -80,10 +93,12 @@ def record_fleet(recorder: Recorder, fleet: Record, targets: list[Target], mode:
 
 
 def record_resumed_rounds(recorder: Recorder, target: Target) -> None:
-    """Record the instant of each boot, and the round that the node found on its disk, from its log."""
+    """Record the instant of each boot and reload, and the round that the node found on its disk, from its log."""
     log_text = (target.directory / "node.log").read_text()
     for timestamp in BOOT_LOG_PATTERN.findall(log_text):
         recorder.write_record("boot", node=target.node_id, time=_parse_timestamp(timestamp))
+    for timestamp in RELOAD_LOG_PATTERN.findall(log_text):
+        recorder.write_record("event", node=target.node_id, time=_parse_timestamp(timestamp), action="reload")
     for timestamp, round_text in START_LOG_PATTERN.findall(log_text):
         round_number = None if round_text == "None" else int(round_text)
         recorder.write_record("resume", node=target.node_id, time=_parse_timestamp(timestamp), round=round_number)
@@ -115,7 +130,7 @@ class PredictionClient:
         self._target, self._recorder = target, recorder
         self._queries = target.source.create_queries()
         self._client: triton.InferenceServerClient | None = None
-        self._connected_pid: int | None = None
+        self._connected_generation = target.server_generation
 
     def request_prediction(self, task: str, sensors: list[str], nan_sensors: list[str], rows: list[int]) -> None:
         """Send the query `rows` of `sensors`, and NaN readings of `nan_sensors`."""
@@ -141,9 +156,9 @@ class PredictionClient:
             self._client = None
 
     def _get_client(self) -> triton.InferenceServerClient:
-        if self._client is None or self._connected_pid != self._target.pid:
+        if self._client is None or self._connected_generation != self._target.server_generation:
             self.close_connection()
-            self._connected_pid = self._target.pid
+            self._connected_generation = self._target.server_generation
             self._client = triton.InferenceServerClient(
                 self._target.http_address,
                 connection_timeout=REQUEST_TIMEOUT_SECONDS,

@@ -48,6 +48,7 @@ class Installation:
     beam_count: int = 32
     module_directory: Path | None = None
     sources: Mapping[str, SampleSource] = field(default_factory=dict)
+    groups: Mapping[str, str] = field(default_factory=dict)
 
 
 def run_command(*arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
@@ -70,6 +71,14 @@ def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
     return is_met
 
 
+def wait_for_start(target: Target, process: subprocess.Popen[bytes]) -> None:
+    """Wait until the node exits, or its trainer answers. The server is live before the database is opened."""
+    wait_until(
+        lambda: process.poll() is not None or send_request(target, "GET", "/v1/status")["status"] in (200, 401),
+        PROCESS_TIMEOUT_SECONDS,
+    )
+
+
 def find_free_ports(port_count: int) -> list[int]:
     """Return ports that are free for both TCP and UDP, below the ephemeral range that clients draw from."""
     ports: list[int] = []
@@ -89,10 +98,12 @@ def enroll_fleet(directory: Path, installation: Installation, addresses: dict[st
     fleet_path, inventory_path = directory / "fleet.toml", directory / "inventory.csv"
     fleet_path.write_text(tomli_w.dumps(tomllib.loads(fleet_path.read_text()) | installation.model))
     rows = [
-        f"{node_id},{addresses[node_id]},{installation.beam_count},{','.join(row)}"
+        ",".join(
+            [node_id, addresses[node_id], str(installation.beam_count), *row, installation.groups.get(node_id, "")]
+        )
         for node_id, row in installation.inventory.items()
     ]
-    inventory_path.write_text("\n".join(["id,address,beam_count,sensors,tasks,neighbours", *rows]))
+    inventory_path.write_text("\n".join(["id,address,beam_count,sensors,tasks,neighbours,group", *rows]))
     run_command("enroll", directory, inventory_path)
 
 
@@ -151,7 +162,7 @@ class Fleet:
                 self.processes[node_id] = subprocess.Popen(arguments, stdout=log_file, stderr=log_file, env=ENVIRONMENT)
             target.pid = self.processes[node_id].pid
         for node_id in node_ids:
-            wait_until(lambda node_id=node_id: self._has_started_or_exited(node_id), PROCESS_TIMEOUT_SECONDS)
+            wait_for_start(self.targets[node_id], self.processes[node_id])
 
     def stop_nodes(self, stop_signal: signal.Signals, *node_ids: str) -> None:
         had_exited = {node_id: self.processes[node_id].poll() is not None for node_id in node_ids}
@@ -170,6 +181,24 @@ class Fleet:
     def _list_processes(self, node_id: str) -> list[psutil.Process]:
         """Return the node's supervisor, server and trainer."""
         return [supervisor := psutil.Process(self.processes[node_id].pid), *supervisor.children()]
+
+    def _find_child(self, node_id: str, role: str) -> psutil.Process:
+        return next(process for process in self._list_processes(node_id) if process.name() == f"sheaf-{role}")
+
+    def kill_child(self, node_id: str, role: str) -> None:
+        """Kill only the node's "server" or "trainer", which its supervisor restarts."""
+        process, target, start_time = self._find_child(node_id, role), self.targets[node_id], time.time()
+        process.kill()
+        target.server_kill_count += role == "server"
+        target.trainer_kill_count += role == "trainer"
+        self.record_event(node_id, f"kill_{role}", time=start_time, end_time=time.time())
+
+    def pause_trainer(self, node_id: str, duration_seconds: float) -> None:
+        process, start_time = self._find_child(node_id, "trainer"), time.time()
+        process.suspend()
+        time.sleep(duration_seconds)
+        process.resume()
+        self.record_event(node_id, "pause_trainer", time=start_time, end_time=time.time())
 
     def pause_nodes(self, *node_ids: str) -> None:
         for node_id in node_ids:
@@ -220,7 +249,3 @@ class Fleet:
             "offline_ingest", node=target.node_id, batch=INITIAL_BATCH_INDEX, row_count=len(batch["id"])
         )
         register_batch(self.recorder, target, INITIAL_BATCH_INDEX)
-
-    def _has_started_or_exited(self, node_id: str) -> bool:
-        has_exited = self.processes[node_id].poll() is not None
-        return has_exited or send_request(self.targets[node_id], "GET", "/v2/health/live")["status"] == 200

@@ -12,7 +12,15 @@ import numpy as np
 import tomli_w
 
 from audit.clients import Target, load_configuration, send_request
-from audit.fleet import COMMAND, ENVIRONMENT, PROCESS_TIMEOUT_SECONDS, Fleet, find_free_ports, wait_until
+from audit.fleet import (
+    COMMAND,
+    ENVIRONMENT,
+    PROCESS_TIMEOUT_SECONDS,
+    Fleet,
+    find_free_ports,
+    wait_for_start,
+    wait_until,
+)
 from audit.history import Record
 from audit.http_probes import HttpProbe, create_cases
 from audit.proxy import LOOPBACK_HOST
@@ -44,10 +52,7 @@ def start_isolated_node(
         subprocess.Popen(arguments, stderr=log_file, env=ENVIRONMENT) as process,
     ):
         try:
-            wait_until(
-                lambda: process.poll() is not None or send_request(target, "GET", "/v2/health/live")["status"] == 200,
-                PROCESS_TIMEOUT_SECONDS,
-            )
+            wait_for_start(target, process)
             yield target, process
         finally:
             process.kill()

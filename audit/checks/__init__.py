@@ -2,7 +2,19 @@
 
 from collections.abc import Callable
 
-from audit.checks import answers, availability, changes, durability, exchanges, network, refusals, regression, restarts
+from audit.checks import (
+    answers,
+    availability,
+    changes,
+    durability,
+    exchanges,
+    feedback,
+    manifests,
+    network,
+    refusals,
+    regression,
+    restarts,
+)
 from audit.checks.result import Result
 from audit.history import History
 
@@ -47,12 +59,34 @@ FLEET_CHECKS: dict[str, Check] = {
 }
 # `python -m audit changes` has these, and the fleet's checks that need no probe of `run` and no unbroken log.
 CHANGE_CHECKS: dict[str, Check] = {"pin": changes.check_pin, "promotion": changes.check_promotion}
+OPERATION_CHECKS: dict[str, Check] = {
+    "lost_feedback": feedback.check_lost_feedback,
+    "deleted_feedback": feedback.check_deleted_feedback,
+    "feedback_retry": feedback.check_feedback_retry,
+    "feedback_status": feedback.check_feedback_status,
+    "manifest_spread": manifests.check_manifest_spread,
+    "manifest_order": manifests.check_manifest_order,
+    "cut_off_trial": manifests.check_cut_off_trial,
+    "withdrawn_encoder": manifests.check_withdrawn_encoder,
+    "weights_file": manifests.check_weights_file,
+    "revert": manifests.check_revert,
+    "command": manifests.check_command,
+}
 _ROLLOUT_CHECK_NAMES = ("exit_status", "group_regression", "node_regression", "budget")
 _SHARED_CHECK_NAMES = ("sample_correction", "revocation", *_ROLLOUT_CHECK_NAMES)
+_OPERATION_CHECK_NAMES = (
+    "revocation",
+    "answer_accuracy",
+    "bad_request",
+    "datagram_size",
+    "privacy",
+    *_ROLLOUT_CHECK_NAMES,
+)
 CHECKS_BY_MODE = {
     "attach": CLIENT_CHECKS,
     "run": CLIENT_CHECKS | FLEET_CHECKS,
     "changes": CLIENT_CHECKS | CHANGE_CHECKS | {name: FLEET_CHECKS[name] for name in _SHARED_CHECK_NAMES},
+    "operate": CLIENT_CHECKS | OPERATION_CHECKS | {name: FLEET_CHECKS[name] for name in _OPERATION_CHECK_NAMES},
     "rollout": CLIENT_CHECKS | {name: FLEET_CHECKS[name] for name in _ROLLOUT_CHECK_NAMES},
 }
 # Links between machines have no proxy.

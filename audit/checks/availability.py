@@ -14,6 +14,8 @@ STALL_ROUNDS = 2.5  # By docs/guarantees.md.
 CURRENT_DISK_ROUNDS, CURRENT_DISK_SECONDS = 4.0, 5.0  # A disk is outdated after their sum, by docs/guarantees.md.
 CATCH_UP_ROUNDS = 13.0  # The smallest reconvergence bound, by docs/protocol.md.
 START_TIMEOUT_SECONDS = 60.0
+TRAINER_START_SECONDS = 30.0  # By docs/serving.md.
+RELOAD_ROUNDS = 10.0  # By docs/operations.md.
 
 
 def get_service_intervals(history: History, node_id: str) -> Iterator[Interval]:
@@ -90,6 +92,43 @@ def select_operations(operations: list[Record], interval: Interval) -> list[Reco
     return [record for record in operations if interval[0] <= record["time"] and record["end_time"] <= interval[1]]
 
 
+def _list_trainer_outages(history: History, node_id: str) -> list[Interval]:
+    """Return the intervals in which only the trainer is paused, restarts or reloads. Each ends as a start does."""
+    round_seconds, intervals = history.fleet["round_seconds"], []
+    for event in history.get_events(node_id, "kill_trainer", "pause_trainer", "reload"):
+        if event["action"] == "pause_trainer":
+            end_time = event["end_time"]
+        else:
+            timeout_seconds = RELOAD_ROUNDS * round_seconds if event["action"] == "reload" else TRAINER_START_SECONDS
+            start_times = (start["time"] for start in history.get_records("resume", node_id))
+            end_time = min([event["time"] + timeout_seconds, *(time for time in start_times if time > event["time"])])
+        intervals.append((event["time"], end_time + EXEMPT_ROUNDS * round_seconds))
+    return intervals
+
+
+def _overlaps(record: Record, intervals: list[Interval]) -> bool:
+    return any(start_time < record["end_time"] and record["time"] < end_time for start_time, end_time in intervals)
+
+
+def is_excused_by_process(history: History, record: Record) -> bool:
+    """A kill of the server resets the requests in flight. Without a trainer only `/v1` requests may fail."""
+    server_kills = [(event["time"], event["end_time"]) for event in history.get_events(record["node"], "kill_server")]
+    return (record["status"] is None and _overlaps(record, server_kills)) or (
+        record["kind"] != "predict"
+        and record["status"] in (None, 503)
+        and _overlaps(record, _list_trainer_outages(history, record["node"]))
+    )
+
+
+def _get_training_intervals(history: History, node_id: str) -> Iterator[Interval]:
+    for start_time, end_time in get_service_intervals(history, node_id):
+        for outage_start, outage_end in _list_trainer_outages(history, node_id):
+            if start_time < outage_end and outage_start < end_time:
+                yield start_time, outage_start
+                start_time = outage_end
+        yield start_time, end_time
+
+
 def check_availability(history: History) -> Result:
     """Every request succeeds. On a full disk, an ingest gets 503 or 507, and during a catch-up a prediction 503."""
     result = Result()
@@ -106,7 +145,10 @@ def check_availability(history: History) -> Result:
                     start <= record["time"] < end for start, end in catch_ups
                 )
                 result.add_observation(
-                    record["status"] == 200 or is_refused_by_disk or is_catching_up,
+                    record["status"] == 200
+                    or is_refused_by_disk
+                    or is_catching_up
+                    or is_excused_by_process(history, record),
                     f"{history.format_location(record)}: {kind} got {record['status']} {record['reply'].get('error')}",
                 )
     return result
@@ -120,7 +162,7 @@ def check_progress(history: History) -> Result:
         "trained_rounds": lambda record: record["reply"]["counters"].get("trained_rounds"),
     }
     for node_id, (name, get_value) in itertools.product(history.nodes, getters.items()):
-        for interval in get_service_intervals(history, node_id):
+        for interval in _get_training_intervals(history, node_id):
             replies = select_operations(history.get_replies("status", node_id), interval)
             for value, group in itertools.groupby(replies, get_value):
                 records = [

@@ -18,8 +18,12 @@ ENTROPY_MIN_DATAGRAM_BYTES = 500
 
 
 def check_budget(history: History) -> Result:
-    """No window of one round, at any offset and across restarts, holds more than `budget_bytes` from one node."""
+    """No window of one round, at any offset and across restarts, holds more than `budget_bytes` from one node.
+
+    While a weights file spreads, the fleet's `file_budget_bytes` are added.
+    """
     result, fleet, peak_bytes = Result(), history.fleet, 0
+    transfers = history.get_records("file_transfer")
     for node_id in history.nodes:
         datagrams = history.get_records("datagram", node_id)
         times = np.array([datagram["time"] for datagram in datagrams])
@@ -27,8 +31,12 @@ def check_budget(history: History) -> Result:
         window_bytes = totals[np.searchsorted(times, times + fleet["round_seconds"])] - totals[:-1]
         peak_bytes = max(peak_bytes, window_bytes.max(initial=0))
         for datagram, byte_count in zip(datagrams, window_bytes, strict=True):
+            file_bytes = sum(
+                item["budget_bytes"] for item in transfers if item["time"] < datagram["time"] < item["end_time"]
+            )
             result.add_observation(
-                byte_count <= fleet["budget_bytes"], f"{history.format_location(datagram)}: {byte_count} bytes"
+                byte_count <= fleet["budget_bytes"] + file_bytes,
+                f"{history.format_location(datagram)}: {byte_count} bytes",
             )
     result.notes.append(f"peak: {peak_bytes} of {fleet['budget_bytes']} bytes")
     return result

@@ -53,6 +53,10 @@ class CodeParameters:
     prior_exponents: tuple[float, float] = (-1.0, 2.5)  # The least and the largest power of the odds in their prior.
     evidence_weight: float = 0.75  # Of a candidate's squared z-score below the best one.
     max_error_fraction: float = 0.125  # Of the output count.
+    # Along a drive, a position's error is constant, so no held-out row shows that it changes until the next one. Beside
+    # a larger sensor, the code then only decides between that sensor's likely outputs (journal/bug-drifting-position.md).
+    min_drive_autocorrelation: float = 0.5  # Of consecutive codes.
+    max_drive_weight: float = 0.25
 
 
 PARAMETERS = CodeParameters()
@@ -71,11 +75,15 @@ class CodeModel(NamedTuple):
 
 
 class CodeFit(NamedTuple):
-    """A code head, its source sensor, and its probabilities for each fitted row under the head fitted without it."""
+    """A code head, its source sensor, and its probabilities for each fitted row under the head fitted without it.
+
+    `overriding_sensors` are those beside which its weight is at most `max_drive_weight`.
+    """
 
     sensor: str
     model: CodeModel
     held_out_outputs: FloatArray
+    overriding_sensors: frozenset[str]
 
     def encode_arrays(self, task: str) -> dict[str, FloatArray]:
         """Return the entries of `ModelState.private`."""
@@ -134,10 +142,13 @@ def fit_code_head(
     code = codes[best.code_index]
     held_out = (best.held_out_codes, np.full(len(targets), best.noise), code.centres, code.log_weights)
     held_out_outputs = _decode_codes(*map(torch.from_numpy, held_out)).float().numpy()
-    weight = estimate_weight(fit, held_out_outputs, len(config.sensors) == 1)
+    centred = code.codes - code.codes.mean()
+    is_drive = centred[1:] @ centred[:-1] > PARAMETERS.min_drive_autocorrelation * (centred @ centred)
+    overriding_sensors = frozenset(config.sensors if is_drive else ()).difference(readings)
+    weight = estimate_weight(fit, held_out_outputs, config.sensors, overriding_sensors)
     arrays = (best.frame, best.coefficients, best.covariance, [best.noise], code.centres, code.log_weights, [weight])
     model = CodeModel(*(np.asarray(array, np.float32) for array in arrays))
-    return CodeFit(best.sensor, model, held_out_outputs)
+    return CodeFit(best.sensor, model, held_out_outputs, overriding_sensors)
 
 
 def list_code_sensors(config: NodeConfig) -> list[str]:
@@ -279,7 +290,9 @@ def _compute_error(differences: Matrix, code: LabelCode) -> float:
     return float(np.fmin(np.abs(differences), limit).mean())
 
 
-def estimate_weight(fit: HeadFit, held_out_outputs: FloatArray, is_only_sensor: bool) -> float:
+def estimate_weight(
+    fit: HeadFit, held_out_outputs: FloatArray, sensors: Sequence[str], overriding_sensors: frozenset[str]
+) -> float:
     """Return the weight at the posterior mean of its log odds, from the targets of each candidate's held-out picks.
 
     The encoders have trained on the rows, which flatters the linear head. So the prior favours the code head, unless
@@ -291,6 +304,7 @@ def estimate_weight(fit: HeadFit, held_out_outputs: FloatArray, is_only_sensor: 
     losses, independence = values[values.sum(axis=1).argmax()] - values, fit.estimate_independence()
     squared_scores = np.square(losses.sum(axis=1)) / (np.square(losses).sum(axis=1) + 1e-9)
     low, high = PARAMETERS.prior_exponents
-    log_posterior = (low + (high - low) * independence**2 * is_only_sensor) * np.log(odds)
+    log_posterior = (low + (high - low) * independence**2 * (len(sensors) == 1)) * np.log(odds)
     log_posterior -= PARAMETERS.evidence_weight * independence * squared_scores
-    return float(1 / (1 + np.exp(-np.average(np.log(odds), weights=np.exp(log_posterior - log_posterior.max())))))
+    weight = float(1 / (1 + np.exp(-np.average(np.log(odds), weights=np.exp(log_posterior - log_posterior.max())))))
+    return weight if overriding_sensors.isdisjoint(sensors) else min(weight, PARAMETERS.max_drive_weight)

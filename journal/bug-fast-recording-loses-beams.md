@@ -25,6 +25,7 @@ Where rows travel slowly, their speed is measured over 16 steps. These are the l
 | Rows that are near at a lag of 16 are slow | 0 | Two tests failed: independent rows beside an obstacle are near too. |
 | The distance must also grow with the lag | 0 | One failed: it grows at the edge of such an area. |
 | It must grow in both directions | 1.2% | Two failed, as with the previous rule: a drive that turns back is near its earlier rows. |
-| **A step must also be mostly noise** | 2.1% | |
+| A step must also be mostly noise | 2.1% | An occlusion or the start of a pass has no measurable speed. Its 46 frames with one beam counted as 19 blocks of a stuck receiver. |
+| **Equal outcomes in a fast recording take their neighbours' speed** | 0 | The largest log odds of a change fall from 36 to -5.6. |
 
-The remaining 2.1% are still false corrections. The drift benchmarks and the real drives have not been run again with this rule.
+On the raw readings of the four real position sites, the rule changes no block.

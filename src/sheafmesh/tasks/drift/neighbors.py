@@ -27,6 +27,7 @@ SLOW_WINDOW_SIZE = 32
 MAX_SLOW_DISTANCE = 0.5
 MIN_TRAVEL_RATIO = 1.5
 MAX_NOISY_RATIO = 4.0  # Of the distances at the second and the first lag. Without noise it is 16.
+RATE_WINDOW_SIZE = 256  # A recording is fast while over a quarter of this many preceding rows are slow.
 # The kernels' widths, over the root mean square distance between two rows, and their exponents.
 KERNEL_SHAPES = ((0.025, 1.5), (0.08, 1.5), (0.08, 3.0), (0.25, 3.0), (0.25, 6.0), (0.8, 12.0))
 OUTLIER_PROBABILITY = 0.05
@@ -153,6 +154,11 @@ def _assign_blocks(spaces: list[FloatArray], outcomes: Indices) -> Indices:
     is_constant = ~windows[0].any(axis=-1)  # As from a stuck receiver. It does not show whether the readings changed.
     speeds[0, is_constant] = jumps[0, is_constant] = np.inf
     slow_speeds = np.min([_compute_slow_speeds(points) for points in spaces], axis=0)
+    if len(slow_rows := np.flatnonzero(np.isfinite(slow_speeds))):
+        # The speed cannot be measured in an occlusion or at a pass's start, but equal outcomes are normal at that rate.
+        ages = np.arange(len(slow_speeds))[:, None] - [RATE_WINDOW_SIZE, 0]
+        rows = np.flatnonzero(is_constant & (np.diff(slow_rows.searchsorted(ages))[:, 0] > RATE_WINDOW_SIZE / 4))
+        slow_speeds[rows] = np.interp(rows, slow_rows, slow_speeds[slow_rows])
     is_start = np.minimum(jumps.min(axis=0), slow_speeds) >= MAX_BLOCK_STEP
     is_start |= np.diff(np.minimum(speeds.min(axis=0), slow_speeds).cumsum() // MAX_BLOCK_PATH_LENGTH, prepend=0) > 0
     return np.append(0, is_start.cumsum())

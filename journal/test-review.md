@@ -552,6 +552,7 @@ Not reviewed: added tests other than replacements, the simulator's `publisher.py
 
 | old test | new test | why |
 | --- | --- | --- |
+| `test_fork_loser_answers_in_sync_after_the_heal`, an expected failure | `test_fork_loser_follows_the_winning_log_after_the_heal`, `test_fork_loser_answers_in_sync_as_soon_as_its_branch_has_no_weight` | The flag is false exactly while a lost branch has a weight. |
 | `test_node_that_was_killed_inside_a_commit_answers_within_a_round_despite_a_slow_job`, an expected failure | It passes, and also checks the round, the arrays and a second kill. | The stored model is committed under a new round. |
 
 Not reviewed: seed 34 of `test_no_node_falls_below_its_best_in_fault_free_fleets` is an expected failure again, as in 0.4.0, but not a strict one. It passed at 474133de.

@@ -91,9 +91,12 @@ def rejoin_after_fast_commits():
     return other, host, fast_round
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-fork-loser-reports-no-sync.md")
-def test_fork_loser_answers_in_sync_after_the_heal():
-    assert rejoin_after_fast_commits()[0].node.served.is_in_sync
+def test_fork_loser_follows_the_winning_log_after_the_heal():
+    other, host, _ = rejoin_after_fast_commits()
+    loser, winner = (item.get_status().encoders["radar"] for item in (other, host))
+
+    assert loser.is_in_sync and loser.entry_hash == winner.entry_hash
+    assert other.node.served.is_in_sync == all(item.source == "shared" for item in other.node.served.earlier_models)
 
 
 def test_round_that_a_lone_node_committed_with_a_fast_clock_does_not_spread():

@@ -64,3 +64,18 @@ def test_status_lists_the_members_that_answer():
     assert [first.weights["beam"], second.weights["beam"]] == pytest.approx(weights)
     assert (first.source, second.source) == (Source.SHARED, Source.SHARED)
     assert_sources_through_restart(simulation, (Source.SHARED,))
+
+
+def test_fork_loser_answers_in_sync_as_soon_as_its_branch_has_no_weight():
+    simulation = create_pair(40, event=[{"kind": "partition", "round_range": [0, 6], "targets": ["small"]}])
+    host, flags = simulation.hosts[0], []
+    run_round(simulation, 6)
+    entry_id = get_chain(host).tip.id
+    for round_number in range(7, 36):
+        run_round(simulation, round_number)
+        status = host.get_status()
+        if not get_chain(host).has_ancestor(entry_id) and all(item.is_in_sync for item in status.encoders.values()):
+            flags.append(host.node.served.is_in_sync)
+            assert flags[-1] == all(item.source is Source.SHARED for item in status.earlier_models)
+
+    assert not flags[0] and all(flags[-5:])

@@ -16,6 +16,8 @@ with `--round-count 20`, on four position sites and one camera. s is the mean st
 | 1 / s² | 88; 70 | 96; 86 | 3.6; 4.5 | 32; 8 |
 | **2 / s² − 1** | 92; 81 | 96; 94 | 0.8; 4.0 | 120; 24 |
 
+The alerts have since got [a stricter rule](bug-false-live-score-drop.md).
+
 In random order all three cover 95 to 97%, and alert after 4 to 8 labels. The errors of real drives stay correlated for 6 to 20 frames, and at one site
 for 60, where 1 / s gives 3. On a smooth simulated road the chosen formula left two observations in four drives, so it is bounded by 6 / s.
 
@@ -24,6 +26,15 @@ for 60, where 1 / s gives 3. On a smooth simulated road the chosen formula left 
 With the wider margin, 27 hits in 40 night frames no longer differed significantly from 99 ± 11, so that score returned.
 Treating the frames as independent for this decision still failed, at 13 hits in 18. Now a held-out score is also withheld if its whole interval lies above
 a live score of 12 or more rows. That sometimes withholds a correct score, which costs little.
+
+## Withholding it after an input shift
+
+The nightfall reproduction failed once more, with 34 hits in 40 night frames and a score of 30 on other night frames. The model had trained on each frame's predecessors,
+so the live score was right about its stream, and no rule on it could notice the shift. Only that run's last status was kept, and six repeats passed.
+
+The held-out score is now also withheld if a sensor's 12 newest readings are all over two deviations from the mean of its rows. On real camera frames that are darkened
+by 20 to 75%, that holds from the 12th label until they are 9 to 19% of the rows. On seven unchanged real streams it holds in at most 0.1% of windows.
+On the camera's it holds for the last 200 of 2,300 frames, in which the recording gets darker.
 
 ## After a restart
 

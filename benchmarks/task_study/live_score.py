@@ -4,11 +4,12 @@
 
 A node trains on the test drives of `Recording.split_drives`, and its model then predicts all other frames. Their score
 is the true one. A window has up to 256 of them, in random order or in recorded order with a stride. `alerts` is the
-percentage of windows whose score is significantly and over 20 points below the best earlier one.
+percentage of windows whose score is significantly and over 20 points below the mean of the earlier ones.
 `delay` is the median number of labels until an alert, after the predictions have become random.
 """
 
 from collections import defaultdict
+from itertools import pairwise
 
 import numpy as np
 
@@ -39,13 +40,12 @@ def measure_windows(task, predictions, labels):
     """Return, by order, each window's error, margin and drop. The first two are NaN without a score."""
     true_score, results = task.compute_metrics(predictions, labels)["score"], defaultdict(list)
     for name, rows in list_orders(len(labels)).items():
-        scores = []
+        reference = None
         for stop in range(WINDOW_STEP, len(rows), WINDOW_STEP):
             window = rows[:stop][-live_score.MAX_WINDOW_ROW_COUNT :]
             if score := live_score.score_predictions(task, predictions[window], labels[window], labels):
-                scores.append(score)
-                reference = max(scores, key=lambda item: item.metrics["score"] - item.margin)
-                drop = live_score.compute_significant_difference(reference, score)
+                reference = live_score.update_reference(reference, score, WINDOW_STEP, 1)
+                drop = live_score.compute_significant_drop(reference, score)
             results[name].append(
                 (score.metrics["score"] - true_score, score.margin, drop) if score else (np.nan, np.nan, 0)
             )
@@ -56,12 +56,14 @@ def measure_delay(task, predictions, labels, rows):
     """Return the number of labels until an alert, if the model starts to predict at random in the middle of `rows`."""
     start, shifted = len(rows) // 2, predictions.copy()
     shifted[rows[start:]] = np.random.default_rng(0).permutation(predictions)[rows[start:]]
-    scores = []
-    for stop in range(start, len(rows), 4):
+    reference, stops = None, [*range(0, start, WINDOW_STEP), *range(start, len(rows), 4)]
+    for previous_stop, stop in pairwise(stops):
         window = rows[:stop][-live_score.MAX_WINDOW_ROW_COUNT :]
-        scores.append(live_score.score_predictions(task, shifted[window], labels[window], labels))
-        if live_score.compute_significant_difference(scores[0], scores[-1]) > HealthLimits().max_score_deficit_points:
-            return stop - start
+        if score := live_score.score_predictions(task, shifted[window], labels[window], labels):
+            reference = live_score.update_reference(reference, score, stop - previous_stop, 1)
+            drop = live_score.compute_significant_drop(reference, score)
+            if stop > start and drop > HealthLimits().max_score_deficit_points:
+                return stop - start
     return np.inf
 
 

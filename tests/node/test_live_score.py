@@ -11,7 +11,7 @@ import pytest
 from benchmarks.task_study.node import VirtualNode
 from sheafmesh.config import EncoderDefinition, TaskDefinition
 from sheafmesh.model.validation import TaskScore
-from sheafmesh.node.live_score import is_contradicted, score_predictions
+from sheafmesh.node.live_score import compute_significant_drop, is_contradicted, score_predictions, update_reference
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.model_archive import ArchiveEntry
 from sheafmesh.runtime.monitoring.health import HealthLimits, assess_fleet
@@ -123,3 +123,42 @@ def test_correlated_rows_contradict_a_higher_estimate_sooner(estimate_points, li
     live = TaskScore(metrics={"score": live_points}, row_count=row_count, margin=50)
 
     assert is_contradicted(estimate, live) == expected
+
+
+@pytest.mark.parametrize(("brightness", "has_estimate"), [(0, True), (-3, False)])
+def test_input_shift_withholds_the_held_out_score_although_the_new_labels_are_predicted(brightness, has_estimate):
+    node = VirtualNode({"camera": EncoderDefinition(input_shape=(16,))}, {"beam": TaskDefinition()}, 0, 8)
+    rng = np.random.default_rng(0)
+    node.add_samples({"camera": rng.normal(size=(300, 16)), "beam": (rng.random(300) < 0.05).astype(int)})
+    node.run_rounds(8)
+
+    node.add_samples({"camera": rng.normal(brightness, size=(12, 16)), "beam": np.zeros(12, int)})
+    node.run_rounds(2)
+    status = node.get_status()
+    node.restart_node()
+
+    assert status.live_score == 100
+    assert (status.held_out_score is not None) == has_estimate
+    assert has_estimate or node.get_status().held_out_score is None
+
+
+def list_drops(is_hit):
+    """Return the significant drop after each 32 rows of independent predictions."""
+    beams, reference, drops = np.random.default_rng(0).integers(4, 20, len(is_hit)), None, []
+    predictions, labels = create_powers(beams + 8 * ~is_hit), create_powers(beams)
+    for stop in range(32, len(labels) + 1, 32):
+        rows = slice(max(stop - 256, 0), stop)
+        score = score_predictions(TASK, predictions[rows], labels[rows], labels[:256])
+        reference = update_reference(reference, score, 32, 1)
+        drops.append(compute_significant_drop(reference, score))
+    return drops
+
+
+@pytest.mark.parametrize("hit_probability", [0.5, 0.9])
+def test_drop_is_reported_only_after_a_change_and_for_as_long_as_that_lasts(hit_probability):
+    probabilities = np.repeat([hit_probability, hit_probability - 0.4], [32 * 300, 32 * 100])
+
+    drops = list_drops(np.random.default_rng(1).random(len(probabilities)) < probabilities)
+
+    assert not any(drops[:300])
+    assert np.mean(np.array(drops[308:]) > 20) > 0.95

@@ -6,6 +6,9 @@ recent new rows. Their labels are read from the buffer, so a relabelling or a de
 
 If the newest rows of a window contradict its older ones, they alone are scored (Bifet and Gavalda's adaptive
 windowing). The margin counts the effective rows, of which a drive's consecutive frames have few.
+
+A model that has just trained on a drive's previous frames predicts the next one well, even if it fails on all other
+drives. So the live score can miss an input shift such as nightfall, which the readings themselves then show.
 """
 
 import math
@@ -15,6 +18,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import TrainingRows
@@ -30,6 +34,11 @@ LIVE_SCORE_RECORD = "live_score"
 MAX_WINDOW_ROW_COUNT = 256
 MIN_WINDOW_ROW_COUNT = 8
 MIN_DOUBTING_ROW_COUNT = 12  # Fewer rows contradict an estimate only by a significant difference.
+# Each node tests for a drop in each round. So the intervals must be this far apart, and in proportion further on
+# fewer rows than these (journal/bug-false-live-score-drop.md).
+MIN_DROP_GAP_POINTS = 10.0
+DROP_ROW_COUNT = 32
+MIN_SHIFT_DEVIATIONS = 2.0  # At most a quarter of any rows is this far from their mean.
 # More new rows are subsampled. It bounds the cost, and spreads a fast stream's window over 8 rounds.
 MAX_ROUND_ROW_COUNT = 32
 # A prediction expires after as many rounds as the node had served, within this range, since a young model changes fast.
@@ -39,28 +48,33 @@ MAX_OBSERVATION_PATH_LENGTH = 6.0  # In the unit of `compute_steps`. It is about
 
 
 class LiveScores(NamedTuple):
-    """Each task's live score, and its best recent one. `record` is the value of `LIVE_SCORE_RECORD`."""
+    """Each task's live score, and the mean of its earlier ones. `record` is the value of `LIVE_SCORE_RECORD`.
+
+    The newest readings of `shifted_tasks` are unlike those behind a held-out score.
+    """
 
     scores: Mapping[str, TaskScore] = {}
     references: Mapping[str, TaskScore] = {}
     record: bytes = b""
+    shifted_tasks: frozenset[str] = frozenset()
 
     def select_consistent_scores(self, estimates: Mapping[str, TaskScore]) -> dict[str, TaskScore]:
-        """Return the `estimates` that their task's live score does not contradict."""
+        """Return the `estimates` that neither their task's live score nor an input shift contradicts."""
         return {
             task: estimate
             for task, estimate in estimates.items()
+            if task not in self.shifted_tasks
             if task not in self.scores or not is_contradicted(estimate, self.scores[task])
         }
 
     def compute_drop(self, estimates: Mapping[str, TaskScore]) -> float | None:
         """Return the most points by which a live score is significantly below its reference or its `estimates`."""
         differences = [
-            compute_significant_difference(expected.get(task, score), score)
+            compute_significant_drop(expected.get(task, score), score)
             for task, score in self.scores.items()
             for expected in (self.references, estimates)
         ]
-        return max(0.0, *differences) if differences else None
+        return max(differences, default=None)
 
 
 class _Prediction(msgspec.Struct, array_like=True, frozen=True):
@@ -78,6 +92,7 @@ class _Window(msgspec.Struct, frozen=True):
     reference: TaskScore | None = None
     reference_round: int = 0
     score: TaskScore | None = None
+    has_input_shift: bool = False
 
 
 class LiveScorer:
@@ -95,16 +110,23 @@ class LiveScorer:
             if model is not None and window.first_round is None:
                 window = replace(window, first_round=round_number)
             lifetime = int(np.clip(round_number - (window.first_round or 0), *LIFETIME_ROUND_RANGE))
+            new_predictions = self._predict_new_rows(name, rows, model, round_number + lifetime)
             predictions = {
                 item.key: item
-                for item in (*window.predictions, *self._predict_new_rows(name, rows, model, round_number + lifetime))
+                for item in (*window.predictions, *new_predictions)
                 if 0 <= item.last_round - round_number <= LIFETIME_ROUND_RANGE[1]
             }
             window = replace(window, predictions=tuple(predictions.values())[-MAX_WINDOW_ROW_COUNT:])
             if rows is not self._rows or window != previous:
                 score = _score_window(self._tasks[name], window, rows.keys, rows.samples.labels[name])
-                window = replace(window, score=score)
-            self._windows[name] = _update_reference(window, round_number)
+                is_shifted = score is not None and any(map(has_input_shift, rows.sketches))
+                window = replace(window, score=score, has_input_shift=is_shifted)
+            if window.score and new_predictions:
+                elapsed_round_count = abs(round_number - window.reference_round)
+                reference = update_reference(window.reference, window.score, len(new_predictions), elapsed_round_count)
+                if reference is not window.reference:
+                    window = replace(window, reference=reference, reference_round=round_number)
+            self._windows[name] = window
         self._rows = rows
         return _collect_scores(self._windows)
 
@@ -138,16 +160,48 @@ def is_contradicted(estimate: TaskScore, live: TaskScore) -> bool:
 
     Frames of one drive take long to prove a drop, and an estimate that may be far too high is worse than none.
     """
-    is_above = estimate.metrics[SCORE_METRIC] - estimate.margin > live.metrics[SCORE_METRIC]
-    return (is_above and live.row_count >= MIN_DOUBTING_ROW_COUNT) or bool(
-        compute_significant_difference(estimate, live)
-    )
+    difference = estimate.metrics[SCORE_METRIC] - live.metrics[SCORE_METRIC]
+    is_above = difference > estimate.margin and live.row_count >= MIN_DOUBTING_ROW_COUNT
+    return is_above or abs(difference) > math.hypot(estimate.margin, live.margin)
 
 
-def compute_significant_difference(first: TaskScore, second: TaskScore) -> float:
-    """Return the points of `first` minus those of `second`, or 0 if their margins explain the difference."""
-    difference = first.metrics[SCORE_METRIC] - second.metrics[SCORE_METRIC]
-    return difference if abs(difference) > math.hypot(first.margin, second.margin) else 0.0
+def compute_gap(higher: TaskScore, lower: TaskScore) -> float:
+    """Return the points by which the interval of `higher` lies above that of `lower`. It is negative otherwise."""
+    return higher.metrics[SCORE_METRIC] - higher.margin - lower.metrics[SCORE_METRIC] - lower.margin
+
+
+def compute_significant_drop(expected: TaskScore, live: TaskScore) -> float:
+    """Return the points by which `live` is below `expected`, or 0 unless that is beyond chance in a large fleet."""
+    is_significant = compute_gap(expected, live) > MIN_DROP_GAP_POINTS * max(DROP_ROW_COUNT / live.row_count, 1)
+    return expected.metrics[SCORE_METRIC] - live.metrics[SCORE_METRIC] if is_significant else 0.0
+
+
+def update_reference(
+    reference: TaskScore | None, live: TaskScore, new_row_count: int, elapsed_round_count: int
+) -> TaskScore:
+    """Return the mean live score of about `REFERENCE_LIFETIME_ROUNDS`. During a drop, `reference` stays for that long.
+
+    The best earlier score would be too high by chance, and more so the longer that a node runs.
+    """
+    if reference is None or elapsed_round_count >= REFERENCE_LIFETIME_ROUNDS:
+        return live
+    if compute_significant_drop(reference, live):
+        return reference
+    weight = max(new_row_count / (reference.row_count + new_row_count), elapsed_round_count / REFERENCE_LIFETIME_ROUNDS)
+    points = (1 - weight) * reference.metrics[SCORE_METRIC] + weight * live.metrics[SCORE_METRIC]
+    new_margin = live.margin * math.sqrt(weight * min(weight * live.row_count / new_row_count, 1))
+    margin = math.hypot((1 - weight) * reference.margin, new_margin)
+    return TaskScore(metrics={SCORE_METRIC: points}, row_count=round(new_row_count / weight), margin=margin)
+
+
+def has_input_shift(sketches: NDArray[np.float64]) -> bool:
+    """Return whether all of the newest readings are outliers among the rows of one sensor's `sketches`."""
+    newest, population = sketches[-MIN_DOUBTING_ROW_COUNT:], sketches[:: len(sketches) // MAX_WINDOW_ROW_COUNT + 1]
+    population = population[~np.isnan(population).any(axis=1)]
+    if not population.size:
+        return False
+    distances = np.square(newest - population.mean(axis=0)).sum(axis=1)
+    return bool((distances > MIN_SHIFT_DEVIATIONS**2 * population.var(axis=0).sum()).all())
 
 
 def score_predictions(
@@ -164,7 +218,7 @@ def score_predictions(
 def estimate_recent_score(
     task: Task, predictions: FloatArray, labels: FloatArray, steps: FloatArray
 ) -> TaskScore | None:
-    """Score the rows since the latest significant change. `steps` are the result of `compute_steps`."""
+    """Score the rows since the most significant change. `steps` are the result of `compute_steps`."""
 
     def score_rows(start: int, stop: int) -> TaskScore | None:
         numbers = np.arange(start, stop)
@@ -172,13 +226,14 @@ def estimate_recent_score(
         return estimate_score(task, ScoredRows(numbers, predictions[numbers], labels[numbers], numbers >= 0, lag))
 
     row_count, newest_count = len(labels), MIN_WINDOW_ROW_COUNT
+    score, largest_gap = score_rows(0, row_count), 0.0
     while (start := row_count - newest_count) > 0:
         newest, older = score_rows(start, row_count), score_rows(0, start)
         # Each round tests several lengths, so the intervals must not even overlap.
-        if newest and older and abs(compute_significant_difference(newest, older)) > newest.margin + older.margin:
-            return newest
+        if newest and older and (gap := max(compute_gap(newest, older), compute_gap(older, newest))) > largest_gap:
+            score, largest_gap = newest, gap
         newest_count *= 2
-    return score_rows(0, row_count)
+    return score
 
 
 def compute_lag(steps: FloatArray) -> int:
@@ -211,6 +266,7 @@ def _collect_scores(windows: Mapping[str, _Window]) -> LiveScores:
         {name: window.score for name, window in windows.items() if window.score},
         {name: window.reference for name, window in windows.items() if window.reference},
         msgspec.msgpack.encode(windows),
+        frozenset(name for name, window in windows.items() if window.has_input_shift),
     )
 
 
@@ -231,15 +287,3 @@ def _score_window(task: Task, window: _Window, keys: Digests, labels: FloatArray
         return None
     predictions = np.stack([np.frombuffer(values[key], "<f4") for key in keys[indices].tolist()])
     return score_predictions(task, predictions, labels[indices], labels[is_labelled])
-
-
-def _update_reference(window: _Window, round_number: int) -> _Window:
-    """The reference is the score with the highest lower bound, until it expires."""
-
-    def compute_lower_bound(item: TaskScore | None) -> float:
-        return item.metrics[SCORE_METRIC] - item.margin if item else -math.inf
-
-    has_expired = window.reference and abs(round_number - window.reference_round) > REFERENCE_LIFETIME_ROUNDS
-    if has_expired or compute_lower_bound(window.score) > compute_lower_bound(window.reference):
-        return replace(window, reference=window.score, reference_round=round_number)
-    return window

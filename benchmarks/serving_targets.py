@@ -137,10 +137,10 @@ def measure_case(name, options, resources):
         from latency_study.triton_server import run_triton
 
         model = restore_model(node.config, checkpoints[round_number := max(checkpoints)])
-        arguments = directory, options.node_cores, node.config, model, round_number, inputs
-        with run_triton(options.triton_directory, *arguments) as address:  # The node trains on the same cores.
+        # The node trains on the same cores.
+        with run_triton(options, directory, node.config, model, round_number, inputs) as address:
             generator.send_requests(address, rates[0], 1)
-            for rate_hz in options.rates or rates:
+            for rate_hz in options.triton_rates or options.rates or rates:
                 outcomes = generator.send_requests(address, rate_hz, options.phase_seconds)
                 yield {"version": "triton", "rate_hz": rate_hz}, outcomes
     for process in nodes:
@@ -160,7 +160,10 @@ def main():
     parser.add_argument("--round-seconds", type=float, default=3.0)
     parser.add_argument("--phase-seconds", type=float, default=15.0)
     parser.add_argument("--baseline-python", help="the interpreter of another installation, which runs alternately")
-    parser.add_argument("--triton-directory", type=Path, help="pytriton/tritonserver of an installed nvidia-pytriton")
+    parser.add_argument("--triton-directory", type=Path, help="of `pip install --target DIR nvidia-pytriton`")
+    parser.add_argument("--triton-rates", type=int, nargs="+", help="default: those of the node")
+    parser.add_argument("--triton-instance-count", type=int, default=1)
+    parser.add_argument("--triton-thread-count", type=int, default=1, help="of its HTTP server")
     parser.add_argument("--repeat-count", type=int, default=1)
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--label", help=argparse.SUPPRESS)

@@ -52,7 +52,7 @@ def test_writes_past_the_limit_get_429():
         await asyncio.sleep(0)
 
     driver = mock.Mock(run_on_node_loop=discard_write, config=CONFIG)
-    routes = SampleRoutes(driver, ManagementRoutes(driver, mock.Mock()).get_write_slot)
+    routes = SampleRoutes(driver, ManagementRoutes(driver, mock.Mock(), mock.Mock()).get_write_slot)
     with mock.patch("sheafmesh.runtime.http.sample_routes.read_body", mock.AsyncMock(return_value=b"")):
         statuses = count_burst_statuses(routes.add_samples, MAX_PENDING_WRITES + EXCESS_COUNT, 1)
     assert statuses == [{200: MAX_PENDING_WRITES, 429: EXCESS_COUNT}] * 2

@@ -11,6 +11,7 @@ import math
 import os
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,7 +23,7 @@ from sheafmesh.model.compiler import Inputs, ModelCompiler
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.subset_heads import list_trained_sensors
-from sheafmesh.node.status import ServedModel
+from sheafmesh.node.status import NodeStatus, ServedModel
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.link_service import LinkService
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
@@ -39,6 +40,7 @@ MAX_OVERLAP_ROUNDS = 10
 # A model whose compilation takes longer is published without programs. The short timeout applies after a deletion, and
 # to a client that waits unless the server outlives the trainer, and would lose that independence.
 SHORT_TIMEOUT_SECONDS, COMPILATION_TIMEOUT_SECONDS = 2.0, 20.0
+STATUS_TIMEOUT_SECONDS = 3.0  # After this wait for a compilation, a status has the round of the published model.
 # The least time between two batches of a server thread, for each round that the latest job has waited for a core.
 # A machine with many nodes thus delays requests before it delays the log.
 BATCH_INTERVAL_SECONDS = 0.05
@@ -73,6 +75,9 @@ class ModelPublisher:
         self._close_previous_file: Callable[[], None] = lambda: None
         self._compiling: ServedModel | None = None
         self._description: ModelDescription | None = None
+        self._last_published_round: int | None = None
+        # Until then, the server may answer from a model that was published before the current driver's start.
+        self._overlap_deadline = math.inf if self._mailbox.read_message_id() else 0.0
         self.set_driver(driver)
         self.task = self._loop.create_task(self._compile_models())
 
@@ -81,7 +86,8 @@ class ModelPublisher:
         self._driver, driver.on_serving_change = driver, self._follow_driver
         self._predictor = Predictor(driver.config)
         self._compiler, self._tasks = ModelCompiler(self._predictor), describe_tasks(driver.config)
-        self._overlap_deadline = read_node_seconds() + MAX_OVERLAP_ROUNDS * driver.config.fleet.round_seconds
+        if self._description or read_node_seconds() < self._overlap_deadline:
+            self._overlap_deadline = read_node_seconds() + MAX_OVERLAP_ROUNDS * driver.config.fleet.round_seconds
         self._publish_model(None)
         self._follow_driver()
 
@@ -105,6 +111,19 @@ class ModelPublisher:
                     await self._has_published.wait()
         except TimeoutError:
             self._publish_model(self._driver.node.served)
+
+    async def limit_status(self, status: NodeStatus) -> NodeStatus:
+        """Return `status` without a round or a readiness that a later prediction could contradict."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                await self.wait_until_published()
+        may_answer = self._served is not None or read_node_seconds() < self._overlap_deadline
+        if status.round is None or not (may_answer or self._driver.node.served):
+            return status
+        round_number = self._last_published_round if may_answer else None
+        return replace(
+            status, round=round_number and min(round_number, status.round), is_ready=status.is_ready and may_answer
+        )
 
     def _handle_message(self, message: ProgramDemand | RequestSample) -> None:
         if isinstance(message, RequestSample):
@@ -167,7 +186,7 @@ class ModelPublisher:
             if withdrawn_count is None:
                 withdrawn_count = self._driver.manifest.fitted_withdrawn_count
             self._description = describe_served_model(self._driver.config, self._predictor, served, withdrawn_count)
-            self._overlap_deadline = 0.0
+            self._overlap_deadline, self._last_published_round = 0.0, served.round
         self._link.published = (self._predictor, served) if served else None
         self._send_publication()
         self._has_published.set()

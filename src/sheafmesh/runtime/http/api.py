@@ -1,7 +1,7 @@
 """The management routes of a node, which its trainer answers. docs/api.md is their reference."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from aiohttp import web
 from aiohttp.typedefs import Middleware
@@ -25,6 +25,8 @@ from sheafmesh.runtime.server.metrics import CONTENT_TYPE
 
 MAX_PENDING_WRITES = 64
 
+StatusFilter = Callable[[NodeStatus], Awaitable[NodeStatus]]
+
 
 class PeerList(Section, frozen=True, kw_only=True):
     """The body of `PUT /v1/peers` and of the answer to `GET /v1/peers`."""
@@ -32,9 +34,11 @@ class PeerList(Section, frozen=True, kw_only=True):
     peers: tuple[Peer, ...]
 
 
-def build_application(driver: NodeDriver, middlewares: Sequence[Middleware]) -> web.Application:
+def build_application(
+    driver: NodeDriver, middlewares: Sequence[Middleware], limit_status: StatusFilter
+) -> web.Application:
     """Return the trainer's HTTP application."""
-    management = ManagementRoutes(driver, NodeMetrics(driver))
+    management = ManagementRoutes(driver, NodeMetrics(driver), limit_status)
     samples = SampleRoutes(driver, management.get_write_slot)
     feedback = FeedbackRoutes(driver, management.get_write_slot)
     models = ModelRoutes(driver, management.get_write_slot)
@@ -68,9 +72,10 @@ def build_application(driver: NodeDriver, middlewares: Sequence[Middleware]) -> 
 class ManagementRoutes:
     """Status, metrics, peers and revocations. What touches the node runs on the node's event loop."""
 
-    def __init__(self, driver: NodeDriver, metrics: NodeMetrics) -> None:
+    def __init__(self, driver: NodeDriver, metrics: NodeMetrics, limit_status: StatusFilter) -> None:
         self._driver = driver
         self._metrics = metrics
+        self._limit_status = limit_status
         self._write_slots = asyncio.Semaphore(MAX_PENDING_WRITES)
 
     async def get_status(self, request: web.Request) -> web.Response:
@@ -106,7 +111,7 @@ class ManagementRoutes:
         return encode_revocations(self._driver.node.revocations.list_revocations())
 
     async def _read_status(self) -> NodeStatus:
-        return self._driver.node.get_status(read_node_seconds())
+        return await self._limit_status(self._driver.node.get_status(read_node_seconds()))
 
     def get_write_slot(self) -> asyncio.Semaphore:
         """Return the semaphore that bounds the requests that wait for the storage thread."""

@@ -66,7 +66,7 @@ class TrainerApi:
 
     async def set_driver(self, driver: NodeDriver, agent: ManifestAgent | None) -> None:
         """Answer all later requests from `driver`, except those that wait for `finish_overlap`."""
-        application = build_application(driver, [self._guard.build_middleware()])
+        application = build_application(driver, [self._guard.build_middleware()], self._publisher.limit_status)
         application.add_routes(list_control_routes(driver, agent))
         await (runner := web.AppRunner(application)).setup()  # It never owns a connection, so it needs no cleanup.
         assert runner.server is not None
@@ -107,6 +107,6 @@ class TrainerApi:
         response = await application.request_handler(request)
         if response.status == 503 and await _wait_for_successor(driver):
             response.headers[RETRY_HEADER] = "1"
-        elif request.path.startswith((*_STATUS_PATHS, "/v1/models")):
+        elif request.path.startswith("/v1/models"):
             await self._publisher.wait_until_published()
         return response

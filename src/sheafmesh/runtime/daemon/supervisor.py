@@ -53,7 +53,8 @@ class _Child:
     exit_code: int | None = None
 
     def start_process(self) -> None:
-        time.sleep(max(self.start_time + MIN_START_INTERVAL_SECONDS - time.monotonic(), 0))
+        # `time.sleep` fails with EINVAL under libfaketime, with which operators test wrong clocks.
+        select.select([], [], [], max(self.start_time + MIN_START_INTERVAL_SECONDS - time.monotonic(), 0))
         self.start_time, parent_id = time.monotonic(), os.getpid()
         if (process_id := os.fork()) == 0:
             try:

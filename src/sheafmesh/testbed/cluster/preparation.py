@@ -46,7 +46,7 @@ def prepare_shard(
     session.claim_directories(options, resources)
     _verify_disk_faults(deployment.scenario, options, console)
     warm_up_process(deployment)
-    slices = build_slices(node_indices, resources)
+    slices = build_slices(node_indices, deployment.scenario.parameter_count, resources)
     loss_time = None
     if options.is_resumed:
         state = session.load_session(options, session.compute_run_digest(deployment.scenario, options))

@@ -9,11 +9,11 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 
 from sheafmesh.model.state import ModelState
-from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import Checkpoint, FloatArray
 from sheafmesh.testbed.cluster.emulator import CAPTURE_HEADER, MAX_DATAGRAM_BYTES
+from sheafmesh.testbed.cluster.replays import ModelRestorer
 from sheafmesh.testbed.cluster.shard import Shard, Slice
 from sheafmesh.testbed.record.models import ModelObserver, restore_shared_encoders
 from sheafmesh.testbed.record.recorder import Recorder
@@ -35,6 +35,7 @@ class Scorer:
         self._shard = shard
         self._node_indices = nodes.node_indices
         self._captures = captures
+        self._restorer = ModelRestorer()
         self._recorder = Recorder(shard.options.output_directory, shard.deployment.node_ids)
         self._observer = ModelObserver(self._recorder, shard.deployment)
 
@@ -101,7 +102,7 @@ class Scorer:
         self, index: int, checkpoint: Checkpoint | None
     ) -> tuple[ModelState | None, Mapping[str, FloatArray]]:
         config = self._shard.deployment.build_node_config(index)
-        if checkpoint is None or (model := restore_model(config, checkpoint)) is None:
+        if checkpoint is None or (model := self._restorer.restore_model(config, checkpoint)) is None:
             return None, {}
         return model, restore_shared_encoders(config, checkpoint, model)
 

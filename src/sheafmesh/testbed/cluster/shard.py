@@ -28,6 +28,7 @@ from sheafmesh.testbed.deployment import Deployment
 LOOPBACK_HOST = "127.0.0.1"
 FIRST_NODE_HOST = ipaddress.IPv4Address("127.64.0.1")
 MAX_SLICE_NODE_COUNT = 128
+MAX_SLICE_PARAMETER_COUNT = 70_000_000  # Over all its nodes, since one scorer evaluates them.
 
 # One row for each node of the fleet. `process_id` is 0 while the node is down. The supervisor writes the row of each
 # of its nodes; the emulator that fires an armed crash clears `is_crash_armed`.
@@ -139,9 +140,10 @@ def assign_hosts(city: City, host_count: int, are_areas_separate: bool = False) 
     return host_indices
 
 
-def build_slices(node_indices: list[int], reservations: ExitStack) -> list[Slice]:
+def build_slices(node_indices: list[int], parameter_count: int, reservations: ExitStack) -> list[Slice]:
     """Deal the nodes out in rotation, so that a busy group is spread over all slices."""
-    count = math.ceil(len(node_indices) / MAX_SLICE_NODE_COUNT)
+    max_node_count = min(MAX_SLICE_NODE_COUNT, math.ceil(MAX_SLICE_PARAMETER_COUNT / parameter_count))
+    count = math.ceil(len(node_indices) / max_node_count)
     return [Slice(node_indices[rank::count], reserve_port(socket.SOCK_DGRAM, reservations)) for rank in range(count)]
 
 

@@ -114,3 +114,31 @@ Rejected without a run:
 - **Limit only the cluster's mean.** It can be projected out of a linear first layer's update, but not out of a CNN's later layers.
 
 Requests have no labels, so `model/reservoir.py` still leaves night frames out of a generation that also has frames of the day.
+
+## Overlapping scenes
+
+The scenes that are not isolated do leak. On 500 radar frames with a noise of 2.4 deviations, ICA gained 0.31 on 20 scenes and 0.17 on 40 (seed 1).
+With 5 and 3 frames each and a noise of 1 deviation, it gained 0.08 and 0.04.
+
+A sweep does not repeat by chance. So the count is limited to the number of distinct sweeps, if the readings have structure, none of it remains among
+rows with one sweep, and noise is two thirds of their variance. The 40 scenes then gain 0.02. Where the readings as a whole look white, the rule does not apply, and
+40 camera scenes gained 0.04.
+
+Sets of 500 frames that count as more than twice their 20 or 40 scenes, of 18 (radar, camera and lidar; seeds 221 to 223; with 0.6 in place of two thirds):
+
+| noise, in deviations | equal sweeps: before | now | sweeps with 2% noise: before | now |
+| --- | --- | --- | --- | --- |
+| 1.5 | 5 | 1 | 4 | 4 |
+| 2.5 | 16 | 0 | 16 | 3 |
+| 4 | 18 | 0 | 18 | 2 |
+
+No count of independent synthetic samples or of the real recordings changes.
+
+| attempt | result |
+| --- | --- |
+| The labels' groups as one more partition for the test of isolation | Most sets at noise 2.5 still counted 500. Isolation fails there, not only the clustering. |
+| No least fraction of noise | Noisy positions of a route, with one made-up sweep for each beam, always counted as 32 scenes. |
+| A least fraction of 0.6 | So did a moving object at a noise of 0.2, in half of the draws. With two thirds, 2 of 360 do, but 40 lidar scenes at 0.7 a value are missed. |
+
+**Open:** with an index as the label (`--situation indexed-scenes`), 20 radar scenes at a noise of 3 deviations gain 0.24, and 0.27 at worst (seeds 601 to 603).
+Those rows are also independent samples of 20 classes, or of a faint object in front of 20 beams. Applying the rule to them would take such a node's budget for good.

@@ -126,6 +126,14 @@ def capture_static_scenes(case: Case, prepare: Callable[[Case], Transcript] = pr
     return record_leaf(case, empty, create_frames(case, empty))
 
 
+def capture_indexed_scenes(case: Case) -> Transcript:
+    """The frames have only the index of the best beam, so they are also independent samples of some classes."""
+    empty = prepare_transcript(case)
+    powers = (frames := create_frames(case, empty)).labels["beam"]
+    powers[:] = powers == powers.max(axis=1, keepdims=True)
+    return record_leaf(case, empty, frames)
+
+
 def capture_mixed_scenes(case: Case) -> Transcript:
     """The frames are shuffled among enough distinct samples for an unlimited budget. Only their scenes are scored."""
     empty = prepare_transcript(case)
@@ -202,6 +210,7 @@ SITUATIONS: dict[str, Callable[[Case], Transcript]] = {
     "stream": capture_stream,
     "wipes": capture_wipes,
     "static-scenes": capture_static_scenes,
+    "indexed-scenes": capture_indexed_scenes,
     "mixed-scenes": capture_mixed_scenes,
     "small-readings": capture_small_readings,
     "small-static-scenes": partial(capture_static_scenes, prepare=prepare_small_readings),

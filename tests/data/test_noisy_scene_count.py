@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from sheafmesh.data.clusters import estimate_scene_count, find_scene_clusters
 from sheafmesh.sync.privacy import PARAMETERS
 from tests.data.test_duplicates import count_distinct_samples
 from tests.model.support import build_config, create_trainer, render_samples
@@ -43,3 +44,35 @@ def test_independent_samples_keep_their_count(sensor, row_count):
     buffer = create_trainer(config, render_samples(config, row_count)).buffer
 
     assert buffer.count_distinct_samples(sensor) >= 0.93 * row_count
+
+
+@pytest.mark.parametrize(("sensor", "noise"), [("radar", 1.0), ("camera", 1.0), ("lidar", 1.0)])
+@pytest.mark.parametrize("scene_count", [20, 40, 100])
+def test_overlapping_scenes_whose_sweeps_repeat_count_once(sensor, noise, scene_count):
+    config = build_config((sensor,), ("beam",))
+    frames = render_samples(config, scene_count).select_rows(np.arange(500) % scene_count)
+    frames.inputs[sensor][:] = np.random.default_rng(0).normal(frames.inputs[sensor], noise)
+
+    assert create_trainer(config, frames).buffer.count_distinct_samples(sensor) <= scene_count
+
+
+@pytest.mark.parametrize("is_white", [False, True])
+@pytest.mark.parametrize("sensor", ["camera", "lidar", "radar", "position"])
+def test_independent_samples_with_one_sweep_for_each_beam_keep_their_count(sensor, is_white):
+    config = build_config((sensor,), ("beam",))
+    samples = render_samples(config, 300)
+    readings, powers = samples.inputs[sensor], samples.labels["beam"]
+    if is_white:
+        readings[:] = np.random.default_rng(0).normal(size=readings.shape)
+    beams = (readings.reshape(300, -1)[:, :12] if is_white else powers).argmax(axis=1, keepdims=True)
+    powers[:] = np.exp(-np.square(np.arange(32) - beams) / 8)
+
+    assert create_trainer(config, samples).buffer.count_distinct_samples(sensor) >= 0.93 * 300
+
+
+def test_noisy_positions_of_a_route_with_one_sweep_for_each_beam_are_no_scenes():
+    rng = np.random.default_rng(0)
+    distances = rng.uniform(0, 32, (500, 1))
+    positions, powers = rng.normal(distances * (3, 1), 3), np.exp(-np.square(np.arange(32) - distances // 1) / 8)
+
+    assert estimate_scene_count(positions, find_scene_clusters(positions, powers)) > 300

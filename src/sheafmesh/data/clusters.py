@@ -46,6 +46,12 @@ class ClusterParameters:
     boundary_ratio: float = 1.2
     # Readings are near-duplicates within this fraction of the RMS distance of all readings from their median.
     near_duplicate_radius: float = 0.03
+    # Measured labels repeat if their groups are this many times further apart than adjacent labels of a group,
+    min_label_gap_ratio: float = 1.5
+    # and have at most this fraction of their variance within them.
+    max_label_variance_fraction: float = 0.05
+    # With less of the readings' variance in noise, most scenes are isolated, and overlapping groups are a route.
+    min_noise_fraction: float = 2 / 3
     refinement_count: int = 2
     max_clustered_row_count: int = 2048
     max_pooled_row_count: int = 512
@@ -57,10 +63,14 @@ PARAMETERS = ClusterParameters()
 
 
 class SceneClusters(NamedTuple):
-    """Each scene is the readings within a squared distance of `max_distances` from one of the `means`."""
+    """Each scene is the readings within a squared distance of `max_distances` from one of the `means`.
+
+    `max_count` also covers the scenes that overlap under their noise, and so have no boundary.
+    """
 
     means: Matrix = np.zeros((0, 0))
     max_distances: NDArray[np.float64] = np.zeros(0)
+    max_count: float = np.inf
 
     def compute_scene_sizes(self, sketches: Matrix) -> Indices:
         """Return the number of `sketches` in each one's scene, or 1 if it has none. They may include later rows."""
@@ -83,7 +93,7 @@ def find_scene_clusters(
 
     `source` has the readings, and the index of each sketch in them. Without it, low-contrast readings can be one scene.
     """
-    rows = _draw_rows(len(sketches), PARAMETERS.max_clustered_row_count)
+    rows = _draw_rows(row_count := len(sketches), PARAMETERS.max_clustered_row_count)
     sketches, labels, groups = sketches[rows], labels[rows], np.arange(len(rows))
     if len(rows) < 4:
         return SceneClusters()
@@ -96,8 +106,9 @@ def find_scene_clusters(
                 groups[members], is_free[members] = groups.max() + 1, False
         if np.count_nonzero(is_free) > (1 - PARAMETERS.straggler_fraction) * free_count:
             break
+    max_count = _count_label_groups(points, labels, row_count)
     if is_free.all():
-        return SceneClusters()
+        return SceneClusters(max_count=max_count)
     scenes = _enclose_groups(sketches[~is_free], _renumber_groups(groups[~is_free]))
     load_cells = None if source is None else lambda members: pool_readings(source[0], source[1][rows[members]])
     # Under heavy-tailed noise, a radius takes in many rows that its cluster lacked, also those of a removed scene.
@@ -110,7 +121,7 @@ def find_scene_clusters(
         if all(is_static):
             break
         scenes = SceneClusters(scenes.means[is_static], scenes.max_distances[is_static])
-    return scenes
+    return scenes._replace(max_count=max_count)
 
 
 def _enclose_groups(sketches: Matrix, groups: Indices) -> SceneClusters:
@@ -128,7 +139,35 @@ def estimate_scene_count(sketches: Matrix, clusters: SceneClusters) -> int:
         return 0
     sizes, probes = clusters.compute_scene_sizes(sketches), _draw_rows(len(sketches), PARAMETERS.max_probe_count)
     duplicate_ratio = np.sum(1 / np.maximum(sizes[probes], _count_near_duplicates(sketches, probes)))
-    return max(round(float(np.sum(1 / sizes) * duplicate_ratio / np.sum(1 / sizes[probes]))), 1)
+    count = float(np.sum(1 / sizes) * duplicate_ratio / np.sum(1 / sizes[probes]))
+    return max(round(min(count, clusters.max_count)), 1)
+
+
+def _count_label_groups(points: Matrix, labels: Matrix, row_count: int) -> float:
+    """Return the number of distinct labels among `row_count` such rows, if rows with one differ by heavy white noise.
+
+    Otherwise return infinity. Only dense labels such as sweeps count, since an index or a flag repeats by chance.
+    """
+    if 2 * np.count_nonzero(labels) <= max(labels.size, len(labels) * DIGEST_SKETCH_SIZE):
+        return np.inf
+    heights = (dendrogram := linkage(labels, "single"))[:, 2]
+    # The lowest gap that leaves at most half as many groups as rows. Any lower one can be chance.
+    gaps = np.flatnonzero(heights[1:] > PARAMETERS.min_label_gap_ratio * heights[:-1])
+    if not len(gaps := gaps[2 * (gaps + 1) >= len(labels)]):
+        return np.inf
+    groups = _renumber_groups(fcluster(dendrogram, heights[gaps[0]], "distance"))
+    means, sizes = _compute_means(labels, groups)
+    if (labels - means[groups]).var(axis=0).sum() > PARAMETERS.max_label_variance_fraction * labels.var(axis=0).sum():
+        return np.inf
+    first, second = np.argsort(groups, kind="stable")[len(groups) % 2 :].reshape(-1, 2).T
+    differences = (points[first] - points[second])[groups[first] == groups[second]]
+    if np.square(differences).sum() <= 2 * len(differences) * PARAMETERS.min_noise_fraction * points.var(axis=0).sum():
+        return np.inf
+    # Rows that are white as a whole have no scenes, whatever their labels.
+    total, within = (_estimate_structured_variance(rows - rows.mean(axis=0)) for rows in (points, differences))
+    if within or not total:
+        return np.inf
+    return float(len(sizes) + np.count_nonzero(sizes == 1) * (row_count / len(labels) - 1))
 
 
 def _iterate_isolated_clusters(points: Matrix, groups: Indices, is_free: NDArray[np.bool_]) -> Iterator[Indices]:

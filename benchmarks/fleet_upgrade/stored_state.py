@@ -162,8 +162,18 @@ class Upgrade:
             self._pinned_outputs = self._pinned_round = None
             self.nodes[1].client.remove_pin()
         self.watch_fleet(5)
-        for node in self.nodes:
-            node.installation.run_command("export", node.config_path, "--output", node.directory / "model.pt2")
+        node = self.nodes[1]
+        node.installation.run_command("export", node.config_path, "--output", node.directory / "model.pt2")
+
+    def wipe_node(self):
+        node = self.nodes[-1]
+        node.installation.run_command("samples", "export", node.config_path, "--output", node.directory / "all.npz")
+        node.stop_process()
+        shutil.rmtree(node.directory / "data")
+        self._ingest_files(node.installation, node, "all.npz")
+        node.start_process()
+        node.wait_until_ready()
+        self._wait_until_in_sync()
 
     def watch_fleet(self, round_count):
         """Check each node's answers in each of `round_count` rounds, and return its mean score."""
@@ -202,7 +212,7 @@ class Upgrade:
         self.train_earlier_release()
         print("== Earlier release:", {key: round(float(score), 1) for key, score in self._first_scores.items()})
         stages = [self.upgrade_nodes, self.use_earlier_client, self.ingest_grown_logs, self.convert_fleet_file]
-        for stage in (*stages, self.publish_manifest, self.remove_pin):
+        for stage in (*stages, self.publish_manifest, self.remove_pin, self.wipe_node):
             try:
                 stage()
             except RuntimeError as error:

@@ -548,13 +548,45 @@ Not reviewed: added tests other than replacements, the simulator's `publisher.py
 | `test_recurring_outages_shorten_the_steps_of_a_long_log` | The same, with `converged_averaging_rate=0` | Both of its fleets would have converged, and not move at all, by round 100. |
 | `test_private_encoder_never_reaches_the_peer_...`: within 0.1 of the weights served when the peer arrived | Equal to those of a lone twin after that round | At phase 0.01 the round was still running, so the old limit measured one step of the lone node, now 0.1005. |
 
+## 0.5.0, third review
+
+A model that wrote none of the code read every change to an existing test or checker after e90592a8, and the tests that the first two reviews added.
+Those added tests assert what their names say. It also read the simulator's `publisher.py`, and found no changed limit in a benchmark or a scenario since 20a7c9b.
+It did not review the references or the other added tests, and nobody has checked its own changes.
+
+### Known issues that were closed without a fix
+
+| issue | verdict | reason |
+| --- | --- | --- |
+| [A fork loser's flag](bug-fork-loser-reports-no-sync.md) | Intended | The flag says that only the shared encoders answer, and a lost branch with a weight is not those. Making it true beside such a branch was refused, since that was [a bug of 0.4.0](bug-sync-flag-ignores-earlier-models.md). Tests show equal entries, and a true flag from the round in which the weight is 0. |
+| [Slow jobs](bug-jobs-outlast-short-rounds.md) | A limit | No system meets a deadline for arbitrary work on a given CPU. The late first answer, which the second review reopened, is fixed. |
+
+### Changed tests
+
+| check | verdict |
+| --- | --- |
+| Seed 34 of `test_no_node_falls_below_its_best_...`, an expected failure that was not strict | **Tightened.** The mark hid any failure, even a lost sample. Only one named node's loss of under 4 points is now expected. It lost 2.1 to 2.9, against a limit of 2. Seed 62033 must pass, which is stricter than in 0.4.0. |
+| `test_gain_is_near_zero_...` allows `retained` beside `shared` | **Tightened.** It measured the true gain on a model with 29% of the weight. Its limits now also apply to the served mixture, which scores 48.9, against 49.6 for `shared` and 48.4 for `local`. The change also hid that this lone node answers with `encoders_in_sync` false without any fault. |
+| `test_node_that_is_much_worse_in_the_mesh_...` allowed a further source beside `local` | **Restored.** |
+| The bound of a hub | **Still weaker than in 0.4.0,** as the second review found. The test's arithmetic for 16 leaves holds, and those of 6 to 8 leaves keep the usual bound. |
+| `test_round_that_a_lone_node_committed_with_a_fast_clock_...` | As strict under the mixture's rule, together with the two tests of a fork loser's flag. |
+| `test_node_that_was_killed_inside_a_commit_...` | Stricter. It passes, and also checks the round, the arrays and a second kill. |
+| `test_samples_beyond_the_limit_...` | As strict. The refusal is unchanged, and a request may now wait instead. |
+
+### The checks that became weaker in 0.4.0
+
+These are all 18 rows of the two lists above, [since 0.3.0](#checks-that-are-more-lenient) and [since 22344a2](#checks-that-are-more-lenient-1).
+
+| checks | now |
+| --- | --- |
+| The median of `test_neighbor_with_a_rotation_...` | It passes without a mark, but with two labels in place of one. 14 of 15 seeds score 66 to 83, and one 21. |
+| The uncentred logarithms; linear powers under 0.3.0; `test_ambiguous_rows.py`; the replaced end and the inserted class; `test_full_disk.py`; `test_substitute.py` | None is an expected failure any more. Declarations, sample keys and slots replace their mechanisms, and the first review covers those tests. |
+| Eleven repeated integers; a report from 3 labels; `front*,rear*` on `_angle` and `_range` | **Still weaker.** The originals were run, and fail: 33 rows train in place of 11, no report is sent, and the file is refused. Each input has two meanings, and the lists above give the bug that the original's choice caused. |
+| 256 repeats of a reading | **Still weaker,** and a known issue with the original as an expected failure. |
+| The flag beside an earlier model | Unchanged. `test_slot_origins.py` requires a false flag beside every model that is not from the node's branch. |
+| The checkers' exemptions for a node that stays down, slow clocks before the epoch, a wiped peer and a full disk; the two files that survive a simulated wipe | Unchanged. Each matches the manual, and `test_absent_nodes.py` shows that the first, second and fourth do not turn their check off. No schedule loses a whole machine. |
+
 ## 0.5.0, awaiting review
 
 | old test | new test | why |
 | --- | --- | --- |
-| `test_fork_loser_answers_in_sync_after_the_heal`, an expected failure | `test_fork_loser_follows_the_winning_log_after_the_heal`, `test_fork_loser_answers_in_sync_as_soon_as_its_branch_has_no_weight` | The flag is false exactly while a lost branch has a weight. |
-| `test_node_that_was_killed_inside_a_commit_answers_within_a_round_despite_a_slow_job`, an expected failure | It passes, and also checks the round, the arrays and a second kill. | The stored model is committed under a new round. |
-
-Not reviewed: seed 34 of `test_no_node_falls_below_its_best_in_fault_free_fleets` is an expected failure again, as in 0.4.0, but not a strict one. It passed at 474133de.
-
-**Narrower, and not reviewed:** `test_gain_is_near_zero_for_a_node_that_trains_alone` allows `retained` beside `shared`. Its node briefly chooses `local`, and keeps that model, which scores 9 points more on its 45 held-out rows. The limits on the gain are unchanged.

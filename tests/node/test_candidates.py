@@ -49,14 +49,14 @@ def test_node_that_is_much_worse_in_the_mesh_serves_local_also_after_a_restart(s
     shared_points = score_model(host.config, host.node.served.model, test_samples).points
 
     run_round(simulation, 70)
-    assert host.node.served.sources[0] is Source.LOCAL
+    assert host.node.served.sources == (Source.LOCAL,)
     host.kill_process()
     host.start_process()
     if validation_row_count:
         host.node.set_validation_samples(test_samples)
     run_round(simulation, 72)
 
-    assert (host.node.served.sources[0], host.node.served.is_in_sync) == (Source.LOCAL, False)
+    assert (host.node.served.sources, host.node.served.is_in_sync) == ((Source.LOCAL,), False)
     assert host.get_status().encoders["radar"].is_private
     assert score_model(host.config, host.node.served.model, test_samples).points > shared_points + 5
 

@@ -189,6 +189,7 @@ class Fleet:
         """Kill only the node's "server" or "trainer", which its supervisor restarts."""
         process, target, start_time = self._find_child(node_id, role), self.targets[node_id], time.time()
         process.kill()
+        process.wait(PROCESS_TIMEOUT_SECONDS)  # Its sockets stay open until it has exited.
         target.server_kill_count += role == "server"
         target.trainer_kill_count += role == "trainer"
         self.record_event(node_id, f"kill_{role}", time=start_time, end_time=time.time())

@@ -111,12 +111,17 @@ def _overlaps(record: Record, intervals: list[Interval]) -> bool:
 
 
 def is_excused_by_process(history: History, record: Record) -> bool:
-    """A kill of the server resets the requests in flight. Without a trainer only `/v1` requests may fail."""
-    server_kills = [(event["time"], event["end_time"]) for event in history.get_events(record["node"], "kill_server")]
-    return (record["status"] is None and _overlaps(record, server_kills)) or (
-        record["kind"] != "predict"
-        and record["status"] in (None, 503)
-        and _overlaps(record, _list_trainer_outages(history, record["node"]))
+    """A kill fails the requests that its process has in flight. Later `/v1` requests wait for the next trainer."""
+    node_id, needs_trainer = record["node"], record["kind"] != "predict"
+
+    def overlaps_kill(action: str) -> bool:
+        return _overlaps(record, [(event["time"], event["end_time"]) for event in history.get_events(node_id, action)])
+
+    if record["status"] is not None:
+        return record["status"] == 503 and needs_trainer and overlaps_kill("kill_trainer")
+    has_timed_out = needs_trainer and "TimeoutError" in record["reply"].get("error", "")
+    return overlaps_kill("kill_server") or (
+        has_timed_out and _overlaps(record, _list_trainer_outages(history, node_id))
     )
 
 

@@ -30,7 +30,7 @@ A row that omits a note which most rows have is refused. A summary row without a
 ## Attempts that failed
 
 - Refusing every row with fewer cells than headings also refused files whose last column is a rare note.
-- Recognising summaries by their label alone refused a column of `iPhone 15 Pro Max`, as a second tester showed.
+- Recognising summaries by their label alone refused a column of `iPhone 15 Pro Max`, as a second independent model showed.
 
 A row with an extra cell before an empty last column was still stored shifted. That is now refused, as is a longer row
 whose last cell fits only the column before it (`test_long_row_whose_last_cell_fits_the_column_before_is_refused`). If both

@@ -32,7 +32,7 @@ the attempts that failed. An average limits a loss and does not rule one out.
 | 62073 | 3.5 | The members of a node with 44 labels fade with its kernel heads. The sheaf's pull then adds 6 points in rounds 18 and 20, and none after round 30. |
 | 62108 | 2.1 | The F1 of a node with 51 labels peaks at 64.5 and settles at 61, while its leave-one-out error does not rise. |
 
-[The release checks](release-0.4.0.md) have the losses under faults. A tester also saw a node with 400 labels and its own task fall by 4 to 5 points
+[The release checks](release-0.4.0.md) have the losses under faults. An independent model also saw a node with 400 labels and its own task fall by 4 to 5 points
 in 4 of 7 runs without faults.
 
 These have no common cause that a node could observe. Earlier or heavier members would [withhold more of a real gain](bug-earlier-models-withhold-gain.md), which the same few rows cannot show either.

@@ -32,7 +32,7 @@ Calling the factory for each instance was rejected without a trial. Another thre
 so a random constant outside the `state_dict` would differ between training and serving.
 
 The first search for closures followed all references. Through a logger it reached the running node, and training steps
-failed; a tester found that. It now follows only what an object would pickle.
+failed; an independent model found that. It now follows only what an object would pickle.
 
 The script failed again later. The cache behind frozen layers skipped a hook inside them, and its check passed on the value that the hook had kept.
 The check now runs other rows in between (`InnerForwardHook` in `tests/model/test_answer_paths.py`).

@@ -31,7 +31,7 @@ histories. We did not isolate the causes of the drops, or of the disagreement of
 
 ## An independent record of requests
 
-A tester's fleet of five nodes ran for 420 s at 17408cf, with about 88,000 requests and 24 faults, among them full disks, failed syncs
+An independent model's fleet of five nodes ran for 420 s at 17408cf, with about 88,000 requests and 24 faults, among them full disks, failed syncs
 and emulated power cuts. No sample was lost, and no deleted one returned. Four checks failed:
 
 | promise | failures | likely cause |

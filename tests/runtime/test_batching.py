@@ -102,3 +102,12 @@ def test_signature_is_demanded_once_it_is_frequent_and_until_an_interval_has_no_
     for signature in list(range(100)) * demand.PASSES_BEFORE_RECORDING:
         tracker.count_pass(signature)
     assert len(demands[-1]) == demand.MAX_SIGNATURE_COUNT
+
+
+@pytest.mark.parametrize(("rate_factor", "expected_demands"), [(0.5, []), (2, [{"signature"}])])
+def test_signature_of_the_general_program_is_demanded_only_at_a_high_rate(rate_factor, expected_demands):
+    tracker = demand.DemandTracker((demands := []).append)
+    for index in range(1000):
+        tracker.count_rows("signature", 2, now=2 * index / (rate_factor * demand.MIN_ROWS_PER_SECOND))
+
+    assert demands == expected_demands

@@ -102,13 +102,15 @@ class PredictionBatcher:
 
     def _select_program(self, model: LoadedModel, request: InferenceRequest, row_count: int) -> Program | None:
         signature = Signature(request.input_format, request.is_complete, 1 if row_count == 1 else BATCH_CAPACITY)
-        self._demand.count_pass(signature)
-        if row_count >= MIN_WIDE_BATCH_ROWS and model.get_program(request.task, signature):
-            self._demand.count_pass(wide_signature := signature._replace(capacity=WIDE_BATCH_CAPACITY))
-            if wide_program := model.get_program(request.task, wide_signature):
-                return wide_program
+        count_pass: Callable[[Signature], None] = self._demand.count_pass
+        if model.has_general_program(request.input_format):
+            count_pass = partial(self._demand.count_rows, row_count=row_count, now=time.monotonic())
+        count_pass(signature)
         if (program := model.get_program(request.task, signature)) is None and row_count > 1:
-            self._demand.count_pass(signature._replace(capacity=1))  # Several rows may be too large for a program.
+            count_pass(signature._replace(capacity=1))  # Several rows may be too large for a program.
+        elif row_count >= MIN_WIDE_BATCH_ROWS:
+            count_pass(wide_signature := signature._replace(capacity=WIDE_BATCH_CAPACITY))
+            program = model.get_program(request.task, wide_signature) or program
         return program or model.find_substitute(request.task, signature)
 
     async def _run_large_request(

@@ -7,6 +7,8 @@ from sheafmesh.executor.program import Signature
 
 # Recording a program takes about as long as this many passes without one.
 PASSES_BEFORE_RECORDING = 10
+# Below this rate, the general program takes less CPU time than compiling a faster one in each round.
+MIN_ROWS_PER_SECOND = 64
 MAX_SIGNATURE_COUNT = 16
 MAX_COUNTED_SIGNATURES = 256
 # A signature without a pass in a whole interval loses its program, which costs a check in every round.
@@ -20,9 +22,18 @@ class DemandTracker:
         self._on_change = on_change
         self._signatures = frozenset(signatures)
         self._pass_counts: Counter[Signature] = Counter()
+        self._second, self._row_counts = 0, Counter[Signature]()
+
+    def count_rows(self, signature: Signature, row_count: int, now: float) -> None:
+        """Count one forward pass that the general program could run."""
+        if int(now) != self._second:
+            self._second, self._row_counts = int(now), Counter()
+        self._row_counts[signature] += row_count
+        if self._row_counts[signature] >= MIN_ROWS_PER_SECOND:
+            self.count_pass(signature)
 
     def count_pass(self, signature: Signature) -> None:
-        """Count one forward pass."""
+        """Count one forward pass that needs a program of its own."""
         if signature in self._signatures:
             self._pass_counts[signature] = PASSES_BEFORE_RECORDING
         elif signature in self._pass_counts or len(self._pass_counts) < MAX_COUNTED_SIGNATURES:

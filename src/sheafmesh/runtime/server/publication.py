@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
-from sheafmesh.executor.program import Program, ProgramCode, Signature
+from sheafmesh.executor.program import InputFormat, Program, ProgramCode, Signature
 from sheafmesh.runtime.server.channels import FRAME_HEADER
 from sheafmesh.serving.advice import TaskSchema
 from sheafmesh.serving.outliers import Matrix
@@ -97,6 +97,12 @@ class LoadedModel:
             self._memory = np.frombuffer(mmap.mmap(descriptor, 0), np.uint8)
             (index_offset,) = FRAME_HEADER.unpack(self._memory[-FRAME_HEADER.size :].data)
             self._codes, self._sketches_offset = pickle.loads(self._memory[index_offset:].data)
+        formats = [signature.input_format for _, signature in self._codes if _is_general(signature)]
+        self._general_shapes = {item[:2] for item in max(formats, key=len, default=())}
+
+    def has_general_program(self, input_format: InputFormat) -> bool:
+        """Return whether a program takes any readings with the sensors and shapes of `input_format`."""
+        return all(item[:2] in self._general_shapes for item in input_format)
 
     def get_program(self, task: str, signature: Signature) -> Program | None:
         """Return None if the trainer has published no such program."""
@@ -115,10 +121,13 @@ class LoadedModel:
         return {} if self._sketches_offset is None else pickle.loads(self._memory[self._sketches_offset :].data)
 
 
+def _is_general(signature: Signature) -> bool:
+    return not signature.is_complete and all(dtype == "<f8" for *_, dtype in signature.input_format)
+
+
 def _can_substitute(general: Signature, specific: Signature) -> bool:
     """Float64 holds any usable reading exactly, and a sensor that is left out equals one whose readings are missing."""
     if general.input_format == specific.input_format:
         return specific.is_complete or not general.is_complete
-    is_wide = all(dtype == "<f8" for *_, dtype in general.input_format)
     shapes, needed_shapes = ({item[:2] for item in signature.input_format} for signature in (general, specific))
-    return is_wide and not general.is_complete and needed_shapes <= shapes
+    return _is_general(general) and needed_shapes <= shapes

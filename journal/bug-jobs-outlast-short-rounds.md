@@ -1,11 +1,11 @@
 # A job that takes longer than a round delays commits and the first answer
 
-- State: open: If a node's jobs outlast its rounds, as `late_round_fraction` shows, it commits and heals late.
+- State: closed: the first answer is fixed; late commits and heals are a limit, which docs/guarantees.md states.
 - Rank: 3
 - Promises: P22, P106
 - Scripts: none
 - Found by: the audit
-- Tests: `tests/node/test_external_record.py::test_restarted_node_answers_within_a_round_whatever_its_first_job_takes`, `tests/node/test_external_record.py::test_node_that_was_killed_inside_a_commit_answers_within_a_round_despite_a_slow_job`
+- Tests: `tests/node/test_external_record.py::test_restarted_node_answers_within_a_round_whatever_its_first_job_takes`, `tests/node/test_external_record.py::test_node_that_was_killed_inside_a_commit_answers_within_a_round_despite_a_slow_job`, `tests/node/test_slow_jobs.py`
 
 ## How it showed
 

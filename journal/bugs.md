@@ -12,7 +12,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: More than five leaves of a hub that lose a fork together have a larger reconvergence bound than their snapshots require: eight with four sensors take 36 to 44 rounds, where the usual bound is 23. |
 | 3 | [A fork's loser answers with `encoders_in_sync` false long after the heal](bug-fork-loser-reports-no-sync.md) | open: A node that keeps a lost branch in its mixture answers with `encoders_in_sync` false indefinitely, although it follows the log; each encoder's `is_in_sync` shows the heal. |
 | 3 | [A healthy node reports a drop of its live score](bug-false-live-score-drop.md) | open: A node without a known fault can briefly be `scoring badly`, by a `live_score_drop` of 33 to 69 points. |
-| 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | open: If a node's jobs outlast its rounds, as `late_round_fraction` shows, it commits and heals late. |
+| 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | closed: the first answer is fixed; late commits and heals are a limit, which docs/guarantees.md states. |
 | 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | open: A node with too few labels to compare encoders ends a rollout on its neighbours' gain; in 0.4.0 that cost up to 7 points, or 28 with a one-unit encoder, which a `validation_file` prevents. |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |

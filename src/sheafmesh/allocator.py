@@ -4,7 +4,8 @@ import ctypes
 
 # The parameter numbers of mallopt(3).
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
-_MAX_HEAP_BLOCK_BYTES = 32 * 2**20  # The most that glibc accepts.
+# The weight vectors of a large encoder are mapped, since they would fragment the heap (journal/memory.md).
+_MAX_HEAP_BLOCK_BYTES = 16 * 2**20
 _MAX_FREE_HEAP_BYTES = 256 * 2**20
 
 

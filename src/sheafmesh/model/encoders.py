@@ -15,7 +15,6 @@ import msgspec
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.utils.checkpoint import checkpoint
 
 from sheafmesh.config import FleetDefinition, NodeConfig
 from sheafmesh.config.schema import FLEET_FORMAT_VERSION
@@ -36,6 +35,7 @@ from sheafmesh.model.prototype import (
     set_training_mode,
     verify_prototype,
 )
+from sheafmesh.model.recomputation import run_recomputed_pass
 from sheafmesh.model.state import EncoderLayout
 from sheafmesh.storage.types import FloatArray
 
@@ -123,7 +123,7 @@ class Encoder:
         if len(features) <= chunk_rows:
             return run(features)
         chunks = features.tensor_split(min(-(-len(features) // chunk_rows), len(features) // 2))
-        return torch.cat([checkpoint(run, chunk, use_reentrant=False) for chunk in chunks])
+        return torch.cat([run_recomputed_pass(run, chunk) for chunk in chunks])
 
     def flatten_gradients(self, gradients: Iterator[Tensor]) -> Vector:
         """Take the gradients of `self.parameters`, and return that of the bound vector. It is zero for buffers."""

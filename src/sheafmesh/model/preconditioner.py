@@ -28,7 +28,11 @@ class Preconditioner:
 
     def transform_gradient(self, gradient: Vector, is_last_step: bool) -> None:
         """Replace `gradient`, whose norm is 1, by the step's direction."""
-        momentum = gradient + (0 if self._momentum is None else STEPS.momentum * self._momentum)
+        if (momentum := self._momentum) is None:
+            momentum = gradient + 0
+        else:
+            momentum *= STEPS.momentum
+            momentum += gradient
         gradient += STEPS.momentum * momentum
         self._momentum = None if is_last_step else momentum
         for matrix, moments in zip(split_matrices(gradient, self._layout), self._second_moments, strict=True):

@@ -1,0 +1,30 @@
+# Memory with a large encoder
+
+## Problem
+
+A node with a CNN of 4.9M parameters may use 1 GiB. A lone one peaked at 917 MiB of PSS in its first 8 rounds. With a peer, it reached 1,090 by round 20.
+
+The sum of the three processes' RSS is about 220 MiB above their PSS. It counts the pages that they share up to three times, and PSS divides the libraries'
+pages among all processes of the machine. A node alone on its machine lies between the two.
+
+## Where it went
+
+The trainer's heap was 867 MiB, of which 460 to 680 were in use. A weight vector has 19 MiB. The log, the steps and the error feedback hold about ten, and each
+thread's copy of the module another. Imports take 281 MiB.
+
+## Options
+
+`benchmarks/node_resources.py --cnn --round-seconds 10 --rounds 20`: two real nodes, one run each on a busy machine. The first two ran under `tracemalloc`.
+
+| change | peak MiB by round 16: summed RSS | PSS | the trainer's RSS |
+| --- | --- | --- | --- |
+| before | 1,290 | 1,071 | 1,130 |
+| Blocks of 16 MiB or more are mapped, not 32 | 1,244 | 1,025 | 1,089 |
+| and a chunked pass on the CPU does not import TorchDynamo, and the momentum changes in place | 1,176 | 958 | 1,023 |
+
+- Calling PyTorch's `checkpoint` without its decorator gained nothing, since its hooks import TorchDynamo too.
+- Smaller chunks were not tried. They change the statistics of batch normalisation.
+
+## Open
+
+The summed RSS misses 1 GiB. Each thread copies the weights of a user's module, since that may write to them; sharing those is the next step.

@@ -14,6 +14,7 @@ from sheafmesh.data.clusters import SceneClusters, estimate_scene_count, find_sc
 from sheafmesh.data.column import Column
 from sheafmesh.data.duplicates import Digests, find_copied_rows, rank_rows
 from sheafmesh.data.held_out import HeldOutState, Sequences
+from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.data.normalization import compute_input_statistics
 from sheafmesh.data.reading_sets import ReadingSet
 from sheafmesh.data.scenes import Indices, find_first_rows, find_scenes
@@ -67,6 +68,10 @@ class _SensorIndex:
     def find_present_rows(self) -> NDArray[np.bool_]:
         return np.asarray(~np.isnan(self.sketches.values[:, :1]).all(axis=1))
 
+    def compute_fingerprint(self) -> int:
+        digests = np.unique(self.digests.values[self.find_present_rows()])[:FINGERPRINT_DIGEST_COUNT]
+        return max(int.from_bytes(hashlib.blake2b(digests.tobytes(), digest_size=2).digest()), 1) if len(digests) else 0
+
 
 class SampleBuffer:
     """Holds the trainable samples that `retention.py` selects for `MAX_BUFFERED_ROWS` and `storage.buffer_limit_bytes`.
@@ -88,6 +93,7 @@ class SampleBuffer:
         self._occurrences = Column((), np.uint64)  # Numbers the rows that have equal readings.
         self._label_sketches = Column((DIGEST_SKETCH_SIZE,), np.float64)
         self._rows: TrainingRows | None = None
+        self._fingerprints = IdentityCache()
         self._scenes = np.zeros(0, np.intp)  # Of all buffered rows, while `_rows` is set.
 
     @property
@@ -152,10 +158,7 @@ class SampleBuffer:
 
     def compute_fingerprint(self, sensor: str) -> int:
         """Return a 16-bit value that is equal on nodes with the same readings of `sensor`, or 0 without readings."""
-        self.get_rows()
-        index = self._indexes[sensor]
-        digests = np.unique(index.digests.values[index.find_present_rows()])[:FINGERPRINT_DIGEST_COUNT]
-        return max(int.from_bytes(hashlib.blake2b(digests.tobytes(), digest_size=2).digest()), 1) if len(digests) else 0
+        return self._fingerprints.get_result(sensor, [self.get_rows().keys], self._indexes[sensor].compute_fingerprint)
 
     def _append_rows(self, batch: SampleBatch) -> None:
         summary, buffered_count = retention.summarize_readings(batch.inputs), len(self._reading_digests.values)

@@ -15,8 +15,8 @@ def run_recomputed_pass(run_pass: Callable[[Tensor], Tensor], rows: Tensor) -> T
     """Return `run_pass(rows)`. `Tensor.backward` reaches its parameters, but not `rows`."""
     outputs: Tensor
     if rows.is_cpu:
-        # Autograd calls `backward` only if some argument requires a gradient.
-        outputs = _RecomputedPass.apply(run_pass, rows, torch.empty(0, requires_grad=True))
+        placeholder = torch.empty(0, requires_grad=True)  # Without it, autograd would not call `backward`.
+        outputs = _RecomputedPass.apply(run_pass, rows, placeholder)  # type: ignore[no-untyped-call]
     else:
         outputs = checkpoint(run_pass, rows, use_reentrant=False)
     return outputs

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.comparison import (
     compare_candidates,
@@ -68,6 +69,7 @@ class CandidateTrainer:
         self._frozen: dict[int, TrainingResult] = {}
         self._baseline_gain: Comparison | None = None
         self._local_reliability = 0.0
+        self._cache = IdentityCache()
         self._validation: tuple[SampleBatch, Predictor] | None = None
 
     def set_validation_samples(self, batch: SampleBatch) -> None:
@@ -123,6 +125,10 @@ class CandidateTrainer:
             logs.tolerated_loss_points,
         )
 
+    def _compare_models(self, key: Source | int, first: TrainingResult, second: TrainingResult) -> Comparison:
+        compare_models = partial(compare_candidates, self._tasks, first, second)
+        return self._cache.get_result(key, (first.scored_rows, second.scored_rows), compare_models)
+
     def _is_worse(self, current: TrainingResult, other: TrainingResult) -> bool:
         return compare_candidates(self._tasks, current, self._apply_validation(other)).points < 0
 
@@ -134,7 +140,7 @@ class CandidateTrainer:
         if not (local := self._local.train_round(shared, previous is Source.LOCAL, bool(result.task_scores))):
             return Source.SHARED, result, {}
         local, is_log_weaker = self._apply_validation(local), bool(self._local.required_evidence)
-        gain = compare_candidates(self._tasks, result, local)
+        gain = self._compare_models(Source.LOCAL, result, local)
         self._baseline_gain = gain if self._local.is_baseline and gain.row_count else None
         if self._local_reliability or (gain.points < -gain.margin and gain.error_gain < -gain.error_margin):
             self._local_reliability = local.reliability
@@ -156,11 +162,12 @@ class CandidateTrainer:
             keys = [key for key, result in fitted.items() if len(result.model.private[task]) == target_count]
             residuals = [result.residuals.get(task, {}) for result in (base, *(fitted[key] for key in keys))]
             task_slot_ids[task] = keys
-            errors |= {(task, subset): item for subset, item in compute_task_errors(residuals).items()}
+            task_errors = self._cache.get_result((ErrorModel, task), residuals, partial(compute_task_errors, residuals))
+            errors |= {(task, subset): item for subset, item in task_errors.items()}
         added_sensors = set(self._config.sensors).difference(replaced.config.sensors) if replaced else ()
         comparisons = {
-            key: rollout_gain if model is replaced else compare_candidates(self._tasks, current, self._frozen[key])
-            for key, model in self.slots.models.items()
+            key: rollout_gain if model is replaced else self._compare_models(index, current, self._frozen[key])
+            for index, (key, model) in enumerate(self.slots.models.items())
             if model.slot.is_retained(source)
         }
         return Observation(

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
+from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
@@ -89,6 +91,7 @@ class Learner:
         self._private: Mapping[str, FloatArray] = private
         self._log_ids = get_log_ids(compute_encoder_digests(config.fleet))
         self._encoders: Mapping[str, FloatArray] = {}
+        self._cache = IdentityCache()
         self._sheaf_budget_bytes = int(SHEAF_BUDGET_SHARE * config.fleet.budget_bytes)
 
     def run_round(self, job: JobInput) -> JobResult:
@@ -108,7 +111,8 @@ class Learner:
         self._private = training.model.private
         projections = self._sheaf.build_messages(self._sheaf_budget_bytes, training.rotation_report)
         sheaf_state, coupler = self._sheaf.encode_state(), LabelCoupler(self._sheaf.label_sections)
-        records = {checkpoint.PRIVATE_RECORD: encode_arrays(self._private), SHEAF_RECORD: sheaf_state}
+        private_record = self._cache.get_result(None, [self._private], partial(encode_arrays, self._private))
+        records = {checkpoint.PRIVATE_RECORD: private_record, SHEAF_RECORD: sheaf_state}
         buffer = self._trainer.buffer
         records[HELD_OUT_RECORD] = buffer.held_out.encode_record()
         shared = SharedRound(

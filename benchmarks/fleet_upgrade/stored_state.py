@@ -184,6 +184,8 @@ class Upgrade:
                 self.check_condition(round_number >= self._rounds.get(node.id, 0), f"the round of {node.id} decreased")
                 self._rounds[node.id] = round_number
                 scores[node.id].append(score)
+                with (node.directory / "node.log").open("a") as log:
+                    print(f"benchmark: round {round_number} scores {score:.1f}", file=log)
                 self._lowest_scores[node.id] = min(score, self._lowest_scores.get(node.id, 100))
                 if node is self.nodes[1] and self._pinned_outputs is not None:
                     difference = (abs(outputs - self._pinned_outputs) / outputs.std(axis=0).clip(0.1)).max()

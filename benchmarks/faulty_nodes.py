@@ -48,6 +48,8 @@ CASES = {
     "none": [],
     "rooftop": [{"targets": GROUPS[:1], "fraction": 0.25, "factor": -1}],
     "rooftop-large": [{"targets": GROUPS[:1], "fraction": 0.25, "factor": -10}],
+    "rooftop-off": [{"targets": GROUPS[:1], "fraction": 0.25, "kind": "power_cut"}],  # What its labels are worth.
+    "relays": [{"targets": GROUPS, "fraction": 0.05, "factor": -1, "role": "relay"}],
     "sequencers": [{"targets": GROUPS, "factor": -1, "role": "sequencer"}],
     "fleet": [{"targets": GROUPS, "fraction": 0.05, "factor": -1}],
     "fleet-large": [{"targets": GROUPS, "fraction": 0.05, "factor": -10}],

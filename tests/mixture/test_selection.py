@@ -188,6 +188,14 @@ def test_prior_of_a_snapshot_fades_with_the_evidence_of_the_logs(evidence, expec
     assert run_rounds(observation)[0].slots[1].weights["beam"][""] == pytest.approx(expected)
 
 
+@pytest.mark.parametrize(("expected_evidence", "expected"), [(0, 0.5), (2000, 0.5), (4000, 0.2), (20_000, 0)])
+def test_prior_of_a_snapshot_fades_with_the_evidence_that_a_new_log_will_reach(expected_evidence, expected):
+    observation = observe(0, 1, NEW_RADAR, origin=Origin.FIRST_SNAPSHOT, evidence={"radar": 600})
+    observation = replace(observation, expected_evidence=expected_evidence)
+
+    assert run_rounds(observation)[0].slots[1].weights["beam"][""] == pytest.approx(expected)
+
+
 @pytest.mark.parametrize(
     ("frozen_weight", "stored_weight", "expected"),
     [(100, 100, 0.5), (100, 80, 0.5), (100, 105, 0.31), (100, 120, 0), (0, 120, 0.5)],

@@ -197,6 +197,7 @@ class Observation(Struct, frozen=True, kw_only=True):
     has_readings: bool = False
     is_validated: bool = False
     stored_weight: int = 0
+    expected_evidence: float = 0.0  # The mean that `evidence` will reach, as far as the logs can predict it.
 
 
 class MeshState(NamedTuple):
@@ -423,8 +424,10 @@ def _compute_prior(slot: Slot, observation: Observation) -> float:
         return 1.0
     evidence, own_evidence = (float(np.mean([*item.evidence.values()] or [0])) for item in (observation, slot))
     limit = OUTGROWN_EVIDENCE_RATIO * max(own_evidence, slot.label_count, 1)
-    if slot.origin.is_snapshot:
-        limit = FADING_EVIDENCE if slot.is_shared else min(limit, FADING_EVIDENCE)
+    if slot.origin.is_snapshot and slot.is_shared:
+        limit, evidence = FADING_EVIDENCE, max(evidence, observation.expected_evidence)
+    elif slot.origin.is_snapshot:
+        limit = min(limit, FADING_EVIDENCE)
     prior = min(limit / max(evidence, 1), 1) ** 2
     if slot.origin.is_snapshot and slot.is_shared and 0 < slot.stored_weight < observation.stored_weight:
         prior *= (slot.stored_weight / observation.stored_weight) ** LABEL_GROWTH_EXPONENT

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Mapping
 from dataclasses import replace
 from functools import partial
+from math import inf
 from typing import NamedTuple
 
 import numpy as np
@@ -170,11 +171,13 @@ class CandidateTrainer:
             for index, (key, model) in enumerate(self.slots.models.items())
             if model.slot.is_retained(source)
         }
+        counts = [item.expected if item.expected < inf else item.learned for item in shared.plan.evidence.values()]
         return Observation(
             trained_source=source,
             digests=self._definition.digests,
             evidence={sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()},
             stored_weight=sum(item.stored_weight for item in shared.plan.evidence.values()),
+            expected_evidence=sum(counts) / max(1, len(counts)),
             snapshot_age=self.slots.snapshot_age,
             withdrawn_count=self.slots.withdrawn_count,
             pending_slots={item.slot.round: item.slot.withdrawn_count or 0 for item in self.slots.pending},

@@ -1,0 +1,77 @@
+# Rounds to the target, against release 0.4.0
+
+## Problem
+
+One run of `district` on real processes took 16 rounds, where release 0.4.0 had taken 9 to 13. The ray-traced city was 0.8 points lower, and one
+lidar seed 2.4. A run's score varies by about 0.7 points with any change of its random draws, so those few runs could not name a cause.
+
+All figures are means on the same seeds, and simulated unless marked. They also tuned; [the docs](../docs/performance.md) report other seeds.
+
+## The size of the regression
+
+| | 0.4.0 | 5c5fd2d4 | with first factors of 1,240 bytes again |
+| --- | --- | --- | --- |
+| `district` on real processes and an idle machine, rounds to the AdamW target | 13, 10, 13 | 14, 11, 13 | |
+| `district`, 12 seeds, round 10 | 81.5 | 81.4 | |
+| Real lidar on a third of the test rows, 18 seeds, round 12 | 44.0 | 47.1 | 50.1 |
+| The same, 15 seeds, round 25 | 53.6 | 53.4 | 53.6 |
+| The same, 15 seeds, round 35 | 54.7 | 54.1 | |
+| The same, 6 seeds, round 35 | 54.5 | 53.7 | 54.8 |
+
+So the 16 rounds did not recur on an idle machine, and the smaller first entries explain the lidar.
+
+## A new log's snapshots
+
+A log's evidence grows to at most `(4 n)²` after `n` entries. `district` has 7,500 labels a sensor, but until round 12 its evidence was that of a small
+fleet, and so was the prior of its [snapshots](mixture.md). That prior now follows the evidence that the logs will reach. Nothing changes below 2,000 labels.
+
+| points that the mixture loses against the current model | round 8 | 10 | 12 |
+| --- | --- | --- | --- |
+| `district`, seed 1, before | 0.4 | 0.6 | 0.5 |
+| **after** | 0.0 | 0.0 | 0.0 |
+| the ray-traced city, seed 2, before; after | | | 0.4; -0.1 |
+
+`district` gains about 0.4 points a round there. A prior that falls with the fourth power gained nothing more.
+
+## The ray-traced city
+
+Round 12, with the larger first factors and before the change of the prior.
+
+| variant, by itself | seed 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| release 0.4.0 | 73.3 | 73.6 | 72.5 | 74.0 |
+| **the defaults** | 72.3 | 72.2 | 73.1 | 73.5 |
+| the current model without its snapshots | 72.4 | 72.6 | 73.6 | 73.2 |
+| no [consistency loss](cross-sensor.md) | 72.6 | 73.2 | 72.6 | 74.2 |
+| no thinning of [scenes](scene-count.md) | | 73.1 | 73.2 | 73.5 |
+
+The consistency loss costs 0.4 points here, and cost 0.6 on three earlier seeds. It stays, since it gains beam-only lidar nodes 41.
+**Wrong guess:** that thinning still matters. On seed 2 it removes about 2% of the readings.
+
+## What did not speed up the streams
+
+`label-stream` in lockstep, with entries of 1,400 bytes and 8% of the contributions lost; seeds 1 to 3.
+
+| variant, by itself | round 10 | 15 | 20 |
+| --- | --- | --- | --- |
+| **the defaults** | 60.7 | 68.8 | 72.3 |
+| no privacy noise | 66.9 | 72.1 | 74.2 |
+| every reliability is 1 | 61.3 | 68.9 | 72.3 |
+| weights in proportion to the labels, not their root | 60.7 | 68.2 | 71.6 |
+| a step size of 0.4 / 0.8 | 60.2 / 60.6 | 67.4 / 68.3 | 71.3 / 72.1 |
+| a weight decay of 0.045 / of 0.11 with a limit of 0.24 | 60.7 / 61.9 | 68.6 / 68.8 | 71.7 / 71.6 |
+| an outer momentum of 0.5 | 60.6 | 68.0 | 71.0 |
+| a local step norm of 0.3 / 1 | 60.0 / 60.2 | 67.7 / 67.4 | 70.4 / 71.1 |
+| twice the local steps | 59.7 | 67.9 | 71.7 |
+| a relative ridge of 2 | 61.8 | 69.8 | 72.1 |
+| an alignment weight of 0.1 | 60.9 | 68.5 | 72.2 |
+
+So the constants are at an optimum, and the noise is the limit for 20 nodes.
+
+For 100 such nodes the limit is the network. Seed 1 scores 81.3 at round 25 in lockstep, and 73.9 to 76.5 in three simulations. Its holders are 13 hops from their
+sequencer on average, and single links separate large parts of the mesh. Without training, 34 to 65% of the holders count in an entry, and about half of all
+contributions are late. Late sums also keep the factors near 825 bytes.
+
+Some entries have no weight because the sequencer discards the sum while its survey lacks most holders, so as not to use up the rate schedule. A variant discarded it only if
+the sum had under half the usual weight too, and did not shrink the first 24 entries for late sums. On 30 seeds of `label-stream` it changed round 20
+by under 0.1 points, and it was the lowest of those three simulations. It was dropped.

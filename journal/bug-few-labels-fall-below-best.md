@@ -59,6 +59,25 @@ The aim was at most 1 of 200 fresh fault-free fleets. Of 88 from seed 170000, ju
 The second snapshot is nearly the current model, and lowers the first one's weight from a half to a third. Doubling the first one's prior on nodes with under three held-out rows cut the loss in fleet 34 only from 2.4 to 2.1 points,
 and the mean largest drop of 16 replayed fleets from 0.91 to 0.86. It was not kept.
 
+## The blockage threshold of a node with very few labels
+
+In 24 replayed fleets, the three that fail each have a lone blockage node with 7 to 18 labels. Its F1 at the best threshold stays level, but that threshold is far below the served one,
+where F1 varies least. So the threshold now has a factor of 0.55 up to 12 rows, which rises to 1 at 30.
+
+| | before | after |
+| --- | --- | --- |
+| The losses of fleets 34, 170031 and 180013, which suggested the change | 3.5, 2.0, 4.9 | 2.3, under 2, under 2 |
+
+A similar shift, of 0.14, gives these means on real recordings with 10 and 18 labels, over 12 seeds. Half of their rows are blocked; a site with rare blockage was not measured.
+
+| | F1 | accuracy |
+| --- | --- | --- |
+| DeepSense powers | 51.2 to 56.3; 52.9 to 60.4 | 53.6 to 53.5; 55.8 to 55.5 |
+| DeepSense boxes | 76.1 to 76.0; 78.5 to 78.6 | 74.5 to 72.1; 76.7 to 75.4 |
+
+The replays also show a slow loss, of 3 points on one beam node: the reports of nodes whose slot has left decay, until five own rows decide the weights.
+Remembering the largest pool cut that loss to 1, and the mean largest drop by under 0.1. It is not built.
+
 ## A related report
 
 In recorded fleets of real processes, a small node's F1 fell from 81 to 16, and one scored 34 on `local` after a purge beside a neighbour

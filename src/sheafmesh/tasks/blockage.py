@@ -24,6 +24,10 @@ OUTPUT_THRESHOLD = 0.37  # The probability crosses 0.5 at this calibrated output
 # The prior of the frequency of blockage is low, since a weak head's F1 peaks, and varies least, at a low threshold.
 PRIOR_FREQUENCY = 0.1
 PRIOR_ROW_COUNT = 100
+# A head on very few rows recognises only their own blockages, and ever fewer others as the encoders memorise those.
+# So its threshold gets a factor that rises over this range of rows (journal/bug-few-labels-fall-below-best.md).
+FEW_ROW_COUNTS = (12, 30)
+FEW_ROW_FACTORS = (0.55, 1.0)
 LOGIT_SCALE = 6.0
 # The change-point filter's outcome is the number of blocked horizons. It varies by one of these among similar rows.
 OUTCOME_SPREADS = np.array([0.3, 0.6, 1.2, 2.5])
@@ -79,6 +83,7 @@ class BlockageTask(Task):
         descending = -np.sort(-np.where(np.isnan(labels), -np.inf, held_out_outputs), axis=0)
         quantiles = descending[blocked_counts.round().astype(np.intp) - 1, np.arange(self.output_size)]
         thresholds = np.minimum(0.25 + frequencies / 2, np.where(blocked_counts < 1, 0.5, quantiles.clip(max=0.5)))
+        thresholds = np.minimum(thresholds, thresholds * np.interp(len(labels), FEW_ROW_COUNTS, FEW_ROW_FACTORS))
         return Calibration(offset=(OUTPUT_THRESHOLD - thresholds).astype(np.float32))
 
     def convert_outputs(self, outputs: "Tensor") -> "Tensor":

@@ -26,6 +26,7 @@ Where rows travel slowly, their speed is measured over 16 steps. These are the l
 | The distance must also grow with the lag | 0 | One failed: it grows at the edge of such an area. |
 | It must grow in both directions | 1.2% | Two failed, as with the previous rule: a drive that turns back is near its earlier rows. |
 | A step must also be mostly noise | 2.1% | An occlusion or the start of a pass has no measurable speed. Its 46 frames with one beam counted as 19 blocks of a stuck receiver. |
-| **Equal outcomes in a fast recording take their neighbours' speed** | 0 | The largest log odds of a change fall from 36 to -5.6. |
+| Equal outcomes in a fast recording take their neighbours' speed | 0 | These rules also halved the blocks of a real camera at 10 Hz. A reported rotation's correction then lapsed, from 96 points to 5. |
+| **Only equal outcomes use the slow speed** | 0 | Outcomes that vary show their own speed. The correction holds again. |
 
-On the raw readings of the four real position sites, the rule changes no block.
+On fresh seeds 101 to 103, five of six estimates change no label, and one changes 2 of 4,096. On the raw readings of the four real position sites, the rule changes no block.

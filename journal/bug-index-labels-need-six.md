@@ -18,7 +18,9 @@ Indices do not show whether the beams are numbered by angle, so a shift needs a 
 ## Attempts that failed
 
 [An earlier version](drift-false-corrections.md) shifted after two indices. On a real lidar site, whose beams form a grid, that took top-1 from 30 to 0.8.
-It was not tried again with a report as a condition.
+
+A later attempt required a report, 3 indices, and that 85% of the rows border on an adjacent beam. That fraction is 25% on the lidar site, and 35 to 80% on three real position sites, which it left as they were.
+On three real sites with boxes it corrected 60 of 60 turns. But it also rotated 16 of 60 unchanged histories, and 31 of 60 with three random labels, where the present rule rotates none. It was not kept.
 
 ## Reopened
 

@@ -14,7 +14,7 @@ format is unchanged, so there is no migration step.
 ## Results
 
 `python -m benchmarks.task_study.changes DIRECTORY` runs simulated events in a production node. These are the four position sites of DeepSense 6G with seeds
-101 to 103; tuning used seeds 1 to 7 of the same recordings. The filter is that of 53f5d3bb, before the last two rows of the next section.
+101 to 103; tuning used seeds 1 to 7 of the same recordings. The filter is that of 53f5d3bb, before the last three rows of the next section.
 
 | | 0.4.0, random order | filter | 0.4.0, drives | filter |
 | --- | --- | --- | --- | --- |
@@ -69,7 +69,7 @@ Unless stated, these are replays on fixed encoders with tuning seeds.
 | Blockage's outcome is the number of blocked horizons. | The evidence for a moved obstacle rises from 4 nats to 26. |
 | The readings must have predicted the earlier labels. | In fault seed 6502, a third or more of two nodes' labels had been replaced as random, for up to 28 points. |
 | A stuck receiver pays for the choice of its beam. | It removes the only correction in about 450 estimates of 15 fault seeds. |
-
+| Random labels may follow a rotation. | The camera's correction had lapsed at 4 drives. No earlier row predicts the last two of those, so all four had counted as random. |
 ## What failed
 
 - A test for outcomes that jump between consecutive frames corrected 98% of bursts on drives, in place of 45%. In a nearest-neighbour replay on seeds 1 to 10, the mean loss fell only from 0.9 to 0.7 points
@@ -83,6 +83,6 @@ Unless stated, these are replays on fixed encoders with tuning seeds.
 
 - A stuck receiver and an obstacle that leaves one beam are the same input. Protecting against the first delays the second.
 - Camera drives with under 16 earlier blocks get no protection from random labels, and lost up to 19 in the replay, as under 0.4.0.
-- On camera drives, a rotation's correction lapsed at 4 drives, and an obstacle was followed more slowly than under 0.4.0. Neither is diagnosed.
+- On camera drives, an obstacle was followed more slowly than under 0.4.0. That is not diagnosed.
 - Beam indices still need 6 labels after a report.
 - `scenarios/drift.toml` was not run with the filter.

@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from sheafmesh.tasks.base import LabelHistory
+from sheafmesh.tasks.beam import outcomes
+from sheafmesh.tasks.drift.hypotheses import HypothesisSearch, Kind
 from sheafmesh.tasks.drift.neighbors import fit_neighbor_model
 from sheafmesh.tasks.drift.reports import RotationPrior
 from tests.tasks.test_beam_powers import TASK, create_powers
@@ -162,3 +164,18 @@ def test_labels_that_the_readings_have_never_predicted_stay(row_count):
         history = LabelHistory(features, labels, np.zeros(row_count, np.bool_), sketches)
 
         assert TASK.correct_labels(history, RotationPrior()).labels is labels
+
+
+def test_random_labels_after_a_rotation_are_no_evidence_against_it():
+    readings, beams = create_site("rows", 400, 0)
+    beams[200:] += 4
+    beams[216:] = np.random.default_rng(0).uniform(0, 31, 184)
+    history, confusions = build_history(readings, create_powers(beams)), outcomes.build_confusions(32)
+    model = fit_neighbor_model(history, outcomes.find_best_sectors(history.labels), confusions[:1], beams >= 0)
+    search, odds = HypothesisSearch(model, np.array([100, 200, 216, 300])), np.ones(4, np.float32)
+
+    rotation = search.find_rotation(outcomes.build_rotation_transitions(32), odds)
+    others = search.find_changes(confusions[0], dict.fromkeys(Kind, odds), 4)
+
+    assert rotation.start == 200
+    assert rotation.evidence > max(item.evidence for item in others)

@@ -29,6 +29,8 @@ from sheafmesh.tasks.drift.neighbors import Indices, NeighborModel, compute_log_
 
 MAX_INTERVAL_ROW_COUNT = 24
 END_ODDS = 0.1  # Of a change that has ended at one change point, against one that lasts.
+RANDOM_TAIL_ODDS = 1e-3  # Of random labels from one change point on, after a rotation
+MIN_ROTATED_BLOCK_COUNT = 8  # and at least this many blocks.
 MIN_STUCK_VARIANCE_FRACTION = 0.05  # Of the variance of all rows' points. Within one spot, one outcome is normal.
 
 
@@ -125,7 +127,11 @@ class HypothesisSearch:
         old_hits = votes @ np.ascontiguousarray((rotations @ model.confusion).T)[self._outcomes]
         rotated = (old_hits + self._new_hits[..., None] + model.kernel.prior_mass * base) / self._mass[..., None]
         ratios = (compute_log_ratios(rotated, base) - self._unchanged[..., None]) * self._is_after[..., None]
-        evidences = np.tensordot(self._shares, ratios, 1) - math.log(len(rotations))
+        # Labels that nothing predicts, as of a drive at dusk, may follow from a second change point.
+        tails = self._sum_evidence(self._base)[:, -1] + math.log(RANDOM_TAIL_ODDS)
+        tails = np.where(self.block_counts[:, :-1] >= MIN_ROTATED_BLOCK_COUNT, tails, -np.inf).T[..., None]
+        partial = np.tensordot(self._shares * (1 - self._is_after.T), ratios, 1) + tails
+        evidences = np.maximum(np.tensordot(self._shares, ratios, 1), partial.max(axis=0)) - math.log(len(rotations))
         totals = np.logaddexp.reduce(evidences, axis=1)
         with np.errstate(divide="ignore"):
             index = int((log_odds := totals + np.log(odds)).argmax())

@@ -152,16 +152,20 @@ def _assign_blocks(spaces: list[FloatArray], outcomes: Indices) -> Indices:
     windows = sliding_window_view(padded, STEP_WINDOW_SIZE, axis=1)
     speeds, jumps = windows.clip(max=1).mean(axis=-1), np.maximum(steps, np.median(windows, axis=-1))
     is_constant = ~windows[0].any(axis=-1)  # As from a stuck receiver. It does not show whether the readings changed.
-    speeds[0, is_constant] = jumps[0, is_constant] = np.inf
-    slow_speeds = np.min([_compute_slow_speeds(points) for points in spaces], axis=0)
-    if len(slow_rows := np.flatnonzero(np.isfinite(slow_speeds))):
-        # The speed cannot be measured in an occlusion or at a pass's start, but equal outcomes are normal at that rate.
-        ages = np.arange(len(slow_speeds))[:, None] - [RATE_WINDOW_SIZE, 0]
-        rows = np.flatnonzero(is_constant & (np.diff(slow_rows.searchsorted(ages))[:, 0] > RATE_WINDOW_SIZE / 4))
-        slow_speeds[rows] = np.interp(rows, slow_rows, slow_speeds[slow_rows])
-    is_start = np.minimum(jumps.min(axis=0), slow_speeds) >= MAX_BLOCK_STEP
-    is_start |= np.diff(np.minimum(speeds.min(axis=0), slow_speeds).cumsum() // MAX_BLOCK_PATH_LENGTH, prepend=0) > 0
+    speeds[0, is_constant] = jumps[0, is_constant] = _estimate_fast_recording_speeds(spaces)[is_constant]
+    is_start = jumps.min(axis=0) >= MAX_BLOCK_STEP
+    is_start |= np.diff(speeds.min(axis=0).cumsum() // MAX_BLOCK_PATH_LENGTH, prepend=0) > 0
     return np.append(0, is_start.cumsum())
+
+
+def _estimate_fast_recording_speeds(spaces: list[FloatArray]) -> FloatArray:
+    """Return the least slow speed of `spaces`. It is interpolated over occlusions and the starts of passes."""
+    speeds: FloatArray = np.min([_compute_slow_speeds(points) for points in spaces], axis=0)
+    if len(slow_rows := np.flatnonzero(np.isfinite(speeds))):
+        bounds = np.arange(len(speeds))[:, None] - [RATE_WINDOW_SIZE, 0]
+        rows = np.flatnonzero(np.diff(slow_rows.searchsorted(bounds)) > RATE_WINDOW_SIZE / 4)
+        speeds[rows] = np.interp(rows, slow_rows, speeds[slow_rows])
+    return speeds
 
 
 def _compute_slow_speeds(points: FloatArray) -> FloatArray:

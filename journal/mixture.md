@@ -49,6 +49,8 @@ Each row is one change, with the simulated case that showed it.
 | Every slot's gain is reported | A node's datagrams depended on its `local` model. | Nothing is reported about that, or about under five rows. |
 | A frozen model takes all local steps | A wiped node with 12 labels fell from 44.1 to 33.0. | The steps are scaled as for `shared`: 42.2. |
 | A slot with all of the weight becomes the base | The served encoders differed from the log without being private (fault seed 81100). | The current model stays the base, and is skipped. |
+| One threshold gives and removes the new model's weight in a rollout | In an audit, that weight jumped between 0.48 and 0, and the score by 2.3 points. | The weight stays until the model is worse. |
+| An earlier `local` stays until the rows exclude a loss | The rows that had chosen it by chance kept it for good, on a node without a fault. | It leaves once 25 rows do not choose the fully trained `local`. |
 | Any slot may get weight | See the next table. | A faded slot must be the better model. |
 
 `district` on seeds 5 and 6, with each variant applied to the same models and rows. Brackets give the mean number of slots with a weight.
@@ -83,7 +85,7 @@ that each is worth 3 to 5. These are replays of lidar's seed 202 and of 16 small
 
 ## Measurements
 
-All are simulations. They ran before a snapshot's prior faded with the fleet's labels, and before the last two rows of the table of changes.
+All are simulations. They ran before a snapshot's prior faded with the fleet's labels, and before the last four rows of the table of changes.
 They also include other changes since 0.4.0. The earlier figures are recorded ones, from docs/performance.md and a run of `district`, and were not repeated.
 
 | check | earlier | with the mixture |

@@ -71,3 +71,13 @@ def test_lost_branch_with_a_weight_leaves_only_if_the_rows_exclude_a_loss(row_co
 
     assert Source.RETAINED in selections[0].sources
     assert bool(selections[-1].slots) == is_kept
+
+
+@pytest.mark.parametrize(("ratio", "has_weight"), [(0.9, True), (1.2, False)])
+def test_new_encoders_keep_their_weight_until_they_are_worse(ratio, has_weight):
+    (selection,) = run_rounds(observe(30, 0.5, deviation=150), round_count=1)
+    assert Source.SHARED in selection.sources
+
+    selection = select_mixture(selection, observe(30, ratio, deviation=150), MESH)
+
+    assert (Source.SHARED in selection.sources) == has_weight

@@ -90,7 +90,7 @@ def test_gain_is_near_zero_for_a_node_that_trains_alone(monkeypatch):
     run_round(simulation, 110)
 
     status = simulation.hosts[0].get_status()
-    assert status.served_sources[0] == Source.SHARED
+    assert status.served_sources == (Source.SHARED,)
     # The status has 45 held-out rows, each worth 2.2 points, so the gain itself is measured on new rows.
     host, samples = simulation.hosts[0], render_samples(simulation, 2_000)
     local_points = score_model(host.config, local_results[-1].model, samples).points

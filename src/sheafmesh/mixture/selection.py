@@ -20,7 +20,14 @@ from msgspec.structs import replace
 
 from sheafmesh.mixture.acceptance import MIN_ERROR_GAIN, MIN_ROLLOUT_ROW_COUNT, Comparison, is_conclusive, is_favorable
 from sheafmesh.mixture.pool import Gains, combine_gains, compute_change_key, compute_key, pool_neighbor_gains
-from sheafmesh.mixture.stacking import ErrorModel, Gain, add_pooled_gains, compute_weights, limit_pooled_rows
+from sheafmesh.mixture.stacking import (
+    MIN_WEIGHT,
+    ErrorModel,
+    Gain,
+    add_pooled_gains,
+    compute_weights,
+    limit_pooled_rows,
+)
 from sheafmesh.model.state import Member, MemberWeights, ModelState
 from sheafmesh.model.validation import ALL_SENSORS, split_subset
 
@@ -29,6 +36,7 @@ OUTGROWN_EVIDENCE_RATIO = 4  # Of the logs over a model from which they do not d
 # A snapshot guards against memorising the same labels. Its prior halves for each 9% more that the fleet stores.
 LABEL_GROWTH_EXPONENT = 16
 MIN_REPORTED_ROW_COUNT = 5  # Outside a rollout, a node reports no statistic of fewer held-out rows.
+MIN_BASELINE_ROW_COUNT = 25  # Fewer rows leave SHARED chosen whatever LOCAL scores.
 SETTLING_ROUND_COUNT = 10  # A slot leaves once it has been unnecessary for this many consecutive rounds.
 FINAL_ROW_COUNT = 200.0  # Of a gain that has ended a rollout. It suffices for a neighbour that has few rows.
 MAX_ECHO_RATIO = 1.9  # Pooled rows up to this multiple of a node's own may be those own rows, returned by relays.
@@ -179,7 +187,7 @@ class Observation(Struct, frozen=True, kw_only=True):
 
     The frozen models of `errors` are those of `task_slot_ids` for the case's task. `comparisons` are those with
     each retained slot, whose sampling error has `direction`. The current model has a head for each of `current_tasks`,
-    and `has_readings` of each sensor that a rollout adds.
+    and `has_readings` of each sensor that a rollout adds. `baseline_gain` is SHARED's over a fully trained LOCAL.
     """
 
     trained_source: Source = Source.SHARED
@@ -198,6 +206,7 @@ class Observation(Struct, frozen=True, kw_only=True):
     is_validated: bool = False
     stored_weight: int = 0
     expected_evidence: float = 0.0  # The mean that `evidence` will reach, as far as the logs can predict it.
+    baseline_gain: Comparison = Comparison()
 
 
 class MeshState(NamedTuple):
@@ -337,7 +346,14 @@ def _has_evidence(observation: Observation, evidence: Mapping[str, int], fractio
 
 
 def _is_superseded(slot_id: int, observation: Observation) -> bool:
-    """Return whether the own rows exclude a loss against a retained slot, and each task has a lower error."""
+    """Return whether the own rows exclude a loss against a retained slot, and each task has a lower error.
+
+    An earlier LOCAL was chosen on those rows, which flatters it. It is superseded if they reject the fully trained one.
+    """
+    is_local = observation.trained_source is Source.SHARED and not observation.slots[slot_id].unlearning_ids
+    has_baseline = observation.baseline_gain.row_count >= MIN_BASELINE_ROW_COUNT
+    if is_local and has_baseline and slot_id in observation.comparisons:
+        return True
     return observation.comparisons.get(slot_id, Comparison()).is_noninferior and all(
         observation.errors[task, ALL_SENSORS].get_gain(slot_ids.index(slot_id)).error_gain >= 0
         for task, slot_ids in observation.task_slot_ids.items()
@@ -380,6 +396,7 @@ def _stack_slots(
     """Return the weights of each slot, and whether the current model has any.
 
     In a rollout, the current model has the prior 0, and no weight until its error is lower by a standard error.
+    It keeps one until its error is higher by as much, since each crossing of a single threshold would change the score.
     Without any rows to compare them on, a slot keeps its `stored` weight until its prior fades below that.
     """
     weights: dict[int, MemberWeights] = {key: {} for key in selection.slots}
@@ -393,13 +410,16 @@ def _stack_slots(
         gains = [_pool_gain(slot_ids[index], (task, subset), observation, mesh) for index in indices]
         prior = np.array([not is_open, *(_compute_prior(slot, observation) for slot in slots)], np.float64)
         prior /= prior.sum()
+        stored_slots = [stored.get(slot_ids[index], selection.slots[slot_ids[index]]) for index in indices]
+        stored_weights = [slot.weights.get(task, {}).get(subset, 1) for slot in stored_slots]
         if not (own.row_count or is_open or any(gain.row_count for gain in gains)):
-            limits = [stored.get(slot_ids[index], selection.slots[slot_ids[index]]).weights for index in indices]
-            prior[1:] = np.minimum(prior[1:], [item.get(task, {}).get(subset, 1) for item in limits])
+            prior[1:] = np.minimum(prior[1:], stored_weights)
             prior[0] = 1 - prior[1:].sum()
         total = add_pooled_gains(own, gains)
+        had_weight = stored.keys() == weights.keys() and sum(stored_weights) < 1 - MIN_WEIGHT / 2
         is_unproved = is_open and not all(
-            slot.origin.is_snapshot or _is_clearly_better(slot_ids[index], errors.get_gain(index), pooled, observation)
+            slot.origin.is_snapshot
+            or _may_have_weight(slot_ids[index], errors.get_gain(index), pooled, observation, had_weight)
             for index, slot, pooled in zip(indices, slots, gains, strict=True)
         )
         may_serve = has_current and task in observation.current_tasks and not is_unproved
@@ -412,10 +432,11 @@ def _stack_slots(
     return weights, has_current_model or (has_current and has_unstacked_task)
 
 
-def _is_clearly_better(slot_id: int, own: Gain, pooled: Gain, observation: Observation) -> bool:
+def _may_have_weight(slot_id: int, own: Gain, pooled: Gain, observation: Observation, had_weight: bool) -> bool:
     gain = combine_gains([_add_comparison(own, slot_id, observation), limit_pooled_rows(pooled)])
     is_vetoed = observation.comparisons.get(slot_id, Comparison()).is_probably_negative
-    return gain.error_gain > gain.error_margin / 2 and not is_vetoed
+    threshold = max(-gain.error_margin / 2, MIN_ERROR_GAIN) if had_weight else gain.error_margin / 2
+    return gain.error_gain > threshold and not is_vetoed
 
 
 def _compute_prior(slot: Slot, observation: Observation) -> float:

@@ -189,6 +189,7 @@ class CandidateTrainer:
             current_tasks=tuple(task for task in self._tasks if task in current.model.private),
             has_readings=bool(current.model.private) and all(map(shared.buffer.count_distinct_samples, added_sensors)),
             is_validated=self._validation is not None,
+            baseline_gain=self._baseline_gain or Comparison(),
         )
 
     def _apply_validation(self, result: TrainingResult) -> TrainingResult:

@@ -12,7 +12,7 @@ import numpy as np
 
 from audit.clients import REQUEST_TIMEOUT_SECONDS, RETRY_INTERVAL_SECONDS, Target, send_request
 from audit.history import Record, Recorder
-from audit.samples import Arrays
+from audit.samples import Arrays, encode_archive
 
 FEEDBACK_PER_ROUND = 1.5
 LISTING_INTERVAL_ROUNDS = 15
@@ -35,6 +35,7 @@ class FeedbackClient:
         self._target, self._recorder, self._round_seconds = target, recorder, round_seconds
         self._generator = random.Random(f"{target.source.seed}/{target.node_id}/feedback")
         self._sensors = list(target.source.input_shapes)
+        self._acknowledged_rows: dict[str, Arrays] = {}
 
     def run_until_stopped(self, stop_event: threading.Event) -> None:
         """List the stored feedback after each restart of a process, every LISTING_INTERVAL_ROUNDS, and at the end."""
@@ -77,8 +78,11 @@ class FeedbackClient:
         time.sleep(self._generator.random() * 0.2 * self._round_seconds)
         if (operation := send_feedback())["status"] != 200:
             return
+        for index, sample_id in enumerate(operation["reply"]["sample_ids"]):
+            self._acknowledged_rows[sample_id] = {name: values[index] for name, values in rows.items()}
         if (draw := self._generator.random()) < DELETION_PROBABILITY:
             sample_ids = operation["reply"]["sample_ids"][:1]
+            del self._acknowledged_rows[sample_ids[0]]
             deletion = self._send_json("DELETE", "/v1/samples", id=sample_ids)
             self._recorder.write_record("deletion", sample_ids=sample_ids, **deletion)
         if draw < REPETITION_PROBABILITY:
@@ -110,7 +114,15 @@ class FeedbackClient:
             connection.close()
         times = {"time": start_time, "end_time": time.time()}
         self._recorder.write_record("listing", node=self._target.node_id, digests=digests, is_final=is_final, **times)
-        return True
+        return self._supply_rows([sample_id for sample_id in self._acknowledged_rows if sample_id not in digests])
+
+    def _supply_rows(self, sample_ids: list[str]) -> bool:
+        """A wiped or restored node needs its samples again. The history already shows that they were missing."""
+        if not sample_ids:
+            return True
+        rows = [self._acknowledged_rows[sample_id] for sample_id in sample_ids]
+        batch = {name: np.stack([row[name] for row in rows]) for name in rows[0]} | {"id": np.array(sample_ids)}
+        return send_request(self._target, "POST", "/v1/samples", encode_archive(batch))["status"] == 200
 
     def _compute_digests(self, arrays: Arrays) -> dict[str, str]:
         beams = arrays["beam"].argmax(axis=1) if "beam" in arrays else np.full(len(arrays["id"]), -1)

@@ -14,7 +14,7 @@ STALL_ROUNDS = 2.5  # By docs/guarantees.md.
 CURRENT_DISK_ROUNDS, CURRENT_DISK_SECONDS = 4.0, 5.0  # A disk is outdated after their sum, by docs/guarantees.md.
 CATCH_UP_ROUNDS = 13.0  # The smallest reconvergence bound, by docs/protocol.md.
 START_TIMEOUT_SECONDS = 60.0
-TRAINER_START_SECONDS = 30.0  # By docs/serving.md.
+TRAINER_START_SECONDS, DELETION_ROUNDS = 30.0, 2.0  # By docs/serving.md.
 RELOAD_ROUNDS = 10.0  # By docs/operations.md.
 
 
@@ -110,6 +110,22 @@ def _overlaps(record: Record, intervals: list[Interval]) -> bool:
     return any(start_time < record["end_time"] and record["time"] < end_time for start_time, end_time in intervals)
 
 
+def _has_model_expired(history: History, record: Record) -> bool:
+    """Without a ready trainer, a model ends DELETION_ROUNDS after a deletion, until the next trainer's first answer."""
+    node_id, round_seconds = record["node"], history.fleet["round_seconds"]
+    events = [
+        event for event in history.get_events(node_id, "kill_trainer", "reload") if event["time"] < record["time"]
+    ]
+    if not events or record["time"] > events[-1]["time"] + CATCH_UP_ROUNDS * round_seconds:
+        return False
+    answers = select_operations(history.get_replies("predict", node_id), (0, record["time"]))
+    model_time = history.fleet["epoch_unix_seconds"] + answers[-1]["reply"]["round"] * round_seconds
+    return model_time < events[-1]["time"] and any(
+        model_time < deletion["end_time"] and deletion["time"] + DELETION_ROUNDS * round_seconds < record["end_time"]
+        for deletion in history.get_records("deletion", node_id)
+    )
+
+
 def is_excused_by_process(history: History, record: Record) -> bool:
     """A kill fails the requests that its process has in flight. Later `/v1` requests wait for the next trainer."""
     node_id, needs_trainer = record["node"], record["kind"] != "predict"
@@ -118,7 +134,9 @@ def is_excused_by_process(history: History, record: Record) -> bool:
         return _overlaps(record, [(event["time"], event["end_time"]) for event in history.get_events(node_id, action)])
 
     if record["status"] is not None:
-        return record["status"] == 503 and needs_trainer and overlaps_kill("kill_trainer")
+        return record["status"] == 503 and (
+            overlaps_kill("kill_trainer") if needs_trainer else _has_model_expired(history, record)
+        )
     has_timed_out = needs_trainer and "TimeoutError" in record["reply"].get("error", "")
     return overlaps_kill("kill_server") or (
         has_timed_out and _overlaps(record, _list_trainer_outages(history, node_id))

@@ -130,3 +130,13 @@ def test_planted_violation_is_found(records, name):
 
 def test_each_operation_check_has_a_planted_violation():
     assert set(OPERATION_CHECKS) <= {check for check, *_ in VIOLATIONS.values()}
+
+
+@pytest.mark.parametrize(
+    ("deletion_time", "model_round", "is_found"), [(11.2, 11, False), (12, 11, True), (10.9, 11, True)]
+)
+def test_model_without_a_trainer_may_end_two_rounds_after_a_deletion(records, deletion_time, model_round, is_found):
+    predictions = {record["time"]: record for record in records if record["kind"] == "predict"}
+    predictions[12.5]["reply"]["round"], predictions[13.5]["status"] = model_round, 503
+    records.append(create_record("deletion", deletion_time, sample_ids=["x"]))
+    assert bool(CHECKS["availability"](History(records)).violations) == is_found

@@ -590,3 +590,5 @@ These are all 18 rows of the two lists above, [since 0.3.0](#checks-that-are-mor
 
 | old test | new test | why |
 | --- | --- | --- |
+| `availability` in `audit operate` allowed no 503 without a trainer | It allows one from two rounds after a deletion that the last answering model precedes | `docs/serving.md` ends that model. Other schedules have no such event. |
+| `audit operate` supplied only ingested batches again after a wipe or restore | Also the feedback's rows, after the listing that `lost_feedback` checks | A restored node lacked most of its later labels, and lost 3 points. |

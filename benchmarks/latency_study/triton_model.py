@@ -17,7 +17,7 @@ class TritonPythonModel:
     def initialize(self, arguments):
         content = pickle.loads(Path(arguments["model_repository"], "programs").read_bytes())
         memory = np.memmap(Path(arguments["model_repository"], "memory"), mode="c")
-        self._library, self._min_wide_rows = ctypes.CDLL(content["library_path"]), content["min_wide_rows"]
+        self._library = ctypes.CDLL(content["library_path"])
         self._programs = []
         for code, offset in content["codes"]:
             unpickler = pickle.Unpickler(io.BytesIO(code))
@@ -30,8 +30,7 @@ class TritonPythonModel:
     def execute(self, requests):
         rows = [{tensor.name(): tensor.as_numpy() for tensor in request.inputs()} for request in requests]
         inputs = {name: np.concatenate([row[name] for row in rows]) for name in rows[0]}
-        index = min((len(rows) > 1) + (len(rows) >= self._min_wide_rows), len(self._programs) - 1)
-        (buffers, scores, *arguments), responses = self._programs[index], []
+        (buffers, scores, *arguments), responses = self._programs[0 if len(rows) == 1 else -1], []
         for start in range(0, len(rows), len(scores)):
             row_count = min(len(scores), len(rows) - start)
             for name, buffer in buffers.items():

@@ -15,13 +15,13 @@ from sheafmesh.executor import native
 from sheafmesh.executor.program import Signature, describe_inputs
 from sheafmesh.model.compiler import ModelCompiler
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.runtime.server.publication import BATCH_CAPACITY, MIN_WIDE_BATCH_ROWS, WIDE_BATCH_CAPACITY
+from sheafmesh.runtime.server.publication import BATCH_CAPACITY
 from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
 
 def write_programs(model_directory, config, model, inputs):
     """Write the files that `triton_model.py` reads."""
-    signatures = [Signature(describe_inputs(inputs), True, count) for count in (1, BATCH_CAPACITY, WIDE_BATCH_CAPACITY)]
+    signatures = [Signature(describe_inputs(inputs), True, count) for count in (1, BATCH_CAPACITY)]
     with (model_directory / "memory").open("w+b") as file:
         codes = ModelCompiler(Predictor(config)).compile_model(model, signatures, inputs, file.fileno())
     content = {
@@ -29,7 +29,6 @@ def write_programs(model_directory, config, model, inputs):
         "library_path": native.LIBRARY._name,
         "field_count": native.FIELD_COUNT,
         "address_fields": native.ADDRESS_FIELDS,
-        "min_wide_rows": MIN_WIDE_BATCH_ROWS,
     }
     (model_directory / "programs").write_bytes(pickle.dumps(content))
 

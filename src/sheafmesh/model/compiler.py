@@ -172,12 +172,11 @@ def _draw_rows(signature: Signature, row_count: int) -> dict[str, Readings]:
 
 def _create_check_rows(signature: Signature, examples: Inputs) -> dict[str, Readings]:
     """Zeros stay zeros under a variation, so the first row is random throughout."""
-    variations = np.resize(_CHECK_VARIATIONS, max(len(_CHECK_VARIATIONS), signature.capacity + 2))
-    generator, inputs = np.random.default_rng(0), _draw_rows(signature, len(variations))
+    generator, inputs = np.random.default_rng(0), _draw_rows(signature, len(_CHECK_VARIATIONS))
     for index, (name, rows) in enumerate(inputs.items()):
         values = np.resize(examples.get(name, rows), rows.shape)
         with np.errstate(all="ignore"):
-            rows[1:] = (values * (1 - (generator.random(rows.shape).T * variations).T))[1:]
+            rows[1:] = (values * (1 - (generator.random(rows.shape).T * _CHECK_VARIATIONS).T))[1:]
             np.nan_to_num(rows, copy=False, posinf=1, neginf=-1)
             if not signature.is_complete and rows.dtype.kind == "f":
                 rows[index % (len(rows) - 2)] = np.nan

@@ -26,7 +26,7 @@ from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.http.tensors import InferenceRequest
 from sheafmesh.runtime.server.demand import DemandTracker
 from sheafmesh.runtime.server.link import ModelUnavailableError, PredictionCallback, TrainerLink
-from sheafmesh.runtime.server.publication import BATCH_CAPACITY, MIN_WIDE_BATCH_ROWS, WIDE_BATCH_CAPACITY, LoadedModel
+from sheafmesh.runtime.server.publication import BATCH_CAPACITY, LoadedModel
 from sheafmesh.storage.types import FloatArray, Readings
 
 MAX_PENDING_REQUESTS = 256
@@ -108,9 +108,6 @@ class PredictionBatcher:
         count_pass(signature)
         if (program := model.get_program(request.task, signature)) is None and row_count > 1:
             count_pass(signature._replace(capacity=1))  # Several rows may be too large for a program.
-        elif row_count >= MIN_WIDE_BATCH_ROWS:
-            count_pass(wide_signature := signature._replace(capacity=WIDE_BATCH_CAPACITY))
-            program = model.get_program(request.task, wide_signature) or program
         return program or model.find_substitute(request.task, signature)
 
     async def _run_large_request(

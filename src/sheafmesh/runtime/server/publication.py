@@ -15,11 +15,8 @@ from sheafmesh.serving.advice import TaskSchema
 from sheafmesh.serving.outliers import Matrix
 from sheafmesh.storage.types import Readings
 
-# Several rows run in chunks of this many.
+# Several rows run in chunks of this many. A program of 16 rows adds no throughput (journal/serving-throughput.md).
 BATCH_CAPACITY = 4
-# A busy server's batches use this capacity, which reads the weights less often. Below `MIN_WIDE_BATCH_ROWS`, its
-# padding costs more than that saves (journal/serving-throughput.md).
-WIDE_BATCH_CAPACITY, MIN_WIDE_BATCH_ROWS = 16, 9
 
 ProgramCodes = Mapping[tuple[str, Signature], ProgramCode]
 

@@ -5,6 +5,7 @@ from contextlib import closing
 
 import pytest
 
+from sheafmesh.runtime.daemon.publisher import publish_with_previous_model
 from sheafmesh.runtime.server import models
 from sheafmesh.runtime.server.channels import Mailbox
 from sheafmesh.runtime.server.publication import ModelDescription, Publication
@@ -49,3 +50,26 @@ def test_orphaned_model_answers_only_while_the_store_and_the_trainer_allow(event
             return rounds
 
     assert asyncio.run(list_rounds()) == expected_rounds
+
+
+@pytest.mark.parametrize(
+    ("publications", "now", "expected_round"),
+    [
+        pytest.param([STARTING, STARTING], 0, 7, id="overlap"),
+        pytest.param([STARTING, STARTING._replace(overlap_deadline=99)], 50, None, id="expired overlap"),
+        pytest.param([STARTING._replace(stored_round=6), STARTING], 0, None, id="restored disk"),
+        pytest.param([STARTING._replace(withdrawn_count=1)], 0, None, id="deletion"),
+    ],
+)
+def test_new_server_takes_the_orphaned_model_unless_it_may_have_ended(publications, now, expected_round, monkeypatch):
+    monkeypatch.setattr(models, "read_node_seconds", lambda: now)
+
+    async def get_round(mailbox):
+        with closing(models.ModelRepository(mailbox)) as repository:
+            return (model := repository.get_model()) and model.description.round
+
+    with closing(Mailbox()) as mailbox:
+        mailbox.replace_message(READY.encode_message(), [])
+        for publication in publications:
+            publish_with_previous_model(mailbox, publication)
+        assert asyncio.run(get_round(mailbox)) == expected_round

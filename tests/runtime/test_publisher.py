@@ -33,7 +33,7 @@ def driver(monkeypatch):
     create_file = Mock(side_effect=lambda *_: io.FileIO(os.memfd_create("test")))
     monkeypatch.setattr(publisher, "create_model_file", create_file)
     monkeypatch.setattr(publisher, "describe_served_model", lambda *_: Mock(withdrawn_count=0))
-    for name in ("LinkService", "Publication"):
+    for name in ("LinkService", "Publication", "publish_with_previous_model"):
         monkeypatch.setattr(publisher, name, Mock())
     driver = Mock(config=CONFIG, manifest=Manifest(""), reading_sketches={}, core_wait_rounds=0.0)
     driver.node = Mock(served=None, reservoir_sensors=())

@@ -27,9 +27,15 @@ from sheafmesh.node.status import NodeStatus, ServedModel
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.link_service import LinkService
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
-from sheafmesh.runtime.server.channels import Channels
+from sheafmesh.runtime.server.channels import Channels, Mailbox
 from sheafmesh.runtime.server.link import ProgramDemand, RequestSample
-from sheafmesh.runtime.server.publication import ModelDescription, Publication, finish_model_file, get_general_signature
+from sheafmesh.runtime.server.publication import (
+    ModelDescription,
+    Publication,
+    decode_publication,
+    finish_model_file,
+    get_general_signature,
+)
 from sheafmesh.serving.advice import describe_tasks
 from sheafmesh.serving.outliers import Matrix, select_reference_rows
 
@@ -212,7 +218,29 @@ class ModelPublisher:
             self._demand,
             frozenset(driver.node.reservoir_sensors),
         )
-        self._mailbox.replace_message(publication.encode_message(), [self._file.fileno()] if self._file else [])
+        if self._outlives_trainer and read_node_seconds() < self._overlap_deadline:
+            publish_with_previous_model(self._mailbox, publication)
+        else:
+            self._mailbox.replace_message(publication.encode_message(), [self._file.fileno()] if self._file else [])
+
+
+def publish_with_previous_model(mailbox: Mailbox, publication: Publication) -> None:
+    """Send a `publication` without a model, and keep the one in `mailbox` if nothing can have ended it."""
+    _, data, descriptor = mailbox.read_message()
+    previous, descriptors = decode_publication(data), [] if descriptor is None else [descriptor]
+    try:
+        if (
+            (model := previous.model or previous.previous_model)
+            and model.round <= publication.stored_round
+            and model.withdrawn_count >= max(previous.withdrawn_count, publication.withdrawn_count)
+            and (previous.config, previous.tasks) == (publication.config, publication.tasks)
+        ):
+            deadline = min(publication.overlap_deadline, math.inf if previous.model else previous.overlap_deadline)
+            publication = publication._replace(previous_model=model, overlap_deadline=deadline)
+        mailbox.replace_message(publication.encode_message(), descriptors if publication.previous_model else [])
+    finally:
+        if descriptor is not None:
+            os.close(descriptor)
 
 
 def describe_served_model(

@@ -136,8 +136,11 @@ class ModelRepository:
         self.load_publication()
 
     def _apply_publication(self, publication: Publication, descriptor: int | None) -> None:
+        is_first_publication = self._latest is None
         self._latest, self.batch_interval_seconds = publication, publication.batch_interval_seconds
         self.feedback.request_log.remove_expired_requests(now := read_node_seconds())
+        if is_first_publication and publication.previous_model:
+            self._set_model(LoadedModel(publication.previous_model, descriptor))
         if publication.model:
             self._set_model(LoadedModel(publication.model, descriptor))
             if self._references.is_used:

@@ -55,6 +55,7 @@ class Publication(NamedTuple):
     batch_interval_seconds: float = 0.0
     demanded_signatures: frozenset[Signature] = frozenset()
     reservoir_sensors: frozenset[str] = frozenset()  # If any, the trainer learns from requests that have all of them.
+    previous_model: ModelDescription | None = None  # The model of the overlap, for a server that starts during it.
 
     def encode_message(self) -> bytes:
         """Return the data for the mailbox."""

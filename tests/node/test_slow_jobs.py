@@ -1,5 +1,6 @@
-"""A fork's loser whose every job takes three rounds."""
+"""A node whose jobs take longer than a round."""
 
+import weakref
 from unittest.mock import Mock
 
 import numpy as np
@@ -39,3 +40,17 @@ def test_slow_loser_answers_in_every_round_and_heals_at_most_two_jobs_later():
     assert fast_status.late_round_fraction == 0
     assert slow_status.late_round_fraction >= (HEAL_ROUND - 5) // JOB_ROUNDS / WINDOW_ROUND_COUNT
     assert fast_rounds < slow_rounds <= fast_rounds + DELAY_JOB_COUNT * JOB_ROUNDS
+
+
+def test_job_does_not_keep_the_batches_that_the_buffer_has_copied():
+    simulation = create_line(["radar"] * 2)
+    simulation.timing = Mock(draw_job_times=lambda time, _: (time, time), draw_commit_time=lambda time, _: time)
+    simulation.run_until(2.99)
+    node, batch = simulation.hosts[0].node, simulation.deployment.samples.render_validation_samples(0, 0, 8)
+    node.add_samples(batch)
+    reference = weakref.ref(batch.inputs["radar"])
+    del batch
+    job = node.take_job(node._clock.get_seconds(3.99))
+    assert reference() is not None
+    job()
+    assert reference() is None

@@ -389,7 +389,7 @@ class Node:
         if time < self._get_training_time():
             return None
         self._phase = _Phase.TRAINING
-        new_samples, self._new_samples, self._has_new_labels = self._new_samples, [], False
+        new_samples, self._new_samples, self._has_new_labels = deque(self._new_samples), [], False
         self._pending_sample_bytes = 0
         self._fitted_sample_count = self._sample_count
         self._readiness.start_round()
@@ -397,7 +397,7 @@ class Node:
         job = JobInput(
             max(0, floor(time)),
             self._engine.start_training(time),
-            new_samples,
+            (new_samples.popleft() for _ in range(len(new_samples))),  # The buffer's copy then frees each batch.
             self._exchange.get_link_secrets(),
             self._exchange.take_projections(),
             self._engine.get_training_plan,

@@ -1,6 +1,6 @@
 """The part of a round that runs on the worker thread: encoder updates, training and the sheaf step."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 
@@ -36,7 +36,7 @@ class JobInput:
 
     round: int
     get_encoders: Callable[[], Mapping[str, FloatArray]]
-    new_samples: Sequence[SampleBatch]
+    new_samples: Iterable[SampleBatch]
     link_secrets: Mapping[str, bytes]
     projections: Mapping[str, bytes]
     get_training_plan: Callable[[], TrainingPlan]

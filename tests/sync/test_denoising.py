@@ -25,28 +25,34 @@ def draw_factor(rng, correlation_length):
     return factor
 
 
-def measure_errors(correlation_length, snr):
+def measure_errors(correlation_length, snr, sensor_noise=0):
     """Return the input side's mean squared error before and after the filter, and the signal's mean gain."""
     rng, noise_filter, results = np.random.default_rng(0), NoiseFilter(CODEC, SHAPE), []
     for _ in range(30):
         factor = draw_factor(rng, correlation_length)
-        noisy = add_noise(factor, snr, CODEC, BASIS, rng)
+        measured = factor.copy()
+        if sensor_noise:
+            get_input_side(measured)[:] = rng.normal(get_input_side(factor), sensor_noise)
+        noisy = add_noise(measured, snr, CODEC, BASIS, rng)
         clean, *sides = map(get_input_side, (factor, noisy, noise_filter.filter_factor(noisy, snr, BASIS, rng)))
         results.append([*(np.square(side - clean).mean() for side in sides), np.mean(sides[1] * clean)])
     return np.mean(results, axis=0)
 
 
+@pytest.mark.parametrize("snr", [0.3, 1])
+def test_filter_removes_most_noise_from_noisy_readings_of_smooth_scenes(snr):
+    noisy_error, filtered_error, gain = measure_errors(2, snr, sensor_noise=1.5)
+
+    # A step is normalised, so the error counts relative to the scenes' part.
+    assert (filtered_error - (gain - 1) ** 2) / gain**2 < 0.4 * noisy_error
+    assert gain > 0.7
+    assert filtered_error < 2 * noisy_error
+
+
 @pytest.mark.parametrize("snr", [0.1, 1])
-def test_filter_removes_most_noise_from_smooth_readings_and_keeps_the_signal(snr):
-    noisy_error, filtered_error, gain = measure_errors(2, snr)
-
-    assert filtered_error < 0.4 * noisy_error
-    assert gain == pytest.approx(1, abs=0.3)
-
-
-@pytest.mark.parametrize("snr", [0.1, 1])
-def test_uncorrelated_readings_get_only_the_noise_that_replaces_the_quantization_error(snr):
-    noisy_error, filtered_error, gain = measure_errors(0, snr)
+@pytest.mark.parametrize("correlation_length", [0, 2], ids=["flat spectrum", "steep spectrum"])
+def test_other_readings_get_only_the_noise_that_replaces_the_quantization_error(correlation_length, snr):
+    noisy_error, filtered_error, gain = measure_errors(correlation_length, snr)
 
     assert filtered_error == pytest.approx(noisy_error + 0.125 * (1 + noisy_error), rel=0.08)
     assert gain == pytest.approx(1, abs=0.1)

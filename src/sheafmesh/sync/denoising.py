@@ -24,6 +24,10 @@ MIN_VALUE_COUNT = 32
 _QUANTIZATION_VARIANCE_FRACTION = 0.125
 _SMOOTHED_FREQUENCY_FRACTION = 0.1
 _MIN_RELATIVE_POWER = 0.03
+# A nearly flat spectrum is mostly sensor noise, which a sharper filter removes too. A steep one has little of it: its
+# weak frequencies are the edges of small objects, and must pass. Flatness is the geometric over the arithmetic mean.
+_FLATNESS_RANGE = (0.75, 0.92)
+_GAIN_EXPONENT_RANGE = (0.0, 4.5)
 _SPECTRUM_DECAY = 0.9  # Of an earlier factor's weight in the spectrum, for each later one.
 
 
@@ -68,7 +72,8 @@ class NoiseFilter:
         self._power_sums = _SPECTRUM_DECAY * self._power_sums + weight * powers
         self._weight = _SPECTRUM_DECAY * self._weight + weight
         spectrum = signal_variance * _estimate_spectrum(self._power_sums / self._weight, 2 / self._weight)
-        gains = spectrum / (spectrum + noise_variance)
+        flatness = np.exp(np.log(spectrum).mean()) / signal_variance
+        gains = (spectrum / (spectrum + noise_variance)) ** np.interp(flatness, _FLATNESS_RANGE, _GAIN_EXPONENT_RANGE)
         # The signal keeps its size, since a contribution's weight already falls with its SNR.
         gains *= deviation * spectrum.sum() / np.vdot(gains, spectrum)
         rows[:] = idctn(coefficients * gains, axes=axes, norm="ortho").reshape(rows.shape)

@@ -31,3 +31,15 @@ def test_large_fleet_has_smaller_entries_the_deeper_its_mesh_is():
         return builder._choose_factor_bytes(parent, Progress(31), SubtreeStatistics(holder_count), max_rate=1.0)
 
     assert choose_size(50, 300) > 8000 > choose_size(500, 50) > choose_size(500, 300) > choose_size(500, 900) == 1095
+
+
+def test_new_log_has_the_initial_size_until_a_survey_shows_a_large_fleet():
+    builder = EntryBuilder("a", Mock(codec=Mock(minimum_bytes=100)), random.Random(0), 8_000, 0.0)
+    initial_bytes = builder._choose_factor_bytes(EntryFields(), Progress(), SubtreeStatistics(1), max_rate=1.0)
+    first_entry = EntryFields(index=1, origin=1, next_factor_bytes=initial_bytes)
+
+    def choose_size(holder_count):
+        return builder._choose_factor_bytes(first_entry, Progress(1), SubtreeStatistics(holder_count), max_rate=1.0)
+
+    assert choose_size(20) >= initial_bytes > 1_200
+    assert choose_size(100) < 830

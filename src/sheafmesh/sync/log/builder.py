@@ -198,11 +198,7 @@ class EntryBuilder:
         else:  # Overload is reported several entries late, so a small size grows in proportion to itself.
             increase_bytes *= min(1.0, factor_bytes / (ENTRIES.initial_factor_fraction * max_bytes))
         factor_bytes = min(max_bytes, factor_bytes + increase_bytes)
-        if 0 < parent.index < ENTRIES.unsurveyed_entry_count or not parent.next_factor_bytes:
-            factor_bytes = ENTRIES.reduced_factor_fraction * max_bytes
-        elif parent.index == ENTRIES.unsurveyed_entry_count or (
-            is_early and progress.step_count < parent.progress.step_count
-        ):
+        if not parent.next_factor_bytes or (is_early and progress.step_count < parent.progress.step_count):
             factor_bytes = max(factor_bytes, ENTRIES.initial_factor_fraction * max_bytes)
         if max_rate < ENTRIES.min_full_size_rate or (is_lagging and not is_early):
             factor_bytes = min(factor_bytes, ENTRIES.catch_up_factor_fraction * max_bytes)

@@ -198,8 +198,6 @@ class EntryParameters:
     initial_factor_fraction: float = 0.75
     increase_fraction: float = 0.06
     reduced_factor_fraction: float = 0.5  # The least for late sums, and the most in a large fleet.
-    # Until this entry, no survey has shown whether the fleet is large.
-    unsurveyed_entry_count: int = 2
     catch_up_factor_fraction: float = 0.22
     # A large fleet's entries shrink until the average holder's sum takes this long, or until they fit in one chunk.
     max_mean_path_delay_rounds: float = 0.16

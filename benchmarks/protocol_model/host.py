@@ -55,7 +55,9 @@ class EngineHost:
     def start_process(self):
         if self.engine:
             return
-        config, time = self._deployment.build_node_config(self.index), self._simulation.time
+        time = self._simulation.time
+        # The number of peers enters the odds of the first election.
+        config = self._deployment.build_node_config(self.index, self._deployment.build_peers(self.index, time, str))
         layouts, log_ids = describe_logs(self._deployment)
         self._outbox = Outbox(config.fleet.budget_bytes, 1.0, config.uplink_kbps * config.fleet.round_seconds)
         self._heard_times, self._up_times, self._projection_fraction = {}, {}, 1.0

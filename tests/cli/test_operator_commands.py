@@ -66,6 +66,14 @@ def test_enroll_says_what_a_change_will_do_and_a_dry_run_writes_nothing(run_comm
         assert re.search(rf"{start}.*\n  Nodes \(\d\): {node_ids}\n", output), start
 
 
+def test_enroll_marks_the_nodes_of_a_large_fleet(run_command, monkeypatch):
+    run_command("enroll fleet inventory.csv")
+    assert "is_fleet_large" not in Path("fleet/nodes/pole/node.toml").read_text()
+    monkeypatch.setattr("sheafmesh.runtime.fleet.enrollment.LARGE_FLEET_NODE_COUNT", 3)
+    run_command("enroll fleet inventory.csv")
+    assert load_config("pole").is_fleet_large
+
+
 def test_enroll_writes_symmetric_links_and_private_keys(run_command):
     run_command("enroll fleet inventory.csv")
     assert [peer.id for peer in load_config("pole").peers] == ["bus", "roof"]

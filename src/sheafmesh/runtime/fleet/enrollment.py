@@ -1,8 +1,8 @@
 """A fleet directory: the definition, the authority, the registry of issued keys, and one directory per node.
 
 Invariants: nothing is written until every node's configuration is valid. A key is replaced only on request, and
-the key that it replaces is revoked first. The operator's `fleet.toml` is never rewritten. A node's
-files get no key that the operator's files lack, so a node with an earlier release reads those of an unchanged fleet.
+the key that it replaces is revoked first. The operator's `fleet.toml` is never rewritten. In a fleet of
+an earlier `format_version`, a node's files get no key that the operator's files lack, so old releases read them.
 """
 
 import hashlib
@@ -20,7 +20,7 @@ from sheafmesh import config as configuration
 from sheafmesh.config import FleetDefinition, InputError, NodeConfig, TlsFiles, convert_table, format_toml, read_toml
 from sheafmesh.config.loading import add_fleet_settings
 from sheafmesh.config.relayed_logs import RELAYED_LOGS_FILENAME, hash_definition
-from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT, FLEET_FORMAT_VERSION, RelayedLog
+from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT, FLEET_FORMAT_VERSION, LARGE_FLEET_NODE_COUNT, RelayedLog
 from sheafmesh.mesh.identity import KEY_BYTES, Authority
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.runtime.fleet.baselines import keep_baselines
@@ -148,6 +148,8 @@ def _enroll_nodes(
         is_joining = table["id"] in retired_ids or not (directory / "nodes" / table["id"] / NODE_FILENAME).exists()
         if is_tls_enabled or (has_tls and is_joining):
             table.setdefault("tls", tls_table)
+        if len(tables) >= LARGE_FLEET_NODE_COUNT and fleet.format_version == FLEET_FORMAT_VERSION:
+            table.setdefault("is_fleet_large", True)
     configs = [_validate_node_table(table, fleet, inventory) for table in tables]
     changes = describe_changes(directory / "nodes", configs)
     removed_ids = sorted(registry.issued_keys.keys() - inventory.nodes.keys())

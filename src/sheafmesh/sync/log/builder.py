@@ -42,7 +42,9 @@ class EntryBuilder:
         modality_budget_bytes: float,
         pretrained_fraction: float,
         get_terms: Callable[[], tuple[Term, ...]] = tuple,
+        is_fleet_large: bool = False,
     ) -> None:
+        self._is_fleet_large = is_fleet_large
         self._get_terms = get_terms
         self._pretrained_fraction = pretrained_fraction
         self.lead_entry_count = 0
@@ -94,9 +96,13 @@ class EntryBuilder:
         if is_new_term:
             # The first entry of a term has few contributors, whatever the size of the fleet.
             contributor_count = parent.mean_contributor_count
+        if head is GENESIS and self._is_fleet_large:  # Sums from beyond the horizon would delay the second entry.
+            contributor_count = SUMS.sufficient_contributor_count
         mean_path_delay, mean_holder_count = _update_statistics_means(
             parent, SubtreeStatistics() if is_new_term else statistics
         )
+        if head.index == 1 and self._is_fleet_large:  # The first survey has only the nearest holders.
+            mean_path_delay = 0
         best_holder, origin = statistics.best_holder, self._choose_origin(head, time)
         term_nonce = self._generator.getrandbits(32) if is_new_term else parent.term_nonce
         if head is GENESIS:
@@ -206,7 +212,7 @@ class EntryBuilder:
         reduced_bytes = min(factor_bytes, ENTRIES.reduced_factor_fraction * max_bytes)
         late_fraction = 1.0 if is_lagging else statistics.late_count / holder_count
         factor_bytes = max(reduced_bytes, factor_bytes * (1 - late_fraction))
-        if holder_count >= SUMS.sufficient_contributor_count:
+        if holder_count >= SUMS.sufficient_contributor_count or (self._is_fleet_large and parent.origin):
             factor_bytes = min(reduced_bytes, _limit_by_depth(parent, statistics))
             if parent.origin:  # The floods of the first election overload relays, whatever the size.
                 return max(self._store.codec.minimum_bytes, int(factor_bytes))

@@ -96,7 +96,7 @@ class Downloader:
         is_requested = any(next_key in upload.pending for upload in self._flood.uploads.values())
         self._is_trunk, self.timer = is_requested or holder_count >= FLOOD.trunk_holder_count, -inf
         self._is_trunk = self._is_trunk or len(self._channel.port.get_live_peers()) == 1
-        self._push_source = peer_id if holder_count or is_requested else None
+        self._push_source = self._choose_push_source(peer_id) if holder_count or is_requested else None
 
     def poll_peers(self, peer_ids: Iterable[str]) -> None:
         """Ask neighbours to announce their heads again."""
@@ -121,7 +121,8 @@ class Downloader:
         if (request_time := self._first_request_times.pop(request, None)) is not None and chunk.attempt == 1:
             channel.record_round_trip(time - request_time)
         keys = self._requested_keys.setdefault(peer_id, set())
-        if not is_new and chunk.key not in keys and time > self._request_times[peer_id] + channel.compute_timeout():
+        is_expected = chunk.key in keys or self._position.head.fields.is_broadcast
+        if not (is_new or is_expected) and time > self._request_times[peer_id] + channel.compute_timeout():
             self._due_peers.setdefault(peer_id, False)  # The cancellation may have been lost.
         if self._store.get_partial_blob(chunk.key) is None:
             keys.discard(chunk.key)
@@ -187,6 +188,19 @@ class Downloader:
         is_recent = fields.logged_bytes < CATCH_UP.snapshot_request_fraction * self._store.snapshot_bytes
         return is_recent and fields.snapshot_index >= fields.term_start_index > 0
 
+    def _choose_push_source(self, receiver_id: str) -> str:
+        """Return `receiver_id`, or in a large fleet a neighbour with a shorter path. Detours would otherwise add up."""
+        head, live_ids = self._position.head, self._channel.port.get_live_peers()
+        delays = {
+            peer_id: self._flood.announcements[peer_id].path_delay
+            for peer_id in self._flood.list_announcers(head.key)
+            if peer_id in live_ids
+        }
+        if not head.fields.is_large_fleet or receiver_id not in delays:
+            return receiver_id
+        best_id = min(delays, key=delays.__getitem__)
+        return best_id if self._channel.add_hop_delay(delays[best_id], head) <= delays[receiver_id] else receiver_id
+
     def _choose_standing_request(self, time: float) -> tuple[str, Span] | None:
         """Ask the parent for the entries after the head, or an announcer for those after a head that does not come."""
         head, request = self._position.head, self._head_request
@@ -198,7 +212,9 @@ class Downloader:
                 return request[0], Span(request[1], FLOOD.standing_entry_count)
         is_distant = self._position.path_delay > FLOOD.distant_rounds * FRACTION_UNITS
         entry_count = FLOOD.standing_entry_count if is_distant or time < self._standing_end_time else 1
-        peer_id = self._push_source or (entry_count > 1 and next(iter(self._position.upstream), None))
+        # The sender of a broadcast learns from this request that it must wait for this node's sum.
+        is_immediate = entry_count > 1 or head.fields.is_broadcast
+        peer_id = self._push_source or (is_immediate and next(iter(self._position.upstream), None))
         return (peer_id, Span((Kind.ENTRY, head.term_id, head.index + 1), entry_count)) if peer_id else None
 
     def _list_head_requests(self, demand: dict[ObjectKey, int], time: float) -> list[tuple[str, ObjectKey]]:
@@ -227,7 +243,9 @@ class Downloader:
         if (
             current is None
             and self._standing_request
-            and all(peer != self._standing_request[0] for peer, _ in requests)
+            and all(
+                peer != self._standing_request[0] and key[1] == self._position.head.term_id for peer, key in requests
+            )
         ):
             # The push is probably on its way, and a second copy would take another neighbour's budget.
             wait_rounds = FLOOD.push_wait_timeouts * self._channel.compute_timeout()
@@ -322,7 +340,7 @@ class Downloader:
             self._due_peers.pop(peer_id, False) or needs_credit,
             is_reported and needs_snapshot,
             is_reported * (children.lagging_count + (time > self.behind_since + SUMS.lagging_rounds)),
-            self._is_trunk or time < self._standing_end_time,
+            self._is_trunk or time < self._standing_end_time or self._position.head.fields.is_broadcast,
         )
         channel.send_message(peer_id, request, time)
         self._requested_keys[peer_id], self._request_times[peer_id] = set(masks), time

@@ -39,7 +39,7 @@ from sheafmesh.sync.log.messages import (
 )
 from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD, ROUTES, SUMS
 from sheafmesh.sync.log.route import Router
-from sheafmesh.sync.log.schedule import compute_deadline
+from sheafmesh.sync.log.schedule import compute_deadline, compute_last_send_time
 from sheafmesh.sync.log.state import FloodPosition
 from sheafmesh.sync.log.store import ObjectStore, put_item
 from sheafmesh.sync.log.sums import Accumulator, is_on_branch
@@ -80,6 +80,8 @@ def _transfer_statistics(statistics: SubtreeStatistics, entry: Entry | None, hea
     """Return the `statistics` that were collected for `entry`, as far as they apply to the branch of `head`."""
     if entry is not None and entry.is_in_term_of(head):
         return statistics
+    if head.fields.is_broadcast:  # These holders report again in the new tree.
+        return SubtreeStatistics()
     return replace(statistics, labels=statistics.labels.remove_deletions())
 
 
@@ -121,11 +123,17 @@ class Echo:
         if position.head.is_in_term_of(self._position.head):
             late_count = self._accumulator.get_contributor_count()
             self._statistics = self._statistics.merge(SubtreeStatistics(late_count=late_count))
+        if position.head.fields.has_sufficient_contributors:
+            self._accumulator.discard_unusable(position.head, position.arrival_time)
         self._statistics = _transfer_statistics(self._statistics, self._position.head, position.head)
         self.deadline = compute_deadline(position) if position.upstream else inf
         avoided_peers = self._inspector.list_avoided_peers(position.arrival_time)
         self.router = Router(self._modality, position, self._channel, avoided_peers)
         self._position, self._outgoing, self._sum_index, self._sent_count = position, None, 0, 0
+
+    @property
+    def surveyed_holder_count(self) -> int:
+        return self._statistics.holder_count
 
     def take_statistics(self) -> SubtreeStatistics:
         """Remove the children's statistics and return them merged."""
@@ -145,9 +153,10 @@ class Echo:
         ready_time = self._get_ready_time(is_contribution_pending, expected_count, time)
         if time < (offer_time := ready_time - SUMS.offer_lead_timeouts * timeout * bool(expected_count)):
             return offer_time
+        last_time = max(self.deadline, compute_last_send_time(self._position) - timeout)
         for item in granted:
             is_large = item.offer.contributor_count * SUMS.awaited_sum_ratio >= held_count
-            end_time = min(item.wait_end_time, inf if is_large else -inf if self._sum_index else self.deadline)
+            end_time = min(item.wait_end_time, last_time if is_large else -inf if self._sum_index else self.deadline)
             ready_time = max(ready_time, end_time)
             # Offers that overtook the sums by more with each hop would expire before them.
             offer_time = max(offer_time, min(end_time, item.start_time + self._channel.estimate_sum_rounds(self._head)))
@@ -290,15 +299,17 @@ class Echo:
         return min(self.deadline, invitation_time + FLOOD.reservation_timeouts * self._channel.compute_timeout())
 
     def _is_worth_sending(self, contributor_count: int, time: float) -> bool:
-        if not contributor_count or self._sum_index >= MAX_SUM_COUNT:
+        if not contributor_count or self._sum_index >= MAX_SUM_COUNT or time > compute_last_send_time(self._position):
             return False
         if (
             self._head.fields.has_sufficient_contributors
             and contributor_count * SUMS.further_sum_ratio < self._sent_count
         ):
             return False
-        is_large = contributor_count >= SUMS.large_sum_count
-        return is_large or self._channel.has_spare_bytes(SUMS.small_sum_headroom * self._get_message_bytes(), time)
+        return contributor_count >= SUMS.large_sum_count or (
+            self._sum_index < SUMS.max_small_sum_count
+            and self._channel.has_spare_bytes(SUMS.small_sum_headroom * self._get_message_bytes(), time)
+        )
 
     def _create_outgoing_sum(self, time: float) -> _OutgoingSum | None:
         sum_round = max(self._head.fields.round, floor(time) - 1, self._last_sum_rounds[self._sum_index] + 1)

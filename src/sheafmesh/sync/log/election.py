@@ -8,6 +8,7 @@ it failed, and long elsewhere, where it usually means that a link is flapping.
 import random
 from math import floor, inf, log1p
 
+from sheafmesh.config import NodeConfig
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.parameters import ELECTION
 from sheafmesh.sync.log.state import FloodPosition
@@ -18,16 +19,17 @@ class Election:
     """One holder's timer for its next entry. The holder sets `label_count`."""
 
     def __init__(
-        self, node_id: str, link_count: int, channel: Channel, timeout: PartitionTimeout, generator: random.Random
+        self, config: NodeConfig, channel: Channel, timeout: PartitionTimeout, generator: random.Random
     ) -> None:
         self.label_count = 0
-        self._link_count = link_count
+        self._link_count = len(config.peers)
+        self._max_priority = ELECTION.max_large_fleet_priority if config.is_fleet_large else ELECTION.max_priority
         self._due_time = inf
         self._max_jitter = self._random_priority = 0.0
         self._awaited_position: FloodPosition | None = None
         self._timeout = timeout
         self._last_election_time = -inf
-        self._node_id = node_id
+        self._node_id = config.id
         self._channel = channel
         self._generator = generator
 
@@ -39,7 +41,7 @@ class Election:
         """
         position = self._awaited_position
         priority = 2 * log1p(self.label_count * self._link_count) + self._random_priority
-        jitter = self._max_jitter * max(0.0, 1 - priority / ELECTION.max_priority)
+        jitter = self._max_jitter * max(0.0, 1 - priority / self._max_priority)
         return self._due_time + jitter + (self._timeout.get_remaining_rounds(position) if position else 0.0)
 
     def record_election(self, time: float) -> None:

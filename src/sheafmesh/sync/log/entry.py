@@ -98,6 +98,11 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
         return self.mean_holder_count >= SUMS.sufficient_contributor_count
 
     @property
+    def is_broadcast(self) -> bool:
+        """Whether nodes send this entry to all neighbours unrequested, so that its term has a shortest-path tree."""
+        return self.index == self.term_start_index and (self.is_large_fleet or self.has_sufficient_contributors)
+
+    @property
     def log_nonce(self) -> int:
         """Drawn for a log's first entry. It is 0 in the logs of the first releases."""
         return self.ledger.pool.holder_id

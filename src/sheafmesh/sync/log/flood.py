@@ -11,9 +11,11 @@ import random
 from collections.abc import Iterable
 from math import floor, inf
 
+from sheafmesh.mesh.budget import Priority
+from sheafmesh.sync.log.blob import Blob
 from sheafmesh.sync.log.channel import Channel, estimate_message_bytes
 from sheafmesh.sync.log.entry import Entry, Kind, ObjectKey
-from sheafmesh.sync.log.messages import Announcement, DeletionReport, Request, SubtreeStatistics
+from sheafmesh.sync.log.messages import Announcement, Chunk, DeletionReport, Request, SubtreeStatistics
 from sheafmesh.sync.log.parameters import ELECTION, FLOOD, SUMS
 from sheafmesh.sync.log.route import extend_path
 from sheafmesh.sync.log.state import FloodPosition, LogState, Role
@@ -174,11 +176,7 @@ class Flood:
         self._uploader.holder_counts[self._modality] = position.head.fields.mean_holder_count
         self._generator.shuffle(peer_ids)
         peer_ids.sort(key=lambda peer_id: peer_id in self.announcements and not self.announcements[peer_id].is_at_head)
-        parent = self._store.get_header(position.head.fields.parent) or position.head
         for peer_id, upload in sorted(self.uploads.items(), key=lambda item: not item[1].request.is_essential):
-            # After a handover, the entry has another term than the one that the standing requests name.
-            if mask := upload.pending.pop((Kind.ENTRY, parent.term_id, key[2]), 0):
-                upload.pending[key] = mask
             if time > upload.request_time + FLOOD.standing_entry_count:
                 del self.uploads[peer_id]
             elif position.is_flooded and key in upload.pending and peer_id not in position.upstream:
@@ -199,8 +197,7 @@ class Flood:
             ):
                 batch_size = len(peer_ids) if self._channel.is_flood_cheap(position.head) else FLOOD.batch_size
                 for peer_id in peer_ids[:batch_size]:
-                    self._told_peers.add(peer_id)
-                    self._channel.send_message(peer_id, self.create_announcement(peer_id), time)
+                    self._announce_head(peer_id, time)
                 peer_ids, position.invitation_time = peer_ids[batch_size:], time
                 self._batch_time = time + FLOOD.batch_timeouts * self._channel.compute_timeout()
             self._unannounced_peers, self._batch_time = peer_ids, self._batch_time if peer_ids else inf
@@ -220,6 +217,8 @@ class Flood:
         head_key = next((other for other in (key, (Kind.HEADER, *key[1:])) if other in upload.pending), None)
         if head_key is None and was_pending:
             position.served_peers.discard(peer_id)
+        if position.head.fields.is_broadcast and upload.standing_keys[:1] == [(*key[:2], key[2] + 1)]:
+            position.served_peers.add(peer_id)
         if head_key not in (None, upload.admitted_key):
             self._admit_request(peer_id, head_key, time, is_forced=not 0 < request.attempt < FLOOD.forcing_attempt)
 
@@ -242,6 +241,17 @@ class Flood:
             lagging_count=sum(count for peer_id, count in counts.items() if peer_id not in upstream),
             needs_snapshot=any(item.needs_snapshot for item in requests.values()),
         )
+
+    def _announce_head(self, peer_id: str, time: float) -> None:
+        """The chunks of a broadcast entry precede its announcement, which then causes no request."""
+        head, channel, priority = self._state.position.head, self._channel, Priority.CONTROL
+        if head.fields.is_broadcast and not head.is_header and not channel.is_busy():
+            blob, priority = Blob.split_data(head.data), Priority.ENTRY
+            for index, data in blob.chunks.items():
+                chunk = Chunk(self._modality, head.key, blob.checksum, index, blob.chunk_count, 0, data)
+                channel.send_message(peer_id, chunk, time, priority)
+        self._told_peers.add(peer_id)
+        channel.send_message(peer_id, self.create_announcement(peer_id), time, priority)
 
     def _admit_request(self, peer_id: str, key: ObjectKey, time: float, is_forced: bool) -> None:
         """Send the head to a child before any backlog. Drop its request if that does not fit, unless `is_forced`."""

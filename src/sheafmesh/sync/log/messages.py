@@ -25,7 +25,7 @@ MAX_SPAN_COUNT = 32
 MAX_RUN_COUNT = 96
 _CHUNK_INDEX_COUNT = 2**16
 # How many sums a node may send for one entry.
-MAX_SUM_COUNT = 4
+MAX_SUM_COUNT = 8
 
 ChunkIndex = Annotated[int, msgspec.Meta(ge=0, lt=_CHUNK_INDEX_COUNT)]
 # `route.py` defines paths and links.

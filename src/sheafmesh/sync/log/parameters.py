@@ -104,6 +104,8 @@ class SumParameters:
     acknowledged_name_count: int = 16
     # A further sum with this many contributors may take the budget's reserve.
     large_sum_count: int = 12
+    # A smaller one is sent only among this many first sums for an entry.
+    max_small_sum_count: int = 4
     large_sum_size_ratio: float = 1.8
     # With enough contributors, a further sum needs one for this many that the node has already sent.
     further_sum_ratio: int = 12
@@ -124,6 +126,9 @@ class SumParameters:
     max_collection_rounds: float = 0.85
     # The upward pass is given this multiple of the path delay.
     return_factor: float = 2.0
+    # Without a failure it takes this multiple, and it must end by that phase.
+    min_return_factor: float = 1.3
+    last_arrival_phase: float = 0.985
 
     max_part_count: int = 32
     # A smaller further sum is sent only if the spare budget holds this many.
@@ -166,6 +171,10 @@ class ElectionParameters:
     failover_jitter_rounds: float = 0.35
     # The logarithm of a holder's odds at which it has no jitter, as with about 3,000 labels and 6 links.
     max_priority: float = 20.0
+    # A large fleet has hundreds of such holders, whose simultaneous broadcasts would use up the budget.
+    max_large_fleet_priority: float = 28.0
+    # In a large fleet, a log with fewer holders delays its second entry by a round.
+    min_new_log_holder_count: int = 25
     # A holder whose partition timeout has grown to this is behind a flapping link, and uses no shorter one.
     flapping_timeout_rounds: float = 8.0
 
@@ -186,6 +195,9 @@ class ElectionParameters:
     min_rotation_path_delay_rounds: float = 0.11
     # The term is longer by this many entries, times the fourth power of the fraction of the holders that count.
     full_term_length: int = 1000
+    # It is also longer by this multiple of the number of entries before it, up to that many entries.
+    term_growth_factor: int = 3
+    max_term_growth: int = 60
 
 
 @dataclass(frozen=True)

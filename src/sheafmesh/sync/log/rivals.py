@@ -31,6 +31,7 @@ class Rivals:
         if (
             rival.term_id == head.term_id
             or self._store.order.is_preferred(rival.summary, head.summary)
+            or (head.fields.is_broadcast and rival.entry_index == 1)  # Their origins decide, without a lead.
             or time > rival.round + ELECTION.lead_entry_count
         ):
             return

@@ -14,6 +14,8 @@ def is_handover_due(head: EntryFields) -> bool:
     """Return whether the entry after `head` names a successor."""
     counted_fraction = min(1.0, head.mean_contributor_count / max(1, head.mean_holder_count))
     term_length = ELECTION.min_term_length + int(ELECTION.full_term_length * counted_fraction**4)
+    # The first successor is about as central as any later one.
+    term_length += min(ELECTION.term_growth_factor * (head.term_start_index - 1), ELECTION.max_term_growth)
     return head.is_resigning or (
         head.index + 1 - head.term_start_index >= term_length
         and head.is_large_fleet

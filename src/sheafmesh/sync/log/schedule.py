@@ -1,5 +1,7 @@
 """When a node stops waiting for its children, so that its sum still reaches the sequencer in this round."""
 
+from math import inf
+
 from sheafmesh.sync.log.entry import FRACTION_UNITS
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.state import FloodPosition
@@ -25,6 +27,13 @@ def compute_deadline(position: FloodPosition) -> float:
     deadline = min(root_deadline, SUMS.latest_deadline_phase) - return_rounds
     earliest = position.arrival_time + SUMS.min_collection_rounds
     return earliest + min((deadline - earliest) % 1, SUMS.max_collection_rounds)
+
+
+def compute_last_send_time(position: FloodPosition) -> float:
+    """Return the time after which a sum would be late even without a failure, if the fleet drops late sums."""
+    fields = position.head.fields
+    return_rounds = SUMS.min_return_factor * position.path_delay / FRACTION_UNITS
+    return fields.round + SUMS.last_arrival_phase - return_rounds if fields.has_sufficient_contributors else inf
 
 
 def compute_contribution_deadline(position: FloodPosition, deadline: float) -> float:

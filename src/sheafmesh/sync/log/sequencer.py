@@ -1,7 +1,7 @@
 """Appends a holder's entries: in every round while it is the sequencer, and otherwise when its election is due."""
 
 from functools import partial
-from math import inf
+from math import floor, inf
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.sync.log.builder import EntryBuilder
@@ -24,7 +24,7 @@ class Sequencer:
         self._was_quarantined = False  # When it began its latest entry.
         self._remaining_poll_count = self._deferred_count = 0
         self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
-        self.election = Election(config.id, len(config.peers), relay.channel, relay.flood.timeout, relay.generator)
+        self.election = Election(config, relay.channel, relay.flood.timeout, relay.generator)
         modality_budget_bytes = config.fleet.budget_bytes / len(
             {*config.fleet.encoders, *(config.fleet.relayed_logs or ())}
         )
@@ -35,6 +35,7 @@ class Sequencer:
             modality_budget_bytes,
             pretrained_fraction,
             lambda: follower.chain.terms,
+            config.is_fleet_large,
         )
 
     def get_timer(self) -> float:
@@ -70,12 +71,24 @@ class Sequencer:
             backup_time = relay.state.position.arrival_time + ELECTION.backup_timeout_rounds
             if time < backup_time and not relay.state.is_collecting and relay.flood.is_head_extended():
                 self.election.schedule_at(backup_time, 1.0)
+            elif self._is_new_log_isolated(time):
+                self.election.schedule_at(floor(time) + 1)
             elif relay.state.is_collecting or not self._remaining_poll_count:
                 self._append_entry(time)
             else:
                 self._remaining_poll_count -= 1
                 relay.downloader.poll_peers(relay.state.position.upstream)
                 self.election.schedule_at(time + relay.channel.compute_timeout(1))
+
+    def _is_new_log_isolated(self, time: float) -> bool:
+        """Return whether few of a large fleet's holders follow this node's first entry, which is at most a round old.
+
+        An older log has probably not arrived yet. A second entry would outrank its first, and flood the surroundings.
+        """
+        head = self._relay.state.position.head
+        is_small = self._relay.echo.surveyed_holder_count < ELECTION.min_new_log_holder_count
+        is_new = head.index == 1 and head.fields.is_broadcast and time < head.fields.round + 2
+        return is_new and is_small and self._relay.state.is_collecting
 
     def _update_outage(self, statistics: SubtreeStatistics, weight: int) -> bool:
         """Return whether most of the holders' weight is missing, for too short a time to have elected a sequencer.

@@ -18,9 +18,9 @@ def list_camera_messages(simulation, sent_messages, message_type):
 
 
 def test_first_two_entries_reach_all_nodes_without_a_pull(sent_messages, simulation):
-    run_round(simulation, 1)
+    simulation.run_until(1.2)
     assert get_relay(simulation, 0).state.position.head.index == 1  # Five holders are under `min_new_log_holder_count`.
-    run_round(simulation, 2)
+    run_round(simulation, 1)
     heads = {get_relay(simulation, index).state.position.head for index in simulation.hosts}
     assert [head.index for head in heads] == [2]
     requests = list_camera_messages(simulation, sent_messages, Request)

@@ -27,10 +27,12 @@ def test_large_fleet_has_smaller_entries_the_deeper_its_mesh_is():
     builder = EntryBuilder("a", Mock(codec=Mock(minimum_bytes=100)), random.Random(0), 40_000, 0.0)
 
     def choose_size(holder_count, path_delay):
-        parent = EntryFields(origin=0, progress=Progress(30), next_factor_bytes=8000, mean_path_delay=path_delay)
-        return builder._choose_factor_bytes(parent, Progress(31), SubtreeStatistics(holder_count), max_rate=1.0)
+        parent = EntryFields(origin=0, progress=Progress(30), next_factor_bytes=8000, mean_path_delay=5000)
+        statistics = SubtreeStatistics(holder_count, path_delay_sum=holder_count * path_delay)
+        return builder._choose_factor_bytes(parent, Progress(31), statistics, max_rate=1.0)
 
-    assert choose_size(50, 300) > 8000 > choose_size(500, 50) > choose_size(500, 300) > choose_size(500, 900) == 1095
+    assert choose_size(50, 900) > 8000 > choose_size(500, 50) > choose_size(500, 900) > choose_size(500, 4000) == 1095
+    assert choose_size(500, 300) == choose_size(500, 50)
 
 
 def test_new_log_has_the_initial_size_until_a_survey_shows_a_large_fleet():
@@ -43,3 +45,9 @@ def test_new_log_has_the_initial_size_until_a_survey_shows_a_large_fleet():
 
     assert choose_size(20) >= initial_bytes > 1_200
     assert choose_size(100) < 830
+
+
+def test_new_log_of_a_large_fleet_has_half_of_the_greatest_size():
+    store = Mock(codec=Mock(minimum_bytes=100))
+    builder = EntryBuilder("a", store, random.Random(0), 40_000, 0.0, is_fleet_large=True)
+    assert builder._choose_factor_bytes(EntryFields(), Progress(), SubtreeStatistics(1), max_rate=1.0) == 5067

@@ -2,7 +2,7 @@
 
 import random
 from collections.abc import Callable
-from math import ceil, floor
+from math import ceil, floor, inf
 
 import numpy as np
 from msgspec.structs import replace
@@ -223,10 +223,11 @@ class EntryBuilder:
 
 
 def _limit_by_depth(parent: EntryFields, statistics: SubtreeStatistics) -> float:
-    """Return the factor size for the mesh's depth in time. About half of a path's delay does not depend on the size."""
-    path_delay = max(1, parent.mean_path_delay, statistics.path_delay_sum // max(1, statistics.holder_count))
-    ratio = ENTRIES.max_mean_path_delay_rounds * FRACTION_UNITS / path_delay
-    return max(CHUNK_BYTES, parent.next_factor_bytes * ratio * ratio)
+    """Return the factor size for the mesh's depth in time. The smoothed delay would lag, and shrink it too far."""
+    if not statistics.path_delay_sum:
+        return inf
+    max_delay_sum = ENTRIES.max_mean_path_delay_rounds * FRACTION_UNITS * statistics.holder_count
+    return max(CHUNK_BYTES, parent.next_factor_bytes * max_delay_sum / statistics.path_delay_sum)
 
 
 def _yields_to_backlog(parent: EntryFields, statistics: SubtreeStatistics) -> bool:

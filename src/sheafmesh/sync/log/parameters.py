@@ -173,7 +173,7 @@ class ElectionParameters:
     max_priority: float = 20.0
     # A large fleet has hundreds of such holders, whose simultaneous broadcasts would use up the budget.
     max_large_fleet_priority: float = 28.0
-    # In a large fleet, a log with fewer holders delays its second entry by a round.
+    # In a large fleet, a log with fewer holders appends its second entry a whole round after its first.
     min_new_log_holder_count: int = 25
     # A holder whose partition timeout has grown to this is behind a flapping link, and uses no shorter one.
     flapping_timeout_rounds: float = 8.0
@@ -212,7 +212,8 @@ class EntryParameters:
     reduced_factor_fraction: float = 0.5  # The least for late sums, and the most in a large fleet.
     catch_up_factor_fraction: float = 0.22
     # A large fleet's entries shrink until the average holder's sum takes this long, or until they fit in one chunk.
-    max_mean_path_delay_rounds: float = 0.16
+    # Most holders then still get an entry within its round. Bytes gain more accuracy than further contributors do.
+    max_mean_path_delay_rounds: float = 0.42
     max_lagging_fraction: float = 0.1
     # Most accuracy is gained in this many steps from the start of the rate schedule, so lag does not shrink them.
     full_size_step_count: int = 24

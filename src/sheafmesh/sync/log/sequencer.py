@@ -1,7 +1,7 @@
 """Appends a holder's entries: in every round while it is the sequencer, and otherwise when its election is due."""
 
 from functools import partial
-from math import floor, inf
+from math import inf
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.sync.log.builder import EntryBuilder
@@ -72,7 +72,7 @@ class Sequencer:
             if time < backup_time and not relay.state.is_collecting and relay.flood.is_head_extended():
                 self.election.schedule_at(backup_time, 1.0)
             elif self._is_new_log_isolated(time):
-                self.election.schedule_at(floor(time) + 1)
+                self.election.schedule_at(relay.state.position.arrival_time + 1)
             elif relay.state.is_collecting or not self._remaining_poll_count:
                 self._append_entry(time)
             else:
@@ -85,9 +85,9 @@ class Sequencer:
 
         An older log has probably not arrived yet. A second entry would outrank its first, and flood the surroundings.
         """
-        head = self._relay.state.position.head
+        position, head = self._relay.state.position, self._relay.state.position.head
         is_small = self._relay.echo.surveyed_holder_count < ELECTION.min_new_log_holder_count
-        is_new = head.index == 1 and head.fields.is_broadcast and time < head.fields.round + 2
+        is_new = head.index == 1 and head.fields.is_broadcast and time < position.arrival_time + 1
         return is_new and is_small and self._relay.state.is_collecting
 
     def _update_outage(self, statistics: SubtreeStatistics, weight: int) -> bool:

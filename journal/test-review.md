@@ -592,5 +592,6 @@ These are all 18 rows of the two lists above, [since 0.3.0](#checks-that-are-mor
 | --- | --- | --- |
 | `test_filter_removes_most_noise_from_smooth_readings_and_keeps_the_signal` | `test_filter_removes_most_noise_from_noisy_readings_of_smooth_scenes`, with the same limit of 0.4, and the `steep spectrum` cases of the next test | Filtering readings without sensor noise cost real camera frames 8 points, so those must now pass unchanged. |
 | `test_large_fleet_has_smaller_entries_the_deeper_its_mesh_is`, with smoothed delays of 0.05, 0.3 and 0.9 round | the same order of sizes at surveyed delays of 0.05, 0.9 and 4, and no shrinking at 0.3 | The limit rose from 0.16 round to 0.42, and reads the latest survey ([why](round.md#size-beats-punctuality)). |
+| `test_sequencer_role_moves_only_where_most_holders_are_beyond_the_horizon`: two handovers or more in 26 rounds | exactly one, to a central holder; `test_rotation.py` has the later ones | Repeated handovers were a defect: 1,000 real nodes had one every five rounds for good. |
 | `availability` in `audit operate` allowed no 503 without a trainer | It allows one from two rounds after a deletion that the last answering model precedes | `docs/serving.md` ends that model. Other schedules have no such event. |
 | `audit operate` supplied only ingested batches again after a wipe or restore | Also the feedback's rows, after the listing that `lost_feedback` checks | A restored node lacked most of its later labels, and lost 3 points. |

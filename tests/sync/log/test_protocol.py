@@ -206,7 +206,7 @@ def test_sequencer_role_moves_only_where_most_holders_are_beyond_the_horizon(mon
         run_round(simulation, round_number)
         sequencers.append(get_encoder_statuses(simulation)[0].sequencer)
     successor_indices = [simulation.deployment.city.index_by_id[node_id] for node_id, _ in groupby(sequencers)][1:]
-    assert len(successor_indices) >= 2 if is_deep else not successor_indices
+    assert len(successor_indices) == (1 if is_deep else 0)
     assert all(8 <= index < 40 for index in successor_indices)
     assert count_events(simulation, "elections") == election_count
 

@@ -100,7 +100,7 @@ class EncoderUpdate:
     `trained_fraction` of the samples are behind `delta`; see `TrainingSet.compute_trained_fraction`.
     `withdrawn_count` samples have been deleted or relabelled since the store was created.
     `readings` identifies the samples for the privacy budget, and is None if they are unknown.
-    The labels are unlearned if encoders that trained on them alone have scored significantly above the shared ones.
+    The labels are unlearned if encoders that trained on them alone have a significantly lower error than the shared.
     """
 
     delta: FloatArray

@@ -41,8 +41,8 @@ class RoundCandidates(NamedTuple):
 
     `baseline_gain` is SHARED's over training alone. `rollout_gains` are the current model's over the replaced one, on
     all scored rows and on the new samples among them. `local_reliability` is that of LOCAL's updates, once LOCAL has
-    scored significantly higher than SHARED. The labels then only look random, since the shared encoders have discarded
-    what they depend on. The last three fields are from `ReplacedLogs`.
+    a significantly lower error than SHARED, and no significantly lower score. The labels then only look random, since
+    the shared encoders have discarded what they depend on. The last three fields are from `ReplacedLogs`.
     """
 
     current: TrainingResult = TrainingResult(ModelState({}, {}), {}, None)
@@ -143,7 +143,7 @@ class CandidateTrainer:
         local, is_log_weaker = self._apply_validation(local), bool(self._local.required_evidence)
         gain = self._compare_models(Source.LOCAL, result, local)
         self._baseline_gain = gain if self._local.is_baseline and gain.row_count else None
-        if self._local_reliability or (gain.points < -gain.margin and gain.error_gain < -gain.error_margin):
+        if self._local_reliability or (gain.points < gain.margin and gain.error_gain < -gain.error_margin):
             self._local_reliability = local.reliability
         source = select_trained_source(previous, gain, is_log_weaker)
         records = self._local.encode_records(local) if is_log_weaker or source is Source.LOCAL else {}

@@ -65,6 +65,17 @@ At 500 nodes, a district that was cut off from round 6 to 20 agreed again by rou
 
 That is up to one round. The first step's size is the likely cause, but we did not run the new design with a large first step.
 
+## Size beats punctuality
+
+A real run of 1,000 nodes with 5M parameters used a sixth of its budget, and scored 75.2 at round 10. In lockstep, 50 holders score this at rounds 5 and 10:
+
+| factor bytes | 1,095 | 2,970 | 5,000 | 8,200, with half of the contributions lost |
+| --- | --- | --- | --- | --- |
+| points | 65.2, 71.7 | 72.3, 78.4 | 75.5, 80.0 | 74.6, 79.3 |
+
+The limit of 0.16 round on the mean path delay was therefore wrong. It also overshot: it applied the squared ratio of a smoothed delay to each entry, which took one log from 5,067 bytes
+to 1,116 even with a limit of 0.25, and sizes regrow by 8% an entry. The limit is now 0.42, linear, and reads the latest survey.
+
 ## Open
 
 **12,000 nodes miss the target.** One run of `benchmarks/log_protocol.py --engine-only`, seed 101, which takes 8 core-minutes a round:

@@ -50,7 +50,7 @@ Half weight at an SNR of 1 or 0.05, in place of 0.25, each lost 0.8 at round 20 
 On an archive, with 16 nodes of 15 to 70 samples, in lockstep at round 40: 63.9 before, 66.3 with the filter, 66.9 once its spectrum is averaged over
 factors, and 68.6 with a decay limit of 0.24. Holders with unlimited budgets send what they sent before. The limit of 0.195 is a cautious choice that was not measured by itself.
 
-The filter needs a first layer that is linear in the reading. The real cameras and lidar use CNNs and gain nothing from it, so **its gain is measured on synthetic sensors only.**
+The filter needs a first layer that is linear in the reading. The real cameras and lidar use CNNs and gain nothing from it, so its gain here is that of synthetic sensors. [Real readings](#the-filter-on-real-readings) later changed it.
 
 ## Results
 
@@ -126,8 +126,63 @@ among distinct samples, and 0.045 and 0.036 on 50 radar and camera samples. The 
 Faster spending gains about one round, so it stays at 8%. In lockstep on seeds 1 to 3, points at rounds 10 and 17 are 58.5 and 69.1 with 8%,
 59.8 and 69.5 with 14%, and 59.5 and 69.3 with 22%.
 
+## The filter on real readings
+
+Raising the filter's gains to a power gained `label-stream` 1.8 points. To check that, real readings were scaled down until the default encoder was the MLP:
+ten nodes with 40 to 120 rows (masks: 90). Points in lockstep, at round 18 of seeds 1 to 3 for `label-stream`, and at round 30 of seeds 1 to 4 for the others:
+
+| exponent | `label-stream` | camera, by pass | camera, shuffled | masks | lidar | blockage from powers |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0: no filter | 67.6 | 55.6 | 79.2 | 57.3 | 17.7 | 70.7 |
+| 1: Wiener | 70.3 | **47.1** | 78.8 | 57.0 | 18.1 | 70.8 |
+| 4.5 | 72.1 | **41.6** | **74.8** | 56.4 | 18.8 | 72.1 |
+| **0 to 4.5, by the spectrum's flatness** | 71.2 | 54.7 | 78.6 | 57.5 | 18.7 | 72.3 |
+| no privacy | 73.2 | | | | | |
+
+**Wrong guess:** that the least squared error of an update is best for learning. The Wiener filter cost the real camera 8.5 points. Its spectrum falls twentyfold, and the
+weak frequencies presumably locate the vehicle. A synthetic sensor's varies only twofold, since its own noise is white. So the exponent follows the flatness.
+Its range was set once, from those two spectra; the last three columns tuned nothing.
+
+On `label-stream`, these gained 0.6 points or less, or lost: passing the strongest 20 or 30% of the frequencies whole, filtering only the longest axis, removing the
+factor's core before the noise, weights in proportion to the labels, other step sizes, unflattened singular values, and a longer error feedback.
+
+The empty entries of one traced run came from a sequencer's outage, and their contributions were in the next entry. In the first ten rounds, only 2 to 7 holders
+of a sensor reach an entry, since the others have too few samples for a budget.
+
+## All attacks
+
+Seeds 601 to 603, simulated, for a leaf and its only neighbour. The limit of 0.1 applies to the mean gain of the best attack. The record precedes the filter, which cannot change it.
+
+| command or situation | samples | mean gain | worst seed and attack |
+| --- | --- | --- | --- |
+| `benchmarks.reading_privacy`, 300 rounds: camera | 30; 50; 100; 200 | 0.035; 0.071; 0.064; 0.052 | 0.077 |
+| lidar | the same | 0.019; 0.036; 0.041; 0.033 | 0.058 |
+| radar | the same | 0.024; 0.043; 0.052; 0.049 | 0.065 |
+| position | the same | 0.044; 0.026; 0.015; 0.008 | 0.061 |
+| any of them | 2; 5; 20 | nothing is sent | |
+| unrolled inversion: radar; camera | 54 | 0.038; 0.078 | 0.096 |
+| `stream`, unrolled, radar | 25 and 1 a round | 0.066 | 0.087 |
+| one arrival a round, camera | 450 | 0.020 | 0.025 |
+| `images`, the CNN | 40; 100 | 0.011; 0.013 | 0.038 |
+| `rare-events` | 12; 20; 40 events | 0.033; 0.054; 0.090 | **0.120** |
+| `static-scenes`: radar; position | 40 scenes | 0.034; 0.026 | 0.076 |
+| the same, radar with a noise of 1 | 40; 100 scenes | 0.012; 0.010 | 0.037 |
+| the same, position with a noise of 0.3 | 20 scenes | 0.076 | **0.148** |
+| `indexed-scenes`, radar with a noise of 1.2 | 20 scenes | **0.244** | **0.271** |
+| `mixed-scenes` | 6 scenes | 0.078 | **0.119** |
+| `wipes` | 40 | 0.042 | 0.063 |
+| `solo-start` | 5; 20; 100 | -0.009; 0.048; 0.004 | **0.133** |
+| `small-readings` | 40; 100 | 0.033; 0.022 | 0.050 |
+| `--sections` | 40; 100 | 0.027; 0.017 | 0.035 |
+| the same, `small-readings`; `small-static-scenes` | 40 | 0.012; 0.025 | 0.035 |
+
+The situations use radar and the fast attacks unless stated. A median of 20 readings or fewer varies by up to 0.1 between seeds.
+The first seven rows, `images`, `rare-events` and plain `--sections` ran before the rule for [overlapping scenes](scene-count.md#overlapping-scenes), which can only lower a budget.
+The first five also precede the test on pooled readings, which changed no count of independent synthetic samples.
+
 ## Open
 
-- Both misses call for fleet-wide masked sums, which are not built.
-- Some early entries of `label-stream` have no weight, as many as 5 of one log's first 8. The cause is unknown, and may be worth the missing rounds.
-- Unrolled inversion has run on single seeds for each case, and never on a CNN, on noisy static scenes or on a stream of over 125 samples.
+- Static scenes with [index labels under heavy noise](scene-count.md#overlapping-scenes) exceed the limit, and 40 rare events come close.
+- Fleet-wide masked sums are not built. No noise at all would gain `label-stream` 2 more points at round 18.
+- Unrolled inversion has never run on a CNN, on noisy static scenes or on a stream of over 125 samples.
+- At 200 labels a round with a full buffer, the scene count takes 30% of a node's CPU, since both added and evicted rows count toward a recount.

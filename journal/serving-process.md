@@ -25,13 +25,20 @@ Only the chosen option of each row was built. The others were rejected by reason
   a mixture's member was dropped if its weight for the request's sensors was 0, although a row with fewer readings gives it the default weight. That is fixed.
 - The supervisor first restarted a child after any exit status but 1 and 2. A user's module that exits with 0 at import then looped forever.
 - A status request first forced a slow model out without programs after 2 s. Polling would thus have moved predictions to a slow trainer. Only a server thread still does that.
-- A request with an id that came before the trainer's first publication got 503 without being kept for feedback. It now waits for that publication.
+- A request with an id that came before the trainer's first publication got 503 without being kept for feedback. Waiting for that publication still timed out under load,
+  and a node looked live before it exited on a bad configuration. The ports now refuse connections until then.
+- A restarted trainer reported its new rounds while the previous model still answered. The status now has no later round than the published model.
+- That trainer's first publication also dropped the previous model from the mailbox, so a server that was killed next answered 503. It now keeps that model.
+- gRPC bound its own port, and a client's backoff made a kill of the server a gap of 1 s. The supervisor now holds the port, and the server relays its bytes to a Unix socket.
+  Five kills gave gaps of 0.10 to 0.11 s, and one failed call each.
+- Images with their channels last had no general program, because the kernel of `group_norm` needed a contiguous result.
+- The timeouts of a shutdown added up to over 5 s under load. The supervisor now has deadlines for both children.
 
 ## Results
 
 `benchmarks/serving_targets.py`, seed 101, 3 s rounds, phases of 9 s, the node on two cores of an AMD EPYC virtual machine. It is **one run each, not three,
 on a machine with a load of about 60 on 32 cores**, and the generator shared a core with both neighbours. Even without overload, the generator's own p99 delay
-was 2 to 6 ms, which the latency includes. The executor had the unmerged change below. No answer was wrong or unchecked, and no request failed.
+was 2 to 6 ms, which the latency includes. No answer was wrong or unchecked, and no request failed.
 
 | case | 0.4.0 | serving process | target |
 | --- | --- | --- | --- |
@@ -42,25 +49,15 @@ was 2 to 6 ms, which the latency includes. The executor had the unmerged change 
 | PSS of all processes, MiB: 80 labels; CNN; 2,000 labels | 242; 334; 332 | 293; 384; 441 | |
 
 With seed 102 and phases of 6 s, the node with 2,000 labels had a p99 of 11.8 ms at 5,000/s, and saturated at 9,490. The longest gap at 100 requests/s was 0.063 s
-with a kill of either process, and no request failed. Triton's Python backend, on the same programs and cores, saturated at 4,090. **That comparison is not valid yet:**
-all of Triton's answers failed the check. The cause was not found; its stub may not support NumPy 2.
+with a kill of either process, and no request failed. Triton's Python backend, on the same programs and cores, saturated at 4,090. That comparison was not valid:
+all of Triton's answers failed the check. [The server's throughput](serving-throughput.md) has the cause, and the later work.
 
 A lone node with a ResNet-10 of 4.9M parameters, 600 synthetic frames and about 10 requests/s peaked at 917 MiB of PSS in its first 8 rounds. The RSS was 955 for the trainer,
 86 for the server and 71 for the supervisor, whose sum of 1,113 counts shared pages repeatedly. Peers and earlier models add to that, so 1 GiB is not shown for a fleet.
 
-**The bottleneck is the server's one core,** at 84 us of CPU time for each request. Measured apart, the program takes 25 to 35 us a row in chunks of four, which each
-read the weights again, and Python takes 17 us with two sensors. The rest is probably the kernel, uvloop and cold caches; it was not profiled.
-
-Eight partial sums in the executor's reduction, and no `log1pf` call for 0, together took the CNN's pass from 508 to 437 us and four MLP rows down by 6 to 10%
-(three alternating runs). That change is not merged.
-
 ## Open
 
-- Repeat the table three times on an idle machine.
-- For 15,000 requests/s: a wider tile and a program of 16 rows, reading and writing a batch in C, or a second server on the same port, which needs a shared request log.
 - Requests that need PyTorch wait for a restarting trainer, so they miss the gap of 0.5 s. So does a kill of the supervisor.
-- gRPC misses that gap at a kill of the server, with 0.9 to 1.1 s. The server binds that port itself, so a client is refused once and backs off. The supervisor
-  could hold the port, with the server relaying its bytes to gRPC on a Unix socket.
 - A killed server loses the request ids, and the calibration of beam sets.
 - No test covers the rows that go to the trainer's reservoir, a write that a reload interrupts, or a certificate's renewal for gRPC. gRPC's latency was not measured.
 - A row without any usable reading can get another prior from the general program than from PyTorch, if a member of the mixture lacks one of the node's sensors.

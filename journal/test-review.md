@@ -590,6 +590,7 @@ These are all 18 rows of the two lists above, [since 0.3.0](#checks-that-are-mor
 
 | old test | new test | why |
 | --- | --- | --- |
+| `test_samples_beyond_the_limit_are_refused_whole_until_the_next_round` | `test_samples_beyond_the_limit_wait_for_the_next_round_or_are_refused_whole` | Samples wait before they are refused. The refusal is still checked, with a short timeout. |
 | `test_filter_removes_most_noise_from_smooth_readings_and_keeps_the_signal` | `test_filter_removes_most_noise_from_noisy_readings_of_smooth_scenes`, with the same limit of 0.4, and the `steep spectrum` cases of the next test | Filtering readings without sensor noise cost real camera frames 8 points, so those must now pass unchanged. |
 | `test_large_fleet_has_smaller_entries_the_deeper_its_mesh_is`, with smoothed delays of 0.05, 0.3 and 0.9 round | the same order of sizes at surveyed delays of 0.05, 0.9 and 4, and no shrinking at 0.3 | The limit rose from 0.16 round to 0.42, and reads the latest survey ([why](round.md#size-beats-punctuality)). |
 | `test_sequencer_role_moves_only_where_most_holders_are_beyond_the_horizon`: two handovers or more in 26 rounds | exactly one, to a central holder; `test_rotation.py` has the later ones | Repeated handovers were a defect: 1,000 real nodes had one every five rounds for good. |

@@ -57,6 +57,7 @@ def describe_run(report):
         "seed": report["seed"],
         "mesh / local / central": " / ".join(f"{score:.1f}" for score in report["score"].values()),
         "rounds to target": report["rounds_to_target"],
+        "rounds to AdamW target": report["rounds_to_adamw_target"],
         "worst group's gap closed": f"{min(group_gaps):.0%}" if group_gaps else None,
         "harm / central's": f"{report['worst_decile_harm']:.1f} / {report['central_worst_decile_harm']:.1f}",
         "heal rounds of bound": "; ".join(heals),

@@ -46,7 +46,7 @@ Round 12, with the larger first factors and before the change of the prior.
 | no thinning of [scenes](scene-count.md) | | 73.1 | 73.2 | 73.5 |
 
 The consistency loss costs 0.4 points here, and cost 0.6 on three earlier seeds. It stays, since it gains beam-only lidar nodes 41.
-**Wrong guess:** that thinning still matters. On seed 2 it removes about 2% of the readings.
+**Wrong guess:** that thinning still matters. On seed 2 it removes under 3% of the readings.
 
 ## What did not speed up the streams
 

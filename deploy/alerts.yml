@@ -90,6 +90,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} scores {{ $value | humanize }} points less on new labels. Check its sensors and its antenna."
+      - alert: SheafmeshInputShift
+        expr: sheafmesh_input_shift == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets readings unlike those that it has learned, so its live score may be too high."
       - alert: SheafmeshPredictionsFailing
         expr: >-
           sum without (status) (rate(sheafmesh_http_requests_total{route="infer", status=~"429|5.."}[3m]))

@@ -140,6 +140,8 @@ def test_input_shift_withholds_the_held_out_score_although_the_new_labels_are_pr
     assert status.live_score == 100
     assert (status.held_out_score is not None) == has_estimate
     assert has_estimate or node.get_status().held_out_score is None
+    (health,) = assess_fleet([PollResult("node", msgspec.to_builtins(status), is_ready=True)], HealthLimits())
+    assert status.has_input_shift == ("shifted" in health.problems) != has_estimate
 
 
 def list_drops(is_hit):

@@ -136,6 +136,7 @@ def _render_status(status: dict[str, Any]) -> "RenderableType":
         ("samples", f"{status['sample_count']:,}"),
         ("live score", _format_value(status.get("live_score"))),
         ("  significant drop", _format_value(status.get("live_score_drop"))),
+        ("  input shift", "yes" if status.get("has_input_shift") else "no"),
         *((f"  {task}", _format_task_score(score)) for task, score in status.get("live_task_scores", {}).items()),
         ("held-out score", _format_value(status["held_out_score"])),
         ("  95% margin", _format_value(status.get("held_out_score_margin"))),

@@ -603,6 +603,7 @@ class Node:
             live_score=compute_mean_score(live.scores.values()),
             live_score_margin=compute_mean_margin(live.scores.values(), len(self._config.tasks)),
             live_score_drop=live.compute_drop(estimates),
+            has_input_shift=bool(live.shifted_tasks),
             live_task_scores=dict(live.scores),
             manifest=self.manifest_status,
             refusals=dict(self._refusals.counts),

@@ -126,4 +126,5 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     live_score: float | None = None
     live_score_margin: float | None = None
     live_score_drop: float | None = None
+    has_input_shift: bool = False
     live_task_scores: dict[str, TaskScore] = {}

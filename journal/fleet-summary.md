@@ -53,3 +53,9 @@ Then the previous wave stayed alive beside the next, and the root waited for 98%
 
 An independent model found three faults that the simulation could not show. A node that had just reloaded surveyed a fleet of one, and cached that. Every canary
 counted as `behind`. And those filled the list of the worst nodes, which then named no sick one. All three are fixed.
+
+## Where the late parts wait
+
+At 12,000 nodes, 98% have joined a wave after one round, but only 57, 82 and 59% have reached the root after four (seeds 1 to 3). One to three large parts hold most of the rest, each at a node that
+has risen as far as it may. With a `max_rise` of 12 and halved timeouts, seeds 1 and 3 had 61 and 82%, for 5 to 9% more bytes. That was not kept. A wave costs a node 1,700 bytes, of which the
+summaries are 300. Untried: give a large part an id, so that copies can take several routes and the root counts it once.

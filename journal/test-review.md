@@ -596,3 +596,7 @@ These are all 18 rows of the two lists above, [since 0.3.0](#checks-that-are-mor
 | `test_sequencer_role_moves_only_where_most_holders_are_beyond_the_horizon`: two handovers or more in 26 rounds | exactly one, to a central holder; `test_rotation.py` has the later ones | Repeated handovers were a defect: 1,000 real nodes had one every five rounds for good. |
 | `availability` in `audit operate` allowed no 503 without a trainer | It allows one from two rounds after a deletion that the last answering model precedes | `docs/serving.md` ends that model. Other schedules have no such event. |
 | `audit operate` supplied only ingested batches again after a wipe or restore | Also the feedback's rows, after the listing that `lost_feedback` checks | A restored node lacked most of its later labels, and lost 3 points. |
+| The reproductions `moved_directory_breaks_pin`, `pin_fails_after_rollout_cleanup` and `in_place_encoder_corrupts_fp32_answers` | The same with `pretrained_modules = [""]` or `normalization = "none"`; their bugs' tests | An undeclared encoder of these kinds is refused. |
+| The reproduction `change_discards_blend` | The same without the precondition that the node serves a blend; its bug's tests | The node now selects `local`. It scores 89.1 before and after the restart. |
+| The reproduction `small_correction_skipped` | None: it expects the opposite of the rule | A deleted key stays deleted, whatever its content. |
+| The reproductions `fbgemm_removed` and `trace_code_head_sensor` | The same with `Predictor(config)` | That class takes no executor. |

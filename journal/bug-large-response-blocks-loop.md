@@ -5,7 +5,7 @@
 - Promises: P79
 - Scripts: `large_requests_delay_small_ones`
 - Found by: an independent model that tested the clients
-- Tests: `tests/runtime/test_server.py::test_large_response_is_encoded_outside_the_event_loop`
+- Tests: `tests/runtime/test_batching.py::test_large_response_is_encoded_outside_the_event_loop`
 
 ## How it showed
 

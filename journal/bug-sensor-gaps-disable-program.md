@@ -5,7 +5,7 @@
 - Promises: none
 - Scripts: `sensor_gaps_slow_predictions`
 - Found by: an independent model that tested the fixes for user code
-- Tests: `tests/model/test_acceleration.py::test_kernel_head_with_a_subset_of_the_sensors_gets_a_program`
+- Tests: `tests/model/test_compiler.py::test_kernel_head_with_a_subset_of_the_sensors_gets_a_program`
 
 ## How it showed
 

@@ -559,19 +559,37 @@ It did not review the references or the other added tests, and nobody has checke
 | issue | verdict | reason |
 | --- | --- | --- |
 | [A fork loser's flag](bug-fork-loser-reports-no-sync.md) | Intended | The flag says that only the shared encoders answer, and a lost branch with a weight is not those. Making it true beside such a branch was refused, since that was [a bug of 0.4.0](bug-sync-flag-ignores-earlier-models.md). Tests show equal entries, and a true flag from the round in which the weight is 0. |
-| [Slow jobs](bug-jobs-outlast-short-rounds.md) | A limit | No system meets a deadline for arbitrary work on a given CPU. The late first answer, which the second review reopened, is fixed. |
+| [Slow jobs](bug-jobs-outlast-short-rounds.md) | A limit | No system meets a deadline for arbitrary work on a given CPU. A test bounds the delay by two jobs. The late first answer, which the second review reopened, is fixed. |
 
 ### Changed tests
 
 | check | verdict |
 | --- | --- |
 | Seed 34 of `test_no_node_falls_below_its_best_...`, an expected failure that was not strict | **Tightened.** The mark hid any failure, even a lost sample. Only one named node's loss of under 4 points is now expected. It lost 2.1 to 2.9, against a limit of 2. Seed 62033 must pass, which is stricter than in 0.4.0. |
-| `test_gain_is_near_zero_...` allows `retained` beside `shared` | **Tightened.** It measured the true gain on a model with 29% of the weight. Its limits now also apply to the served mixture, which scores 48.9, against 49.6 for `shared` and 48.4 for `local`. The change also hid that this lone node answers with `encoders_in_sync` false without any fault. |
+| `test_gain_is_near_zero_...` allows `retained` beside `shared` | **Restored.** It hid a regression, which is now fixed: a lone node without any fault kept an old `local` model with 71% of the weight, and so a false `encoders_in_sync`. The limits on the gain now also apply to the served mixture. |
 | `test_node_that_is_much_worse_in_the_mesh_...` allowed a further source beside `local` | **Restored.** |
 | The bound of a hub | **Still weaker than in 0.4.0,** as the second review found. The test's arithmetic for 16 leaves holds, and those of 6 to 8 leaves keep the usual bound. |
 | `test_round_that_a_lone_node_committed_with_a_fast_clock_...` | As strict under the mixture's rule, together with the two tests of a fork loser's flag. |
 | `test_node_that_was_killed_inside_a_commit_...` | Stricter. It passes, and also checks the round, the arrays and a second kill. |
 | `test_samples_beyond_the_limit_...` | As strict. The refusal is unchanged, and a request may now wait instead. |
+| `test_filter_removes_most_noise_...` | **Narrower,** with the filter. Smooth readings without sensor noise must now pass unfiltered. The limit of 0.4 is on a normalised error, from an SNR of 0.3 in place of 0.1, and the gain has no upper limit of its own. It checks accuracy, not privacy. |
+| `test_large_fleet_has_smaller_entries_...` | As strict under a changed rule. |
+| `test_sequencer_role_moves_only_where_...`: one handover, from two or more | As strict under a changed rule. The count is exact, and the successor must still be central. |
+| `availability` and `progress` in the audit, while only a trainer or server is down | **Narrowed on review.** They first excused any refused `/v1` request until the next trainer. Only a request in flight at the kill, a client's timeout, and the documented 503 after a deletion remain, each with a planted case. |
+| `budget` in the audit adds `file_budget_bytes` during a transfer | Wider than the promise, which has two separate limits. The testbed's checker separates them. |
+| `audit operate` supplies lost feedback again | As strict. It records the listing first, and `lost_feedback` checks every listing. |
+
+### Outside reproductions that were changed
+
+These were read, and not run again.
+
+| reproductions | change | verdict |
+| --- | --- | --- |
+| `moved_directory_breaks_pin`, `pin_fails_after_rollout_cleanup`, `in_place_encoder_corrupts_fp32_answers` | They declare `pretrained_modules` or `normalization`. | As strict. The changelog has that step, and their bugs have tests. |
+| `fbgemm_removed`, `trace_code_head_sensor` | `Predictor` takes no executor. | As strict. No code uses FBGEMM. No test changes a code head's sensor, but one requires a check of every reused program. |
+| `change_discards_blend` | It no longer waits for a mixture, since its node selects `local`. | **It no longer reaches its case.** The `lost_branch` cases of `test_no_answer_is_worse_after_a_change_...` do. |
+| `small_correction_skipped` | None. It fails, since a deleted id stays deleted. | Intended, and in the changelog. `test_sample_identity.py` covers its cause, a comparison in float32. |
+| `restart_discards_antenna_correction`, `retained_model_ignores_rotation_report` | Two labels after a report, from one. A test replaces the first. | As strict under the changed rule. |
 
 ### The checks that became weaker in 0.4.0
 
@@ -590,13 +608,3 @@ These are all 18 rows of the two lists above, [since 0.3.0](#checks-that-are-mor
 
 | old test | new test | why |
 | --- | --- | --- |
-| `test_samples_beyond_the_limit_are_refused_whole_until_the_next_round` | `test_samples_beyond_the_limit_wait_for_the_next_round_or_are_refused_whole` | Samples wait before they are refused. The refusal is still checked, with a short timeout. |
-| `test_filter_removes_most_noise_from_smooth_readings_and_keeps_the_signal` | `test_filter_removes_most_noise_from_noisy_readings_of_smooth_scenes`, with the same limit of 0.4, and the `steep spectrum` cases of the next test | Filtering readings without sensor noise cost real camera frames 8 points, so those must now pass unchanged. |
-| `test_large_fleet_has_smaller_entries_the_deeper_its_mesh_is`, with smoothed delays of 0.05, 0.3 and 0.9 round | the same order of sizes at surveyed delays of 0.05, 0.9 and 4, and no shrinking at 0.3 | The limit rose from 0.16 round to 0.42, and reads the latest survey ([why](round.md#size-beats-punctuality)). |
-| `test_sequencer_role_moves_only_where_most_holders_are_beyond_the_horizon`: two handovers or more in 26 rounds | exactly one, to a central holder; `test_rotation.py` has the later ones | Repeated handovers were a defect: 1,000 real nodes had one every five rounds for good. |
-| `availability` in `audit operate` allowed no 503 without a trainer | It allows one from two rounds after a deletion that the last answering model precedes | `docs/serving.md` ends that model. Other schedules have no such event. |
-| `audit operate` supplied only ingested batches again after a wipe or restore | Also the feedback's rows, after the listing that `lost_feedback` checks | A restored node lacked most of its later labels, and lost 3 points. |
-| The reproductions `moved_directory_breaks_pin`, `pin_fails_after_rollout_cleanup` and `in_place_encoder_corrupts_fp32_answers` | The same with `pretrained_modules = [""]` or `normalization = "none"`; their bugs' tests | An undeclared encoder of these kinds is refused. |
-| The reproduction `change_discards_blend` | The same without the precondition that the node serves a blend; its bug's tests | The node now selects `local`. It scores 89.1 before and after the restart. |
-| The reproduction `small_correction_skipped` | None: it expects the opposite of the rule | A deleted key stays deleted, whatever its content. |
-| The reproductions `fbgemm_removed` and `trace_code_head_sensor` | The same with `Predictor(config)` | That class takes no executor. |

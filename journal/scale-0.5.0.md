@@ -27,3 +27,29 @@ were punctual. Nodes used 16% of their budget. `large-model-district` in lockste
 
 So rank is worth more than punctuality, and the fraction of contributions on time was the wrong figure to tune. After the heal, all four logs also changed their sequencer
 every 5 rounds. We repeat the run with both fixed, beside the second question on 80 machines, which leaves each about twice the mean load in cores.
+
+## The answers
+
+Both ran with seed 501 and real 10 s rounds, on f500ab26 with the three changes that became d6468f9e to db9d6001. The references are those of 5c5fd2d4.
+The nodes, sockets and disks were real. The testbed emulated the links, the partition and the power cut, which kills a node and zeroes its unsynced pages.
+Traffic between machines took tunnels, and their processors may differ by a factor of 2.
+
+| | 1,000 nodes, 5M, an archive | 12,000 nodes, 0.1M, arriving labels |
+| --- | --- | --- |
+| gap closed at rounds 10, 20, 30, 60 | 75, 89, 94, 97% | 60, 77, 79, 88% |
+| rounds to the target | 22 | 75 |
+| rounds to agree after the partition | 6, with no snapshot | 12 |
+| violations of the ten checkers | 0 | 0 |
+| elections; handovers | 29; 7, from 92; 52 | 544; 8 |
+| CPU seconds per node and round; PSS | 0.38; 225 MiB | 0.16; 47 MiB |
+
+The power cut fell inside the partition, so its heal was not judged by itself. All copies agreed 13 and 19 rounds after it.
+
+**12,000 nodes miss their target of 30 rounds.** They gain 2 points a round until round 11, and then under half a point. In rounds 24 to 31, about 500 radar holders reached an entry, of at least 5,370,
+where the simulator counts 0.3. The mean path took 0.65 to 0.8 of a round. A central machine's 150 nodes saturated its cores for 3 to 5 s of each round, which the simulator omits, so the testbed
+causes part of that. Smaller stream fleets [stall at about the same share of the gap](streams.md), so punctuality may not be the limit. We did not separate these causes.
+
+## Two more questions
+
+3. Does the first answer hold on seeds that did not lead to its fix? Seeds 502 and 503 run for 30 rounds, on 20 machines each.
+4. Do 12,000 nodes with an archive reach the target by round 14, or at least by 0.3.0's round 18? Seed 502 runs for 25 rounds.

@@ -142,3 +142,14 @@ No count of independent synthetic samples or of the real recordings changes.
 
 **Open:** with an index as the label (`--situation indexed-scenes`), 20 radar scenes at a noise of 3 deviations gain 0.24, and 0.27 at worst (seeds 601 to 603).
 Those rows are also independent samples of 20 classes, or of a faint object in front of 20 beams. Applying the rule to them would take such a node's budget for good.
+
+That was tried. No count of the real recordings or the synthetic sensors changed from 100 rows on, and 12 of 340 did at 30 rows. But four nodes with 400 rows of 8 Gaussian classes
+(256 values, noise 3.5) fell below training alone on each of seeds 1 to 3. The rule can cover index labels once a node without a budget learns as well as a lone one.
+
+| top-1 | round 15 | 60 |
+| --- | --- | --- |
+| **without the rule** | 98.1 | 98.0 |
+| alone | 95.1 | 95.5 |
+| with the rule | 88.6 | 92.7 |
+
+Such classes pay that cost today if each has one made-up sweep as its label.

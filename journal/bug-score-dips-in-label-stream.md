@@ -32,3 +32,8 @@ and need a second pass through the encoders in each prediction. Neither was kept
 ## Next steps
 
 Weigh the kernel heads and the slots by their picks where the labels are classes, or average the served encoder over more entries.
+
+## A related finding
+
+In another audit, two nodes stayed 2 to 2.8 points lower for over 80 rounds after wrong labels were deleted. On the one that we read, a snapshot of round 16 had had all of the beam weight, and left when those labels arrived.
+The held-out rows gave the next snapshot all of the weight too, so the retrained encoders were no better. A rollout and a wipe followed. It was not reproduced.

@@ -179,3 +179,15 @@ def test_random_labels_after_a_rotation_are_no_evidence_against_it():
 
     assert rotation.start == 200
     assert rotation.evidence > max(item.evidence for item in others)
+
+
+def test_too_narrow_confusion_is_no_evidence_of_a_rotation():
+    for seed in SEEDS:
+        readings, beams = create_site("rows", 800, seed)
+        labels = create_powers(np.random.default_rng(seed).normal(beams, 0.1))
+        sketches = np.column_stack([readings, np.random.default_rng(seed + 9).random((800, 2))]).astype(np.float32)
+        history = LabelHistory(sketches, labels, np.zeros(800, np.bool_), sketches)
+        model = fit_neighbor_model(history, labels.argmax(axis=1), outcomes.build_confusions(32)[:1], beams >= 0)
+        search = HypothesisSearch(model, np.arange(100, 800, 25))
+
+        assert search.find_rotation(outcomes.build_rotation_transitions(32), np.ones(28, np.float32)).evidence < 3

@@ -31,6 +31,7 @@ MAX_INTERVAL_ROW_COUNT = 24
 END_ODDS = 0.1  # Of a change that has ended at one change point, against one that lasts.
 RANDOM_TAIL_ODDS = 1e-3  # Of random labels from one change point on, after a rotation
 MIN_ROTATED_BLOCK_COUNT = 8  # and at least this many blocks.
+MAX_BLUR_GAIN = 0.3  # Per block. A larger gain comes from a small rotation itself.
 MIN_STUCK_VARIANCE_FRACTION = 0.05  # Of the variance of all rows' points. Within one spot, one outcome is normal.
 
 
@@ -124,14 +125,21 @@ class HypothesisSearch:
         indicators = np.eye(len(model.base), dtype=np.float32)[model.outcomes]
         intervals = pairwise([0, *self.points])
         votes = np.stack([self._weights[:, a:b] @ indicators[a:b] for a, b in intervals], axis=1).cumsum(axis=1)
-        old_hits = votes @ np.ascontiguousarray((rotations @ model.confusion).T)[self._outcomes]
+        identity = np.eye(len(model.base), dtype=np.float32)
+        blur = identity / 2 + (np.roll(identity, 1, axis=1) + np.roll(identity, -1, axis=1)) / 4
+        transitions = np.concatenate([rotations, blur[None]])
+        old_hits = votes @ np.ascontiguousarray((transitions @ model.confusion).T)[self._outcomes]
         rotated = (old_hits + self._new_hits[..., None] + model.kernel.prior_mass * base) / self._mass[..., None]
         ratios = (compute_log_ratios(rotated, base) - self._unchanged[..., None]) * self._is_after[..., None]
+        # Shifting some of the rows also widens a confusion that is too narrow. That gain is no evidence of a rotation.
+        blur_gains = (self._shares @ ratios[..., -1]).clip(0, MAX_BLUR_GAIN * (self._shares @ self._is_after))
+        ratios = ratios[..., :-1]
         # Labels that nothing predicts, as of a drive at dusk, may follow from a second change point.
         tails = self._sum_evidence(self._base)[:, -1] + math.log(RANDOM_TAIL_ODDS)
         tails = np.where(self.block_counts[:, :-1] >= MIN_ROTATED_BLOCK_COUNT, tails, -np.inf).T[..., None]
         partial = np.tensordot(self._shares * (1 - self._is_after.T), ratios, 1) + tails
         evidences = np.maximum(np.tensordot(self._shares, ratios, 1), partial.max(axis=0)) - math.log(len(rotations))
+        evidences -= blur_gains[:, None]
         totals = np.logaddexp.reduce(evidences, axis=1)
         with np.errstate(divide="ignore"):
             index = int((log_odds := totals + np.log(odds)).argmax())

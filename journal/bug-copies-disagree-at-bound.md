@@ -74,4 +74,11 @@ The mean squared lag of its holders, in entries, with random updates on seeds 1 
 | of the served entry | 0.174 | 0.047 | 0.117 |
 
 So most lag arises after the head has arrived. On seed 3, half is at holders that trained before their gap was filled, and a third at holders that still wait for backlog.
-A holder that was behind in the last round trains at once; letting it wait is untried.
+A holder that was behind in the last round trains at once. We let it wait for its backlog, and a holder with only the last round's entry for the next one. Rounds 4 to 24, in the protocol benchmark:
+
+| mean squared lag of the served entry, by seed | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| unchanged | 0.26 | 0.03 | 0.46 | 0.14 |
+| with the wait | 0.13 | 0.04 | 0.56 | 0.06 |
+
+Two seeds gained and two lost, so it was not kept. While one entry moves the outputs by 0.06 to 0.08, any holder that lacks one is over the threshold.

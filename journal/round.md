@@ -63,7 +63,7 @@ At 500 nodes, a district that was cut off from round 6 to 20 agreed again by rou
 | **two steps of 830 bytes** | 70.0, 71.8 | 74.7, 77.1 | 76.3, 80.0 | 78.4, 81.1 |
 | one such step | 69.7, 72.4 | 74.9, 76.5 | 77.1, 79.2 | 79.0, 80.7 |
 
-That is up to one round. The first step's size is the likely cause, but we did not run the new design with a large first step.
+That is up to one round, so a small fleet starts at 1,240 bytes again. On the real lidar that gains 3.0 points at round 12, over 18 seeds.
 
 ## Size beats punctuality
 
@@ -76,9 +76,9 @@ A real run of 1,000 nodes with 5M parameters used a sixth of its budget, and sco
 The limit of 0.16 round on the mean path delay was therefore wrong. It also overshot: it applied the squared ratio of a smoothed delay to each entry, which took one log from 5,067 bytes
 to 1,116 even with a limit of 0.25, and sizes regrow by 8% an entry. The limit is now 0.42, linear, and reads the latest survey.
 
-## Open
+## The start of 12,000 nodes
 
-**12,000 nodes miss the target.** One run of `benchmarks/log_protocol.py --engine-only`, seed 101, which takes 8 core-minutes a round:
+**Problem.** One run of `benchmarks/log_protocol.py --engine-only`, seed 101, which takes 8 core-minutes a round:
 
 | round | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -90,9 +90,29 @@ to 1,116 even with a limit of 0.25, and sizes regrow by 8% an entry. The limit i
 Three logs handed over in round 8. These rounds are no better than release 0.4.0, and far below the model's 0.26 from random rooftops.
 Rounds 9 to 14 counted 0.07, 0.16, 0.30, 0.21, 0.16, 0.23, with factors of 802, 673, 377, 380, 401, 766 bytes. We stopped the run there.
 
-- The tree is 56 to 70 hops deep, where the mean distance from a rooftop is 39. Pushes preserve the winding tree of the first flood. A node could request its push from a neighbour with a much shorter path.
-- The winning log took five rounds to spread. Its flood probably waits for `entry_fraction`, which the local log's entry has used up. An entry of another term could be exempt.
-- The first sequencers are chosen by labels and links, not by centrality.
-- `fleet.toml` could state the fleet's size, so that a small fleet starts with large entries again.
-- Surveys that were stuck arrive in bursts of up to three times the holders, which `is_large_fleet` and the handover rule take at face value.
-- Not measured with this design: 12,000 nodes with 5M parameters, partitions and restarts at 1,000 nodes or more, rounds to the target, the accuracy of any large fleet, and real processes.
+We traced the floods on a strip of 900 nodes with the same depth. There were three causes.
+
+1. **The oldest log lost a race.** Its first entry took 0.013 round a hop. At round 1 each other log appended an entry with evidence, which outranks that one.
+2. **A full budget repeats its timing.** A relay that has sent a round's bytes late can send the next entry only as late. The competing logs filled the trunk's budgets, and the delay lasted for rounds.
+3. **The benchmark gave nodes no peers in their configuration,** so it elected random holders, often in outer areas. The table above has that defect. With peers, most rooftops elect themselves at time 0.
+
+| change, each added to those above | mesh | result |
+| --- | --- | --- |
+| none | strip, seed 1 | 0.42 of the holders on one log after round 0 |
+| The first entry goes to all neighbours at once: 0.003 round a hop. Factors of 1,240 bytes. | strip, seeds 1 and 3 | 0.69 and 1.00 on one log, but a fifth miss the second entry. Seed 3 counts 0.28 and 0.32 in rounds 2 and 3. |
+| Three neighbours at a time; `is_fleet_large` gives 830 bytes and a horizon at once. | strip, seed 3 | None miss it. 0.24, 0.48, 0.58 and 0.60 in rounds 2 to 5. |
+| The benchmark's peers | 12,000, seed 1 | 571 elections, 23 kB a node, and 0.51 on one log. This run had batches of four. |
+| The election's greatest priority is 28, not 20, and first entries are not reported as rivals. | the same | 310 elections, 13 kB, and 0.99. Rounds 2 to 7 count 0.26 to 0.33. |
+
+These changes were kept on the evidence of traces, and not measured by themselves: further sums beyond the fourth, no wait for a child past the last useful moment,
+pushes from a neighbour with a shorter path, and the late second entry of an isolated log. Over 150 such logs had appended one at round 1.
+
+A reserve of 0.2 of the budget counted 0.54 against 0.53 on the strip, and was not kept.
+
+**Wrong guess: a shorter tree.** The broadcast's tree is still 50 hops deep, where the distances over all links, working or not, are 40. Shorter push paths gained 3 hops in six rounds.
+
+**Wrong guess: a central sequencer.** A forced handover of all four logs took the mean distance from 40 hops to 35, but left the tree at 49. It cost 7 kB a node, and its entries had a fifth of the contributors.
+The old tree's surveys then joined the new one's, and counted up to twice the holders. That lowers the counted fraction, which shortens the next term: 1,000 real nodes handed over every five rounds for good.
+A broadcast entry now drops the older surveys, and terms grow with the log's age.
+
+## Open

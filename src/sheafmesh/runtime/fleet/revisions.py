@@ -15,7 +15,7 @@ from sheafmesh.node.definition import describe_logs
 FIXED_FLEET_KEYS = ("name", "authority_key", "epoch_unix_seconds", "round_seconds")
 # The other keys of `node.toml` describe the node's host.
 PUBLISHED_NODE_KEYS = (
-    *("sensors", "tasks", "beam_count", "adapters", "settings", "uplink_kbps", "listen_address"),
+    *("sensors", "tasks", "beam_count", "adapters", "settings", "uplink_kbps", "listen_address", "is_fleet_large"),
     *("peers", "candidates", "is_mobile", "max_candidate_links", "max_guest_links", "shared_antenna_peer_ids"),
 )
 

@@ -91,3 +91,18 @@ def test_status_is_not_ahead_of_the_published_model_during_a_compilation_or_a_re
         model_publisher.close()
 
     asyncio.run(check_statuses())
+
+
+def test_first_model_is_published_before_its_programs_are_compiled(driver):
+    async def publish_model():
+        model_publisher = publisher.ModelPublisher(Mock(mailbox=Mock(read_message_id=bytes)), driver, True)
+        driver.node.served = ServedModel(1, create_model(), True)
+        driver.on_serving_change()
+        async with asyncio.timeout(30):
+            while publisher.Publication.call_count < 3:
+                await asyncio.sleep(0.01)
+        model_publisher.close()
+
+    asyncio.run(publish_model())
+
+    assert [len(call.args[2]) for call in publisher.create_model_file.call_args_list] == [0, 1]

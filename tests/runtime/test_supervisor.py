@@ -73,6 +73,11 @@ class SupervisedNode(NodeProcess):
         (trainer := self.find_child("trainer")).kill()
         wait_until(lambda: has_ended(trainer))
 
+    def wait_for_programs(self):
+        """Only the first model is published before its programs."""
+        first_round = wait_until(lambda: self.client.get_status()["round"])
+        wait_until(lambda: self.client.get_status()["round"] > first_round)
+
     def is_ready(self):
         return self.send_request("GET", "/v2/health/ready")[0] == 200
 
@@ -88,6 +93,7 @@ def has_ended(process):
 def node(tmp_path):
     with SupervisedNode(tmp_path) as node:
         node.train_model()
+        node.wait_for_programs()
         yield node
 
 
@@ -171,6 +177,7 @@ def test_server_answers_the_first_image_without_a_trainer(tmp_path, shape):
     with SupervisedNode(tmp_path, fleet=fleet, sensors=("camera",), tasks=("beam",)) as node:
         node.client.ingest({"id": np.arange(24).astype(str), "camera": images, "beam": np.arange(24) % 4})
         wait_until(node.is_ready)
+        node.wait_for_programs()
         node.kill_trainer_without_restart()
 
         assert node.client.predict("beam", {"camera": images[:2]})[1].shape == (2, 4)

@@ -123,13 +123,16 @@ class ModelPublisher:
         with suppress(TimeoutError):
             async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
                 await self.wait_until_published()
-        may_answer = self._served is not None or read_node_seconds() < self._overlap_deadline
+        may_answer = self._may_server_answer()
         if status.round is None or not (may_answer or self._driver.node.served):
             return status
         round_number = self._last_published_round if may_answer else None
         return replace(
             status, round=round_number and min(round_number, status.round), is_ready=status.is_ready and may_answer
         )
+
+    def _may_server_answer(self) -> bool:
+        return self._served is not None or read_node_seconds() < self._overlap_deadline
 
     def _handle_message(self, message: ProgramDemand | RequestSample) -> None:
         if isinstance(message, RequestSample):
@@ -159,6 +162,9 @@ class ModelPublisher:
             signatures = sorted(
                 self._demand | ({general} if self._outlives_trainer and general.input_format else set())
             )
+            if signatures and not self._may_server_answer():  # The trainer answers until the programs are compiled.
+                signatures = []
+                self._needs_compilation.set()
             self._compiling, withdrawn_count = served, driver.manifest.fitted_withdrawn_count
             arguments = self._compiler, served.model, signatures, driver.example_readings, driver.reading_sketches
             inputs = _FileInputs(served.model, signatures, driver.reading_sketches)

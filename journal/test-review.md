@@ -576,6 +576,7 @@ It did not review the references or the other added tests, and nobody has checke
 | `test_large_fleet_has_smaller_entries_...` | As strict under a changed rule. |
 | `test_sequencer_role_moves_only_where_...`: one handover, from two or more | As strict under a changed rule. The count is exact, and the successor must still be central. |
 | `availability` and `progress` in the audit, while only a trainer or server is down | **Narrowed on review.** They first excused any refused `/v1` request until the next trainer. Only a request in flight at the kill, a client's timeout, and the documented 503 after a deletion remain, each with a planted case. |
+| `test_supervisor.py` waits for a second model before it stops the trainer | **Narrower,** as `serving.md` states: for about a second after a node gets ready, its answers need the trainer. It answered 503 in that time before. |
 | `budget` in the audit adds `file_budget_bytes` during a transfer | Wider than the promise, which has two separate limits. The testbed's checker separates them. |
 | `audit operate` supplies lost feedback again | As strict. It records the listing first, and `lost_feedback` checks every listing. |
 

@@ -70,8 +70,28 @@ So the constants are at an optimum, and the noise is the limit for 20 nodes.
 
 For 100 such nodes the limit is the network. Seed 1 scores 81.3 at round 25 in lockstep, and 73.9 to 76.5 in three simulations. Its holders are 13 hops from their
 sequencer on average, and single links separate large parts of the mesh. Without training, 34 to 65% of the holders count in an entry, and about half of all
-contributions are late. Late sums also keep the factors near 825 bytes.
+contributions are late. Late sums also keep the factors near 825 bytes, which by itself costs 1.1 points in lockstep.
 
 Some entries have no weight because the sequencer discards the sum while its survey lacks most holders, so as not to use up the rate schedule. A variant discarded it only if
 the sum had under half the usual weight too, and did not shrink the first 24 entries for late sums. On 30 seeds of `label-stream` it changed round 20
 by under 0.1 points, and it was the lowest of those three simulations. It was dropped.
+
+## On fresh seeds
+
+At fd7e9ea0, seeds 601 to 603 did not confirm that the regression is gone. Each value is relative to release 0.4.0 on the same seed.
+
+| fleet | points at the end | rounds to the AdamW target |
+| --- | --- | --- |
+| Real cameras, 25 rounds | -0.3, 0.5, 0.4 | 1, -2, 0 |
+| `district`, 20 rounds | -0.4, -0.5, -0.7 | 1, 1, -1 |
+| `district` on real processes, with 8 cores in place of 20 | -1.0, -0.7, -1.3 | 1, 1, 3 |
+| The ray-traced city, 25 rounds, shortly before that commit | -0.1, -2.2, -1.0 | |
+| `label-stream`, 35 rounds | 4.1, 3.3, 3.9 | 21, 27 and 26, where 0.4.0 misses it |
+
+## Open
+
+- `district` is half a point lower at round 20, and the ablations above ended at round 14. Candidates: the output sides' [fourfold noise](stream-privacy.md#the-leak-near-50-samples),
+  and the shorter steps of the update verifier. The new prior was not measured at round 20 either.
+- On real processes it loses another half point against its simulation, which release 0.4.0 does not. The cause is unknown. It also takes 14% more CPU.
+- The ray-traced city is 1.1 points lower, of which the consistency loss may explain half. Untried: no such loss on nodes that have labels for every task.
+- The 100 streaming nodes and the first hour of a slow day have no figures at fd7e9ea0, since those runs exceeded their timeout.

@@ -119,6 +119,8 @@ Simulated, 40 rounds after the shift: five nodes with labels / one without. The 
 So [the scene count](scene-count.md) causes the miss, not the network. A node's night frames are one isolated cluster, whose sketches are mostly noise. They count as
 one sample, and nearly all are thinned. With the test on ranks, three of five nodes recognise them, after 50 to 120 frames; before, none did.
 
+With [the test on cells](scene-count.md#low-contrast-frames), seeds 601 to 603 score 95.2 / 71.0, 96.9 / 88.0 and 97.4 / 91.5.
+
 ## Agreement against accuracy
 
 100 streaming nodes, seed 201, simulated. The rows are from two commits, before and after the redesign of the round, so they are not a clean comparison.
@@ -148,12 +150,11 @@ The largest node has 4,394 samples at the end, so no buffer or store has reached
 
 ## Open
 
-- Nightfall misses its target. The cluster test could use that consecutive labels of a drive are correlated, unlike random ones. It needs the privacy attacks first.
-- Five times the nodes close 75% of the gap at round 25 and 82% at round 30, against 87% before the privacy budgets were tightened; that cause is not confirmed.
-  A trace from before the redesign of the round had entries of 170 to 240 bytes for five rounds. Each restart of the schedule also reset their size.
+- The node without labels misses the nightfall target on one of three seeds.
+- Five times the nodes close 75% of the gap at round 25 and 82% at round 30. [The network limits them](rounds-to-target.md#what-did-not-speed-up-the-streams).
 - Copies disagree by up to 0.45 in a young stream's outages. Untried: a holder that misses entries could continue its average toward its last trained weights.
 - In one run of 20 nodes, a log had eight empty entries and then one with all their weight, which raised `mean_weight` and shortened later steps.
-- The day has not been run with 20 nodes, nor `district` on real processes.
+- The day has not been run with 20 nodes.
 - The day's score after a night that is longer than the buffer has not been measured. Only the rows' survival is tested.
 - The database grows by about 150 bytes for each evicted sample, up to a million of them.
 - A converged log still has one empty entry a round.

@@ -180,6 +180,14 @@ The situations use radar and the fast attacks unless stated. A median of 20 read
 The first seven rows, `images`, `rare-events` and plain `--sections` ran before the rule for [overlapping scenes](scene-count.md#overlapping-scenes), which can only lower a budget.
 The first five also precede the test on pooled readings, which changed no count of independent synthetic samples.
 
+## The release candidate
+
+`label-stream` **misses its target** on seeds 701 to 703: it closes 88, 73 and 78% of the gap at round 20, and holds 90% from rounds 29, 35 and 28. Against the AdamW reference
+alone, that is 19, 35 and 21. Seed 703 also ends with a disagreement of 0.20, against a limit of 0.05.
+
+At round 20 the mesh lacks 0.4, 3.6 and 2.5 points. The noise and the holders without a budget cost about 2 in lockstep, so they are the largest known part, but not all of it.
+The filter's last change was not compared on these seeds.
+
 ## Open
 
 - Static scenes with [index labels under heavy noise](scene-count.md#overlapping-scenes) exceed the limit, and 40 rare events come close.

@@ -4,6 +4,8 @@ None has a test. Each was seen once or twice, or only outside a real node. [The 
 
 - Three score drops in recorded fleets, one of F1 81 to 16, may come from the harness's own wrong labels. Three large nodes briefly lost 5 to 6 points.
 - Recorded fleets on overloaded cores had gaps between commits and slow links, and two missed a heal. Two with wrong clocks each refused a request that P17 owes.
+- In an audit, a restored node gave its outdated encoder a weight of 0.16 and lost 3 points. In another, two nodes stayed 2 to 3 points lower for 60 rounds or more after deleting wrong labels; one gave all weight to a model that was frozen during its recovery.
+- A request whose client times out is logged as "the node's trainer has stopped during the request".
 - A link that flapped after a wrong ingest cost 20 points in one of four runs. In two runs, a small node stayed at 17 to 23 after another's correction, against 29 to 43.
 - Six deletions in a rollout cost a node with 30 labels 3 points. A lidar of only zeros cost another sensor's requests 15.
 - After an antenna's correction, one seed dipped from 88 to 48. Six later seeds did not.

@@ -1,8 +1,64 @@
 # The checks of release 0.5.0
 
-## Audits before the release candidate
+## Audits
 
 A model that wrote none of the code listed [the promises](../audit/promises.md), added the schedule `operate`, and ran the audits.
+Every run is listed, and none was repeated. **No run passed all of its checks.**
+
+No run lost an acknowledged sample or feedback, restored a deleted one, gave two answers under one version, or exceeded the budget.
+In `operate`, every manifest reached every node and none went back, and the aborted canary stayed withdrawn.
+
+### On the release candidate
+
+Each run had 8 cores of a 32-core virtual machine, a fresh seed and the default round. Other checks filled the remaining cores; *load* is the machine's
+load average. The runs span three commits, since two fixes landed meanwhile. The shards were three processes on loopback, without a loss of power.
+
+| schedule, seed | commit | load | failed checks (violations) | largest drop of a node |
+| --- | --- | --- | --- | --- |
+| `run`, 511 | 1375c9a9 | 36 | `availability` (37), `progress` (2), `group_regression` (4), `node_regression` (27), `disagreement` (2) | 3.0 |
+| `run`, 512 | b874faad | 84 | `node_regression` (1) | 2.7 |
+| `changes`, 511 | 1375c9a9 | 50 | `progress` (37), `node_regression` (102) | 3.5 |
+| `shard`, 511 | 1375c9a9 | 34 | `availability` (197), `node_regression` (53) | 3.0 |
+| `shard`, 512 | b874faad | 72 | `progress` (8), `group_regression` (1), `node_regression` (69) | 3.2 |
+| `operate`, 511 | 22dd64c9 | 58 | `progress` (167), `reconvergence` (24), `group_regression` (19), `node_regression` (101) | 5.2 |
+
+| failure | cause | state |
+| --- | --- | --- |
+| Both regressions | Mostly [dips under a stream of labels](bug-score-dips-in-label-stream.md); we did not trace each. In `run` 511, a restored node lost 3.0 points while its outdated encoder had a weight of 0.16. | Open. |
+| `progress`; `reconvergence` in `operate` | A busy node with three sensors takes about 3 rounds of 1.25 s for a job. In `operate` 511 all holders had one sequencer within 2.2 rounds of each heal, but that node was almost never in sync. | Open; see the CPU times below. |
+| `disagreement` | Two holders were at 0.068 and 0.088 at the bound. We did not isolate the cause; it resembles [a known issue](bug-copies-disagree-at-bound.md). | Open. |
+| `availability` at 1375c9a9 | A restarted node's first model waited up to 1.7 s for its programs. | Fixed in b874faad. |
+
+### Before the release candidate
+
+These runs had 5 cores, which the audit itself fills, so most had late nodes. Two had rounds of 2 s in place of 1.25 s.
+
+| schedule, seed | commit | failed checks | largest drop of a node |
+| --- | --- | --- | --- |
+| `run`, 501 | 5c5fd2d4 | `availability`, `progress`, `reconvergence`, `disagreement`, both regressions, `peer_list`, `bad_start`, `wrong_clock`, `encoder_versions` | 2.4 |
+| `operate`, 501 | 441eefd2 | `rollback`, `availability`, `progress`, `reconvergence`, both regressions; `revert`, by a timeout of its request | 6.2 |
+| `changes`, 501, 2 s | dc329f28 | `availability`, for one request; both regressions | 3.2 |
+| `operate`, 502, 2 s | 38a0ee25 | `availability`, `progress`, `reconvergence`, both regressions | 3.0 |
+| `shard`, 501 | 6036b0c0 | The same | 11.9 |
+| `operate`, 503 | 55b3b3cf | We stopped it early. Until then: `progress`, `reconvergence`, `node_regression` | 2.4 |
+
+In `run` 501, the audit took a live server for a started node, so its probes began too early. It now waits for a status. The runs found these bugs, which are fixed:
+
+- After a trainer's kill or a reload, the status reported a round up to which no prediction had advanced: 66, while the server answered with 51.
+- A server that was killed while its trainer caught up came back without a model.
+- In a rollout, the replaced model's weight jumped from 0.52 to 1, which cost 2.3 points.
+- A false correction of an antenna cost a node 11.9 points, after its neighbour had stored wrong labels.
+
+They also showed that **a node needs more CPU than in 0.4.0**. These are CPU seconds in a round of 2 s, for three nodes under the audit's load, from single runs.
+The first two ran side by side. The serving process's author measured the third.
+
+| commit | one sensor and task | two sensors and tasks | three sensors, two tasks |
+| --- | --- | --- | --- |
+| 0.4.0 | 0.61 | 0.80 | 0.92 |
+| 38a0ee25 | 0.88 | 1.83 | 1.96 |
+| 3ac64f16, which compiles fewer programs | 0.85 | 1.45 | 1.42 |
+
+At 5c5fd2d4, two nodes from `enroll --tls` refused plain HTTP, and served predictions, feedback, `ingest`, `publish`, `status --mesh`, `status --fleet` and `models revert` over HTTPS.
 
 ## A refusal after a cut-off start
 

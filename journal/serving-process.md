@@ -31,6 +31,7 @@ Only the chosen option of each row was built. The others were rejected by reason
 - That trainer's first publication also dropped the previous model from the mailbox, so a server that was killed next answered 503. It now keeps that model.
 - gRPC bound its own port, and a client's backoff made a kill of the server a gap of 1 s. The supervisor now holds the port, and the server relays its bytes to a Unix socket.
   Five kills gave gaps of 0.10 to 0.11 s, and one failed call each.
+- The first model waited for its programs, which kept a restarted node at 503 for up to 1.7 s. The trainer now answers meanwhile.
 - Images with their channels last had no general program, because the kernel of `group_norm` needed a contiguous result.
 - The timeouts of a shutdown added up to over 5 s under load. The supervisor now has deadlines for both children.
 

@@ -52,5 +52,7 @@ It runs the node's own programs, on the same two cores and beside the same train
 
 - **15,000 requests/s at a p99 of 5 ms is missed.** The server's one core is the bottleneck: at saturation the executor has about 40% of it, the kernel 28% and Python 32%.
   The trainer uses only a third of the other core. The next step is to run large batches on a native thread, while the event loop reads and writes.
+- The peak is only level with 0.4.0's: medians of 13,500 and 13,600 a second, and a third lower on one seed of three. Both vary by a factor of up to two between runs.
+  A p99 of 5 ms at 10,000/s held in all six tuning runs, and in none of the three final ones. The benchmark does not record the mixture's size, which may explain that.
 - A sudden load in a new format meets the general program, at 400 us a row, for about 0.6 s.
 - Requests with an id or with further outputs do not use `RowFormat`. Their throughput was not measured.

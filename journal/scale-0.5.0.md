@@ -46,7 +46,7 @@ Traffic between machines took tunnels, and their processors may differ by a fact
 The power cut fell inside the partition, so its heal was not judged by itself. All copies agreed 13 and 19 rounds after it.
 
 **12,000 nodes miss their target of 30 rounds.** They gain 2 points a round until round 11, and then under half a point. In rounds 24 to 31, about 500 radar holders reached an entry, of at least 5,370,
-where the simulator counts 0.3. The mean path took 0.65 to 0.8 of a round. A central machine's 150 nodes saturated its cores for 3 to 5 s of each round, which the simulator omits, so the testbed
+where the simulator counts 0.3. The mean path took 0.17 to 0.20 of a round. A central machine's 150 nodes saturated its cores for 3 to 5 s of each round, which the simulator omits, so the testbed
 causes part of that. Smaller stream fleets [stall at about the same share of the gap](streams.md), so punctuality may not be the limit. We did not separate these causes.
 
 ## Two more questions

@@ -53,3 +53,17 @@ causes part of that. Smaller stream fleets [stall at about the same share of the
 
 3. Does the first answer hold on seeds that did not lead to its fix? Seeds 502 and 503 run for 30 rounds, on 20 machines each.
 4. Do 12,000 nodes with an archive reach the target by round 14, or at least by 0.3.0's round 18? Seed 502 runs for 25 rounds.
+
+All three ran at f01d2cca, with that commit's references. [Performance](../docs/performance.md#1000-and-12000-real-processes) has the scores.
+
+- **The third holds:** 24 and 25 rounds, with no violation.
+- **The fourth takes 16 rounds,** with 88% of the gap at round 14. At 4b0eef4 it took 18, with seed 201, at `--speed 0.7` on 48 machines, and 0.098 CPU seconds per node and round; now 0.17.
+  One rooftop's request in round 1 failed the `availability` check. That node logged one 503 at about the time of its first commit. We did not trace it further.
+
+The references of a 5M fleet take 30 minutes, five times as long as its run, since `central` trains on one core. All runs together took 570 core-hours.
+
+## Not run
+
+- 12,000 nodes with 5M parameters, which need about 2,500 GiB.
+- A partition long enough to need 5M snapshots. [The simulator](streaming-transfer.md) has that heal.
+- A cut of the real network, or a real loss of power.

@@ -88,10 +88,12 @@ At fd7e9ea0, seeds 601 to 603 did not confirm that the regression is gone. Each 
 | The ray-traced city, 25 rounds, shortly before that commit | -0.1, -2.2, -1.0 | |
 | `label-stream`, 35 rounds | 4.1, 3.3, 3.9 | 21, 27 and 26, where 0.4.0 misses it |
 
+Real lidar ran only on seeds 201 to 203, without new references. Two hold their recorded target in rounds 20 and 25, and the third is 0.9 points short.
+
 ## Open
 
 - `district` is half a point lower at round 20, and the ablations above ended at round 14. Candidates: the output sides' [fourfold noise](stream-privacy.md#the-leak-near-50-samples),
   and the shorter steps of the update verifier. The new prior was not measured at round 20 either.
 - On real processes it loses another half point against its simulation, which release 0.4.0 does not. The cause is unknown. It also takes 14% more CPU.
 - The ray-traced city is 1.1 points lower, of which the consistency loss may explain half. Untried: no such loss on nodes that have labels for every task.
-- The 100 streaming nodes and the first hour of a slow day have no figures at fd7e9ea0, since those runs exceeded their timeout.
+- The lidar's new target, the 100 streaming nodes and the first hour of a slow day have no figures at fd7e9ea0, since those runs exceeded their timeout.

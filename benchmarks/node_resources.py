@@ -75,22 +75,29 @@ def read_memory_mib(processes):
     return np.append(sizes.sum(axis=0), sizes.max()) // 2**20
 
 
+def count_commits(node):
+    return node.client.get_status()["counters"].get("commits", 0)
+
+
 def measure_node(node, options, site, rng):
+    """A round ends with a commit, so a late node still gets `labels_per_round` for each."""
     root = psutil.Process(node.process.pid)
-    processes, start_time, poll_count = [root, *root.children()], time.monotonic(), 0
+    processes, initial_count = [root, *root.children()], count_commits(node)
     inputs = {sensor: rows[:1] for sensor, rows in node.samples.inputs.items()}
     for last_round in range(options.interval, options.rounds + 1, options.interval):
         start_totals, peak_mib = read_totals(processes), 0
-        while poll_count < last_round * POLLS_PER_ROUND:
-            poll_count += 1
-            time.sleep(max(start_time + poll_count / POLLS_PER_ROUND * options.round_seconds - time.monotonic(), 0))
-            if row_count := options.labels_per_round // POLLS_PER_ROUND:
-                sample_ids = [f"stream-{poll_count:08}-{row:04}" for row in range(row_count)]
-                node.client.add_samples(sample_ids, render_samples(options, site, row_count, rng))
-            if options.cnn or poll_count % POLLS_PER_ROUND == 0:
-                with suppress(NodeRequestError):
-                    node.client.predict("beam", inputs)
-                peak_mib = np.maximum(peak_mib, read_memory_mib(processes))
+        for round_number in range(last_round - options.interval, last_round):
+            for poll in range(POLLS_PER_ROUND):
+                time.sleep(options.round_seconds / (2 * POLLS_PER_ROUND))
+                if row_count := options.labels_per_round // POLLS_PER_ROUND:
+                    sample_ids = [f"stream-{round_number:07}{poll}-{row:04}" for row in range(row_count)]
+                    node.client.add_samples(sample_ids, render_samples(options, site, row_count, rng))
+                if options.cnn or poll == 0:
+                    with suppress(NodeRequestError):
+                        node.client.predict("beam", inputs)
+                    peak_mib = np.maximum(peak_mib, read_memory_mib(processes))
+            while count_commits(node) <= initial_count + round_number:
+                time.sleep(options.round_seconds / 4)
         cpu_seconds, written_bytes = (read_totals(processes) - start_totals) / options.interval
         counters = node.client.get_status()["counters"]
         print(

@@ -22,8 +22,15 @@ thread's copy of the module another. Imports take 281 MiB.
 | Blocks of 16 MiB or more are mapped, not 32 | 1,244 | 1,025 | 1,089 |
 | and a chunked pass on the CPU does not import TorchDynamo, and the momentum changes in place | 1,176 | 958 | 1,023 |
 
+The last run reached 1,208, 990 and 1,054 by round 20, so it had not levelled off. Release 0.4.0 was not measured with this benchmark.
+
 - Calling PyTorch's `checkpoint` without its decorator gained nothing, since its hooks import TorchDynamo too.
 - Smaller chunks were not tried. They change the statistics of batch normalisation.
+
+## A fast stream of frames
+
+At 95 frames of 224 px a second, a node in one process peaked at 2,195 MiB of RSS. A job kept its new batches after the buffer had copied them.
+With those freed, it peaked at 1,561 at 100 frames a second (one run each). The old buffer, the new one and the pending samples remain.
 
 ## Open
 

@@ -132,3 +132,11 @@ comes from restore points every 16 entries, and from the refits and the one save
 
 At 10 labels a second in one request each second, `benchmarks/node_writes.py` gave 15.0 GB a day in rounds 33 to 64 (one run): 10.6 for samples and 4.3 for
 commits. The target of 5 is missed. The next steps are values outside the write-ahead log, and a `live_score` record that is appended to (49 kB a round).
+
+## Version 5: the floor of a stream
+
+Ten samples of 3.1 kB a second are 2.68 GB a day. A sync for each of 86,400 requests rewrites a partly filled page of 4 KiB, which adds 0.35. The floor is thus 3.0 GB,
+or 3.4 with the watermark, before any commit. With a write-ahead log it is 6.1.
+
+[Real nodes](../docs/storage.md#bytes-written) wrote 23 and 44 GB, where 0.4.0 wrote 14 and 31, so the simulated 15 was too low. We did not split those
+bytes by record; the heads of three models in each round are the likely cause. The third seed did not finish, because its cores were overloaded.

@@ -33,8 +33,8 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | 15,000 requests/s, and twice Triton | Saturates at 9,500 to 11,800; Triton's answers failed the check | Missed: 84 µs a request on one core. |
 | p99 of 6 ms for the camera CNN | 4.9 ms; one run | Met once. |
 | A gap of 0.5 s after a kill | 0.06 s over HTTP, and 1 s over gRPC; real processes | Met for HTTP. |
-| 0.5 GB a day when idle; 5 at 10 labels/s | 0.8; 15 | Missed ([storage](storage.md)). |
-| 0.09 CPU s a round; 0.04 when converged | 0.26 in one real `district`; 0.05 to 0.08 | Missed ([unchanged work](unchanged-work.md)). |
-| 1 GiB with the 4.9M CNN | A lone node: PSS 917 MiB, and RSS 1,113 in all | Open. |
+| 0.5 GB a day when idle; 5 at 10 labels/s | 0.46, 0.63; 23, 44; real processes, two seeds | Idle: met on one seed. The stream: missed, and worse than 0.4.0 ([storage](storage.md)). |
+| 0.09 CPU s a round; 0.04 when converged | 0.27 to 0.29 in a real `district` (0.4.0: 0.24 to 0.26); 0.05 to 0.08, simulated | Missed ([unchanged work](unchanged-work.md)). |
+| 1 GiB with the 4.9M CNN | With a peer, by round 20: PSS 990 MiB, and RSS 1,208 in all; one run | Missed ([memory](memory.md)). |
 | ResNet-18 on a GPU | Not run | Open ([devices](devices.md)). |
 | At most 50,000 lines in `src` | About 65,000 | Missed. |

@@ -607,5 +607,9 @@ These are all 18 rows of the two lists above, [since 0.3.0](#checks-that-are-mor
 
 ## 0.5.0, awaiting review
 
+The scripts `idle_node_exceeds_write_target`, `start_and_deletion_read_whole_store` and `fast_ingest_ignores_buffer_limit` read only the supervisor's counters. They pass with
+`SHEAFMESH_SINGLE_PROCESS=1`. `benchmarks/node_resources.py` measures the first over all processes, without a limit. `test_start_and_deletion_read_a_small_part_of_large_samples` and
+`test_job_does_not_keep_the_batches_that_the_buffer_has_copied` cover causes of the others. No test limits a real node's RSS.
+
 | old test | new test | why |
 | --- | --- | --- |

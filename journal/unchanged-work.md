@@ -57,8 +57,34 @@ Converged rounds were not measured on real processes. The target is 0.09. In the
 
 No function has more than 7%. The encoders change in each of these rounds, so none of that work is repeated.
 
+## Threads of a real node
+
+The quarter of `district`, at `--speed 2` on three cores under py-spy, over four rounds near round 8. Cells are CPU milliseconds per node and round, of one run each.
+
+| thread | before | after |
+| --- | --- | --- |
+| The job | 85 | 78 |
+| The event loop | 77 | 69 |
+| The compiler | 60 | 41 |
+| The steps | 23 | 22 |
+| The server | 16 | 14 |
+| Storage | 7 | 6 |
+
+Only the compiler's work changed much, so a tenth of each difference is the machine's load. Half of all samples of `perf` are in the interpreter. The event loop makes about
+39,000 calls for 80 datagrams, and has no hot spot. Compiling 260 models of that fleet, one run each beside the unchanged code:
+
+| change | ms without a recording: before; after | recordings |
+| --- | --- | --- |
+| Frozen members and stepped encoders keep their modules | 27; 21 | 58 |
+| and a kernel head precomputes its constants, and pads its centres to a multiple of 32 | 31; 18 | 50 |
+
+A faster lookup of a program's segments gained nothing measurable. Keeping the comparisons, error models and records of unchanged heads took two simulated
+nodes from 0.210 to 0.187 CPU seconds a round, with identical checkpoints. Most of the rest was LOCAL's earned updates.
+
 ## Open
 
+- At 100 labels a round, a node takes [more CPU than in 0.4.0](../docs/storage.md#bytes-written). At 200, `find_scene_clusters` is a quarter of py-spy's samples, and `find_scenes` 9%.
+  Both added and evicted rows count toward a recount. A member whose weight falls to 0 and returns also causes two recordings.
 - Both CPU targets. Learning needs fewer kernel fits or fewer steps, which changes results. In a converged round, LOCAL is an eighth and the mesh a third.
 - Under a stream, each new label refits and rewrites the heads of all three models while they have kernels: up to 3 MB a round.
 - A snapshot entry rounds the weights of a converged log too. That moved one encoder's embeddings by 9%, and causes a refit.

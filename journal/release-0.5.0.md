@@ -17,17 +17,21 @@ load average. The runs span three commits, since two fixes landed meanwhile. The
 | --- | --- | --- | --- | --- |
 | `run`, 511 | 1375c9a9 | 36 | `availability` (37), `progress` (2), `group_regression` (4), `node_regression` (27), `disagreement` (2) | 3.0 |
 | `run`, 512 | b874faad | 84 | `node_regression` (1) | 2.7 |
+| `run`, 513 | b874faad | 71 | `availability` (1), `progress` (69), `reconvergence` (11), `group_regression` (13), `node_regression` (27), `disagreement` (23) | 4.0 |
 | `changes`, 511 | 1375c9a9 | 50 | `progress` (37), `node_regression` (102) | 3.5 |
+| `changes`, 512 | b874faad | 78 | `progress` (67), `reconvergence` (3) | 1.6 |
 | `shard`, 511 | 1375c9a9 | 34 | `availability` (197), `node_regression` (53) | 3.0 |
 | `shard`, 512 | b874faad | 72 | `progress` (8), `group_regression` (1), `node_regression` (69) | 3.2 |
+| `shard`, 513 | b874faad | 73 | `progress` (23), `group_regression` (11), `node_regression` (21) | 4.0 |
 | `operate`, 511 | 22dd64c9 | 58 | `progress` (167), `reconvergence` (24), `group_regression` (19), `node_regression` (101) | 5.2 |
 
 | failure | cause | state |
 | --- | --- | --- |
-| Both regressions | Mostly [dips under a stream of labels](bug-score-dips-in-label-stream.md); we did not trace each. In `run` 511, a restored node lost 3.0 points while its outdated encoder had a weight of 0.16. | Open. |
-| `progress`; `reconvergence` in `operate` | A busy node with three sensors takes about 3 rounds of 1.25 s for a job. In `operate` 511 all holders had one sequencer within 2.2 rounds of each heal, but that node was almost never in sync. | Open; see the CPU times below. |
-| `disagreement` | Two holders were at 0.068 and 0.088 at the bound. We did not isolate the cause; it resembles [a known issue](bug-copies-disagree-at-bound.md). | Open. |
+| Both regressions | Mostly [dips under a stream of labels](bug-score-dips-in-label-stream.md); we did not trace each. In `run` 511, a restored node lost 3.0 points while its outdated encoder had a weight of 0.16. In `run` 512, the one violation is a wiped node's first round. | Open. |
+| `progress`, `reconvergence` | A busy node with three sensors takes about 3 rounds of 1.25 s for a job. In `operate` 511 all holders had one sequencer within 2.2 rounds of each heal, but that node was almost never in sync. | Open; see the CPU times below. |
+| `disagreement` | In `run` 513, whose busiest node was late in two thirds of its rounds, copies disagreed by up to 0.34 against a threshold of 0.05. In `run` 511, two holders were at 0.068 and 0.088. We did not isolate that cause; it resembles [a known issue](bug-copies-disagree-at-bound.md). | Open. |
 | `availability` at 1375c9a9 | A restarted node's first model waited up to 1.7 s for its programs. | Fixed in b874faad. |
+| `availability` in `run` 513 | One prediction, just after a restarted node's first answer, had none within 5 s. The status was also silent for over 6 rounds. | Open; not traced. |
 
 ### Before the release candidate
 
@@ -44,7 +48,7 @@ These runs had 5 cores, which the audit itself fills, so most had late nodes. Tw
 
 In `run` 501, the audit took a live server for a started node, so its probes began too early. It now waits for a status. The runs found these bugs, which are fixed:
 
-- After a trainer's kill or a reload, the status reported a round up to which no prediction had advanced: 66, while the server answered with 51.
+- After a trainer's kill or a reload, the status reported round 66 while the server still answered with round 51.
 - A server that was killed while its trainer caught up came back without a model.
 - In a rollout, the replaced model's weight jumped from 0.52 to 1, which cost 2.3 points.
 - A false correction of an antenna cost a node 11.9 points, after its neighbour had stored wrong labels.

@@ -50,7 +50,7 @@ contributors [one or two](deep-meshes.md). With 5M parameters, a limit of 0.1 ro
 
 ## The engine
 
-Seeds 1 to 3 were used for tuning. The page's figures are of seeds 101 and 102. Seed 103 counted 0.84, with 1,240 bytes one entry earlier. Before the last two fixes,
+Seeds 1 to 3 were used for tuning. Before the changes below, 1,000 nodes counted 0.81 and 0.88 on seeds 101 and 102. Seed 103 counted 0.84, with 1,240 bytes one entry earlier. Before the last two fixes,
 3,000 nodes counted 0.45 in rounds 4 to 11, against 0.32, and 0.55 to 0.66 after a handover that cost most of one step. A fleet of 20 nodes has 3% empty entries on four seeds, against 8%.
 
 At 500 nodes, a district that was cut off from round 6 to 20 agreed again by round 28 (seed 101). Its catch-up took the factors to 175 bytes, and they had regained only 60 by round 32.
@@ -109,10 +109,18 @@ pushes from a neighbour with a shorter path, and the late second entry of an iso
 
 A reserve of 0.2 of the budget counted 0.54 against 0.53 on the strip, and was not kept.
 
-**Wrong guess: a shorter tree.** The broadcast's tree is still 50 hops deep, where the distances over all links, working or not, are 40. Shorter push paths gained 3 hops in six rounds.
+**Wrong guess: a shorter tree.** The broadcast's tree is still 50 hops deep, where the distances over all links, working or not, are 40. With pushes over shorter paths, it lost only 3 hops in six rounds.
 
 **Wrong guess: a central sequencer.** A forced handover of all four logs took the mean distance from 40 hops to 35, but left the tree at 49. It cost 7 kB a node, and its entries had a fifth of the contributors.
 The old tree's surveys then joined the new one's, and counted up to twice the holders. That lowers the counted fraction, which shortens the next term: 1,000 real nodes handed over every five rounds for good.
 A broadcast entry now drops the older surveys, and terms grow with the log's age.
 
 ## Open
+
+The page's figures are of 1375c9a9, on seeds 101 to 103.
+
+- **12,000 nodes miss both targets:** 0.34 and 0.44 against 0.5, and 0.05 with 5M against 0.4. The runs are short, and the size at 5M had not settled.
+  With 0.1M, a quarter to a half of the holders are beyond the horizon, and about a third of what is sent does not count. Most of that is large further sums that a repair has delayed.
+- We chose large entries over the target at 5M. The evidence is from 50 holders in lockstep and 1,000 real nodes, not from 12,000.
+- Surveys from beyond the horizon still arrive in bursts. Only those of a handover are dropped.
+- A holder that joins a handover's broadcast over a longer path keeps it. A second announcement of a shorter path is untried.

@@ -20,8 +20,8 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | One node or 5% faulty costs under 1 point | 5%: at most 0.77. Rooftops: up to 1.32. Real processes, overloaded: 1.7 and 2.2 | Missed ([faulty nodes](faulty-nodes.md)). |
 | 1,000 fault seeds | 0 of 200 failed at 9eb7b625. Before that, 2 of about 330, both fixed | Open. |
 | At most 1 of 200 fault-free fleets fails; none reverts | 3 of 118 fail, by 2.2 to 8.7 points; no revert or quarantine | Missed ([mixture](mixture.md)). |
-| On time at 1,000 nodes: 0.8; with 5M 0.45 | 0.81 and 0.88; 0.78 on one seed; no restarts or training | Met in that model ([round](round.md)). |
-| On time at 12,000: 0.5; with 5M 0.4 | 0.16 to 0.30 in one run; not run | Missed: holders are 43 to 70 hops deep. |
+| On time at 1,000 nodes: 0.8; with 5M 0.45 | 0.84, 0.84, 0.82; 0.49, 0.55, 0.46; no restarts or training | Met in that model ([round](round.md)). |
+| On time at 12,000: 0.5; with 5M 0.4 | 0.34 and 0.44; 0.05; short simulated runs | Missed: holders are 43 to 52 hops deep, and 5M keeps [large entries](round.md#size-beats-punctuality). |
 | Rounds to the target at 12,000, and at 1,000 with 5M | Not run | Open: `city-12000-streams` and `city-1000-large-model` are ready. |
 | A partition at 12,000 heals in 12; a 5M district in 45 | 6 at 3,000 nodes; 34 at 1,000, with three of four snapshots | Open ([transfer](streaming-transfer.md)). |
 | Promise 4 in `district` | Disagreement of 0.081 at round 24 | Missed. |

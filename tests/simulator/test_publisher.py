@@ -35,3 +35,7 @@ def test_canary_that_spreads_is_a_failure(run_publications, monkeypatch):
 
 def test_manifest_that_is_never_applied_is_a_failure(run_publications):
     assert sum("state='rejected'" in failure for failure in run_publications("unusable")) == 2
+
+
+def test_node_that_gets_a_worse_encoder_just_after_a_wipe_fetches_the_replaced_one():
+    assert fault_search.run_seed(950120, "log", has_publications=True).failures == []

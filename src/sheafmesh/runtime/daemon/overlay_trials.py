@@ -12,9 +12,10 @@ from sheafmesh.control.manifest import FleetRevision
 from sheafmesh.data.adapters import get_adapter
 from sheafmesh.migrations.fleets import upgrade_config
 from sheafmesh.model.encoders import verify_encoders
-from sheafmesh.node.definition import compute_encoder_digests, compute_log_digests
+from sheafmesh.node.definition import compute_encoder_digests, compute_log_digests, describe_model
 from sheafmesh.node.limits import verify_peers
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
+from sheafmesh.runtime.daemon.replaced_definition import keep_definition
 from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS
 from sheafmesh.tasks import get_tasks
 
@@ -62,6 +63,9 @@ class OverlayTrials:
         logger.info("manifest %d is applied", overlay.version)
 
     def begin_trial(self, overlay: Overlay, had_links: bool) -> None:
+        """First keep the replaced definition, with which a node that has no model yet fetches the other holders'."""
+        running, config = (upgrade_config(self.load_config(item)) for item in (self.state.applied, overlay))
+        keep_definition(config, describe_model(running, compute_encoder_digests(running.fleet)))
         trial = Trial(previous=self.state.applied, had_links=had_links)
         self._store_state(replace(self.state, applied=overlay, trial=trial))
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from sheafmesh.config import NodeConfig, format_toml
 from sheafmesh.mixture.records import decode_selection
 from sheafmesh.node import checkpoint
-from sheafmesh.node.definition import build_fleet, compute_encoder_digests
+from sheafmesh.node.definition import ModelDefinition, build_fleet, compute_encoder_digests
 from sheafmesh.node.saved_model import decode_slot_model
 from sheafmesh.runtime.fleet.changes import find_replaced_sensors
 from sheafmesh.runtime.fleet.earlier_fleets import create_earlier_filename
@@ -19,12 +19,17 @@ logger = logging.getLogger(__name__)
 
 
 def keep_replaced_definition(config: NodeConfig, records: Mapping[str, bytes]) -> None:
-    """Write the definition that `records` serve, unless `config` has it already. A failure is logged."""
+    """Write the definition that `records` serve, as `keep_definition` does."""
     if checkpoint.DEFINITION_RECORD not in records:
         return
     definition = checkpoint.decode_definition(records)
     if (slot_id := decode_selection(records).replaced_id) is not None:
         definition = decode_slot_model(records, slot_id).definition
+    keep_definition(config, definition)
+
+
+def keep_definition(config: NodeConfig, definition: ModelDefinition) -> None:
+    """Write `definition` if `config` replaces one of its encoders, and lacks it. A failure is logged."""
     # A removed sensor's name may now be a task's, which `validate_fleet` would refuse.
     kept_encoders = {sensor: item for sensor, item in definition.encoders.items() if sensor not in config.fleet.tasks}
     fleet = build_fleet(config.fleet, definition, kept_encoders)

@@ -29,10 +29,10 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | A manifest reaches 99% in 5 rounds, all in 15 | 1.3 to 2.6; 6.4 to 12.2 with the earlier transfer; no training traffic | Met in that model ([control plane](control-plane.md)). |
 | The fleet's status is 10 rounds old, for 1% | 10 to 13 rounds, for 1.1%; 76 to 99% of the nodes | Missed ([summary](fleet-summary.md)). |
 | 45 MB in 4 hours | 2.6 hours at 100 nodes; 3.0 by extrapolation at 1,000 | Open. |
-| p99 of 2 ms at 1,000 requests/s | 5.4 ms, of which the busy generator may be most | Open ([serving process](serving-process.md)). |
-| 15,000 requests/s, and twice Triton | Saturates at 9,500 to 11,800; Triton's answers failed the check | Missed: 84 µs a request on one core. |
-| p99 of 6 ms for the camera CNN | 4.9 ms; one run | Met once. |
-| A gap of 0.5 s after a kill | 0.06 s over HTTP, and 1 s over gRPC; real processes | Met for HTTP. |
+| p99 of 2 ms at 1,000 requests/s | 1.1 to 1.9 ms; three seeds | Met ([serving](../docs/serving.md#performance)). |
+| 15,000 requests/s at a p99 of 5 ms, and twice Triton | That p99 holds at 5,000, and not at 10,000. The peak is 12,200 to 20,000, or 2.0 to 2.3 times Triton's | Missed: the server has one core ([throughput](serving-throughput.md)). Twice Triton's peak is met. |
+| p99 of 6 ms for the camera CNN | 2.6 to 3.1 ms; three seeds | Met. |
+| A gap of 0.5 s after a kill | At most 0.09 s over HTTP, and 0.11 s over gRPC; real processes | Met. |
 | 0.5 GB a day when idle; 5 at 10 labels/s | 0.46, 0.63; 23, 44; real processes, two seeds | Idle: met on one seed. The stream: missed, and worse than 0.4.0 ([storage](storage.md)). |
 | 0.09 CPU s a round; 0.04 when converged | 0.27 to 0.29 in a real `district` (0.4.0: 0.24 to 0.26); 0.05 to 0.08, simulated | Missed ([unchanged work](unchanged-work.md)). |
 | 1 GiB with the 4.9M CNN | With a peer, by round 20: PSS 990 MiB, and RSS 1,208 in all; one run | Missed ([memory](memory.md)). |

@@ -188,8 +188,12 @@ alone, that is 19, 35 and 21. Seed 703 also ends with a disagreement of 0.20, ag
 At round 20 the mesh lacks 0.4, 3.6 and 2.5 points. The noise and the holders without a budget cost about 2 in lockstep, so they are the largest known part, but not all of it.
 The filter's last change was not compared on these seeds.
 
+Six attacks were repeated on it with seeds 701 to 703. Mean gains: 40 rare events 0.093 (worst 0.113), 40 scenes with a noise of 1 0.029, `mixed-scenes` 0.020, the CNN with 100 samples 0.019,
+sections of 40 samples 0.012, and `indexed-scenes` **0.194**. The others, unrolled inversion among them, were not.
+
 ## Open
 
+- `drift-small` has not been measured since the filter's last change. Its last figure is 87% on seed 201. A run with its references takes over an hour of one core.
 - Static scenes with [index labels under heavy noise](scene-count.md#overlapping-scenes) exceed the limit, and 40 rare events come close.
 - Fleet-wide masked sums are not built. No noise at all would gain `label-stream` 2 more points at round 18.
 - Unrolled inversion has never run on a CNN, on noisy static scenes or on a stream of over 125 samples.

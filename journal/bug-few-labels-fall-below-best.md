@@ -1,6 +1,6 @@
 # A node with few labels falls below its best score
 
-- State: open: in 3 of 118 small fleets, a node still falls 2 to 9 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits.
+- State: open: in 3 of 183 small fleets, a node still falls 2.1 to 2.5 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits.
 - Rank: 2
 - Promises: P63, P65
 - Scripts: none
@@ -77,6 +77,11 @@ A similar shift, of 0.14, gives these means on real recordings with 10 and 18 la
 
 The replays also show a slow loss, of 3 points on one beam node: the reports of nodes whose slot has left decay, until five own rows decide the weights.
 Remembering the largest pool cut that loss to 1, and the mean largest drop by under 0.1. It is not built.
+
+## The release candidate
+
+Of 200 planned fault-free fleets, 183 finished in the available time: 144 from seed 190000 at 1375c9a9, and 39 from 190160 at 22dd64c9. 3 fail: 190098 by 2.1, 190111 by 2.5, 190164 by 2.3 points.
+They are not diagnosed, and the aim of 1 in 200 is missed. All fleets' 27,936 log entries have no revert and no quarantine.
 
 ## A related report
 

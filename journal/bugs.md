@@ -7,7 +7,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | --- | --- | --- |
 | 1 | [Night frames count as one scene](bug-night-frames-count-as-one-scene.md) | open: After nightfall, a camera's new frames can count as one scene and hardly train: 40 rounds later, nodes with labels scored as little as 61, and one without 12. |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
-| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 118 small fleets, a node still falls 2 to 9 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
+| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 183 small fleets, a node still falls 2.1 to 2.5 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: More than five leaves of a hub that lose a fork together have a larger reconvergence bound than their snapshots require: eight with four sensors take 36 to 44 rounds, where the usual bound is 23. |
 | 3 | [A fork's loser answers with `encoders_in_sync` false long after the heal](bug-fork-loser-reports-no-sync.md) | open: A node that keeps a lost branch in its mixture answers with `encoders_in_sync` false indefinitely, although it follows the log; each encoder's `is_in_sync` shows the heal. |

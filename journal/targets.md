@@ -19,7 +19,7 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | `drift-small` closes 90% | 87% | Missed. |
 | One node or 5% faulty costs under 1 point | 5%: at most 0.77. Rooftops: up to 1.32. Real processes, overloaded: 1.7 and 2.2 | Missed ([faulty nodes](faulty-nodes.md)). |
 | 1,000 fault seeds | 0 of 200 failed at 9eb7b625. Before that, 2 of about 330, both fixed | Open. |
-| At most 1 of 200 fault-free fleets fails; none reverts | 3 of 118 fail, by 2.2 to 8.7 points; no revert or quarantine | Missed ([mixture](mixture.md)). |
+| At most 1 of 200 fault-free fleets fails; none reverts | 3 of 183 fail, by 2.1 to 2.5 points; no revert or quarantine | Missed ([mixture](mixture.md)). |
 | On time at 1,000 nodes: 0.8; with 5M 0.45 | 0.84, 0.84, 0.82; 0.49, 0.55, 0.46; no restarts or training | Met in that model ([round](round.md)). |
 | On time at 12,000: 0.5; with 5M 0.4 | 0.34 and 0.44; 0.05; short simulated runs | Missed: holders are 43 to 52 hops deep, and 5M keeps [large entries](round.md#size-beats-punctuality). |
 | Rounds to the target at 12,000, and at 1,000 with 5M | Not run | Open: `city-12000-streams` and `city-1000-large-model` are ready. |

@@ -1,18 +1,16 @@
 # Bugs since 0.3.0
 
-Of 355 bugs, 337 are fixed, 4 are closed otherwise, and 14 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 361 bugs, 343 are fixed, 6 are closed otherwise, and 12 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
 | --- | --- | --- |
-| 1 | [Night frames count as one scene](bug-night-frames-count-as-one-scene.md) | open: After nightfall, a camera's new frames can count as one scene and hardly train: 40 rounds later, nodes with labels scored as little as 61, and one without 12. |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 183 small fleets, a node still falls 2.1 to 2.5 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
+| 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open: While beam indices keep arriving, a node's score can dip by 2 to 7 points for tens of rounds without a fault. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: More than five leaves of a hub that lose a fork together have a larger reconvergence bound than their snapshots require: eight with four sensors take 36 to 44 rounds, where the usual bound is 23. |
-| 3 | [A fork's loser answers with `encoders_in_sync` false long after the heal](bug-fork-loser-reports-no-sync.md) | open: A node that keeps a lost branch in its mixture answers with `encoders_in_sync` false indefinitely, although it follows the log; each encoder's `is_in_sync` shows the heal. |
-| 3 | [A healthy node reports a drop of its live score](bug-false-live-score-drop.md) | open: A node without a known fault can briefly be `scoring badly`, by a `live_score_drop` of 33 to 69 points. |
-| 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | closed: the first answer is fixed; late commits and heals are a limit, which docs/guarantees.md states. |
+| 3 | [A busy node needs more CPU than in 0.4.0, and fails the audit](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.4 to 1.8 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors commits late and falls out of sync, and one prediction timed out. |
 | 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | open: A node with too few labels to compare encoders ends a rollout on its neighbours' gain; in 0.4.0 that cost up to 7 points, or 28 with a one-unit encoder, which a `validation_file` prevents. |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
@@ -20,6 +18,8 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%. |
 | 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, looks up indices after a branch on them, packs its sequences, or has a sparse attribute. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | a limit, stated in docs/guarantees.md: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
+| 3 | [A fork's loser answers with `encoders_in_sync` false long after the heal](bug-fork-loser-reports-no-sync.md) | not a bug: the flag says that part of the answer comes from a lost branch. |
+| 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | closed: the first answer is fixed; late commits and heals are a limit, which docs/guarantees.md states. |
 | 3 | [A relabelling succeeds before its erasure if the disk fails in between](bug-relabelling-outlasts-disk.md) | closed: it is a limit, which docs/api.md states. |
 | 3 | [A valid CSV file with a column of `None` is refused](bug-none-column-refuses-csv.md) | closed as a limit: a short row does not show which cell it lacks, so every ragged row is refused. |
 | 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bug-export-waits-for-refit.md) | a limit, stated in docs/models.md: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`. |
@@ -86,6 +86,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [Holders keep their own log although a trained one is three relays away](bug-fetch-of-winning-branch-restarts.md) | fixed |
 | 1 | [Independent readings with heavy tails count as one static scene](bug-heavy-tails-count-as-scene.md) | fixed |
 | 1 | [MATLAB struct matrices lose samples, and flat rows are permuted](bug-matlab-order-and-count.md) | fixed |
+| 1 | [Night frames count as one scene](bug-night-frames-count-as-one-scene.md) | fixed |
 | 1 | [One stored reading on which an adapter raises crashed the node at every start](bug-adapter-exception-crashes-node.md) | fixed |
 | 1 | [One task's samples destroy another task's head](bug-busy-task.md) | fixed |
 | 1 | [Outliers, or rows that have just begun to train, change all labels of an unchanged site](bug-false-drift-correction.md) | fixed |
@@ -122,6 +123,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A database that lost acknowledged writes is used without an error (K2)](bug-unsynced-watermark.md) | fixed |
 | 2 | [A deleted row is skipped although its missing reading has been filled in](bug-corrected-reading-is-skipped.md) | fixed |
 | 2 | [A deletion moves the held-out blocks onto trained rows](bug-deletion-inflates-score.md) | fixed |
+| 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed |
 | 2 | [A failed erasure makes an answer false, is not retried, or holds up a start](bug-erasure-failures.md) | fixed |
 | 2 | [A false turn after a report outlasts the next labels](bug-outlier-outlasts-next-label.md) | fixed |
 | 2 | [A few random labels can agree on a turn](bug-few-random-labels-agree.md) | fixed |
@@ -176,6 +178,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A wiped holder does not catch up beside a quarantined one](bug-quarantined-holder-stalls-log.md) | fixed |
 | 2 | [A wiped holder never contributes again, even with new samples](bug-wiped-holder-keeps-spent-budget.md) | fixed |
 | 2 | [A wiped node answers 503 throughout a rollout that `enroll` has not recorded](bug-upgraded-rollout-blocks-wiped-node.md) | fixed |
+| 2 | [A wiped node that then receives a worse encoder never answers](bug-wiped-node-lacks-replaced-definition.md) | fixed |
 | 2 | [A zero-initialised branch from a hook in frozen layers never trains](bug-frozen-cache-hides-side-branch.md) | fixed |
 | 2 | [Adding a missing label counts as a withdrawal](bug-added-labels-count-as-withdrawn.md) | fixed |
 | 2 | [After a class is added, relabelled samples stop training](bug-corrected-labels-keep-old-size.md) | fixed |
@@ -196,6 +199,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [An encoder's threshold in physical units is applied to normalised readings](bug-threshold-gets-normalised.md) | fixed |
 | 2 | [An ingest across a slow link always times out](bug-slow-link-ingest.md) | fixed |
 | 2 | [An output without recent labels is answered as 0](bug-output-without-recent-labels.md) | fixed |
+| 2 | [An unchanged site's labels are rotated by half a beam](bug-narrow-confusion-rotates-labels.md) | fixed |
 | 2 | [An unusable pin of release 0.2.0 prevents the start after the upgrade](bug-legacy-pin-prevents-start.md) | fixed |
 | 2 | [An upgraded fleet gets some fixes only when its operator turns them on](bug-existing-fleet-keeps-old-rules.md) | fixed |
 | 2 | [An upgraded node exits at every start if its encoder has a buffer that training reshapes](bug-upgrade-changes-encoder-layout.md) | fixed |
@@ -265,11 +269,13 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [A filtered log that grows brings its deleted rows back](bug-filtered-log-restores-deleted-rows.md) | fixed |
 | 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | fixed |
 | 3 | [A frozen model keeps its weight after a catch-up](bug-slot-outlasts-catch-up.md) | fixed |
+| 3 | [A healthy node reports a drop of its live score](bug-false-live-score-drop.md) | fixed |
 | 3 | [A label that is corrected to a class added before 0.4.0 can be taken for the old one](bug-correction-looks-like-inserted-class.md) | fixed |
 | 3 | [A log of up to 6 entries loses to any older log, even one without labels](bug-new-log-loses-to-empty-log.md) | fixed |
 | 3 | [A log whose thinned copy was ingested first stores those rows again](bug-thinned-log-is-stored-twice.md) | fixed |
 | 3 | [A model that is exported in the rollout of an added sensor refuses that sensor](bug-export-refuses-added-sensor.md) | fixed |
 | 3 | [A node exits at its start if the disk refuses every write](bug-start-needs-a-writable-disk.md) | fixed |
+| 3 | [A node stays healthy after an input shift](bug-healthy-after-input-shift.md) | fixed |
 | 3 | [A node that an earlier release promoted on trial keeps the rejected encoder after the change is undone](bug-upgraded-trial-keeps-rejected-encoder.md) | fixed |
 | 3 | [A node that is upgraded for a second time takes its current disk for an outdated one](bug-second-upgrade-waits-for-catch-up.md) | fixed |
 | 3 | [A node that restarts at once with a corrected wall clock catches up first](bug-corrected-clock-delays-readiness.md) | fixed |

@@ -78,3 +78,40 @@ Five leaves of one hub ran as real processes at 5c5fd2d4, with rounds of 1.5 s. 
 A node that reaches nobody serves its intact disk after 1.5 rounds. If it hears a ready holder that is over 2 entries ahead before its timeout of
 6 rounds, `Readiness.observe_mesh` ends that, and the node catches up first. It is no longer cut off then, and its disk is outdated, so the
 [rule of readiness](../docs/guarantees.md#readiness) applies, which states this case. `operate` checks that a link which returns after the timeout interrupts nothing.
+
+## Upgrades
+
+A model that wrote none of the code ran the checks of this section and the next, on cores that other jobs shared.
+`benchmarks.fleet_upgrade.stored_state` upgrades three running nodes with pip, by the changelog's steps. They have files with and without ids and, from 0.2.0 on,
+deletions, relabellings and a pin. It then uses the earlier client, ingests grown logs, runs `upgrade` and `publish`, and wipes a node. The runs at 5c5fd2d4 had no wipe.
+*User code* is two encoders, an adapter and a task that follow the manual of 0.4.0. Every run that reached its upgrade is listed.
+
+| from | to | seed | largest drop, against a limit of 2 | samples, deletions, pins and rounds |
+| --- | --- | --- | --- | --- |
+| 0.4.0 with user code | 1375c9a9 | 201 | 0.9 | kept |
+| 0.3.0 | 1375c9a9 | 201 | 0.3 | kept |
+| 0.2.0 | 1375c9a9 | 201 | 0.5 | kept |
+| 0.1.0 | 1375c9a9 | 201 | **3.8** | kept |
+| 0.4.0 with user code; 0.3.0; 0.2.0 | 5c5fd2d4 | 101 | 0.3; 0.1; 0.1 | kept |
+| 0.1.0 | 5c5fd2d4 | 101 | **2.6** | **five rows stored twice on each node** |
+| 0.4.0; 0.3.0 and 0.2.0 with user code | 73c42c14 | 102 | 0.2; 0.7 and 0.1 | kept |
+| 0.1.0, twice | 73c42c14 | 101 | **3.5**; 1.0 | kept |
+
+**A fleet of 0.1.0 fails the limit on accuracy in three runs of four.** The node with 80 labels is upgraded last, and trains alone until then. In the run on the candidate, it
+fell from 90.9 to 87.1 while it still ran 0.1.0, gave 91.1 after its upgrade, and soon 93.2. In the run that passed, its first answers under 0.5.0 were 0.7 points lower, for about five rounds.
+
+The duplicates were new rows without ids that a client of 0.1.0 had sent, in float32. That is not fixed. The changelog now forbids that use, and the benchmark follows it.
+
+Not run: the benchmark of 20 nodes, an upgrade of running nodes in an open rollout, and any upgrade to a commit after 1375c9a9.
+
+## Installation, the demo and the manual
+
+| check, in a fresh clone of 1375c9a9 | result |
+| --- | --- |
+| `make demo` on two idle cores, with no cached reference | Passes in 157 s after the installation. Release 0.4.0 took 116 in its own checks. |
+| The same, twice before that, on two cores that other jobs filled | **Both fail:** 6 `availability` violations; 24, and no heal. |
+| The README's two `pip` commands | They install 0.5.0 with its C library. PyTorch's download page was out of reach, so pip took a local file. |
+| 0.4.0 from a git URL, then `pip install --upgrade` from another | It adds the new dependency, and the example of `docs/deployment.md` runs. |
+
+The operator's examples of the README and the manual ran in order on two real nodes. Two failed because an earlier example had used their id or readings, and pass now. On full cores, the first request once got 503 after the example's 30 s.
+The manual's `simulate`, `cluster`, benchmark, systemd and GPU commands were not run in this check.

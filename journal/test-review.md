@@ -561,6 +561,8 @@ It did not review the references or the other added tests, and nobody has checke
 | [A fork loser's flag](bug-fork-loser-reports-no-sync.md) | Intended | The flag says that only the shared encoders answer, and a lost branch with a weight is not those. Making it true beside such a branch was refused, since that was [a bug of 0.4.0](bug-sync-flag-ignores-earlier-models.md). Tests show equal entries, and a true flag from the round in which the weight is 0. |
 | [Slow jobs](bug-jobs-outlast-short-rounds.md) | A limit | No system meets a deadline for arbitrary work on a given CPU. A test bounds the delay by two jobs. The late first answer, which the second review reopened, is fixed. |
 
+No argument forces any of the known issues that remain, or forces a loss of its measured size. In `export`, only calls of NumPy cannot be avoided.
+
 ### Changed tests
 
 | check | verdict |

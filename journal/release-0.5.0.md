@@ -20,6 +20,7 @@ load average. The runs span three commits, since two fixes landed meanwhile. The
 | `run`, 513 | b874faad | 71 | `availability` (1), `progress` (69), `reconvergence` (11), `group_regression` (13), `node_regression` (27), `disagreement` (23) | 4.0 |
 | `changes`, 511 | 1375c9a9 | 50 | `progress` (37), `node_regression` (102) | 3.5 |
 | `changes`, 512 | b874faad | 78 | `progress` (67), `reconvergence` (3) | 1.6 |
+| `changes`, 513 | b874faad | 79 | `progress` (93), `reconvergence` (3), `pin` (2), `group_regression` (10), `node_regression` (42) | 5.1 |
 | `shard`, 511 | 1375c9a9 | 34 | `availability` (197), `node_regression` (53) | 3.0 |
 | `shard`, 512 | b874faad | 72 | `progress` (8), `group_regression` (1), `node_regression` (69) | 3.2 |
 | `shard`, 513 | b874faad | 73 | `progress` (23), `group_regression` (11), `node_regression` (21) | 4.0 |
@@ -32,6 +33,7 @@ load average. The runs span three commits, since two fixes landed meanwhile. The
 | `disagreement` | In `run` 513, whose busiest node was late in two thirds of its rounds, copies disagreed by up to 0.34 against a threshold of 0.05. In `run` 511, two holders were at 0.068 and 0.088. We did not isolate that cause; it resembles [a known issue](bug-copies-disagree-at-bound.md). | Open. |
 | `availability` at 1375c9a9 | A restarted node's first model waited up to 1.7 s for its programs. | Fixed in b874faad. |
 | `availability` in `run` 513 | One prediction, just after a restarted node's first answer, had none within 5 s. The status was also silent for over 6 rounds. | Open; not traced. |
+| `pin` in `changes` 513 | The busiest node was late, once by 8.4 rounds, and answered neither the pin nor the unpin within 5 s. | Open. |
 
 ### Before the release candidate
 

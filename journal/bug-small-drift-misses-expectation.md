@@ -1,6 +1,6 @@
 # `drift-small` misses its own expectation on some seeds
 
-- State: given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%.
+- State: given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 83% of its gap to central training, where `drift-small` expects 90%.
 - Rank: 3
 - Promises: P113
 - Scripts: none
@@ -34,3 +34,5 @@ No other use of the same budgets gains either. `benchmarks/lockstep.py` on this 
 | a weight decay of 0.03, from 0.07 | 78.4 |
 
 The test of the reduced scenario always runs. That of the whole one needs `--runxfail`, since it takes about 10 minutes on 4 cores.
+
+On the release candidate of 0.5.0, seed 701 closed 83.2% at its worst round, 115.

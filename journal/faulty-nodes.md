@@ -91,6 +91,8 @@ requests 12%. The only clear waste is that a score and a request each build the 
 
 ## Open
 
+[The release checks](release-0.5.0.md#faulty-nodes) have later figures for the first two. Seed 90517 has since been fixed.
+
 - **A faulty rooftop can cost over 1 point:** 1.26 on seed 312, and two faulty sequencers 1.32 and 1.14 (19f25ab0). A quarantine for wrong sums or steps also withholds
   the node's updates, even if those are right. Letting a node with only wrong steps contribute is untried. With only wrong updates (factor 30), that rooftop cost 0.53.
 - **Real processes have no valid figure on fresh seeds.** Seed 314 lost 1.7 points with 5% faulty and 2.2 with a rooftop (06cce190). But the three districts shared six cores with other

@@ -117,3 +117,30 @@ Not run: the benchmark of 20 nodes, an upgrade of running nodes in an open rollo
 
 The operator's examples of the README and the manual ran in order on two real nodes. Two failed because an earlier example had used their id or readings, and pass now. On full cores, the first request once got 503 after the example's 30 s.
 The manual's `simulate`, `cluster`, benchmark, systemd and GPU commands were not run in this check.
+
+## Fault seeds
+
+When this was written, 195 of the 1,000 fresh seeds from 950000 on had finished, at 1375c9a9, b874faad and 882e215c. A fifth of them had publications. One failed:
+[seed 950120](bug-wiped-node-lacks-replaced-definition.md), which 882e215c fixes. No audit ran after that fix. Before the candidate, 80 seeds from 940000 on passed.
+
+## The outside reproductions
+
+At b874faad, with about one core each, 174 of the 185 later ones and 41 of the 44 earlier ones pass as they are. Those that limit a process's memory or reads
+see only the supervisor. The three of them pass with `SHEAFMESH_SINGLE_PROCESS=1`. The changed copies below ran before the candidate.
+
+| scripts that do not pass as they are | cause | result |
+| --- | --- | --- |
+| `failed_pin_applies_after_kill`, `refused_deletion_applied_after_restart` | They inject their fault into the supervisor. | Pass in a single process. |
+| `moved_directory_breaks_pin`, `pin_fails_after_rollout_cleanup`, `in_place_encoder_corrupts_fp32_answers` | Their encoders need a declaration. | Pass with it. |
+| `restart_discards_antenna_correction`, `retained_model_ignores_rotation_report` | One label no longer corrects a turn. | Pass with two. |
+| `fbgemm_removed`, `trace_code_head_sensor` | An internal signature changed. | Pass with the new one. |
+| `equal_rows_of_two_files_are_merged`, `small_correction_skipped`, `change_discards_blend` | They presume rules that were replaced. | [Tests](test-review.md) cover the first and the last. |
+| `hub_leaves_never_catch_up` | Its 46 nodes did not start on one core. | Passes on eight. |
+| `private_copy_keeps_corrected_labels` | It scored 41.8 against 62.0. Its four nodes with rounds of 0.5 s shared one core, which is the likely cause, and is not confirmed. | Passes three of three times on more cores. |
+
+An earlier run at 5c5fd2d4 found two regressions, which are fixed: a node did not start under libfaketime, and it was live before it had accepted its configuration.
+
+## Faulty nodes
+
+On real processes at 882e215c, 5% faulty nodes cost `district` 0.03 points (seed 514), with no violation. In simulations at 60270ec2, a faulty rooftop cost 0.53 and 0.31
+(seeds 312 and 511), and the same rooftop switched off 0.21 and 0.43. Seed 312 had cost 1.26 before. Two faulty sequencers, which had cost 1.32, and the new case `relays` were not run.

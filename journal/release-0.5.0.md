@@ -120,7 +120,8 @@ The manual's `simulate`, `cluster`, benchmark, systemd and GPU commands were not
 
 ## Fault seeds
 
-When this was written, 195 of the 1,000 fresh seeds from 950000 on had finished, at 1375c9a9, b874faad and 882e215c. A fifth of them had publications. One failed:
+Only 390 of the 1,000 fresh seeds from 950000 on ran, at 1375c9a9, b874faad and 882e215c. A fifth of them had publications. Six failed:
+[five that are open](bug-five-fault-seeds-fail.md), and
 [seed 950120](bug-wiped-node-lacks-replaced-definition.md), which 882e215c fixes. No audit ran after that fix. Before the candidate, 80 seeds from 940000 on passed.
 
 ## The outside reproductions

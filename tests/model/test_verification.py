@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 import torch
 
+from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
 from sheafmesh.model.mlp import build_mlp_encoder
 from sheafmesh.model.state import TrainingPlan, UpdateVerdict
 from sheafmesh.model.verification import FAULTY_UPDATE_COUNT, VERIFICATION_INTERVAL
@@ -72,3 +73,15 @@ def test_update_that_is_longer_than_its_steps_is_faulty_at_once():
     assert list_verdicts(build_config(("camera",), ("beam",)), lambda delta: 10 * delta, round_count=1) == [
         UpdateVerdict.FAULTY
     ]
+
+
+@pytest.mark.parametrize("factor", [-1, 30])
+def test_wrong_deltas_do_not_enter_the_stepped_weights(factor):
+    config, plan = build_config(("radar",), ("beam",)), TrainingPlan(good_weights={"radar": None})
+    trainer, encoders = create_trainer(config, render_samples(config, 200)), create_encoders(config)
+    private = trainer.train_round(encoders, {}, None, plan).model.private
+    expected_weights, take_deltas = private[STEPPED_KEY_PREFIX + "radar"], trainer._optimizer.take_deltas
+    trainer._optimizer.take_deltas = lambda: {"radar": factor * take_deltas()["radar"]}
+    for _ in range(VERIFICATION_INTERVAL - 1):
+        private = trainer.train_round(encoders, private, None, plan).model.private
+        np.testing.assert_array_equal(private[STEPPED_KEY_PREFIX + "radar"], expected_weights)

@@ -63,11 +63,13 @@ def average_steps(
     deltas: Mapping[str, FloatArray],
     progress: HeadProgress,
     unused_sensors: Collection[str],
+    rejected_sensors: Collection[str],
 ) -> dict[str, FloatArray]:
     """Return the entries that follow those of `private`, or none if its heads are linear.
 
     Without `deltas`, as in a frozen model, the stored weights remain. `unused_sensors` have no reading that
-    trains, so their weights are not averaged, and their movement is not measured.
+    trains, so their weights are not averaged, and their movement is not measured. The deltas of `rejected_sensors`
+    have failed verification: their stored weights remain, or become `start_weights` if the average starts anew.
     """
     is_linear = PROGRESS_KEY in private and not has_kernel_head(private)
     if is_linear or sum(map(len, served.values())) > MAX_PARAMETER_COUNT:
@@ -83,7 +85,9 @@ def average_steps(
             arrays[key] = start_weights[sensor].astype("float16")
             continue
         average = stepped = start_weights[sensor] + scale * deltas.get(sensor, 0)
-        if is_stored:
+        if sensor in rejected_sensors:
+            average = private[key] if is_stored and progress.rate < 1 else start_weights[sensor]
+        elif is_stored:
             average = private[key] + progress.rate * (stepped - private[key])
         arrays[key] = average.astype("float16")
         # The delta's norm keeps the node's own update from counting as a jump.

@@ -23,10 +23,10 @@ from sheafmesh.model.reservoir import RequestReservoir
 from sheafmesh.model.reuse import REFIT_TOLERANCE, FittedHeads, RecordingCoupler
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
-from sheafmesh.model.state import EncoderUpdate, ModelState, RowIndices, TrainingPlan, TrainingResult
-from sheafmesh.model.stepped import SteppedEmbeddings, average_steps, measure_movement
+from sheafmesh.model.state import EncoderUpdate, ModelState, RowIndices, TrainingPlan, TrainingResult, UpdateVerdict
+from sheafmesh.model.stepped import SteppedEmbeddings, average_steps, has_stepped_weights, measure_movement
 from sheafmesh.model.steps import LocalOptimizer, scale_step_count
-from sheafmesh.model.verification import UpdateVerifier
+from sheafmesh.model.verification import MAX_UNVERIFIED_RATE, UpdateVerifier
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import get_tasks
 
@@ -127,7 +127,7 @@ class Trainer:
             self._scheduler.run_steps(self._optimizer.take_step)
             fusion = self._optimizer.fusion
         if is_serving and plan.drift is None and (fitted := self._reuse_heads(encoders, private, coupler)):
-            deltas = self._optimizer.take_deltas()
+            deltas, verdicts = self._take_deltas(training_set, start_weights, plan)
             self._unfitted_fusion = fusion
         else:
             rows = buffer.get_rows()
@@ -142,11 +142,16 @@ class Trainer:
                 if (is_head_row := np.isin(features.rows, task_rows[task])).any()
             }
             self._head_rows = {task: features.rows for task, features in task_features.items()}
-            deltas = self._optimizer.take_deltas()
+            if progress.rate > MAX_UNVERIFIED_RATE and has_stepped_weights(private):
+                self._verifier.cancel_skips()
+            deltas, verdicts = self._take_deltas(training_set, start_weights, plan)
             unused_sensors = [
                 name for name in self._sensors if not training_set.find_trainable_rows(name)[indices].any()
             ]
-            stepped_weights = average_steps(private, encoders, start_weights, deltas, progress, unused_sensors)
+            rejected_sensors = [name for name, verdict in verdicts.items() if verdict is not UpdateVerdict.ACCEPTED]
+            stepped_weights = average_steps(
+                private, encoders, start_weights, deltas, progress, unused_sensors, rejected_sensors
+            )
             stepped_features = self._stepped.compute_task_features(
                 self._sensors, task_rows, stepped_weights, fusion, self._scheduler
             )
@@ -179,16 +184,15 @@ class Trainer:
                 buffer.withdrawn_row_count,
                 buffer.get_reading_set(sensor),
                 novelty=novelty,
+                verdict=verdicts.get(sensor, UpdateVerdict.ACCEPTED),
             )
             for sensor, delta in deltas.items()
         }
         for sensor in sorted(updates.keys() & plan.good_weights.keys()):
-            update = self._verifier.verify_update(
-                updates[sensor], training_set, sensor, start_weights[sensor], self._optimizer.max_delta_norm
-            )
             if (good_weights := plan.good_weights[sensor]) is not None:
-                update = self._verifier.compare_weights(update, training_set, sensor, encoders[sensor], good_weights)
-            updates[sensor] = update
+                updates[sensor] = self._verifier.compare_weights(
+                    updates[sensor], training_set, sensor, encoders[sensor], good_weights
+                )
         return TrainingResult(
             ModelState(encoders, private),
             updates,
@@ -201,6 +205,16 @@ class Trainer:
             fitted.drift,
             reliability=fitted.reliability,
         )
+
+    def _take_deltas(
+        self, samples: TrainingSet, start_weights: Mapping[str, FloatArray], plan: TrainingPlan
+    ) -> tuple[dict[str, FloatArray], dict[str, UpdateVerdict]]:
+        """Return the deltas of the finished steps, and the verdicts on those of the sensors in `plan.good_weights`."""
+        deltas, max_norm = self._optimizer.take_deltas(), self._optimizer.max_delta_norm
+        return deltas, {
+            sensor: self._verifier.verify_delta(deltas[sensor], samples, sensor, start_weights[sensor], max_norm)
+            for sensor in sorted(deltas.keys() & plan.good_weights.keys())
+        }
 
     def _reuse_heads(
         self, encoders: Mapping[str, FloatArray], private: Mapping[str, FloatArray], coupler: HeadCoupler | None

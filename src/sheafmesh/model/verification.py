@@ -28,6 +28,9 @@ MIN_ROW_COUNT = 16
 MAX_ROW_COUNT = 256
 # One update in this many is verified, and each one after a failure. That costs two thirds of a local step.
 VERIFICATION_INTERVAL = 4
+# So is each one that enters the stepped weights at a higher rate. Three unverified ones then make up under half of
+# that average, so negated ones cannot reverse its direction.
+MAX_UNVERIFIED_RATE = 0.2
 # An update is harmful if its negation has a lower error by this many standard errors.
 HARM_STANDARD_ERRORS = 2.0
 # Each harmful update scales the next steps by this factor, down to the minimum.
@@ -41,7 +44,7 @@ ForwardPass = Callable[[FloatArray, SensorBatch, int], FloatArray]
 
 
 class UpdateVerifier:
-    """Adds `verdict` and `error_ratio` to one node's updates."""
+    """Computes `verdict` and `error_ratio` for one node's updates."""
 
     def __init__(self, seed: int, scheduler: Scheduler | None = None) -> None:
         self._scheduler = scheduler
@@ -54,19 +57,23 @@ class UpdateVerifier:
         counts = self._failure_counts.items()
         return {sensor: max(BACKTRACKING_FACTOR ** min(count, 16), MIN_STEP_SCALE) for sensor, count in counts}
 
-    def verify_update(
-        self, update: EncoderUpdate, samples: TrainingSet, sensor: str, start_weights: FloatArray, max_norm: float
-    ) -> EncoderUpdate:
-        """Set `verdict`. Correct steps cannot have changed the parameters by more than `max_norm`."""
-        delta = _remove_buffer_changes(update.delta, samples, sensor)
+    def cancel_skips(self) -> None:
+        """Verify the next delta of each sensor, whatever remains of `VERIFICATION_INTERVAL`."""
+        self._remaining_skip_counts.clear()
+
+    def verify_delta(
+        self, delta: FloatArray, samples: TrainingSet, sensor: str, start_weights: FloatArray, max_norm: float
+    ) -> UpdateVerdict:
+        """Return the verdict on `delta`. Correct steps cannot have changed the parameters by more than `max_norm`."""
+        delta = _remove_buffer_changes(delta, samples, sensor)
         if not np.linalg.norm(delta) <= _NORM_TOLERANCE * max_norm:
             self._remaining_skip_counts[sensor] = 0
-            return replace(update, verdict=UpdateVerdict.FAULTY)
+            return UpdateVerdict.FAULTY
         if not delta.any():
-            return update
+            return UpdateVerdict.ACCEPTED
         if self._remaining_skip_counts[sensor]:
             self._remaining_skip_counts[sensor] -= 1
-            return update
+            return UpdateVerdict.ACCEPTED
         # The comparison with the negated delta cancels the loss's curvature.
         weights = (start_weights + delta, start_weights - delta)
         compute_errors = partial(self._compute_errors, samples, sensor, weights, _run_training)
@@ -75,10 +82,10 @@ class UpdateVerifier:
             self._remaining_skip_counts[sensor] = VERIFICATION_INTERVAL - 1
         if errors is None or not _is_significantly_worse(errors):
             self._failure_counts[sensor] = 0
-            return update
+            return UpdateVerdict.ACCEPTED
         self._failure_counts[sensor] += 1
         is_proven = self._failure_counts[sensor] >= FAULTY_UPDATE_COUNT
-        return replace(update, verdict=UpdateVerdict.FAULTY if is_proven else UpdateVerdict.HARMFUL)
+        return UpdateVerdict.FAULTY if is_proven else UpdateVerdict.HARMFUL
 
     def compare_weights(
         self, update: EncoderUpdate, samples: TrainingSet, sensor: str, weights: FloatArray, good_weights: FloatArray

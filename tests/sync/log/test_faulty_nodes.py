@@ -3,6 +3,7 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.model.state import UpdateVerdict
 from sheafmesh.sync import outer
 from sheafmesh.sync.engine import Fault
 from sheafmesh.sync.log import builder
@@ -177,7 +178,7 @@ def test_trace_names_the_holder_whose_own_check_misses_its_negated_updates():
     run_round(simulation, 3)
     (faulty_index,) = simulation.deployment.city.draw_targets(0)
     verifier = simulation.hosts[faulty_index].node._learner._trainer._verifier
-    verifier.verify_update = lambda update, *_: update
+    verifier.verify_delta = lambda *_: UpdateVerdict.ACCEPTED
     run_round(simulation, 5)
     sequencer = get_holder(simulation, get_sequencer_index(simulation))._sequencer
     sequencer._choose_revert = lambda *_: Revert(CHECKS.vote_interval)

@@ -247,7 +247,8 @@ def select_mixture(previous: Selection, observation: Observation, mesh: MeshStat
     if selection.replaced_id is not None:
         selection = _advance_rollout(selection, selection.replaced_id, observation, mesh)
     is_open = selection.is_rollout_open
-    has_current = not is_open or (observation.has_readings and not mesh.is_catching_up)
+    had_current = previous.is_rollout_open and previous.has_current_model
+    has_current = not is_open or (observation.has_readings and (had_current or not mesh.is_catching_up))
     weights, has_current_model = _stack_slots(selection, previous.slots, observation, mesh, has_current)
     slots = {}
     for key, slot in selection.slots.items():

@@ -43,6 +43,7 @@ from sheafmesh.mesh.refusals import RefusalError, RefusalLog
 from sheafmesh.mesh.transfer import TRANSFER
 from sheafmesh.mesh.transport import Transport
 from sheafmesh.mesh.wire import FrameHandler, FrameType
+from sheafmesh.mixture.selection import Selection
 from sheafmesh.model.reservoir import MAX_GENERATION_ROW_COUNT, list_reservoir_sensors
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState
@@ -451,8 +452,8 @@ class Node:
         if self._resumed_model:
             changes = {**self._commit.records, **commit_id_record}
             # Without the mesh round, the disk would look outdated after a few starts that each end before a job does.
-            if self._selector.selection.is_frozen:
-                changes |= encode_round_records(current_round, self._clock) | self._encode_serving_state(is_frozen=True)
+            if (selection := self._selector.selection).is_frozen:
+                changes |= encode_round_records(current_round, self._clock) | self._encode_serving_state(selection)
             self._commit = Commit(self._rounds.claim_round(current_round), changes, ())
             self._phase = _Phase.COMMITTING
             return self._commit
@@ -636,7 +637,7 @@ class Node:
         return all(status.is_in_sync for status in self._readiness.get_encoder_statuses(now).values())
 
     def _may_serve(self) -> bool:
-        return self._readiness.may_serve(self._selector.selection.is_frozen)
+        return self._readiness.may_serve(self._selector.selection)
 
     def _restore_model(self, stored: Mapping[str, bytes], encoders: Mapping[str, FloatArray]) -> ModelState | None:
         """Return the stored model if it may serve. `Selector` has logged why a pinned one cannot."""
@@ -656,11 +657,11 @@ class Node:
         selection = self._selector.prepared_selection
         if self._selector.selection.is_rollout_open and not selection.is_rollout_open:
             self._readiness.verify_provisional_encoders()
-        return changes | self._encode_serving_state(selection.is_frozen)
+        return changes | self._encode_serving_state(selection)
 
-    def _encode_serving_state(self, is_frozen: bool) -> dict[str, bytes]:
+    def _encode_serving_state(self, selection: Selection) -> dict[str, bytes]:
         state = records.ServingState.CATCHING_UP if self._has_served else records.ServingState.NEVER_SERVED
-        if self._readiness.may_serve(is_frozen):
+        if self._readiness.may_serve(selection):
             state, self._has_served = records.ServingState.SERVING, True
         return {records.SERVING_RECORD: state.value}
 

@@ -40,7 +40,7 @@ from sheafmesh.mesh.links import LinkRole
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.mesh.transport import Transport
 from sheafmesh.mixture.acceptance import MIN_GAIN_POINTS
-from sheafmesh.mixture.selection import MeshState
+from sheafmesh.mixture.selection import MeshState, Selection
 from sheafmesh.mixture.stacking import Gain
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import get_layouts
@@ -160,10 +160,15 @@ class Readiness:
             for sensor, state in self._states.items()
         )
 
-    def may_serve(self, is_frozen: bool) -> bool:
-        """A frozen model needs no log. It awaits the catch-up only on an outdated disk, and at most for the bound."""
+    def may_serve(self, selection: Selection) -> bool:
+        """Return whether the model of `selection` may answer.
+
+        A frozen model needs no log, and in a rollout the current model has a weight only if it improves on a frozen
+        one. Both await the catch-up only on an outdated disk, and at most for the bound.
+        """
+        has_frozen_model = selection.is_frozen or selection.is_rollout_open
         is_wait_over = self._is_overdue or self._is_cut_off or not self.is_disk_outdated
-        return not self.is_catching_up or (is_frozen and is_wait_over) or self._joining.is_admitted
+        return not self.is_catching_up or (has_frozen_model and is_wait_over) or self._joining.is_admitted
 
     def may_serve_stored_model(self, now: float) -> bool:
         """Without a commit, an outdated disk cannot catch up. So it serves only while the node reaches nobody."""

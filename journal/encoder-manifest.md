@@ -20,6 +20,19 @@ named `running_covariance` was stored as a logarithm.
 
 A probe chooses only in the migration of formats 1 to 4. A new fleet whose encoder has `x / 255` is refused with the line to add.
 
+## Constants that the first layer's input does not show
+
+The probe first measured only the deviation of the first layer's input. It missed `x / 10`, a division of one column, and Fourier features of `x / 500`,
+which then got normalised readings without a message. Release 0.4.0 had given them raw ones.
+
+| option | outcome |
+| --- | --- |
+| Lower the limit on that deviation from 16 to 4 | Not built: it would refuse a unit vector or an FFT of 64 values, and still miss a single column and a bounded function. |
+| Follow the constants themselves, and refuse | Chosen. It refuses 18 forms, and admits 10 that have constants without a unit (`tests/model/test_required_declarations.py`). |
+
+A divisor counts from 4, an offset above 4 and a factor above 16, in any column. A sum undoes a division, so means pass. A wiped node of an earlier fleet uses
+the same probe, and now gives such an encoder the raw readings that its manual promised. The first version took the epsilon of `rms_norm` for a factor.
+
 ## Wrong guesses
 
 - The supplied `normalization = "none"` first followed from any layer. A masked second branch then gave raw readings to the first
@@ -43,8 +56,7 @@ logarithm, a moving average and a zero output layer) kept their accuracy within 
 
 ## Open
 
-- The probe sees normalised inputs only, so it misses a division before a bounded function, such as Fourier features of `x / 500`,
-  and one by less than about 16. Release 0.4.0 gave those raw readings. They now get normalised ones unless `normalization` is declared.
+- A module whose code shows no unit gets the default, whatever its author meant: `sin(x)`, `x / 3`, or a trainable layer with small initial weights.
 - An encoder that subtracts a trace's last point got a gain from each node's readings. It now needs `input_scale`, and nothing says so.
 - A node of an earlier fleet without a stored model infers the scaling from the module, and so has the same gaps. It refuses to start
   with a logarithm or a gain in format 4. `sheafmesh upgrade` on a trained node's directory resolves both.

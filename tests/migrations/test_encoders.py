@@ -17,7 +17,7 @@ from sheafmesh.node.saved_model import save_model
 from sheafmesh.storage.types import Commit
 from tests.model.idioms import ZeroOutputLayer, build_config
 from tests.model.test_manifest import Preprocessing
-from tests.model.test_required_declarations import FirstStep
+from tests.model.test_required_declarations import FeatureEncoder, FirstStep
 from tests.node.lone_node import INPUT_SIZE, LONE_CONFIG, LoneNode, change_fleet
 
 PROBE_ROW_COUNT = 2  # Of the last pass before release 0.3.0 computed the layout.
@@ -93,6 +93,13 @@ def test_node_without_a_stored_model_gets_the_documented_readings(kind, expected
         fleet = build_config(FirstStep, **fields).fleet
         assert fleet.encoders["sensor"].normalization == expected
         assert get_prototype(fleet, "sensor").is_inherited
+
+
+@pytest.mark.parametrize("kind", ["division by 10", "Fourier features"])
+def test_node_without_a_stored_model_gets_raw_readings_for_any_division(kind):
+    fleet = build_config(FeatureEncoder, version=4, normalization=None, arguments={"kind": kind}).fleet
+
+    assert fleet.encoders["sensor"].normalization == "none"
 
 
 def test_tokens_after_the_first_layer_stay_normalised_in_an_earlier_fleet():

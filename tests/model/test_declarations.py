@@ -101,7 +101,6 @@ def test_encoder_that_converts_its_input_is_recognised(function, expected, has_o
     assert expected in find_dependences(function, has_own_parameter)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/encoder-manifest.md")
 def test_division_before_a_bounded_function_is_recognised():
     assert find_dependences(lambda encoder, values: compute_fourier_features(encoder, values / 500))
 

@@ -1,5 +1,7 @@
 """An encoder table that lacks a declaration is refused with the line to add. No probe supplies one."""
 
+from functools import reduce
+
 import numpy as np
 import pytest
 import safetensors.torch
@@ -43,6 +45,85 @@ def test_scaling_and_tokens_are_refused_until_they_declare_raw_readings(kind):
 def test_ambiguous_encoder_is_refused(encoder, kind):
     with pytest.raises(ValueError, match='declare normalization = "none"'):
         get_definition(encoder, arguments={"kind": kind})
+
+
+def compute_fourier_features(angles):
+    return torch.cat([angles.sin(), angles.cos()], dim=-1)
+
+
+UNIT_DEPENDENT_FUNCTIONS = {
+    "division by 4": lambda x: x / 4,
+    "division by 10": lambda x: x / 10,
+    "division in place": lambda x: x.div_(10),
+    "factor": lambda x: 0.1 * x,
+    "two divisions": lambda x: x / 2 / 3,
+    "offset": lambda x: x - 10,
+    "division of one column": lambda x: x / torch.tensor([1, 1, 1, 500]),
+    "factor of one column": lambda x: x * torch.tensor([1, 1, 1, 0.002]),
+    "division of a slice": lambda x: torch.cat([x[..., :1] / 500, x[..., 1:]], dim=-1),
+    "division after a mask": lambda x: x.nan_to_num() * x.isfinite() / 10,
+    "division before centring": lambda x: x / 5 - (x / 5).mean(dim=1, keepdim=True),
+    "division before tanh": lambda x: 10 * torch.tanh(x / 50),
+    "gain before tanh": lambda x: torch.tanh(1000 * x),
+    "Fourier features": lambda x: compute_fourier_features(x[..., None] / 500 * 2 ** torch.arange(10)),
+    "summed Fourier features": lambda x: compute_fourier_features(x / 20).sum(dim=1) / 3,
+    "small projection": lambda x: compute_fourier_features(x @ (torch.eye(4) / 500)),
+    "degrees": lambda x: compute_fourier_features(x.deg2rad()),
+}
+UNIT_FREE_FUNCTIONS = {
+    "mean": lambda x: x.sum(dim=1) / x.shape[1],
+    "weighted mean": lambda x: 0.299 * x[..., 0] + 0.587 * x[..., 1] + 0.114 * x[..., 2],
+    "weighted sum": lambda x: (x * torch.tensor([0.1, 0.2, 0.3, 0.4])).sum(dim=-1),
+    "window": lambda x: torch.fft.rfft(x * torch.hann_window(16)[:, None], dim=1).abs(),
+    "column mask": lambda x: x * torch.tensor([True, True, False, True]),
+    "unit vector": lambda x: nn.functional.normalize(x.flatten(1)),
+    "moving average": lambda x: reduce(lambda level, step: level + 0.2 * (step - level), x.unbind(1), torch.zeros(4)),
+    "unit interval": lambda x: 2 * x - 1,
+    "radians": lambda x: x / torch.pi,
+    "unit Fourier features": lambda x: compute_fourier_features(torch.pi * x[..., None] * 2 ** torch.arange(10)),
+}
+
+
+class FeatureEncoder(nn.Module):
+    def __init__(self, input_shape, embedding_size, kind):
+        super().__init__()
+        self.compute_features = (UNIT_DEPENDENT_FUNCTIONS | UNIT_FREE_FUNCTIONS)[kind]
+        self.output = nn.Linear(self.compute_features(torch.ones(1, *input_shape)).numel(), embedding_size)
+
+    def forward(self, readings):
+        return self.output(self.compute_features(readings).flatten(1))
+
+
+@pytest.mark.parametrize("kind", UNIT_DEPENDENT_FUNCTIONS)
+def test_constant_in_a_physical_unit_is_refused_until_normalization_is_declared(kind):
+    fields = {"shape": (16, 4), "arguments": {"kind": kind}}
+    with pytest.raises(ValueError, match=r'by a constant.*declare normalization = "none"'):
+        get_definition(FeatureEncoder, **fields)
+
+    for normalization in ("none", "auto"):
+        prototype = get_prototype(build_config(FeatureEncoder, normalization=normalization, **fields).fleet, "sensor")
+        assert prototype.manifest.scaling.is_normalized == (normalization == "auto")
+
+
+@pytest.mark.parametrize("kind", UNIT_FREE_FUNCTIONS)
+def test_constant_without_a_unit_needs_no_declaration(kind):
+    assert get_definition(FeatureEncoder, shape=(16, 4), arguments={"kind": kind}).get_scaling().is_normalized
+
+
+class RandomFeatureEncoder(nn.Module):
+    def __init__(self, input_shape, embedding_size, length_scale):
+        super().__init__()
+        self.frequencies = nn.Parameter(torch.randn(input_shape[0], 16) / length_scale, requires_grad=False)
+        self.output = nn.Linear(32, embedding_size)
+
+    def forward(self, readings):
+        return self.output(compute_fourier_features(readings @ self.frequencies))
+
+
+def test_division_within_a_frozen_projection_is_refused():
+    get_definition(RandomFeatureEncoder, shape=(2,), arguments={"length_scale": 1})
+    with pytest.raises(ValueError, match='declare normalization = "none"'):
+        get_definition(RandomFeatureEncoder, shape=(2,), arguments={"length_scale": 500})
 
 
 def test_zero_output_layer_is_refused_without_its_declaration_and_trains_with_it():

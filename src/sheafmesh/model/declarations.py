@@ -22,6 +22,10 @@ from sheafmesh.tasks.isolation import USER_ERRORS
 
 # A layer's initial weights suit inputs of unit deviation. The frames of `data/frames.py` allow the same factor.
 MAX_SCALE_FACTOR = 16.0
+# Readings up to this RMS need no frame, so a smaller offset or divisor suits raw and normalised readings alike.
+MAX_UNIT_MAGNITUDE = 4.0
+# A factor with this many values along a reading's axes is a window function, whose ends are small in any unit.
+MIN_WINDOW_SIZE = 16
 # A smaller bound of a clamp guards a division or a root.
 MIN_CLAMP_BOUND = 1e-3
 # A random matrix's largest singular value exceeds sqrt(rows) + sqrt(columns) + t standard deviations with a
@@ -33,6 +37,7 @@ _CRITICAL_VALUE = 2.3
 _BOUND_TOLERANCE = 0.05
 _MAX_UNIFORM_PEAK_RATIO = 1.9
 _ARITHMETIC_NAMES = ("add", "sub", "mul", "div")
+_LINEAR_NAMES = ("mm", "bmm", "mv", "deg2rad")
 _CLAMP_NAMES = ("clamp", "clamp_min", "clamp_max", "hardtanh", "minimum", "maximum")
 _COMPARISON_NAMES = ("lt", "le", "gt", "ge", "eq", "ne", "bucketize", "searchsorted")
 
@@ -43,6 +48,7 @@ class Dependence(Enum):
     LOGARITHM = "takes the logarithm of its readings"
     INTEGERS = "converts its readings to integers"
     THRESHOLD = "compares its readings with a constant"
+    CONSTANT = "shifts or scales its readings by a constant"
     SHIFT_OR_DIVISION = "shifts or shrinks normalised readings"
     GAIN = "amplifies normalised readings"
     FAILURE = "fails on normalised readings"
@@ -94,6 +100,10 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         self._masks: dict[int, Tensor] = {}  # Results of thresholds. One that only an `if` reads checks the input.
         self._weights, self._readings = index_tensors(list_dense_tensors([*module.parameters()])), index_tensors(inputs)
         self._features: dict[int, Tensor] = {}  # Results of layers, masks and indices, which have no unit.
+        self._frozen = index_tensors(list_dense_tensors([p for p in module.parameters() if not p.requires_grad]))
+        # The factor by which constants have shrunk each of `_readings`, in its smallest column. A bounded function
+        # or another column would hide that from `_check_scale`.
+        self._gains = dict.fromkeys(self._readings, 1.0)
 
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
@@ -115,7 +125,16 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         elif readings and not features:
             constants = [item for item in args if not any(item is tensor for tensor in readings)]
             kind = _classify_operator(name, constants, (kwargs or {}).get("dtype"))
+            kind = Dependence.CONSTANT if _has_large_constant(name, args, readings) else kind
         results = list_dense_tensors(result := func(*args, **(kwargs or {})))
+        gains = [self._gains[get_address(tensor)] for tensor in readings]
+        gain = sum(gains) if name == "add" else (max if name == "sub" else min)(gains, default=1.0)
+        is_learned = name != "div" and any(get_address(item) not in self._frozen for item in weights)
+        if readings and results and not features and not is_learned:
+            gain *= _compute_gain(name, args, readings, results[0])
+        is_nonlinear = torch.Tag.pointwise in func.tags and name not in _ARITHMETIC_NAMES
+        if readings and (is_layer or is_nonlinear) and gain <= 1 / MAX_UNIT_MAGNITUDE:
+            self.dependences[Dependence.CONSTANT] = ""
         if has_mask or kind is Dependence.THRESHOLD:
             self._masks |= index_tensors([item for item in results if item.dtype == torch.bool])
             kind = Dependence.THRESHOLD if any(item.dtype != torch.bool for item in results) else None
@@ -125,7 +144,7 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         for tensor in results:
             self._readings.pop(address := get_address(tensor), None)
             if has_unit and (tensor.is_floating_point() or tensor.is_complex()):
-                self._readings[address] = tensor
+                self._readings[address], self._gains[address] = tensor, gain
             elif readings or features or weights:
                 (self._features if readings or features else self._weights)[address] = tensor
         return result
@@ -143,6 +162,41 @@ def _classify_operator(name: str, constants: list[Any], dtype: torch.dtype | Non
         if any(MIN_CLAMP_BOUND * (name in _CLAMP_NAMES) < bound < math.inf for bound in bounds):
             return Dependence.THRESHOLD
     return None
+
+
+def _get_constant(name: str, args: Any, readings: list[Tensor]) -> Tensor | None:
+    """Return the magnitudes of an arithmetic operator's offset or factor, with a row for each value of the readings.
+
+    There are several columns if the operator broadcasts that value, as over the frequencies of Fourier features.
+    """
+    if name not in (*_ARITHMETIC_NAMES, "rsub") or len(readings) > 1:
+        return None
+    is_reading_first = args[0] is readings[0]
+    values = torch.as_tensor(args[is_reading_first]).to_dense().mul(1.0).abs().double()
+    values = values.reciprocal() if name == "div" and is_reading_first else values
+    shape = (1,) * values.ndim + readings[0].shape
+    axes = [axis for axis in range(-values.ndim, 0) if shape[axis] > 1]
+    row_count = math.prod(values.shape[axis] for axis in axes)
+    return values.movedim(axes, list(range(len(axes)))).reshape(row_count, -1) if values.numel() else None
+
+
+def _has_large_constant(name: str, args: Any, readings: list[Tensor]) -> bool:
+    if (values := _get_constant(name, args, readings)) is None:
+        return False
+    limit = MAX_SCALE_FACTOR if name in ("mul", "div") else MAX_UNIT_MAGNITUDE
+    return limit < float(values.amin(dim=1).max()) < math.inf
+
+
+def _compute_gain(name: str, args: Any, readings: list[Tensor], result: Tensor) -> float:
+    """Return the factor by which the operator shrinks readings. Only a sum undoes that, as in a weighted mean."""
+    if name == "sum":
+        return readings[0].numel() / max(result.numel(), 1)
+    if name in _LINEAR_NAMES and len(readings) == 1:
+        return min(1.0, float(result.abs().mean() / readings[0].abs().mean()))
+    if name not in ("mul", "div") or (values := _get_constant(name, args, readings)) is None or not values.any():
+        return 1.0
+    factors = values.amax(dim=1)[values.any(dim=1)]
+    return min(1.0, float(factors.max() if name == "mul" and len(values) >= MIN_WINDOW_SIZE else factors.min()))
 
 
 def _check_scale(values: Tensor) -> dict[Dependence, str]:

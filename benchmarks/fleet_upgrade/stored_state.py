@@ -123,8 +123,7 @@ class Upgrade:
     def use_earlier_client(self):
         for node in self.nodes:
             self._operator.run_command("status", node.config_path)
-            if self._has_corrections:  # The changelog excludes new rows without ids from a client of 0.1.0.
-                self._append_to_log(node)
+            self._append_to_log(node)
             self._ingest_files(self._operator, node, "keyed.npz", "log.npz")
 
     def ingest_grown_logs(self):

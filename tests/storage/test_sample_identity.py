@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from sheafmesh.runtime.samples.batches import validate_samples
-from sheafmesh.storage.errors import SampleConflictError
+from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import SampleBatch, SampleSelection
@@ -35,6 +35,31 @@ def test_correction_below_the_resolution_of_float32_is_other_content():
     assert store.add_samples(["a"], build_batch(positions.astype(np.float32))).previously_deleted_count == 1
     assert store.add_samples(["a"], build_batch(positions + 0.001), restores_deleted=True).sample_count == 1
     assert store.add_samples(["a"], build_batch(positions + 0.001)).duplicate_count == 1
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_rows_that_a_client_of_the_first_release_has_rounded_are_not_stored_again(is_deleted):
+    store, positions = MemoryStore(), np.random.default_rng(0).random((7, 2))
+    digest_ids, rounded = [f"{index:032x}-1" for index in range(5)], build_batch(positions[:5].astype(np.float32))
+    store.add_samples(digest_ids, rounded)
+    assert store.add_samples(digest_ids, rounded).duplicate_count == 5
+    if is_deleted:
+        store.delete_samples(SampleSelection())
+
+    with pytest.raises(AmbiguousSampleError):
+        store.add_samples(Source("log"), build_batch(positions))
+    for source in (Source("log", equal_rows="skip"), Source("log")):
+        assert store.add_samples(source, build_batch(positions)).sample_count == (2 if is_deleted else 7)
+    assert store.add_samples(digest_ids, rounded).sample_count == (2 if is_deleted else 7)
+
+
+def test_float64_row_with_a_digest_id_keeps_its_precision():
+    store, positions, sample_ids = MemoryStore(), np.array([[412345.10, 3712345.01]]), [f"{1:032x}-1"]
+    store.add_samples(sample_ids, build_batch(positions))
+
+    with pytest.raises(SampleConflictError):
+        store.add_samples(sample_ids, build_batch(positions + 0.001))
+    assert store.add_samples(Source("log"), build_batch(positions + 0.001)).sample_count == 2
 
 
 @pytest.mark.parametrize("new_names", [["blockage"], ["radar"], ["blockage", "radar"]])

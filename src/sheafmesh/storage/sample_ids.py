@@ -5,6 +5,7 @@ from collections.abc import Collection
 
 NO_SOURCE = 0
 _ROW_ID = re.compile(r"([0-7][0-9a-f]{15})-[0-9]+")
+_DIGEST_ID = re.compile(r"[0-9a-f]{32}-[1-9][0-9]*")
 _INTEGER_ID = re.compile(r"(-?[0-9]+)(\.0+)?")
 
 
@@ -16,6 +17,11 @@ def format_row_id(source_id: int, row_index: int) -> str:
 def parse_source_id(sample_id: str) -> int:
     """Return the source in a result of `format_row_id`, which an export keeps, or `NO_SOURCE` for another id."""
     return int(match[1], 16) if (match := _ROW_ID.fullmatch(sample_id)) else NO_SOURCE
+
+
+def is_digest_id(sample_id: str) -> bool:
+    """Return whether `sample_id` has the form that a client of 0.1.0 derives for a row without an id."""
+    return bool(_DIGEST_ID.fullmatch(sample_id))
 
 
 def list_spellings(sample_id: str, max_zero_count: int, id_formats: Collection[str] = ()) -> list[str]:

@@ -15,7 +15,7 @@ from sheafmesh.storage.fingerprints import ClassNames, Fingerprint, Layout, hash
 from sheafmesh.storage.row_digests import find_digested_samples
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample, encode_samples
 from sheafmesh.storage.sample_history import SampleHistory
-from sheafmesh.storage.sample_ids import list_spellings, parse_source_id
+from sheafmesh.storage.sample_ids import is_digest_id, list_spellings, parse_source_id
 from sheafmesh.storage.sample_writer import SampleWriter
 from sheafmesh.storage.types import SampleBatch
 
@@ -76,6 +76,7 @@ class SampleInserter(SampleWriter):
 
     def insert_samples(self, sample_ids: Sequence[str]) -> Iterator[Outcome]:
         """Insert each row under its id. Raise `SampleConflictError` if a stored sample has it with other content."""
+        self._manifest.has_rounded_readings |= any(map(is_digest_id, sample_ids))
         for sample_id, row in zip(sample_ids, self.iterate_rows(), strict=True):
             histories = self._histories.find_all(sample_id) or [
                 history
@@ -147,7 +148,9 @@ class SampleInserter(SampleWriter):
 
     def _add_sample(self, sample_id: str, row: Row) -> Outcome:
         history = self._create_history(sample_id)
-        history.add_row(row.fingerprints[False])
+        # A client of 0.1.0 rounds to float32, and a later client sends the same file in its own precision.
+        history.is_rounded = is_digest_id(sample_id) and all(item.dtype != "<f8" for item in row.sample.inputs.values())
+        history.add_row(row.fingerprints[history.is_rounded])
         self._insert_row(history, sample_id, row.value)
         self.inserted_sequences.append(history.sequence)
         return Outcome.ADDED

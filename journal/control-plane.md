@@ -60,7 +60,6 @@ finish in one step, on real files. Of seeds 0 to 43, two failed because the sear
 
 - `ingest` with a copy of a running node's `node.toml` writes beside that copy, with exit status 0.
 - In a canary, `rollout status` shows the served mixture's live score beside the new digest, and no `gain`. It also omits how many nodes are enrolled.
-- After an abort, `enroll` still writes the aborted encoder into the nodes' directories.
 - The first `status --mesh` after a reload waits 6 to 11 rounds without a message.
 - `enroll` still copies each weights file into every node's directory, although only holders need it.
 - A node that is deployed afresh during a published rollout has no `fleet.earlier-*.toml` unless `enroll` wrote one.

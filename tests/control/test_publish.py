@@ -270,6 +270,9 @@ def test_canary_runs_beside_the_stable_log_until_it_ends(fleet, command):
     assert {fleet.get_status(node_id)["encoder_digests"]["position"] for node_id in "abcd"} == {expected_digest}
     if command == "abort":
         assert "of the aborted rollout" in fleet.run_command("publish fleet --via a/node.toml", 2)
+        assert "of the aborted rollout" in fleet.run_command("enroll fleet inventory.csv", 2)
+        enrolled_fleet = load_fleet_definition(Path("fleet/nodes/a/fleet.toml"))
+        assert compute_encoder_digest(enrolled_fleet, "position") == stable_digest
     assert "no rollout to a group is open" in fleet.run_command("rollout abort fleet --via a/node.toml", 2)
 
 

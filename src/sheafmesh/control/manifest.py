@@ -62,6 +62,15 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
         """Return the revision that a node runs."""
         return self.canary if self.canary and node_id in self.canary_ids else self.stable
 
+    def check_not_aborted(self, logs: dict[str, RelayedLog]) -> None:
+        """Raise `InputError` if one of `logs`, by sensor, is that of the aborted canary."""
+        for sensor, log in logs.items():
+            if log.digest in self.aborted_digests:
+                raise InputError(
+                    f"encoders.{sensor} is that of the aborted rollout; restore its definition in fleet.toml, "
+                    "or publish it with --group"
+                )
+
     def list_files(self) -> list[BlobInfo]:
         return list(dict.fromkeys(info for revision in self.list_revisions() for info in revision.files.values()))
 

@@ -21,6 +21,7 @@ from sheafmesh.config import FleetDefinition, InputError, NodeConfig, TlsFiles, 
 from sheafmesh.config.loading import add_fleet_settings
 from sheafmesh.config.relayed_logs import RELAYED_LOGS_FILENAME, hash_definition
 from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT, FLEET_FORMAT_VERSION, LARGE_FLEET_NODE_COUNT, RelayedLog
+from sheafmesh.control.manifest import verify_document
 from sheafmesh.mesh.identity import KEY_BYTES, Authority
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.runtime.fleet.baselines import keep_baselines
@@ -35,6 +36,7 @@ from sheafmesh.storage.files import lock_directory, replace_file, sync_path
 FLEET_FILENAME = "fleet.toml"
 AUTHORITY_FILENAME = "authority.key"
 REGISTRY_FILENAME = "registry.toml"
+MANIFEST_FILENAME = "published.manifest"
 NODE_FILENAME = "node.toml"
 CELLS_FILENAME = "enrolled-cells.toml"
 IDENTITY_FILENAME = "identity.key"
@@ -162,6 +164,10 @@ def _enroll_nodes(
     registry.removed_ids = removed_ids
     result = EnrollmentResult(configs, issued_ids, sorted(excluded_ids & inventory.nodes.keys()), changes)
     logs = _describe_logs(fleet) if configs else {}
+    if (manifest_path := directory / MANIFEST_FILENAME).exists():
+        with configuration.prefix_input_errors(str(manifest_path)):
+            manifest = verify_document(manifest_path.read_bytes(), fleet.authority_key).decode_content()
+        manifest.check_not_aborted(logs)
     if is_dry_run:
         return result
 

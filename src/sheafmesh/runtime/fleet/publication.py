@@ -19,8 +19,6 @@ from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS, PUBLISHED_NODE_K
 from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME
 from sheafmesh.storage.files import lock_directory, replace_file, sync_path
 
-MANIFEST_FILENAME = "published.manifest"
-
 
 def publish_fleet(directory: Path, client: ControlClient, groups: Sequence[str] = ()) -> SignedManifest:
     """Publish the directory's `fleet.toml` and its nodes' changes. With `groups`, only they get that `fleet.toml`."""
@@ -68,7 +66,8 @@ def _publish_manifest(
     is_canary: bool = False,
 ) -> SignedManifest:
     """The previous manifest is the later of the directory's and the node's, since either may be behind."""
-    fleet, path = load_fleet_definition(directory / enrollment.FLEET_FILENAME), directory / MANIFEST_FILENAME
+    fleet = load_fleet_definition(directory / enrollment.FLEET_FILENAME)
+    path = directory / enrollment.MANIFEST_FILENAME
     authority = enrollment.load_authority(directory, fleet)
     if client.config.id in enrollment.read_registry(directory).list_retired_ids():
         raise InputError(f"--via: node {client.config.id} is revoked or has left the inventory; use another node")
@@ -114,11 +113,7 @@ def _replace_stable(previous: FleetManifest, revision: FleetRevision) -> FleetMa
     if previous.canary:
         options = " ".join(f"--group {group}" for group in previous.canary_groups)
         raise InputError(f"a rollout is open: publish with {options}, or end it with `sheafmesh rollout promote|abort`")
-    for sensor, log in revision.logs.items():
-        if log.digest in previous.aborted_digests:
-            raise InputError(
-                f"encoders.{sensor} is that of the aborted rollout; restore its definition, or publish it with --group"
-            )
+    previous.check_not_aborted(revision.logs)
     is_promoted = previous.is_promoted and revision.logs == previous.stable.logs
     return FleetManifest(stable=revision, is_promoted=is_promoted, aborted_digests=previous.aborted_digests)
 

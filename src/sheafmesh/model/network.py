@@ -46,9 +46,12 @@ class NodeModel(nn.Module):
         tasks: Collection[str],
         members: Sequence[Member] = (),
         cache: "ModuleCache | None" = None,
+        is_member: bool = False,
     ) -> None:
         super().__init__()
-        load_encoder = cache.load_stepped_encoder if cache else copy_encoder
+        load_encoder = (
+            (cache.load_member_encoder if is_member else cache.load_stepped_encoder) if cache else copy_encoder
+        )
         self.members = nn.ModuleList(
             _Member(member, list(encoders), names, cache or ModuleCache())
             for member in members
@@ -81,7 +84,7 @@ class NodeModel(nn.Module):
         )
         self.recall_heads = nn.ModuleList(RecallHead(name, self.sensors, private) for name in self.tasks)
         self.stepped_encoders = nn.ModuleList(
-            load_encoder(config, sensor, private[STEPPED_KEY_PREFIX + sensor].astype(np.float32))
+            load_encoder(config, sensor, private[STEPPED_KEY_PREFIX + sensor])
             for sensor in (encoders if any(STEPPED in heads for heads in self.kernel_heads) else ())
         )
         prototypes = [get_prototype(config.fleet, sensor) for sensor in encoders]
@@ -194,10 +197,14 @@ class ModuleCache:
     def __init__(self) -> None:
         self._members: list[tuple[ModelState, object, NodeModel]] = []
         self._stepped_encoders: dict[str, Encoder] = {}
+        # By the sensor, and the ids of the configuration and the weights. The value keeps those two alive.
+        self._member_encoders: dict[tuple[str, int, int], tuple[nn.Module, NodeConfig, FloatArray]] = {}
 
     def retain_members(self, members: Sequence[Member]) -> None:
         """Discard the modules of all other members."""
         self._members = [item for item in self._members if any(item[0].is_identical(x.model) for x in members)]
+        ids = {id(array) for model, _ in members for array in (*model.encoders.values(), *model.private.values())}
+        self._member_encoders = {key: item for key, item in self._member_encoders.items() if key[-1] in ids}
 
     def load_member(self, model: ModelState, sensors: Sequence[str], tasks: Collection[str]) -> NodeModel:
         """Return the module of a member's `model`, for those of `sensors` that it has."""
@@ -207,16 +214,25 @@ class ModuleCache:
                 return module
         assert config is not None
         encoders = {
-            name: copy_encoder(config, name, model.encoders[name]) for name in sensors if name in model.encoders
+            name: self.load_member_encoder(config, name, model.encoders[name])
+            for name in sensors
+            if name in model.encoders
         }
-        self._members.append((model, selection, module := NodeModel(config, encoders, model.private, tasks)))
+        module = NodeModel(config, encoders, model.private, tasks, cache=self, is_member=True)
+        self._members.append((model, selection, module))
         return module
+
+    def load_member_encoder(self, config: NodeConfig, sensor: str, weights: FloatArray) -> nn.Module:
+        """Return the module of a member's `weights`, which a refit of its heads does not change."""
+        if (key := (sensor, id(config), id(weights))) not in self._member_encoders:
+            self._member_encoders[key] = copy_encoder(config, sensor, weights), config, weights
+        return self._member_encoders[key][0]
 
     def load_stepped_encoder(self, config: NodeConfig, sensor: str, weights: FloatArray) -> nn.Module:
         """Return a module that has `weights` until the next call for `sensor`."""
         if sensor not in self._stepped_encoders:
             self._stepped_encoders[sensor] = Encoder(get_prototype(config.fleet, sensor))
-        self._stepped_encoders[sensor].bind(weights)
+        self._stepped_encoders[sensor].bind(weights.astype(np.float32))
         return self._stepped_encoders[sensor].module
 
 

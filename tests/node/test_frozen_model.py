@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from sheafmesh.data import buffer, retention
 from sheafmesh.mixture.selection import Origin, Slot
 from sheafmesh.model.state import TrainingPlan
 from sheafmesh.node.definition import compute_encoder_digests, describe_model
@@ -97,3 +98,43 @@ def test_stepped_weights_stay_settled_with_a_deletion_in_every_round():
         model, frozen = run_rounds(model, retained, samples, round_count=1)
 
     assert_settled((settled, frozen))
+
+
+def run_stream(batches):
+    """Yield, for each batch, whether the frozen heads were refitted, their result and the buffer's rows."""
+    samples = render_samples(CONFIG, 1000).select_rows(np.random.default_rng(0).permutation(1000))
+    model = train_model(CONFIG, samples, 2)
+    trainer, frozen, heads = create_trainer(CONFIG, samples), create_retained_model(model), None
+    for number, batch in enumerate(batches):
+        trainer.add_samples(batch)
+        result = trainer.train_round(model.encoders, model.private, None, TrainingPlan(is_frozen=True))
+        shared = SharedRound(number, result, model.encoders, TrainingPlan(), trainer.buffer, LabelCoupler({}), b"", ())
+        frozen.fit_heads(shared, result.drift)
+        previous_heads, heads = heads, frozen.result.model.private["beam"]
+        yield heads is not previous_heads, frozen.result, trainer.buffer.get_rows()
+
+
+@pytest.mark.parametrize(("row_count", "expected_rounds"), [(2, [0, 2, 6]), (120, list(range(7)))])
+def test_few_arrivals_cause_one_refit_in_four_rounds(row_count, expected_rounds):
+    stream = run_stream(render_samples(CONFIG, row_count, seed=seed) for seed in range(1, 8))
+
+    assert [number for number, (is_refitted, *_) in enumerate(stream) if is_refitted] == expected_rounds
+
+
+def test_replacement_of_the_samples_causes_a_refit_at_once():
+    replacement = replace(render_samples(CONFIG, 30), is_replacement=True)
+
+    assert [item[0] for item in run_stream([render_samples(CONFIG, 2, seed=1), replacement])] == [True, True]
+
+
+def test_scored_rows_keep_their_labels_across_evictions_without_a_refit(monkeypatch):
+    monkeypatch.setattr(buffer, "MAX_BUFFERED_ROWS", 950)
+    monkeypatch.setattr(retention, "compute_recent_fraction", lambda _: 0.25)  # Evictions then leave gaps.
+    fitted_keys = set()
+    for is_refitted, result, rows in run_stream(render_samples(CONFIG, 14, seed=seed) for seed in range(1, 8)):
+        scored, first_row = result.scored_rows["beam"], rows.added_row_count - len(rows.keys)
+        keys = set(rows.keys[result.residuals["beam"][""].numbers - first_row])
+        fitted_keys = keys if is_refitted else fitted_keys
+
+        np.testing.assert_array_equal(scored.labels, rows.samples.labels["beam"][scored.numbers - first_row])
+        assert keys <= fitted_keys

@@ -1,23 +1,27 @@
 """The model in a slot of the mixture, and its stored form.
 
-Its encoders are frozen. Its heads are refitted whenever the samples change, so that corrected labels take effect. Its
-sheaf keeps the sections of the round in which it was frozen, since the neighbours' new ones are in another space.
+Its encoders are frozen. Its heads are refitted at once after a correction of labels, and at intervals under a stream.
+Its sheaf keeps the sections of the round in which it was frozen, since the neighbours' new ones are in another space.
 """
 
 from collections.abc import Mapping
 from dataclasses import replace
+from typing import Any, TypeVar
 
+import numpy as np
 import safetensors.numpy
 from msgspec import structs
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.data.buffer import SampleBuffer, TrainingRows
+from sheafmesh.data.duplicates import locate_rows
 from sheafmesh.mixture.selection import Slot
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.state import LogEvidence, TrainingPlan, TrainingResult
 from sheafmesh.model.stepped import are_steps_settling
 from sheafmesh.model.trainer import Trainer, has_new_withdrawals
+from sheafmesh.model.validation import Residuals, ScoredRows
 from sheafmesh.node.definition import describe_model
 from sheafmesh.node.engines import STALKS
 from sheafmesh.node.local_model import (
@@ -33,6 +37,11 @@ from sheafmesh.tasks.drift.tracking import DriftState
 
 # An encoder that could not be fetched asks for this many times the usual steps, which the round's length limits.
 _STEP_COUNT_FACTOR = 5
+# Arrivals of less than this fraction of the rows cause one refit in each interval (journal/busy-node.md).
+MAX_UNFITTED_FRACTION = 1 / 16
+REFIT_INTERVAL_ROUNDS = 4
+
+_RowsT = TypeVar("_RowsT", Residuals, ScoredRows)
 
 
 class FrozenModel:
@@ -52,6 +61,8 @@ class FrozenModel:
         self._trainer: Trainer | None = None
         self._drift: DriftState | None = None
         self._deltas: Mapping[str, FloatArray] = {}
+        self._rows: TrainingRows | None = None  # Those to which the numbers in `result` refer.
+        self._fitted_interval = self._fitted_row_stop = 0
         self.result: TrainingResult
 
     @property
@@ -83,7 +94,7 @@ class FrozenModel:
             self._model, self._drift = replace(self._model, private=select_row_history(self._model.private)), None
 
     def fit_heads(self, shared: SharedRound, drift: DriftState | None) -> bool:
-        """Refit the heads if the rows or the current model's `drift` correction have changed, and return whether so.
+        """Follow the rows and the current model's `drift` correction, and return whether `result` has changed.
 
         Without `drift`, the model estimates its own correction in every round.
         """
@@ -92,10 +103,20 @@ class FrozenModel:
             self._replace_encoders({sensor: self._model.encoders[sensor] + delta for sensor, delta in deltas.items()})
         unfetched = self.list_unfetched_sensors(buffer)
         plan = self._plan_training(buffer) if unfetched else self._plan_refit(buffer, drift)
-        is_unchanged = previous and drift and previous.rows == drift.rows and previous.correction is drift.correction
-        if is_unchanged and plan.is_frozen:
-            return False
+        rows = buffer.get_rows()
+        previous_rows, self._rows = self._rows, rows
+        # Consecutive slots refit in different rounds.
+        interval = (shared.round + self._id * REFIT_INTERVAL_ROUNDS // 2) // REFIT_INTERVAL_ROUNDS
+        if previous_rows and previous and drift and previous.correction is drift.correction and plan.is_frozen:
+            if previous.rows == drift.rows:
+                return False
+            has_few_arrivals = rows.added_row_count - self._fitted_row_stop < MAX_UNFITTED_FRACTION * len(rows.keys)
+            is_replaced = rows.replaced_row_count >= self._fitted_row_stop
+            if has_few_arrivals and not is_replaced and interval == self._fitted_interval:
+                self.result = _renumber_rows(self.result, previous_rows, rows)
+                return True
         self._trainer = self._trainer or Trainer(self.config, 0, buffer=buffer)
+        self._fitted_interval, self._fitted_row_stop = interval, rows.added_row_count
         self._sheaf.start_round(shared.round, {}, {})
         model, coupler = self._model, self._sheaf if self._sheaf_state else shared.coupler
         result = self._trainer.train_round(model.encoders, model.private, coupler, plan, shared.neighbor_reports)
@@ -133,3 +154,23 @@ class FrozenModel:
         return TrainingPlan(
             is_frozen=not has_due_steps, has_outer_optimizer=not self.is_private, evidence=logs, drift=drift
         )
+
+
+def _renumber_rows(result: TrainingResult, old: TrainingRows, new: TrainingRows) -> TrainingResult:
+    """Return `result` with the row numbers of `new`, so that they pair with the current model's after an eviction."""
+    indices = locate_rows(old.keys, new.keys)
+
+    def renumber_item(item: _RowsT) -> _RowsT:
+        positions = indices[item.numbers - (old.added_row_count - len(old.keys))]
+        item = item._replace(numbers=positions + new.added_row_count - len(new.keys))
+        fields: list[Any] = [field[positions >= 0] if isinstance(field, np.ndarray) else field for field in item]
+        return type(item)(*fields)
+
+    return replace(
+        result,
+        scored_rows={task: renumber_item(item) for task, item in result.scored_rows.items()},
+        residuals={
+            task: {subset: renumber_item(item) for subset, item in subsets.items()}
+            for task, subsets in result.residuals.items()
+        },
+    )

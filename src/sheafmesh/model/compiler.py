@@ -28,6 +28,9 @@ from sheafmesh.tasks.isolation import USER_ERRORS, describe_error
 
 # A program keeps all its activations, in the trainer and in the server. Several rows must fit a core's cache.
 _MAX_ROW_ACTIVATION_BYTES, _MAX_BATCH_ACTIVATION_BYTES = 2**23, 2**21
+# A member whose weight falls to 0 and returns alternates between structures, and a recording takes 0.1 to 0.5 s. So a
+# structure that has recurred keeps its recordings while it is among the latest, if their memory is within the limit.
+_MAX_IDLE_FAMILY_COUNT, _MAX_IDLE_FAMILY_BYTES = 4, 2**24
 _TOLERANCE = 1e-4  # Relative to the largest magnitude of each result.
 # Each value of a check's row shrinks by a random fraction, up to that row's entry. It keeps its sign and its range.
 _CHECK_VARIATIONS = (0.0, 1.0, 1e-5, 0.1, 0.0, 1e-3)
@@ -47,6 +50,7 @@ class _Family:
 
     structure: Hashable
     store: WeightStore
+    has_recurred: bool
     recordings: dict[Signature, Recording | None] = field(default_factory=dict)
     codes: dict[Signature, list[bytes]] = field(default_factory=dict)
     passed_signatures: set[Signature] = field(default_factory=set)
@@ -77,6 +81,7 @@ class ModelCompiler:
     def __init__(self, predictor: Predictor) -> None:
         self._predictor = predictor
         self._families: dict[tuple[str, ...], _Family] = {}
+        self._idle_families: dict[Hashable, _Family | None] = {}  # By structure, the least recently used first.
 
     def compile_model(
         self, model: ModelState, signatures: Iterable[Signature], examples: Inputs, descriptor: int
@@ -98,6 +103,16 @@ class ModelCompiler:
                 _log_refusal(sensors, describe_error(error))
         return programs
 
+    def _exchange_family(self, previous: _Family, structure: Hashable) -> _Family | None:
+        """Make `previous` idle, and return any idle family for `structure`."""
+        idle = self._idle_families
+        family = idle.pop(structure, None)
+        is_kept = previous.has_recurred and previous.layout.size_bytes <= _MAX_IDLE_FAMILY_BYTES
+        idle[previous.structure] = previous if is_kept else None
+        if len(idle) > _MAX_IDLE_FAMILY_COUNT:
+            del idle[next(iter(idle))]
+        return family
+
     def _compile_family(
         self, model: ModelState, sensors: tuple[str, ...], group: list[Signature], examples: Inputs, descriptor: int
     ) -> dict[tuple[str, Signature], ProgramCode]:
@@ -114,11 +129,14 @@ class ModelCompiler:
             return {}
         structure, tensors = _describe_module(module := predictor.load_module(model, inputs))
         family = self._families.pop(sensors, None)
-        if family and family.structure == structure and family.recordings.keys() <= rows.keys():
+        has_recurred = structure in self._idle_families
+        if family and family.structure != structure:
+            family = self._exchange_family(family, structure)
+        if family and family.recordings.keys() <= rows.keys():
             family.store.load_tensors(tensors)
         else:
             del family  # Its memory is free before the next is allocated.
-            family = _Family(structure, WeightStore(tensors))
+            family = _Family(structure, WeightStore(tensors), has_recurred)
         self._families[sensors] = family
         family.add_recordings(module, tensors, rows)
         if not family.codes:

@@ -153,8 +153,11 @@ def select_scored_rows(
     return ScoredRows(numbers[usable], predictions[usable], labels[numbers[usable] - first_row], is_arrival, lag)
 
 
-def estimate_score(task: Task, rows: ScoredRows) -> TaskScore | None:
-    """Return the score on `rows`, or None if they are too few or do not define one."""
+def estimate_score(task: Task, rows: ScoredRows, uses_jackknife: bool = True) -> TaskScore | None:
+    """Return the score on `rows`, or None if they are too few or do not define one.
+
+    Without `uses_jackknife`, the margin is a lower bound.
+    """
     predictions, labels, lag, row_count = rows.predictions, rows.labels, rows.lag, len(rows.numbers)
     if row_count / lag < PARAMETERS.min_independent_row_count:
         return None
@@ -163,7 +166,8 @@ def estimate_score(task: Task, rows: ScoredRows) -> TaskScore | None:
     if SCORE_METRIC not in metrics:
         return None
     # The jackknife gives 0 if all rows agree, so the Agresti-Coull interval of a proportion is the least margin.
-    jackknife_margin = PARAMETERS.margin_standard_errors * math.sqrt(_estimate_variance(task, predictions, labels, lag))
+    variance = _estimate_variance(task, predictions, labels, lag) if uses_jackknife else 0.0
+    jackknife_margin = PARAMETERS.margin_standard_errors * math.sqrt(variance)
     trial_count = task.count_scored_rows(predictions, labels) / lag
     margin = max(jackknife_margin, _compute_binomial_margin(metrics[SCORE_METRIC], trial_count))
     return TaskScore(metrics=metrics, row_count=row_count, margin=margin)

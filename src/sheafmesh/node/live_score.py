@@ -105,12 +105,13 @@ class LiveScorer:
 
     def score_round(self, round_number: int, rows: TrainingRows, model: ModelState | None) -> LiveScores:
         """Predict the new ones of `rows` with `model`, which served before this job, and score the windows."""
+        outputs_by_rows: dict[bytes, dict[str, FloatArray]] = {}  # Tasks with the same new rows share one pass.
         for name, previous in self._windows.items():
             window = previous
             if model is not None and window.first_round is None:
                 window = replace(window, first_round=round_number)
             lifetime = int(np.clip(round_number - (window.first_round or 0), *LIFETIME_ROUND_RANGE))
-            new_predictions = self._predict_new_rows(name, rows, model, round_number + lifetime)
+            new_predictions = self._predict_new_rows(name, rows, model, round_number + lifetime, outputs_by_rows)
             predictions = {
                 item.key: item
                 for item in (*window.predictions, *new_predictions)
@@ -131,7 +132,12 @@ class LiveScorer:
         return _collect_scores(self._windows)
 
     def _predict_new_rows(
-        self, task: str, rows: TrainingRows, model: ModelState | None, last_round: int
+        self,
+        task: str,
+        rows: TrainingRows,
+        model: ModelState | None,
+        last_round: int,
+        outputs_by_rows: dict[bytes, dict[str, FloatArray]],
     ) -> list[_Prediction]:
         if model is None or self._rows is None or rows is self._rows:
             return []
@@ -140,9 +146,12 @@ class LiveScorer:
             return []
         indices = indices[:: math.ceil(len(indices) / MAX_ROUND_ROW_COUNT)]
         try:
-            outputs = self._predictor.predict_rows(model, rows.samples.select_rows(indices).inputs).get(task, ())
+            if indices.tobytes() not in outputs_by_rows:
+                inputs = rows.samples.select_rows(indices).inputs
+                outputs_by_rows[indices.tobytes()] = self._predictor.predict_rows(model, inputs)
         except (EncoderError, ValueError):  # The model would not answer a request with these sensors either.
             return []
+        outputs = outputs_by_rows[indices.tobytes()].get(task, ())
         return [
             _Prediction(key, last_round, values.astype("<f4").tobytes())
             for key, values in zip(rows.keys[indices].tolist(), outputs, strict=False)
@@ -220,18 +229,22 @@ def estimate_recent_score(
 ) -> TaskScore | None:
     """Score the rows since the most significant change. `steps` are the result of `compute_steps`."""
 
-    def score_rows(start: int, stop: int) -> TaskScore | None:
+    def score_rows(start: int, stop: int, uses_jackknife: bool = True) -> TaskScore | None:
         numbers = np.arange(start, stop)
         lag = compute_lag(steps[start : stop - 1])
-        return estimate_score(task, ScoredRows(numbers, predictions[numbers], labels[numbers], numbers >= 0, lag))
+        rows = ScoredRows(numbers, predictions[numbers], labels[numbers], numbers >= 0, lag)
+        return estimate_score(task, rows, uses_jackknife)
+
+    def compute_split_gap(start: int, uses_jackknife: bool) -> float:
+        newest, older = score_rows(start, row_count, uses_jackknife), score_rows(0, start, uses_jackknife)
+        return max(compute_gap(newest, older), compute_gap(older, newest)) if newest and older else 0.0
 
     row_count, newest_count = len(labels), MIN_WINDOW_ROW_COUNT
     score, largest_gap = score_rows(0, row_count), 0.0
     while (start := row_count - newest_count) > 0:
-        newest, older = score_rows(start, row_count), score_rows(0, start)
-        # Each round tests several lengths, so the intervals must not even overlap.
-        if newest and older and (gap := max(compute_gap(newest, older), compute_gap(older, newest))) > largest_gap:
-            score, largest_gap = newest, gap
+        # Each round tests several lengths, so the intervals must not even overlap. The jackknife only widens them.
+        if compute_split_gap(start, False) > largest_gap and (gap := compute_split_gap(start, True)) > largest_gap:
+            score, largest_gap = score_rows(start, row_count), gap
         newest_count *= 2
     return score
 

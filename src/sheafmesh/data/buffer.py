@@ -26,7 +26,7 @@ from sheafmesh.tasks import find_labelled_rows, get_tasks
 MAX_BUFFERED_ROWS = 8_192
 MAX_SCENE_ROWS = 256
 FINGERPRINT_DIGEST_COUNT = 4
-# The distinct readings are counted again once this fraction of the rows is new.
+# The distinct readings are counted again once this fraction of the rows is new, or has been removed.
 RECOUNT_FRACTION = 1 / 16
 
 
@@ -60,7 +60,7 @@ class _SensorIndex:
 
     def __init__(self) -> None:
         self.sketches, self.digests = Column((0,), np.float64), Column((), np.uint64)
-        self.distinct_count = self.uncounted_row_count = 0
+        self.distinct_count = self.uncounted_row_count = self.removed_row_count = 0
         self.clusters = SceneClusters()
         self.reading_set: ReadingSet | None = None
         self.is_outdated = np.zeros(0, np.bool_)  # Of all buffered rows, while `SampleBuffer._rows` is set.
@@ -136,11 +136,12 @@ class SampleBuffer:
         self.get_rows()
         index = self._indexes[sensor]
         rows = np.flatnonzero(index.find_present_rows() & ~index.is_outdated)
-        if index.uncounted_row_count > RECOUNT_FRACTION * len(rows):
+        if max(index.uncounted_row_count, index.removed_row_count) > RECOUNT_FRACTION * len(rows):
             sketches, source = index.sketches.values[rows], (self._columns[sensor].values, rows)
             index.clusters = find_scene_clusters(sketches, self._label_sketches.values[rows], source)
             count = estimate_scene_count(sketches, index.clusters)
-            index.distinct_count, index.uncounted_row_count = min(count, len(np.unique(self._scenes[rows]))), 0
+            index.distinct_count = min(count, len(np.unique(self._scenes[rows])))
+            index.uncounted_row_count = index.removed_row_count = 0
         return index.distinct_count
 
     def get_scene_clusters(self, sensor: str) -> SceneClusters:
@@ -181,7 +182,7 @@ class SampleBuffer:
     def _keep_rows(self, rows: Indices) -> None:
         columns = [self._reading_digests, self._label_digests, self._occurrences, self._label_sketches, self._sequences]
         for index in self._indexes.values():
-            index.uncounted_row_count += int(np.delete(index.find_present_rows(), rows).sum())
+            index.removed_row_count += int(np.delete(index.find_present_rows(), rows).sum())
             columns += [index.sketches, index.digests]
         for column in (*columns, *self._columns.values()):
             column.keep_rows(rows)

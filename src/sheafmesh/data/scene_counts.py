@@ -1,11 +1,13 @@
 """Counts the distinct scenes among some of a node's rows, by the rule of the privacy budget."""
 
 import hashlib
+from collections.abc import Hashable
 
 import numpy as np
 
-from sheafmesh.data.buffer import TrainingRows
+from sheafmesh.data.buffer import RECOUNT_FRACTION, TrainingRows
 from sheafmesh.data.clusters import estimate_scene_count, find_scene_clusters
+from sheafmesh.data.duplicates import Digests
 from sheafmesh.data.scenes import Indices
 from sheafmesh.data.sketches import compute_sketches
 
@@ -17,6 +19,23 @@ class SceneCounter:
 
     def __init__(self) -> None:
         self._counts: dict[bytes, float] = {}
+        self._slice_counts: dict[Hashable, tuple[Digests, int, float]] = {}  # With the keys and `replaced_row_count`.
+
+    def count_slice(self, rows: TrainingRows, task: str, head_rows: Indices, selection: slice) -> float:
+        """Return `count_scenes` for a `selection` of the task's `head_rows`.
+
+        Each arrival shifts a full window of rows. As for the budget, a count holds until `RECOUNT_FRACTION` of the rows
+        from which it was sampled are new, or the samples are replaced.
+        """
+        key, indices = (task, selection.start, selection.stop, selection.step), head_rows[selection]
+        row_keys = rows.keys[head_rows[selection.start : selection.stop]]
+        counted_keys, replaced_row_count, count = self._slice_counts.get(key, (row_keys, -1, 0.0))
+        new_row_count = np.count_nonzero(~np.isin(row_keys, counted_keys))
+        if replaced_row_count != rows.replaced_row_count or new_row_count > RECOUNT_FRACTION * len(row_keys):
+            if len(self._slice_counts) >= _MAX_CACHED_COUNTS:
+                self._slice_counts.clear()
+            self._slice_counts[key] = row_keys, rows.replaced_row_count, (count := self.count_scenes(rows, indices))
+        return min(count, len(np.unique(rows.scenes[indices])))
 
     def count_scenes(self, rows: TrainingRows, indices: Indices) -> float:
         """Return `len(indices)` times the least fraction of any sensor's readings that are distinct scenes."""

@@ -100,7 +100,7 @@ def test_stepped_weights_stay_settled_with_a_deletion_in_every_round():
     assert_settled((settled, frozen))
 
 
-def run_stream(batches):
+def run_stream(batches, is_late=False):
     """Yield, for each batch, whether the frozen heads were refitted, their result and the buffer's rows."""
     samples = render_samples(CONFIG, 1000).select_rows(np.random.default_rng(0).permutation(1000))
     model = train_model(CONFIG, samples, 2)
@@ -109,7 +109,7 @@ def run_stream(batches):
         trainer.add_samples(batch)
         result = trainer.train_round(model.encoders, model.private, None, TrainingPlan(is_frozen=True))
         shared = SharedRound(number, result, model.encoders, TrainingPlan(), trainer.buffer, LabelCoupler({}), b"", ())
-        frozen.fit_heads(shared, result.drift)
+        frozen.fit_heads(shared._replace(is_late=lambda: is_late), result.drift)
         previous_heads, heads = heads, frozen.result.model.private["beam"]
         yield heads is not previous_heads, frozen.result, trainer.buffer.get_rows()
 
@@ -121,6 +121,19 @@ def test_few_arrivals_cause_one_refit_in_four_rounds(row_count, expected_rounds)
     assert [number for number, (is_refitted, *_) in enumerate(stream) if is_refitted] == expected_rounds
 
 
+def test_last_arrivals_are_fitted_in_the_next_interval():
+    samples = render_samples(CONFIG, 4, seed=1)
+    stream = run_stream(samples.select_rows(slice(start, start + 2)) for start in range(0, 14, 2))
+
+    assert [number for number, (is_refitted, *_) in enumerate(stream) if is_refitted] == [0, 2]
+
+
+def test_late_jobs_postpone_a_refit_until_a_sixteenth_of_the_rows_is_new():
+    stream = run_stream((render_samples(CONFIG, 15, seed=seed) for seed in range(1, 8)), is_late=True)
+
+    assert [number for number, (is_refitted, *_) in enumerate(stream) if is_refitted] == [0, 5]
+
+
 def test_replacement_of_the_samples_causes_a_refit_at_once():
     replacement = replace(render_samples(CONFIG, 30), is_replacement=True)
 
@@ -129,7 +142,10 @@ def test_replacement_of_the_samples_causes_a_refit_at_once():
 
 def test_scored_rows_keep_their_labels_across_evictions_without_a_refit(monkeypatch):
     monkeypatch.setattr(buffer, "MAX_BUFFERED_ROWS", 950)
-    monkeypatch.setattr(retention, "compute_recent_fraction", lambda _: 0.25)  # Evictions then leave gaps.
+    # Only the eviction of a later row changes a row's number.
+    monkeypatch.setattr(
+        retention, "select_rows", lambda ranks, _, limit, *__: np.sort(np.roll(np.arange(len(ranks)), 50)[:limit])
+    )
     fitted_keys = set()
     for is_refitted, result, rows in run_stream(render_samples(CONFIG, 14, seed=seed) for seed in range(1, 8)):
         scored, first_row = result.scored_rows["beam"], rows.added_row_count - len(rows.keys)

@@ -15,11 +15,13 @@ from sheafmesh.mesh.identity import Authority
 from sheafmesh.model.encoders import create_initial_weights
 from sheafmesh.model.export import export_model
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.node.checkpoint import decode_local_model, restore_model
+from sheafmesh.model.state import LogEvidence, TrainingPlan
+from sheafmesh.node.checkpoint import decode_local_model, get_initial_weights, restore_model
 from sheafmesh.node.core import Node
 from sheafmesh.node.definition import compute_encoder_digests
-from sheafmesh.node.local_model import LocalModel
+from sheafmesh.node.local_model import LabelCoupler, LocalModel, SharedRound
 from sheafmesh.storage.types import SampleBatch
+from tests.model.support import build_config, create_trainer, render_samples
 
 SOLO_ROUND_COUNT = 12
 
@@ -207,3 +209,15 @@ def test_no_copy_starts_beside_a_peer_with_many_labels():
         mesh.run_until(round_number * ROUND_SECONDS)
         assert not is_private(mesh, "leaf")
         assert not is_private(mesh, "hub")
+
+
+@pytest.mark.parametrize(("is_late", "expected_rounds"), [(False, list(range(31, 66, 2))), (True, [47, 65])])
+def test_late_jobs_postpone_an_idle_local_model_by_at_most_16_rounds(is_late, expected_rounds):
+    config = build_config(("position",), ("beam",))
+    trainer = create_trainer(config, render_samples(config, 20))
+    result = trainer.train_round(get_initial_weights(config), {}, None)
+    local = LocalModel(config, compute_encoder_digests(config.fleet), {})
+    plan = TrainingPlan(evidence={"position": LogEvidence(1, np.inf)})
+    shared = SharedRound(0, result, {}, plan, trainer.buffer, LabelCoupler({}), b"", (), is_late=lambda: is_late)
+
+    assert [number for number in range(66) if local.train_round(shared, False, True)] == expected_rounds

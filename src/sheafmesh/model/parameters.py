@@ -17,6 +17,8 @@ class WorkLimits:
     # The round's job waits this long for the local steps, and refreshes embeddings until the second deadline.
     step_deadline_rounds: float = 0.15
     embedding_deadline_rounds: float = 0.3
+    # After this time, a job postpones the fits of other models that can wait (journal/busy-node.md).
+    optional_fit_deadline_rounds: float = 0.5
     # A node without embeddings has no head to serve, so its first pass may take this long.
     first_embedding_deadline_rounds: float = 30.0
     # The same holds for a node that does not serve yet, if its embeddings have turned to below this mean cosine.

@@ -17,6 +17,7 @@ from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.head_trainer import HeadResult, HeadTrainer
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, has_kernel_head, list_kernel_sensors
+from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.progress import compute_scheduled_rate
 from sheafmesh.model.recall_head import fit_recall_head
 from sheafmesh.model.reservoir import RequestReservoir
@@ -81,7 +82,11 @@ class Trainer:
 
     def count_scenes(self, task: str, rows: slice) -> float:
         """Return the number of distinct scenes in a slice of the rows on which this round fits the task's head."""
-        return self._scene_counter.count_scenes(self.buffer.get_rows(), self._head_rows[task][rows])
+        return self._scene_counter.count_slice(self.buffer.get_rows(), task, self._head_rows[task], rows)
+
+    def is_late(self) -> bool:
+        """Return whether the job has passed `optional_fit_deadline_rounds`."""
+        return self._scheduler.get_time() > LIMITS.optional_fit_deadline_rounds
 
     def train_round(
         self,

@@ -108,11 +108,11 @@ class FrozenModel:
         # Consecutive slots refit in different rounds.
         interval = (shared.round + self._id * REFIT_INTERVAL_ROUNDS // 2) // REFIT_INTERVAL_ROUNDS
         if previous_rows and previous and drift and previous.correction is drift.correction and plan.is_frozen:
-            if previous.rows == drift.rows:
+            if previous.rows == drift.rows and rows.added_row_count == self._fitted_row_stop:
                 return False
             has_few_arrivals = rows.added_row_count - self._fitted_row_stop < MAX_UNFITTED_FRACTION * len(rows.keys)
             is_replaced = rows.replaced_row_count >= self._fitted_row_stop
-            if has_few_arrivals and not is_replaced and interval == self._fitted_interval:
+            if has_few_arrivals and not is_replaced and (interval == self._fitted_interval or shared.is_late()):
                 self.result = _renumber_rows(self.result, previous_rows, rows)
                 return True
         self._trainer = self._trainer or Trainer(self.config, 0, buffer=buffer)

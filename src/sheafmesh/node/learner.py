@@ -126,6 +126,7 @@ class Learner:
             neighbor_reports,
             job.is_serving,
             job.is_in_sync,
+            self._trainer.is_late,
         )
         fitted = job.train_candidates(shared) if job.train_candidates else None
         if fitted and (reliability := fitted.local_reliability):

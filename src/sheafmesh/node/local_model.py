@@ -9,7 +9,7 @@ encoders train beside them, and replace them when they have had all their update
 """
 
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from math import inf
 from typing import NamedTuple
@@ -48,6 +48,8 @@ class LocalParameters:
     log's evidence, since the mesh then has little to add,"""
     max_forward_round_fraction: float = 2.5e-5
     """and never if one row's forward pass takes more than this fraction of a round at the nominal speed."""
+    max_postponed_round_count: int = 16
+    """Late jobs postpone the fit of an idle LOCAL by at most this many rounds."""
 
 
 LOCAL = LocalParameters()
@@ -82,7 +84,10 @@ class LabelCoupler:
 
 
 class SharedRound(NamedTuple):
-    """A round of the SHARED candidate. `encoders` are the logs' weights, including those of retired logs."""
+    """A round of the SHARED candidate. `encoders` are the logs' weights, including those of retired logs.
+
+    Once the job `is_late`, a fit that can wait moves to a later round.
+    """
 
     round: int
     result: TrainingResult
@@ -94,6 +99,7 @@ class SharedRound(NamedTuple):
     neighbor_reports: Sequence[float]
     is_serving: bool = True
     is_in_sync: bool = False
+    is_late: Callable[[], bool] = bool
 
 
 @dataclass
@@ -151,7 +157,8 @@ class LocalModel:
         is_active = is_chosen or bool(self.required_evidence)
         self._wait_round_count -= 1
         is_comparable = self._is_affordable and plan.evidence and is_scored
-        if not is_active and (self._wait_round_count > 0 or not is_comparable):
+        is_due = self._wait_round_count <= (-LOCAL.max_postponed_round_count if shared.is_late() else 0)
+        if not is_active and not (is_due and is_comparable):
             return None
         min_interval, max_interval = LOCAL.interval_round_range
         ratios = (item.learned / max(buffer.count_distinct_samples(name), 1) for name, item in plan.evidence.items())

@@ -125,6 +125,32 @@ def test_refusal_after_a_restart_on_a_full_disk_is_found(run_events, monkeypatch
     assert run_events(*events) == {"availability"}
 
 
+def test_old_copy_on_a_full_disk_must_refuse_since_its_answers_are_a_rollback(run_events, monkeypatch):
+    events = create_event("restore_disk", 7, 8), create_event("full_disk", 9, 16)
+    assert run_events(*events) == set()
+    serve_stored_model = Node._serve_stored_model
+
+    def serve_old_copy(node, now):
+        node._history.is_disk_latest = True
+        serve_stored_model(node, now)
+
+    monkeypatch.setattr(Node, "_serve_stored_model", serve_old_copy)
+    assert "rollback" in run_events(*events)
+
+
+def test_refusal_with_a_restored_copy_of_the_last_round_on_a_full_disk_is_found(run_events, monkeypatch):
+    monkeypatch.setattr(Readiness, "may_serve_stored_model", lambda *_: False)
+    assert "availability" in run_events(create_event("restore_disk", 7, 8), create_event("full_disk", 7, 16))
+
+
+def test_refusal_with_an_old_copy_after_space_is_freed_is_found(run_events, monkeypatch):
+    def refuse_for_some_rounds(node):
+        return not 13 <= node._clock.get_time(node._exchange.now) < 16
+
+    monkeypatch.setattr(Node, "_may_serve", refuse_for_some_rounds)
+    assert "availability" in run_events(create_event("restore_disk", 7, 8), create_event("full_disk", 9, 12))
+
+
 def test_node_with_a_full_disk_does_not_fail_the_heal_of_the_others(run_events):
     """The invariant `convergence` presumes that all faults end by round 24."""
     events = create_event("partition", 4, 8), create_event("full_disk", 6, 44, targets=["b"])

@@ -45,6 +45,7 @@ def _is_first_commit_blocked(run: Run, node: int, time: float) -> bool:
     is_current &= not any(
         index == node and number <= exit_time < number + 1 for index, number in run.interrupted_commits
     )
+    is_current &= not _lacks_reported_round(run, node, exit_time, boot_time)
     if is_current and run.has_answered(node, exit_time - STARTUP_ROUNDS, exit_time):
         return False
     is_outdated = any(boot_time >= outdated for outdated in run.outdated_boots.get(node, ()))
@@ -52,6 +53,15 @@ def _is_first_commit_blocked(run: Run, node: int, time: float) -> bool:
     return not run.has_answered(node, boot_time, time) and any(
         start < ready_time and time < end + 2 * STARTUP_ROUNDS for start, end in full_intervals
     )
+
+
+def _lacks_reported_round(run: Run, node: int, exit_time: float, boot_time: float) -> bool:
+    """Return whether the checkpoint at `boot_time` is below a round that the node reported up to `exit_time`."""
+    disks = [disk for disk in run.observations.disks if disk.node == node and disk.time <= boot_time]
+    if not disks or (stored_round := disks[-1].checkpoint_round) is None:
+        return False
+    rounds, nodes, _, maxima = run.tables["reported"].T
+    return bool((maxima[(nodes == node) & (rounds <= exit_time)] > stored_round).any())
 
 
 def _is_stall_violation(run: Run, stall: Stall) -> bool:

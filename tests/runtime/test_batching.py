@@ -15,7 +15,7 @@ from sheafmesh.runtime.server import batching, demand
 from sheafmesh.runtime.server.link import TrainerLink
 from sheafmesh.runtime.server.models import ServedSchema
 from sheafmesh.runtime.server.predictions import PredictionService, Submission
-from sheafmesh.runtime.server.publication import ModelDescription, Publication
+from sheafmesh.runtime.server.publication import LoadedModel, ModelDescription, Publication
 from sheafmesh.serving.advice import describe_tasks
 from tests.model.compiled import build_request
 from tests.support import CONFIG
@@ -111,3 +111,17 @@ def test_signature_of_the_general_program_is_demanded_only_at_a_high_rate(rate_f
         tracker.count_rows("signature", 2, now=2 * index / (rate_factor * demand.MIN_ROWS_PER_SECOND))
 
     assert demands == expected_demands
+
+
+@pytest.mark.parametrize("awaits_programs", [False, True])
+def test_few_requests_demand_no_program_while_the_general_one_is_compiled(awaits_programs):
+    model, on_change = LoadedModel(create_model().description._replace(awaits_programs=awaits_programs), None), Mock()
+
+    async def send_requests():
+        batcher = batching.PredictionBatcher(Mock(), demand.DemandTracker(on_change))
+        for _ in range(2 * demand.PASSES_BEFORE_RECORDING):
+            batcher.run_rows(model, build_request(inputs := create_inputs(1)), inputs)
+
+    asyncio.run(send_requests())
+
+    assert on_change.called != awaits_programs

@@ -70,3 +70,19 @@ def test_client_repeats_samples_only_after_429_and_until_its_timeout(
         assert client.ingest(arrays) == {"added_count": 1}
 
     assert request.call_count == request_count
+
+
+def test_samples_wait_for_the_first_job_until_a_timeout(tmp_path, monkeypatch):
+    async def run_requests():
+        job_end = asyncio.Event()
+        monkeypatch.setattr(driver_module.NodeDriver, "_run_job", lambda *_: job_end.wait())
+        async with run_driver(build_config(tmp_path)) as driver:
+            await add_rows(driver, slice(10))
+            monkeypatch.setattr(driver_module, "LATE_JOB_WAIT_SECONDS", None)
+            addition = asyncio.create_task(add_rows(driver, slice(10, 20)))
+            assert not (await asyncio.wait([addition], timeout=0.3))[0]
+            job_end.set()
+            await addition
+            assert driver.manifest.sample_count == 20
+
+    asyncio.run(run_requests())

@@ -32,7 +32,7 @@ class Status(Struct):
 def driver(monkeypatch):
     create_file = Mock(side_effect=lambda *_: io.FileIO(os.memfd_create("test")))
     monkeypatch.setattr(publisher, "create_model_file", create_file)
-    monkeypatch.setattr(publisher, "describe_served_model", lambda *_: Mock(withdrawn_count=0))
+    monkeypatch.setattr(publisher, "describe_served_model", Mock(return_value=Mock(withdrawn_count=0)))
     for name in ("LinkService", "Publication", "publish_with_previous_model"):
         monkeypatch.setattr(publisher, name, Mock())
     driver = Mock(config=CONFIG, manifest=Manifest(""), reading_sketches={}, core_wait_rounds=0.0)
@@ -106,3 +106,4 @@ def test_first_model_is_published_before_its_programs_are_compiled(driver):
     asyncio.run(publish_model())
 
     assert [len(call.args[2]) for call in publisher.create_model_file.call_args_list] == [0, 1]
+    assert [call.args[-1] for call in publisher.describe_served_model.call_args_list] == [True, False]

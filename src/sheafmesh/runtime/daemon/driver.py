@@ -65,6 +65,8 @@ TIMER_RESOLUTION_SECONDS = 0.001
 POLL_INTERVAL_SECONDS = 0.1
 MIN_PENDING_SAMPLE_BYTES = 2**26  # A small buffer should not slow the ingest of an archive.
 BACKPRESSURE_TIMEOUT_SECONDS = 30.0  # Samples beyond the pending limit wait for this long, plus two rounds.
+# Back-to-back requests with samples take half of the GIL. So each waits this long for a late job, or for the first.
+LATE_JOB_WAIT_SECONDS = 0.1
 # A stopping node abandons a round whose training takes longer. The next start repeats it from the last commit.
 STOP_TIMEOUT_SECONDS = 2.0
 
@@ -95,6 +97,7 @@ class NodeDriver:
         self.on_serving_change: Callable[[], object] = lambda: None  # After a new `node.served`, or a withdrawal.
         self._announced_model: ServedModel | None = None
         self._job_task: asyncio.Task[None] | None = None
+        self._job_deadline = -math.inf  # The job is late from then on.
         self._storage_executor = ThreadPoolExecutor(1, "storage")
         # Requests enter the storage thread one at a time, so that a commit waits for at most one.
         self._request_lock = asyncio.Lock()
@@ -207,6 +210,8 @@ class NodeDriver:
 
     async def add_new_samples(self, write: Callable[[Store], tuple[ResultT, SampleBatch | None]]) -> ResultT:
         """Like `add_samples`, but wait while too many are pending. A timeout raises `OverloadError` before `write`."""
+        if self._job_task and not self._job_task.done() and read_node_seconds() >= self._job_deadline:
+            await asyncio.wait([self._job_task], timeout=LATE_JOB_WAIT_SECONDS)
         deadline = read_node_seconds() + BACKPRESSURE_TIMEOUT_SECONDS + 2 * self.config.fleet.round_seconds
         limit_bytes = max(self.config.settings.storage.buffer_limit_bytes, MIN_PENDING_SAMPLE_BYTES)
 
@@ -495,6 +500,8 @@ class NodeDriver:
             for data, address in datagrams:
                 self.udp_socket.send_datagram(data, address)
         if is_running and (job := self.node.take_job(read_node_seconds())) is not None:
+            if self._job_task:  # The first job is the slowest, and a restarted node's model is old already.
+                self._job_deadline = read_node_seconds() + self.config.fleet.round_seconds
             self._job_task = self._start_task(self._run_job(job, self._withdrawn_count))
         if (commit := self.node.take_commit(read_node_seconds())) is not None:
             self._start_task(self._write_commit(commit, self._fitted_withdrawn_count))

@@ -80,6 +80,7 @@ class ModelPublisher:
         self._file: io.FileIO | None = None
         self._close_previous_file: Callable[[], None] = lambda: None
         self._compiling: ServedModel | None = None
+        self._awaits_programs = False
         self._description: ModelDescription | None = None
         self._last_published_round: int | None = None
         # Until then, the server may answer from a model that was published before the current driver's start.
@@ -162,7 +163,8 @@ class ModelPublisher:
             signatures = sorted(
                 self._demand | ({general} if self._outlives_trainer and general.input_format else set())
             )
-            if signatures and not self._may_server_answer():  # The trainer answers until the programs are compiled.
+            # The trainer answers until the programs are compiled.
+            if awaits_programs := bool(signatures) and not self._may_server_answer():
                 signatures = []
                 self._needs_compilation.set()
             self._compiling, withdrawn_count = served, driver.manifest.fitted_withdrawn_count
@@ -179,6 +181,7 @@ class ModelPublisher:
             file, latest = future.result(), driver.node.served
             compiled = (file, inputs) if file else None
             if latest and (self._compiling is served or self._is_published(served)):
+                self._awaits_programs = awaits_programs
                 self._publish_model(latest if latest.round == served.round else served, file, withdrawn_count)
             elif file:
                 file.close()
@@ -197,7 +200,9 @@ class ModelPublisher:
         if served:
             if withdrawn_count is None:
                 withdrawn_count = self._driver.manifest.fitted_withdrawn_count
-            self._description = describe_served_model(self._driver.config, self._predictor, served, withdrawn_count)
+            self._description = describe_served_model(
+                self._driver.config, self._predictor, served, withdrawn_count, self._awaits_programs
+            )
             self._overlap_deadline, self._last_published_round = 0.0, served.round
         self._link.published = (self._predictor, served) if served else None
         self._send_publication()
@@ -250,7 +255,11 @@ def publish_with_previous_model(mailbox: Mailbox, publication: Publication) -> N
 
 
 def describe_served_model(
-    config: NodeConfig, predictor: Predictor, served: ServedModel, withdrawn_count: int = 0
+    config: NodeConfig,
+    predictor: Predictor,
+    served: ServedModel,
+    withdrawn_count: int = 0,
+    awaits_programs: bool = False,
 ) -> ModelDescription:
     """Return what the server must know of `served`."""
     model = served.model
@@ -264,6 +273,7 @@ def describe_served_model(
         {sensor: predictor.get_row_cost({sensor: rows}).flops / rows.size for sensor, rows in inputs.items()},
         predictor.list_user_code_names(),
         withdrawn_count,
+        awaits_programs,
     )
 
 

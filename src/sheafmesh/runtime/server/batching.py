@@ -103,7 +103,7 @@ class PredictionBatcher:
     def _select_program(self, model: LoadedModel, request: InferenceRequest, row_count: int) -> Program | None:
         signature = Signature(request.input_format, request.is_complete, 1 if row_count == 1 else BATCH_CAPACITY)
         count_pass: Callable[[Signature], None] = self._demand.count_pass
-        if model.has_general_program(request.input_format):
+        if model.description.awaits_programs or model.has_general_program(request.input_format):
             count_pass = partial(self._demand.count_rows, row_count=row_count, now=time.monotonic())
         count_pass(signature)
         if (program := model.get_program(request.task, signature)) is None and row_count > 1:

@@ -30,6 +30,7 @@ class ModelDescription(NamedTuple):
     flops_per_value: Mapping[str, float]  # By sensor.
     user_code_names: frozenset[str]  # The sensors and tasks that pass through a user's code.
     withdrawn_count: int
+    awaits_programs: bool = False  # A first model is published while the trainer compiles them.
 
     def count_flops(self, inputs: Mapping[str, Readings]) -> float:
         """Return the cost of a forward pass."""

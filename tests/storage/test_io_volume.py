@@ -78,3 +78,17 @@ def test_large_record_is_written_about_once(tmp_path):
             map(len, values)
         )
         assert store.load_checkpoint().records == {"heads": values[-1]}
+
+
+def test_record_is_written_about_once_under_a_stream(tmp_path):
+    def count_stream_bytes(record_bytes):
+        def write_rounds():
+            for number in range(1, 25):
+                store.write_commit(Commit(number, {"heads": np.random.default_rng(number).bytes(record_bytes)}, ()))
+                for index in range(10):
+                    store.add_samples(*create_rows(100 * number + 10 * index, 10, 190))
+
+        with open_store(tmp_path / str(record_bytes)) as store:
+            return count_io_bytes(write_rounds, "write_chars")
+
+    assert count_stream_bytes(150_000) - count_stream_bytes(1) < 1.3 * 24 * 150_000

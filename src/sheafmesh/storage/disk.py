@@ -56,6 +56,7 @@ WAL_CHECKPOINT_PAGES = 512
 WAL_SIZE_LIMIT_BYTES = 2 * 2**20
 # Commits rewrite the same pages, so a log that holds several copies each to the database only once.
 WAL_COMMIT_COUNT = 8
+WAL_BYTES_PER_SAMPLE_BYTE = 2  # With the index, the manifest and partly filled pages.
 MAX_WAL_CHECKPOINT_PAGES = 2**14
 # A write that fails for lack of space is retried at most this often, each time with more of the reserve in the log.
 RESERVED_RETRY_COUNT = 16
@@ -101,13 +102,16 @@ class DiskStore(Store):
             if self.manifest.needs_vacuum:
                 self._vacuum_database()
             self._cleanup = cleanup.pop_all()
+        self._committed_sample_bytes = self.manifest.sample_bytes
 
     def write_commit(
         self, commit: Commit, withdrawn_count: int | None = None, pins_model: bool = False, uses_reserve: bool = False
     ) -> None:
         """Store a round. The first one, and one with `uses_reserve`, may use the reserved space."""
         commit_bytes = sum(len(value) for value in commit.records.values() if value)
-        self._resize_log(commit_bytes)
+        added_bytes = max(self.manifest.sample_bytes - self._committed_sample_bytes, 0)
+        self._committed_sample_bytes = self.manifest.sample_bytes
+        self._resize_log(commit_bytes + WAL_BYTES_PER_SAMPLE_BYTE * added_bytes)
         if uses_reserve or not self._has_committed:
             self._write_with_reserve(partial(super().write_commit, commit, withdrawn_count, pins_model))
         else:
@@ -115,10 +119,10 @@ class DiskStore(Store):
         self._has_committed = True
         self._reserve.cover_commit(commit_bytes)
 
-    def _resize_log(self, commit_bytes: int) -> None:
-        """Let the log grow to `WAL_COMMIT_COUNT` such commits, but only on a disk with far more free space."""
+    def _resize_log(self, round_bytes: int) -> None:
+        """Let the log grow to `WAL_COMMIT_COUNT` such rounds, but only on a disk with far more free space."""
         with suppress(OSError, sqlite3.Error):
-            size_bytes = min(WAL_COMMIT_COUNT * commit_bytes, shutil.disk_usage(self._path).free // 16)
+            size_bytes = min(WAL_COMMIT_COUNT * round_bytes, shutil.disk_usage(self._path).free // 16)
             page_count = min(max(size_bytes // schema.PAGE_BYTES, WAL_CHECKPOINT_PAGES), MAX_WAL_CHECKPOINT_PAGES)
             self._connection.execute(f"PRAGMA wal_autocheckpoint = {page_count}")
             self._connection.execute(f"PRAGMA journal_size_limit = {2 * page_count * schema.PAGE_BYTES}")

@@ -81,3 +81,13 @@ def test_lag_limits_how_fast_the_served_weights_follow_fresh_labels():
 
     assert limit_freshness(progress, lag=0.0) == progress
     assert 0.01 <= compute_step_plan(limit_freshness(progress, lag=1.0)).averaging_rate <= 0.03
+
+
+def test_average_is_longer_only_for_few_fresh_labels_beside_many_learned_ones():
+    def compute_rate(label_count, freshness):
+        progress = Progress(10**6, round(UNITS * label_count**0.5), scaled_freshness=round(FRESHNESS_UNITS * freshness))
+        return compute_step_plan(progress).averaging_rate
+
+    assert compute_rate(1_600, 0.2) == pytest.approx(compute_rate(100, 0.2) / 3)
+    assert compute_rate(1_600, 0.8) == compute_rate(100, 0.8)
+    assert compute_rate(10**7, 0.01) > compute_rate(100, 0.01) / 4

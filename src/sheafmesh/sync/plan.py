@@ -52,6 +52,11 @@ class PlanParameters:
     small_fleet_label_count: int = 1000
     small_fleet_weight: int = 56
     fresh_averaging_rate: float = 0.4  # At a freshness of 1.
+    # Beside many learned labels, a few new ones teach less than the weights vary by fitting their noise. So that rate
+    # is scaled down, to the least scale, in a log with less than this freshness and more than this evidence.
+    full_averaging_freshness: float = 0.6
+    full_averaging_evidence: int = 400
+    min_averaging_scale: float = 0.3
     # Without fresh labels, training ends below this rate. A large fleet reaches it after 512 steps.
     converged_averaging_rate: float = 1 / 128
 
@@ -132,8 +137,17 @@ def _compute_averaging_rate(progress: Progress, entry_capacity: float) -> float:
     size = progress.fleet_weight / PARAMETERS.small_fleet_weight
     scale = max(1.0, progress.evidence / PARAMETERS.small_fleet_label_count, size * size) / entry_capacity
     step_count = max(progress.step_count, count)
-    averaged_step_count, min_rate = PARAMETERS.averaged_step_count, PARAMETERS.fresh_averaging_rate * progress.freshness
+    averaged_step_count, min_rate = PARAMETERS.averaged_step_count, _compute_min_averaging_rate(progress)
     if rule := progress.averaging_rule:
         averaged_step_count, min_rate = rule.step_count, min(scale * rule.base_rate, rule.max_rate) * rule.rate_factor
     decline = min(1.0, scale * averaged_step_count / step_count)
     return max(count / step_count * decline * decline, min_rate)
+
+
+def _compute_min_averaging_rate(progress: Progress) -> float:
+    scale = max(
+        progress.freshness / PARAMETERS.full_averaging_freshness,
+        PARAMETERS.full_averaging_evidence / max(progress.evidence, 1.0),
+        PARAMETERS.min_averaging_scale,
+    )
+    return PARAMETERS.fresh_averaging_rate * progress.freshness * min(scale, 1.0)

@@ -89,3 +89,19 @@ def test_record_of_an_earlier_release_is_at_most_a_change(remaining_update_count
 
     assert (freshness > 0) == (remaining_update_count > 0)
     assert freshness < PARAMETERS.change_freshness
+
+
+@pytest.mark.parametrize("update_step_count", [1, 2, 3])
+def test_late_holder_reports_the_freshness_of_a_timely_one(update_step_count):
+    tracker, update = create_quiet_tracker(), replace(UPDATE, novelty=0.01 * update_step_count)
+
+    values = [tracker.record_update(update, step_count=count) for count in range(0, 120, update_step_count)]
+
+    assert values[-1] == pytest.approx(0.16, rel=0.1)
+
+
+def test_labels_stay_fresh_through_an_absence_and_a_restart_of_the_schedule():
+    tracker = create_quiet_tracker()
+    tracker.record_update(UPDATE, is_new=True, step_count=10)
+
+    assert 1 > tracker.record_update(UPDATE, step_count=1_000) > tracker.record_update(UPDATE, step_count=5) > 0.7

@@ -19,6 +19,8 @@ class FreshnessParameters:
     """Constants of the protocol. All holders of a fleet should use the same values."""
 
     decay_update_count: int = 16  # The time constant of the decay.
+    # A late update has the rows of several rounds. It counts once for each step of the log, up to this many times.
+    max_update_step_count: int = 4
     min_freshness: float = 0.001  # A smaller value counts as 0.
     # The least freshness after a change whose novelty is unknown: a new holder, a lost fork, or edited samples.
     change_freshness: float = 0.05
@@ -44,6 +46,7 @@ class FreshnessTracker:
         record = records.get(self._key)
         self._record = msgspec.msgpack.decode(record, type=_Record) if record else _Record()
         self._stored = self._record
+        self._step_count = 0  # The log's at the latest update, or 0 if that is unknown.
         if isinstance(self._record.freshness, int):
             self._record = self._record._replace(freshness=PARAMETERS.change_freshness * (self._record.freshness > 0))
 
@@ -51,11 +54,18 @@ class FreshnessTracker:
     def is_fresh(self) -> bool:
         return self._record.freshness > 0
 
-    def record_update(self, update: EncoderUpdate, has_lost_fork: bool = False, is_new: bool = False) -> float:
-        """Return the freshness after `update`, from 0 to 1. With `is_new`, the log has learned none of the labels."""
+    def record_update(
+        self, update: EncoderUpdate, has_lost_fork: bool = False, is_new: bool = False, step_count: int = 0
+    ) -> float:
+        """Return the freshness, from 0 to 1, after an `update` from a log with `step_count` steps.
+
+        With `is_new`, the log has learned none of the labels.
+        """
+        new_step_count, self._step_count = step_count - (self._step_count or step_count), step_count
+        decay = (1 - 1 / PARAMETERS.decay_update_count) ** min(max(new_step_count, 1), PARAMETERS.max_update_step_count)
         label_state = update.label_count, update.sample_fingerprint, update.withdrawn_count
         previous_state, freshness, lowest_reliability = self._record
-        freshness = min(1.0, freshness * (1 - 1 / PARAMETERS.decay_update_count) + update.novelty + is_new)
+        freshness = min(1.0, freshness * decay + update.novelty + is_new)
         has_risen = update.reliability >= lowest_reliability + PARAMETERS.min_reliability_rise
         if has_lost_fork or has_risen or (label_state != previous_state and not update.novelty):
             freshness, lowest_reliability = max(freshness, PARAMETERS.change_freshness), 1.0

@@ -90,7 +90,8 @@ class Contributor:
         masked_weight = self._masking.record_update(update.label_count, chain.tip, is_at_head) * update.is_unlearned
         is_masked = chain.tip.fields.progress.is_restart_weight(masked_weight)
         is_retraining = self.deletion_tracker.is_retraining_new(chain.tip.fields)
-        freshness = self._freshness.record_update(update, has_lost_fork or is_retraining, is_masked)
+        step_count = chain.tip.fields.progress.step_count
+        freshness = self._freshness.record_update(update, has_lost_fork or is_retraining, is_masked, step_count)
         remaining_budget = self._ledger.account.compute_remaining_budget() if 0 < snr < inf else snr
         fraction = self._contributions.compute_label_fraction(chain, remaining_budget)
         summary = LabelSummary.from_update(update, snr, fraction > 0, freshness, fraction)

@@ -61,7 +61,7 @@ class _SensorIndex:
     def __init__(self) -> None:
         self.sketches, self.digests = Column((0,), np.float64), Column((), np.uint64)
         self.distinct_count = self.uncounted_row_count = self.removed_row_count = 0
-        self.clusters = SceneClusters()
+        self.clusters, self.clustered_keys = SceneClusters(), np.zeros(0, np.uint64)
         self.reading_set: ReadingSet | None = None
         self.is_outdated = np.zeros(0, np.bool_)  # Of all buffered rows, while `SampleBuffer._rows` is set.
 
@@ -138,10 +138,17 @@ class SampleBuffer:
         rows = np.flatnonzero(index.find_present_rows() & ~index.is_outdated)
         if max(index.uncounted_row_count, index.removed_row_count) > RECOUNT_FRACTION * len(rows):
             sketches, source = index.sketches.values[rows], (self._columns[sensor].values, rows)
-            index.clusters = find_scene_clusters(sketches, self._label_sketches.values[rows], source)
+            keys = (self._compute_keys() ^ self._label_digests.values)[rows]
+            common_count = len(np.intersect1d(keys, index.clustered_keys))
+            changed_counts = len(keys) - common_count, len(index.clustered_keys) - common_count
+            # A replacement may have changed few rows. Found scenes never outlast it, since they may rest on those.
+            has_scenes = len(index.clusters.means) or index.clusters.max_count < np.inf
+            if has_scenes or max(changed_counts) > RECOUNT_FRACTION * len(rows):
+                index.clusters = find_scene_clusters(sketches, self._label_sketches.values[rows], source)
+                index.clustered_keys, changed_counts = keys, (0, 0)
             count = estimate_scene_count(sketches, index.clusters)
             index.distinct_count = min(count, len(np.unique(self._scenes[rows])))
-            index.uncounted_row_count = index.removed_row_count = 0
+            index.uncounted_row_count, index.removed_row_count = changed_counts
         return index.distinct_count
 
     def get_scene_clusters(self, sensor: str) -> SceneClusters:
@@ -233,8 +240,11 @@ class SampleBuffer:
             index.uncounted_row_count += abs(int(is_outdated.sum()) - int(index.is_outdated.sum()))
             index.is_outdated = is_outdated
 
+    def _compute_keys(self) -> Digests:
+        return self._reading_digests.values + self._occurrences.values * retention.GOLDEN_INCREMENT
+
     def _select_training_rows(self) -> TrainingRows:
-        keys = self._reading_digests.values + self._occurrences.values * retention.GOLDEN_INCREMENT
+        keys = self._compute_keys()
         groups = self._scenes
         for rows in self._list_task_rows():  # A scene's rows of one task must not displace those of another.
             groups = 2 * find_first_rows(groups)

@@ -100,7 +100,7 @@ groups:
         expr: >-
           sum without (status) (rate(sheafmesh_http_requests_total{route="infer", status=~"429|5.."}[3m]))
           / sum without (status) (rate(sheafmesh_http_requests_total{route="infer"}[3m])) > 0.01
-        for: 2m
+        for: 5m  # The refusals of a restart stay in the rates for 3m after it has ended.
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} fails {{ $value | humanizePercentage }} of its predictions."

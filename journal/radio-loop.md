@@ -48,6 +48,10 @@ Percent of the rows flagged, for new drives and then for shifted ones, on seed 1
 Fog and a colour cast were always flagged too. The 99th percentile fails where a few samples are outliers themselves. These runs scaled each value by its standard
 deviation; the product uses the range between deciles, which markers such as (0, 0) do not affect.
 
+An independent model found on real nodes that 4 to 8 night labels cleared the flag for all night frames, while the node scored 8 to 26 on them. Dark frames are close together in units of the day's
+distances. The node reached 77 after 80 labels and 85 after 96. So the trailing rows that the status reports as an input shift now count only from 128 on. Omitting the newest 128 rows in any case
+would flag the end of a fixed archive for good, so we did not build that. Beside 500 real day frames, all night frames now stay flagged up to 96 night labels, and none from 112; no day frame is.
+
 ## Open
 
 - The camera's coverage at 1 dB reaches 98.7%, above the target's 97%, and its unchanged stream needs as many beams as a fixed K. A set cannot have fewer than one beam.

@@ -7,7 +7,12 @@ import numpy as np
 import pytest
 
 from sheafmesh.data.retention import summarize_readings
-from sheafmesh.serving.outliers import ReferenceCache, find_out_of_distribution_rows, fit_reference
+from sheafmesh.serving.outliers import (
+    ReferenceCache,
+    find_out_of_distribution_rows,
+    fit_reference,
+    select_reference_rows,
+)
 from sheafmesh.storage.ragged import build_ragged, pad_readings
 from tests.data.support import build_config
 from tests.support import CONFIG
@@ -32,8 +37,13 @@ def create_clouds(row_count, seed):
     return build_ragged([rng.normal(rng.uniform(0, 5), 1, (rng.integers(30, 60), 3)) for _ in range(row_count)])
 
 
+def fit_references(samples):
+    sketches = {name: select_reference_rows(rows) for name, rows in summarize_readings(samples).sketches.items()}
+    return ReferenceCache(lambda: sketches).get_references()
+
+
 def find_outliers(samples, requests, input_shape=None):
-    references = ReferenceCache(lambda: summarize_readings({"sensor": samples}).sketches).get_references()
+    references = fit_references({"sensor": samples})
     config = build_config(input_shape or samples.shape[1:])
     return find_out_of_distribution_rows(config, references, {"sensor": pad_readings(requests)})
 
@@ -50,6 +60,14 @@ def test_shifted_readings_are_outliers_and_new_ones_are_not(create_readings, cou
     samples, requests = create_readings(count, 1), create_readings(count, 2)
     assert find_outliers(samples, requests, input_shape).mean() < 0.1
     assert find_outliers(samples, shift_readings(requests), input_shape).mean() > 0.95
+
+
+@pytest.mark.parametrize("day_count", [400, 4000])
+@pytest.mark.parametrize(("night_count", "expected_fraction"), [(1, 1), (8, 1), (60, 1), (130, 0)])
+def test_shifted_readings_stay_outliers_until_they_have_enough_labels(day_count, night_count, expected_fraction):
+    samples = np.concatenate([create_images(day_count, 1), create_images(night_count, 2) // 16])
+    assert find_outliers(samples, create_images(50, 3) // 16).mean() == expected_fraction
+    assert find_outliers(samples, create_images(50, 4)).mean() < 0.1
 
 
 def test_few_distant_samples_do_not_hide_a_shift():
@@ -72,7 +90,7 @@ def test_too_few_samples_make_every_row_an_outlier():
 def test_any_present_sensor_can_make_a_row_an_outlier():
     rng = np.random.default_rng(0)
     samples = {"position": rng.random((200, 2)), "radar": rng.random((200, 2, 3))}
-    references = ReferenceCache(lambda: summarize_readings(samples).sketches).get_references()
+    references = fit_references(samples)
     requests = {sensor: rows[:4].copy() for sensor, rows in samples.items()}
     requests["radar"][1:3], requests["position"][2:] = np.nan, 9
     assert find_out_of_distribution_rows(CONFIG, references, requests).tolist() == [False, False, True, True]

@@ -23,6 +23,7 @@ from numpy.typing import NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import TrainingRows
 from sheafmesh.data.duplicates import Digests
+from sheafmesh.data.shifts import count_shifted_rows
 from sheafmesh.model.failures import EncoderError
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState, RowIndices
@@ -38,7 +39,6 @@ MIN_DOUBTING_ROW_COUNT = 12  # Fewer rows contradict an estimate only by a signi
 # fewer rows than these (journal/bug-false-live-score-drop.md).
 MIN_DROP_GAP_POINTS = 10.0
 DROP_ROW_COUNT = 32
-MIN_SHIFT_DEVIATIONS = 2.0  # At most a quarter of any rows is this far from their mean.
 # More new rows are subsampled. It bounds the cost, and spreads a fast stream's window over 8 rounds.
 MAX_ROUND_ROW_COUNT = 32
 # A prediction expires after as many rounds as the node had served, within this range, since a young model changes fast.
@@ -205,12 +205,7 @@ def update_reference(
 
 def has_input_shift(sketches: NDArray[np.float64]) -> bool:
     """Return whether all of the newest readings are outliers among the rows of one sensor's `sketches`."""
-    newest, population = sketches[-MIN_DOUBTING_ROW_COUNT:], sketches[:: len(sketches) // MAX_WINDOW_ROW_COUNT + 1]
-    population = population[~np.isnan(population).any(axis=1)]
-    if not population.size:
-        return False
-    distances = np.square(newest - population.mean(axis=0)).sum(axis=1)
-    return bool((distances > MIN_SHIFT_DEVIATIONS**2 * population.var(axis=0).sum()).all())
+    return count_shifted_rows(sketches, MIN_DOUBTING_ROW_COUNT) == MIN_DOUBTING_ROW_COUNT
 
 
 def score_predictions(

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import find_usable_readings, has_variable_length
+from sheafmesh.data.shifts import count_shifted_rows
 from sheafmesh.data.sketches import compute_similarity_sketches
 from sheafmesh.storage.ragged import split_readings
 from sheafmesh.storage.types import Readings
@@ -23,6 +24,7 @@ Matrix = NDArray[np.float64]
 
 MIN_REFERENCE_ROW_COUNT = 8
 MAX_REFERENCE_ROW_COUNT = 1024
+MIN_SHIFTED_ROW_COUNT = 128  # A model has not learned an input shift from fewer labels.
 # A higher quantile would follow the few samples that are outliers themselves.
 DISTANCE_QUANTILE = 0.9
 DISTANCE_FACTOR = 3.0
@@ -55,14 +57,20 @@ class SensorReference(NamedTuple):
 
 
 def select_reference_rows(sketches: Matrix) -> Matrix:
-    """Return the rows that `fit_reference` uses."""
+    """Return the rows for `fit_reference`, from the samples' similarity sketches in order of arrival, with NaN rows.
+
+    The first samples after an input shift are omitted: dark frames are so alike that one would match all others.
+    """
     rows = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1))
+    usable_sketches = sketches if len(rows) == len(sketches) else sketches[rows]
+    if 0 < (shifted_count := count_shifted_rows(usable_sketches, MIN_SHIFTED_ROW_COUNT)) < MIN_SHIFTED_ROW_COUNT:
+        rows = rows[:-shifted_count]
     return sketches[rows[np.linspace(0, len(rows) - 1, min(len(rows), MAX_REFERENCE_ROW_COUNT)).astype(np.intp)]]
 
 
 def fit_reference(sketches: Matrix) -> SensorReference | None:
-    """Take the similarity sketches of the samples in order of arrival, with NaN rows. Return None for too few."""
-    if len(sketches := select_reference_rows(sketches)) < MIN_REFERENCE_ROW_COUNT:
+    """Take the result of `select_reference_rows`. Return None for too few rows."""
+    if len(sketches) < MIN_REFERENCE_ROW_COUNT:
         return None
     low, centre, high = np.quantile(sketches, [0.1, 0.5, 0.9], axis=0)
     scales = np.where(high > low, high - low, np.ptp(sketches, axis=0))

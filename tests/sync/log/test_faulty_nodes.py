@@ -56,6 +56,23 @@ def test_node_with_negated_results_is_quarantined(role, fraction, fault):
     assert all(status.is_in_sync for status in get_encoder_statuses(simulation).values())
 
 
+def test_sequencer_with_only_wrong_steps_contributes_until_another_fault_is_proved():
+    event = {"kind": "faulty_compute", "round_range": [8, 30], "targets": ["n"], "factor": -1, "role": "sequencer"}
+    simulation = create_fleet(5, event=[event])
+    run_round(simulation, 7)
+    faulty_index = get_sequencer_index(simulation)
+    relay = get_relay(simulation, faulty_index)
+    full_weight = relay.state.position.head.fields.weight
+    run_round(simulation, 18)
+    assert get_faults(simulation) == {faulty_index: Fault.WRONG_STEP}
+    assert get_sequencer_index(simulation) != faulty_index
+    assert relay.state.position.head.fields.weight > 0.9 * full_weight
+    relay.quarantine.record_failure(Fault.HARMFUL_UPDATE, simulation.time)
+    run_round(simulation, 22)
+    assert get_faults(simulation) == {faulty_index: Fault.HARMFUL_UPDATE}
+    assert relay.state.position.head.fields.weight < 0.9 * full_weight
+
+
 @pytest.mark.parametrize("has_own_check", [True, False])
 def test_overstated_weight_reaches_no_entry_and_its_sender_is_named(has_own_check):
     simulation = create_fleet(3, "line")

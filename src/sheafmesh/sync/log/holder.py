@@ -67,7 +67,7 @@ class Holder(Participant):
         return self._state.is_at_head and not self._contributor.has_contributed(self._state.position.head)
 
     def extend_statistics(self, statistics: SubtreeStatistics, time: float) -> SubtreeStatistics:
-        if self._relay.quarantine.get_fault(time):
+        if self._relay.quarantine.is_contributing_suspended(time):
             return statistics
         position = self._state.position
         best_holder = None
@@ -75,7 +75,7 @@ class Holder(Participant):
             contributor_count = self._relay.accumulator.get_contributor_count()
             link_count = len(self._relay.channel.port.get_live_peers())
             score = compute_successor_score(position, contributor_count, statistics.labels.label_count, link_count)
-            best_holder = (score, self._node_id) if score else None
+            best_holder = (score, self._node_id) if score and not self._relay.quarantine.get_fault(time) else None
         labels = self._labels if self._state.is_at_head and time < self._labels_expiry_time else LabelSummary()
         own_statistics = SubtreeStatistics(
             holder_count=1,
@@ -165,7 +165,7 @@ class Holder(Participant):
             self._follow_head(time)
         self._relay.wake_transfers()
         if base.hash in self._follower.chain.offsets and self._state.is_at_head:
-            is_withheld = self._relay.quarantine.get_fault(time) or (
+            is_withheld = self._relay.quarantine.is_contributing_suspended(time) or (
                 update is not None and update.verdict is not UpdateVerdict.ACCEPTED
             )
             self._contributor.add_update(base, None if is_withheld else update, self._state.position)

@@ -1,8 +1,8 @@
 """When a node stops working on a log, because its own results have failed a check.
 
 Invariants:
-- A quarantined node sends no contribution and no vote, and appends only empty entries, with which it resigns. It
-  still relays entries, and sums unless those are what failed.
+- A quarantined node appends only empty entries, with which it resigns. It still relays entries, and sums unless
+  those are what failed. It contributes and votes only while `WRONG_STEP` is its sole proved fault.
 - A quarantine ends by itself. One that follows soon after another is twice as long, so a lasting fault costs little.
 """
 
@@ -45,14 +45,20 @@ class Quarantine:
         """Return whether the node's sums are suspect. With another fault, the holders below it still need it."""
         return self.get_fault(time) in (Fault.WRONG_SUM, Fault.OUT_OF_RANGE, Fault.OPPOSED_SUM)
 
+    def is_contributing_suspended(self, time: float) -> bool:
+        """Return whether the node's updates are suspect. They and their sums have checks of their own."""
+        return self.get_fault(time) not in (None, Fault.WRONG_STEP)
+
     def record_failure(self, fault: Fault, time: float) -> None:
-        """Count a failed check. During a quarantine, it only postpones the end."""
+        """Count a failed check. During a quarantine, it postpones the end, and a proved fault replaces `WRONG_STEP`."""
         times, (count, window_rounds) = self._failure_times[fault], _FAILURE_LIMITS[fault]
         times.append(time)
         is_relapse = fault is self._fault and time < self.end_time + CHECKS.probation_rounds
+        is_proved = len(times) == count and time - times[0] <= window_rounds
         if time < self.end_time:
+            self._fault = fault if is_proved and self._fault is Fault.WRONG_STEP else self._fault
             self.end_time = max(self.end_time, time + CHECKS.min_quarantine_rounds)
-        elif is_relapse or (len(times) == count and time - times[0] <= window_rounds):
+        elif is_relapse or is_proved:
             doubled_rounds = min(2 * self._rounds, CHECKS.max_quarantine_rounds)
             self._rounds = doubled_rounds if is_relapse else CHECKS.min_quarantine_rounds
             self._fault, self.end_time = fault, time + self._rounds

@@ -2,9 +2,14 @@ import random
 from functools import reduce
 
 import numpy as np
+from msgspec.structs import replace
 
 from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.sync.log.deletion_tracker import DeletionTracker
+from sheafmesh.sync.log.deletions import DeletionSet
+from sheafmesh.sync.log.entry import GENESIS
 from sheafmesh.sync.log.labels import LabelSummary
+from sheafmesh.sync.log.ledger import Credit, Ledger
 
 
 def summarize_holder(label_count, fingerprint, reliability=1.0):
@@ -39,3 +44,21 @@ def test_spent_holder_counts_as_evidence_but_not_as_present():
     update = EncoderUpdate(np.zeros(1, np.float32), 49)
     assert LabelSummary.from_update(update, snr=0, has_contributed=True) == LabelSummary(49, 0, 7)
     assert LabelSummary.from_update(update, snr=0) == LabelSummary(0, 0, 7)
+
+
+def summarize_deletion(node_id, deleted_count):
+    tracker = DeletionTracker("radar", node_id, {}, DeletionSet())
+    tip = replace(GENESIS.fields, ledger=Ledger(Credit(label_count=10_000)))
+    for count in (0, deleted_count):
+        update = EncoderUpdate(np.zeros(1, np.float32), 900 - count, withdrawn_count=count)
+        summary = tracker.record_update(update, LabelSummary.from_update(update), tip, False, 1)
+    return summary
+
+
+def test_deletion_counts_once_in_a_survey_that_has_its_holder_twice():
+    large, small, other = map(summarize_deletion, ("large", "small", "other"), (600, 30, 600))
+
+    twice, distinct = (small.merge(large).merge(summary).deleted for summary in (large, other))
+
+    assert (twice.weight, twice.label_count) == (21, 630)
+    assert (distinct.weight, distinct.label_count) == (41, 1230)

@@ -84,9 +84,9 @@ class DeletionTracker:
         record.withdrawn_count = max(record.withdrawn_count, update.withdrawn_count)
         if self.is_relearning(tip) and tip.round != record.trained_round:
             record.trained_entry_count, record.trained_round = record.trained_entry_count + 1, tip.round
-        count = round(record.deleted_count)
+        count, weight = round(record.deleted_count), round(record.deleted_weight)
         pooled_count = count if credit is ledger.pool else 0
-        deleted = DeletedLabels(record.retraining_round, round(record.deleted_weight), count, pooled_count)
+        deleted = DeletedLabels(record.retraining_round, weight, count, pooled_count, (weight, self._holder_id))
         return replace(summary, reports=self._create_reports(ledger), deleted=deleted if count else None)
 
     def take_records(self) -> dict[str, bytes | None]:

@@ -27,19 +27,28 @@ class DeletedLabels(msgspec.Struct, array_like=True, frozen=True):
     """The learned labels that holders have deleted or relabelled since their branch's `retraining_round`.
 
     `pooled_count` is the part of `label_count` at holders that the ledger does not name.
+    `largest_holder` is the weight and the id of the holder that has deleted most.
     """
 
     retraining_round: Count = 0
     weight: Count = 0
     label_count: Count = 0
     pooled_count: Count = 0
+    largest_holder: tuple[Count, Count] = (0, 0)
 
     def merge(self, other: "DeletedLabels") -> "DeletedLabels":
-        """Return the deletions of both subtrees, without those that a later retraining has covered."""
+        """Return the deletions of both subtrees, without those that a later retraining has covered.
+
+        After a change of the tree, a holder is in its old and its new parent's survey. Their sum would retrain the log
+        for deletions that do not suffice, so the larger of two overlapping subtrees stands for both.
+        """
         if self.retraining_round != other.retraining_round:
             return max(self, other, key=lambda item: item.retraining_round)
+        if self.largest_holder[1] == other.largest_holder[1] != 0:
+            return max(self, other, key=lambda item: item.weight)
+        largest_holder = max(self.largest_holder, other.largest_holder)
         counts = self.label_count + other.label_count, self.pooled_count + other.pooled_count
-        return DeletedLabels(self.retraining_round, self.weight + other.weight, *counts)
+        return DeletedLabels(self.retraining_round, self.weight + other.weight, *counts, largest_holder)
 
 
 class LabelSummary(msgspec.Struct, array_like=True, frozen=True):

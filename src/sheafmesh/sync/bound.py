@@ -23,11 +23,11 @@ SPARE_BUDGET_SHARE = 0.4
 _SNAPSHOT_COPY_COUNT = 2
 # A *hub* has more branches that need their own copy than the whole budget could serve in the time of those two.
 MAX_RELAY_BRANCH_COUNT = round(_SNAPSHOT_COPY_COUNT / SPARE_BUDGET_SHARE)
-# What a congested hub sends to each branch in a round: a hello, and for each log a small entry with its messages.
-_BRANCH_HELLO_BYTES = 110
-_BRANCH_LOG_BYTES = 550
-# Backlog may fill the budget up to the maximum. Several logs share datagrams, which leaves it the minimum.
-_MAX_HUB_BUDGET_SHARE = 0.94
+# What a congested hub sends to each branch: a hello in each round, and each log's small entries with their messages.
+_BRANCH_HELLO_BYTES = 170
+_BRANCH_ENTRY_BYTES = 800
+# Backlog may fill 94% of the budget, less a quarter of the projections' share.
+_MAX_HUB_BUDGET_SHARE = 0.905
 _MIN_HUB_BUDGET_SHARE = 0.56
 _WIRE_BYTES_PER_SNAPSHOT_BYTE = (MAX_PAYLOAD_BYTES + PAYLOAD_OVERHEAD_BYTES) / BLOCK_CONTENT_BYTES
 _HOP_SECONDS = 0.15
@@ -47,14 +47,22 @@ def compute_reconvergence_bound_rounds(
     """
     transfer_rounds = list_transfer_rounds(fleet, layouts)
     if branch_count > MAX_RELAY_BRANCH_COUNT:
-        hub_bytes = branch_count * compute_backlog_bytes(layouts) / _SNAPSHOT_COPY_COUNT
-        usual_bytes = branch_count * (_BRANCH_HELLO_BYTES + _BRANCH_LOG_BYTES * len(layouts))
-        spare_share = max(_MIN_HUB_BUDGET_SHARE, _MAX_HUB_BUDGET_SHARE - usual_bytes / fleet.budget_bytes)
-        hub_rounds = _WIRE_BYTES_PER_SNAPSHOT_BYTE * hub_bytes / (spare_share * fleet.budget_bytes)
+        snapshot_bytes = compute_backlog_bytes(layouts) / _SNAPSHOT_COPY_COUNT
+        hub_rounds = compute_hub_transfer_rounds(fleet, snapshot_bytes, len(layouts), branch_count)
         transfer_rounds = *transfer_rounds[:-1], max(transfer_rounds[-1], hub_rounds)
     path_rounds = len(transfer_rounds) * diameter_hops * _HOP_SECONDS / fleet.round_seconds
     fixed_rounds = _DETECTION_ROUNDS + _ELECTION_ROUNDS + _SNAPSHOT_REQUEST_ROUNDS
     return ceil(fixed_rounds + sum(transfer_rounds) + path_rounds + waiting_rounds)
+
+
+def compute_hub_transfer_rounds(
+    fleet: FleetDefinition, snapshot_bytes: float, log_count: int, branch_count: int
+) -> float:
+    """Return the time in which a congested hub sends `snapshot_bytes` to each of `branch_count` neighbours."""
+    entry_interval = min(CATCH_UP.congested_interval, fleet.max_stale_rounds)
+    usual_bytes = branch_count * (_BRANCH_HELLO_BYTES + _BRANCH_ENTRY_BYTES * log_count / entry_interval)
+    spare_share = max(_MIN_HUB_BUDGET_SHARE, _MAX_HUB_BUDGET_SHARE - usual_bytes / fleet.budget_bytes)
+    return _WIRE_BYTES_PER_SNAPSHOT_BYTE * branch_count * snapshot_bytes / (spare_share * fleet.budget_bytes)
 
 
 def list_transfer_rounds(fleet: FleetDefinition, layouts: Mapping[str, EncoderLayout]) -> tuple[float, ...]:

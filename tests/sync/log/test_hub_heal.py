@@ -63,7 +63,7 @@ def test_hub_whose_snapshots_cannot_fit_the_usual_bound_heals_within_twice_that(
     usual_rounds, hub_rounds = (
         compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), 2, branch_count=count) for count in (5, 16)
     )
-    assert (usual_rounds, hub_rounds) == (24, 77)
+    assert (usual_rounds, hub_rounds) == (24, 67)
     datagram_count = 16 * (len(chain.snapshot) // MAX_PAYLOAD_BYTES + usual_rounds)  # Snapshots and hellos.
     least_bytes = 16 * len(chain.snapshot) + datagram_count * PAYLOAD_OVERHEAD_BYTES
     least_bytes += 16 * usual_rounds * len(chain.tip.encode_header())  # The new entries, if they were empty.

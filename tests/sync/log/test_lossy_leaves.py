@@ -14,6 +14,6 @@ def test_endless_backlog_defers_no_early_step_and_later_ones_only_for_a_limited_
     for round_number in (5, 30, 55):
         run_round(simulation, round_number)
         head = get_relay(simulation, 0, "radar").state.position.head
-        missed_counts.add(head.index - head.fields.progress.step_count)
+        missed_counts.add(round_number - head.fields.progress.step_count)
 
     assert len(missed_counts) == 1

@@ -43,7 +43,9 @@ class EntryBuilder:
         pretrained_fraction: float,
         get_terms: Callable[[], tuple[Term, ...]] = tuple,
         is_fleet_large: bool = False,
+        max_stale_rounds: int = CATCH_UP.congested_interval,
     ) -> None:
+        self._congested_interval = min(CATCH_UP.congested_interval, max_stale_rounds)
         self._is_fleet_large = is_fleet_large
         self._get_terms = get_terms
         self._pretrained_fraction = pretrained_fraction
@@ -84,7 +86,7 @@ class EntryBuilder:
                 progress, step_count=max(min(1, progress.step_count), progress.step_count - undone_count)
             )
         support_growth = 1 + round(progress.training_fraction * statistics.labels.label_count)
-        support = parent.support + (1 + self.lead_entry_count) * support_growth
+        support = parent.support + (1 + parent.skipped_round_count + self.lead_entry_count) * support_growth
         ledger = self._add_lead(ledger, progress, statistics.labels.label_count)
         progress = limit_freshness(progress, mean_lag / FRACTION_UNITS)
         plan = compute_step_plan(progress, mean_lag / FRACTION_UNITS, weight)
@@ -108,6 +110,10 @@ class EntryBuilder:
         if head is GENESIS:
             ledger = Ledger(Credit(Deletion(term_nonce % LOG_NONCE_COUNT)))
         is_stationary = progress.training_fraction < ENTRIES.max_stationary_fraction
+        successor = best_holder[1] if best_holder and not is_new_term and is_handover_due(parent) else None
+        is_next_entry_awaited = is_new_term or successor is not None or (statistics.needs_snapshot and not is_snapshot)
+        is_majority_waiting = statistics.is_congested and 2 * statistics.lagging_count > statistics.holder_count
+        skips_rounds = (is_majority_waiting or _yields_to_backlog(parent, statistics)) and not is_next_entry_awaited
         fields = EntryFields(
             index=index,
             origin=origin,
@@ -117,7 +123,7 @@ class EntryBuilder:
             term=parent.term + is_new_term,
             term_start_index=term_start_index,
             sequencer=self._node_id,
-            successor=best_holder[1] if best_holder and not is_new_term and is_handover_due(parent) else None,
+            successor=successor,
             weight=weight,
             mean_contributor_count=_update_mean(parent.mean_contributor_count, contributor_count),
             mean_holder_count=mean_holder_count,
@@ -137,6 +143,7 @@ class EntryBuilder:
             restores_anchor=is_snapshot and is_stationary and self.is_step_deferred(parent, statistics),
             is_resigning=self.is_resigning and not is_new_term,
             checks=checks,
+            skipped_round_count=self._congested_interval - 1 if skips_rounds else 0,
         )
         return Entry.create(fields)
 
@@ -147,8 +154,7 @@ class EntryBuilder:
         """
         if not _yields_to_backlog(parent, statistics):
             return statistics.overloaded_count > 0 and self._is_snapshot_granted(parent, statistics)
-        is_large = parent.next_factor_bytes > self._store.codec.minimum_bytes
-        return is_large or parent.index % CATCH_UP.congested_interval > 0
+        return parent.next_factor_bytes > self._store.codec.minimum_bytes
 
     def _add_lead(self, ledger: Ledger, progress: Progress, label_count: int) -> Ledger:
         """Return `ledger` with the evidence that `lead_entry_count` further entries on `label_count` labels give."""

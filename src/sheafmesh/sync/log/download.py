@@ -84,8 +84,9 @@ class Downloader:
         self._first_request_times.clear()
         self._late_time = self._poll_time = inf
         if position.upstream:
+            fields = position.head.fields
             self._usual_delay = min(position.arrival_delay, self._usual_delay + FLOOD.max_delay_increase_rounds)
-            self._late_time = position.head.fields.round + 1 + self._usual_delay
+            self._late_time = fields.round + fields.skipped_round_count + 1 + self._usual_delay
             # Each further announcer makes it less likely that all announcements were lost.
             delay = (len(position.upstream) - 1) * FLOOD.poll_rounds
             self._poll_time = self._channel.compute_poll_time(max(time, self._late_time + delay))

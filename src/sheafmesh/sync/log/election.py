@@ -56,8 +56,8 @@ class Election:
 
     def schedule_for_position(self, position: FloodPosition, is_sequencer: bool) -> None:
         """Restart the timeout for a new head."""
-        successor = position.head.fields.successor
-        round_start = max(0, floor(position.arrival_time + 0.25))
+        successor, start_time = position.head.fields.successor, position.timeout_start_time
+        round_start = max(0, floor(start_time + 0.25))
         if self._node_id == successor or (is_sequencer and successor is None):
             self.schedule_at(round_start + 1)
             return
@@ -68,10 +68,10 @@ class Election:
         uses_short_timeout &= position.arrival_time - self._last_election_time > self._timeout.rounds
         uses_short_timeout &= self._timeout.rounds < ELECTION.flapping_timeout_rounds
         if uses_short_timeout and position.holder_depth <= 1 and position.depth <= 2 and successor is None:
-            due_time = max(position.arrival_time, round_start) + ELECTION.failover_timeout_rounds
+            due_time = max(start_time, round_start) + ELECTION.failover_timeout_rounds
             self.schedule_at(due_time, ELECTION.failover_jitter_rounds)
         elif uses_short_timeout and position.holder_depth <= 2:
-            self.schedule_at(position.arrival_time + ELECTION.backup_timeout_rounds, 1.0)
+            self.schedule_at(start_time + ELECTION.backup_timeout_rounds, 1.0)
         else:
-            self.schedule_at(position.arrival_time, 1.0)
+            self.schedule_at(start_time, 1.0)
             self._awaited_position = position

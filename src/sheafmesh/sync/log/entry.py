@@ -11,7 +11,7 @@ import msgspec
 
 from sheafmesh.sync.log.ledger import Ledger
 from sheafmesh.sync.log.order import HeadSummary
-from sheafmesh.sync.log.parameters import SUMS
+from sheafmesh.sync.log.parameters import CATCH_UP, SUMS
 from sheafmesh.sync.progress import Progress
 
 HASH_BYTES = 8
@@ -86,6 +86,8 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     restores_anchor: bool = False  # Whether this snapshot entry omits the deviation from the anchor.
     is_resigning: bool = False  # Whether the sequencer asks for a successor, since a failing link has cut it off.
     checks: EntryChecks = EntryChecks()
+    # The number of rounds after this one in which the sequencer appends no entry, since a relay is congested.
+    skipped_round_count: Annotated[int, msgspec.Meta(ge=0, lt=CATCH_UP.congested_interval)] = 0
 
     @property
     def has_sufficient_contributors(self) -> bool:

@@ -110,7 +110,7 @@ class Flood:
     def get_expiry_time(self) -> float:
         """Return when the head expires, unless it is extended first."""
         position = self._state.position
-        head_time = position.arrival_time - min(position.arrival_delay, FLOOD.max_head_age_at_arrival_rounds)
+        head_time = position.timeout_start_time - min(position.arrival_delay, FLOOD.max_head_age_at_arrival_rounds)
         lifetime_rounds = self.timeout.get_remaining_rounds(position) + FLOOD.expiry_margin_rounds
         return head_time + lifetime_rounds if position.is_flooded else inf
 
@@ -142,7 +142,10 @@ class Flood:
     def create_announcement(self, peer_id: str, is_pushed: bool = False) -> Announcement:
         """Describe the head to a neighbour."""
         position, head, upload = self._state.position, self._state.position.head, self.uploads.get(peer_id)
-        request_round = floor(upload.request_time) if upload and head.key in upload.standing_keys else head.fields.round
+        request_round = head.fields.round
+        if upload and head.key in upload.standing_keys:
+            parent = self._store.get_header(head.fields.parent)
+            request_round = floor(upload.request_time) + (parent.fields.skipped_round_count if parent else 0)
         return Announcement(
             self._modality,
             head.term_id,

@@ -201,7 +201,7 @@ class Holder(Participant):
         """Describe the served chain."""
         position = self._state.position
         served = self._weights.served_chain.tip
-        is_head_recent = position.is_flooded and time - position.arrival_time <= SUMS.max_sync_lag + 1
+        is_head_recent = position.is_flooded and time - position.timeout_start_time <= SUMS.max_sync_lag + 1
         is_connected = not self._relay.channel.port.has_peers() or bool(self._relay.channel.port.get_live_peers())
         is_on_chain = self._state.is_at_head and served.hash in self._follower.chain.offsets
         is_served_recent = position.head.index - served.index <= SUMS.max_sync_lag

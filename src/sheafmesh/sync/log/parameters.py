@@ -253,7 +253,7 @@ class CatchUpParameters:
     renewal_fraction: float = 0.12
     # Further copies of a chunk leave at this fraction of the budget's rate.
     copy_fraction: float = 0.75
-    # While a relay is congested, only one round in this many has a step, and projections of that relay.
+    # While a relay is congested, only one round in this many has an entry, and projections of that relay.
     congested_interval: int = 4
     # A backlog below this many budgets has left before smaller entries would help, and they regrow slowly.
     min_congested_rounds: float = 4.0

@@ -36,6 +36,7 @@ class Sequencer:
             pretrained_fraction,
             lambda: follower.chain.terms,
             config.is_fleet_large,
+            config.fleet.max_stale_rounds,
         )
 
     def get_timer(self) -> float:
@@ -45,7 +46,7 @@ class Sequencer:
         """
         append_time = max(self.election.append_time, self._replaced_until)
         if not (self._was_quarantined and self._relay.state.role is Role.SEQUENCER):
-            election_time = self._relay.state.position.arrival_time + ELECTION.min_partition_timeout_rounds + 1
+            election_time = self._relay.state.position.timeout_start_time + ELECTION.min_partition_timeout_rounds + 1
             append_time = max(append_time, min(election_time, self._relay.quarantine.end_time))
         return append_time if self._relay.state.is_at_head else inf
 
@@ -68,7 +69,7 @@ class Sequencer:
         """Append an entry, or first poll for one that was lost."""
         if time >= self.get_timer():
             relay = self._relay
-            backup_time = relay.state.position.arrival_time + ELECTION.backup_timeout_rounds
+            backup_time = relay.state.position.timeout_start_time + ELECTION.backup_timeout_rounds
             if time < backup_time and not relay.state.is_collecting and relay.flood.is_head_extended():
                 self.election.schedule_at(backup_time, 1.0)
             elif self._is_new_log_isolated(time):

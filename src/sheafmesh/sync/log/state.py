@@ -66,6 +66,11 @@ class FloodPosition:
     def arrival_delay(self) -> float:
         return max(0.0, self.arrival_time - self.head.fields.round)
 
+    @property
+    def timeout_start_time(self) -> float:
+        """The time from which all timeouts for the next entry count: the arrival, plus the head's skipped rounds."""
+        return self.arrival_time + max(0, self.head.fields.skipped_round_count - int(self.arrival_delay))
+
 
 class LogState:
     """Only these methods assign `position` and `role`."""

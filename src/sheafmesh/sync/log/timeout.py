@@ -26,7 +26,7 @@ class PartitionTimeout:
         """Take a new head from a neighbour."""
         term_id, time = position.head.term_id, position.arrival_time
         gap = time - self._arrival_times.pop(term_id, time)
-        self._arrival_times[term_id] = time - position.one_way_rounds
+        self._arrival_times[term_id] = position.timeout_start_time - position.one_way_rounds
         if len(self._arrival_times) > ELECTION.max_tracked_term_count:
             del self._arrival_times[next(iter(self._arrival_times))]
         # No timeout would have outlasted a gap above the maximum, so that one was a partition.

@@ -161,7 +161,7 @@ class Uploader:
                 self._congestion_start_time = time
             end_time = self._congestion_start_time + backlog_bytes / (SPARE_BUDGET_SHARE * budget_bytes)
             self._excess_time, self._congestion_end_time = time, max(self._congestion_end_time, end_time)
-        return time < self._congestion_end_time and backlog_bytes > budget_bytes
+        return time < self._congestion_end_time and backlog_bytes > self._channel.reserved_bytes
 
     def compute_waiting_share(self, time: float) -> float:
         """Return how far the whole fleet yields to this node: 1 if `max_lagging_fraction` of its holders wait here."""

@@ -51,3 +51,8 @@ def test_new_log_of_a_large_fleet_has_half_of_the_greatest_size():
     store = Mock(codec=Mock(minimum_bytes=100))
     builder = EntryBuilder("a", store, random.Random(0), 40_000, 0.0, is_fleet_large=True)
     assert builder._choose_factor_bytes(EntryFields(), Progress(), SubtreeStatistics(1), max_rate=1.0) == 5067
+
+
+def test_small_entries_regain_the_reduced_size_quickly_while_the_fleet_learns_fastest():
+    assert 400 < choose_factor_bytes(15, 16) < 830
+    assert choose_factor_bytes(15, 16, overloaded_count=1) < 220

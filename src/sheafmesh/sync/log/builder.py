@@ -209,6 +209,9 @@ class EntryBuilder:
             increase_bytes += ENTRIES.early_recovery_fraction * (max_bytes - factor_bytes - increase_bytes)
         else:  # Overload is reported several entries late, so a small size grows in proportion to itself.
             increase_bytes *= min(1.0, factor_bytes / (ENTRIES.initial_factor_fraction * max_bytes))
+            if is_early and not statistics.overloaded_count:
+                missing_bytes = ENTRIES.reduced_factor_fraction * max_bytes - factor_bytes
+                increase_bytes = max(increase_bytes, ENTRIES.early_recovery_fraction * missing_bytes)
         factor_bytes = min(max_bytes, factor_bytes + increase_bytes)
         if not parent.next_factor_bytes or (is_early and progress.step_count < parent.progress.step_count):
             factor_bytes = max(factor_bytes, ENTRIES.initial_factor_fraction * max_bytes)

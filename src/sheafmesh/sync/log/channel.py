@@ -61,8 +61,8 @@ class Channel:
         return head.fields.is_large_fleet and estimate_message_bytes(head.fields.next_factor_bytes) <= max_bytes
 
     def get_max_sum_bytes(self) -> int:
-        """Return how far a sum may grow: into half of the free bytes, and while it leaves within the least timeout."""
-        free_bytes = (self.port.get_free_bytes(Priority.UPDATE) - self.reserved_bytes / 2) / 2
+        """Return how far a sum may grow: halfway to a busy budget, and while it leaves within the least timeout."""
+        free_bytes = (self.port.get_free_bytes(Priority.UPDATE) - SUMS.growth_reserve_fraction * self.budget_bytes) / 2
         return int(min(free_bytes, FLOOD.min_timeout_rounds * self.uplink_bytes_per_round))
 
     def estimate_sum_rounds(self, head: Entry) -> float:

@@ -69,6 +69,11 @@ class Downloader:
         peer_id, (_, term_id, index) = self._head_request
         return term_id == awaited_key[1] and index > awaited_key[2] and peer_id in self._channel.port.get_live_peers()
 
+    @property
+    def next_entry_time(self) -> float:
+        """When the entry after the head arrives if it has its usual delay."""
+        return self._late_time
+
     def start_position(self, time: float) -> None:
         """Begin to wait for the entry after a new head."""
         previous, position = self._position, self._state.position

@@ -166,9 +166,9 @@ class LogEngine:
         training_rounds = min(abs(time - self._training_start_time), 0.5)
         self._channel.training_rounds += 0.4 * (training_rounds - self._channel.training_rounds)
         is_congested = self._uploader.update_congestion(time)
-        # In a large fleet, the sums of many holders wait for a busy node.
-        is_large = any(relay.state.position.head.fields.is_large_fleet for relay in self._relays)
-        is_congested |= is_large and self._channel.is_busy()
+        # If most holders are beyond its neighbours, a busy node's delays add to those of other relays.
+        holder_count = max(relay.state.position.head.fields.mean_holder_count for relay in self._relays)
+        is_congested |= holder_count > 2 * (1 + len(self._channel.port.get_live_peers())) and self._channel.is_busy()
         self._channel.port.set_projection_fraction(1 / CATCH_UP.congested_interval if is_congested else 1.0)
         for sensor, holder in self._holders.items():
             if self._retired_logs.pop(sensor, None):

@@ -187,6 +187,9 @@ class Flood:
                 self._admit_request(peer_id, key, time, upload.request.is_essential or upload.pending[key] != -1)
                 upload.announcement = self.create_announcement(peer_id, True) if key in upload.pending else None
         self._batch_time, self._told_peers = time, set()
+        if position.served_peers and self._channel.is_busy() and not position.head.fields.is_large_fleet:
+            # By then most other neighbours have the head, and the announcements of all modalities share datagrams.
+            self._batch_time = self._channel.compute_poll_time(time)
 
     def announce_batch(self, time: float) -> float:
         """Announce the head to the next few neighbours if one can be admitted, and return when to do so again."""

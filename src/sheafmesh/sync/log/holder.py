@@ -113,6 +113,9 @@ class Holder(Participant):
         is_ready = is_recent and self.is_contribution_pending()
         if not (is_ready and self._state.position.upstream):
             return is_ready, inf
+        # A job from the last round's late entry would serve that one, and contribute too late, in this round too.
+        if self._relay.downloader.next_entry_time < (wait_end_time := round_number + SUMS.gap_repair_rounds):
+            return False, wait_end_time
         return True, compute_contribution_deadline(self._state.position, self._relay.echo.deadline)
 
     def start_replay(self) -> Callable[[], Replay]:

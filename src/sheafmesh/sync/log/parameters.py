@@ -107,6 +107,8 @@ class SumParameters:
     # A smaller one is sent only among this many first sums for an entry.
     max_small_sum_count: int = 4
     large_sum_size_ratio: float = 1.8
+    # A sum's finer quantisation leaves this much free, for the next round's entries if this round's were late.
+    growth_reserve_fraction: float = 0.25
     # With enough contributors, a further sum needs one for this many that the node has already sent.
     further_sum_ratio: int = 12
 

@@ -26,6 +26,10 @@ def compute_deadline(position: FloodPosition) -> float:
         root_deadline = SUMS.latest_deadline_phase
     deadline = min(root_deadline, SUMS.latest_deadline_phase) - return_rounds
     earliest = position.arrival_time + SUMS.min_collection_rounds
+    fields = position.head.fields
+    last_time = fields.round + SUMS.last_arrival_phase - position.path_delay / FRACTION_UNITS
+    if fields.round + deadline < earliest < last_time and not fields.is_large_fleet:
+        return last_time
     return earliest + min((deadline - earliest) % 1, SUMS.max_collection_rounds)
 
 

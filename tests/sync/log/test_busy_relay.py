@@ -1,0 +1,52 @@
+"""What a relay omits when its budget is nearly used, and how a holder recovers from one late entry."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.entry import Entry, EntryFields
+from sheafmesh.sync.log.messages import Announcement
+from sheafmesh.sync.log.schedule import compute_deadline
+from sheafmesh.sync.log.state import FloodPosition
+from tests.sync.log.support import create_line, create_mesh, find_sequencer_index, get_encoder_statuses, run_round
+
+
+def test_sum_does_not_grow_into_the_last_quarter_of_the_budget():
+    idle, busy = (Channel(Mock(get_free_bytes=Mock(return_value=count)), 32_000) for count in (16_000, 8_000))
+    assert (idle.get_max_sum_bytes(), busy.get_max_sum_bytes()) == (4_000, 0)
+
+
+@pytest.mark.usefixtures("random_updates")
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_busy_relay_of_a_small_fleet_omits_projections_and_delays_announcements(monkeypatch, sent_messages, is_busy):
+    simulation = create_mesh([(index, (index + offset) % 12) for index in range(12) for offset in (1, 2)])
+    run_round(simulation, 6)
+    monkeypatch.setattr(Channel, "is_busy", lambda channel: is_busy)
+    run_round(simulation, 7)
+    sent_messages.clear()
+    simulation.run_until(8.05)
+    announcements = [message for _, message in sent_messages if isinstance(message, Announcement)]
+    pushing_paths = {item.path for item in announcements if item.is_pushed}
+    assert any(item.path in pushing_paths and not item.is_pushed for item in announcements) != is_busy
+    assert simulation.hosts[0].node._exchange._projection_fraction == (0.25 if is_busy else 1)
+
+
+def test_sums_for_a_late_entry_leave_in_its_round_and_children_first():
+    head = Entry.create(EntryFields(index=5, round=10, mean_path_delay=50))
+    parent, child = (
+        compute_deadline(FloodPosition(head, 10.75, path_delay=delay, collection_rounds=0.05)) for delay in (100, 110)
+    )
+    assert 10.8 < child < parent < 10.9
+
+
+@pytest.mark.usefixtures("random_updates")
+def test_holder_that_got_an_entry_after_its_job_serves_the_next_entry_in_the_next_round():
+    simulation = create_line(["camera"] * 2)
+    run_round(simulation, 8)
+    root_index = find_sequencer_index(simulation)
+    simulation.blocked_links.add((root_index, 1 - root_index))
+    simulation.run_until(9.8)
+    simulation.blocked_links.clear()
+    run_round(simulation, 10)
+    assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1

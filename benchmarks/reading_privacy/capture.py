@@ -39,7 +39,7 @@ class Case:
     """One run. The leaf restarts every `restart_interval` rounds, and stores each sample `copy_count` times.
 
     With `arrival_interval`, one more sample arrives every so many rounds, and only the arrivals are scored.
-    `stream_rate` and `frame_noise` are for the situations of `situations.py`.
+    `stream_rate`, `frame_noise` and `frame_count` are for the situations of `situations.py`.
     """
 
     sensor: str
@@ -54,6 +54,7 @@ class Case:
     privacy: str = "budget"
     stream_rate: float = 5.0  # Samples a round.
     frame_noise: float = 0.05  # A fifth of the synthetic camera's and radar's own noise.
+    frame_count: int = 500
 
 
 @dataclass(frozen=True)

@@ -34,6 +34,8 @@ IMAGE_SHAPE = (32, 32)
 LARGE_SAMPLE_COUNT = 500
 DISTINCT_COUNT = 450
 SMALL_READING_SIZE = 12
+PROBED_BEAM_COUNT = 8
+FADING_DECIBELS = 2.0
 
 
 def create_mesh(case: Case, empty: Transcript) -> VirtualMesh:
@@ -53,6 +55,21 @@ def record_leaf(case: Case, empty: Transcript, samples: SampleBatch, wipe_interv
         record_sections(mesh.nodes["leaf"], case.sensor, sections)
     mesh.run_until(case.round_count * ROUND_SECONDS)
     return replace(empty, observations=observations, sections=sections)
+
+
+def record_stream(case: Case, empty: Transcript, samples: SampleBatch) -> Transcript:
+    """Run a leaf on the first `case.sample_count` of `samples`. The others arrive at `case.stream_rate`."""
+    stops = [min(case.sample_count + int(case.stream_rate * index), len(samples)) for index in range(case.round_count)]
+    mesh, observations = create_mesh(case, empty), []
+    mesh.start_node("hub", empty.public.select_rows(np.arange(case.hub_sample_count)))
+    mesh.start_node("leaf", samples.select_rows(slice(stops[0])))
+    record_contributions(mesh.nodes["leaf"], case.sensor, observations)
+    for round_number, (start, stop) in enumerate(pairwise(stops), 1):
+        mesh.run_until(round_number * ROUND_SECONDS)
+        if start < stop:
+            mesh.nodes["leaf"].add_samples(samples.select_rows(slice(start, stop)))
+    mesh.run_until(case.round_count * ROUND_SECONDS)
+    return replace(empty, observations=observations)
 
 
 def prepare_transcript(case: Case) -> Transcript:
@@ -99,23 +116,14 @@ def capture_stream(case: Case) -> Transcript:
 
     They have been in the most updates, including the ones in which they were among the fewest rows.
     """
-    stops = [case.sample_count + int(case.stream_rate * index) for index in range(case.round_count)]
-    empty = prepare_transcript(replace(case, sample_count=stops[-1]))
-    mesh, observations = create_mesh(case, empty), []
-    mesh.start_node("hub", empty.public.select_rows(np.arange(case.hub_sample_count)))
-    mesh.start_node("leaf", empty.stored.select_rows(slice(stops[0])))
-    record_contributions(mesh.nodes["leaf"], case.sensor, observations)
-    for round_number, (start, stop) in enumerate(pairwise(stops), 1):
-        mesh.run_until(round_number * ROUND_SECONDS)
-        if start < stop:
-            mesh.nodes["leaf"].add_samples(empty.stored.select_rows(slice(start, stop)))
-    mesh.run_until(case.round_count * ROUND_SECONDS)
-    return replace(empty, observations=observations, scored_rows=slice(max(stops[-1] // 3, case.sample_count)))
+    row_count = case.sample_count + int(case.stream_rate * (case.round_count - 1))
+    empty = prepare_transcript(replace(case, sample_count=row_count))
+    return replace(record_stream(case, empty, empty.stored), scored_rows=slice(max(row_count // 3, case.sample_count)))
 
 
 def create_frames(case: Case, empty: Transcript) -> SampleBatch:
-    """Return `LARGE_SAMPLE_COUNT` frames of `case.sample_count` scenes, which differ by sensor noise."""
-    frames = empty.stored.select_rows(np.arange(LARGE_SAMPLE_COUNT) % case.sample_count)
+    """Return `case.frame_count` frames of `case.sample_count` scenes, which differ by sensor noise."""
+    frames = empty.stored.select_rows(np.arange(case.frame_count) % case.sample_count)
     readings = frames.inputs[case.sensor]
     noise = case.frame_noise * np.random.default_rng(case.seed).standard_normal(readings.shape, np.float32)
     return SampleBatch({case.sensor: readings + noise}, frames.labels)
@@ -132,6 +140,49 @@ def capture_indexed_scenes(case: Case) -> Transcript:
     powers = (frames := create_frames(case, empty)).labels["beam"]
     powers[:] = powers == powers.max(axis=1, keepdims=True)
     return record_leaf(case, empty, frames)
+
+
+def capture_flagged_scenes(case: Case) -> Transcript:
+    """The only task is blockage, so many scenes have the same label."""
+    empty = prepare_transcript(case)
+    frames = create_frames(case, empty)
+
+    def select_flags(batch: SampleBatch) -> SampleBatch:
+        return SampleBatch(batch.inputs, {"blockage": batch.labels["blockage"]})
+
+    stored, public, control = map(select_flags, (empty.stored, empty.public, empty.control))
+    config = msgspec.structs.replace(empty.config, tasks=("blockage",))
+    empty = replace(empty, config=config, stored=stored, public=public, control=control)
+    return record_leaf(case, empty, select_flags(frames))
+
+
+def capture_probed_scenes(case: Case) -> Transcript:
+    """Each frame has a partial sweep of `PROBED_BEAM_COUNT` random beams, so no label repeats."""
+    empty = prepare_transcript(case)
+    powers = (frames := create_frames(case, empty)).labels["beam"]
+    powers[np.random.default_rng(case.seed).random(powers.shape).argsort(axis=1) >= PROBED_BEAM_COUNT] = np.nan
+    return record_leaf(case, empty, frames)
+
+
+def capture_fading_scenes(case: Case) -> Transcript:
+    """Each power of each frame's sweep varies by `FADING_DECIBELS`, so no label repeats."""
+    empty = prepare_transcript(case)
+    powers = (frames := create_frames(case, empty)).labels["beam"]
+    powers *= 10 ** np.random.default_rng(case.seed).normal(0, FADING_DECIBELS / 10, powers.shape)
+    return record_leaf(case, empty, frames)
+
+
+def capture_mislabelled_scenes(case: Case) -> Transcript:
+    """Each frame has the labels of an unrelated sample."""
+    empty = prepare_transcript(case)
+    labels = empty.public.select_rows(slice(-case.frame_count, None)).labels
+    return record_leaf(case, empty, SampleBatch(create_frames(case, empty).inputs, labels))
+
+
+def capture_arriving_scenes(case: Case) -> Transcript:
+    """The leaf starts with one frame of each scene, so its first counts cannot show that they repeat."""
+    empty = prepare_transcript(case)
+    return record_stream(case, empty, create_frames(case, empty))
 
 
 def capture_mixed_scenes(case: Case) -> Transcript:
@@ -211,6 +262,11 @@ SITUATIONS: dict[str, Callable[[Case], Transcript]] = {
     "wipes": capture_wipes,
     "static-scenes": capture_static_scenes,
     "indexed-scenes": capture_indexed_scenes,
+    "flagged-scenes": capture_flagged_scenes,
+    "probed-scenes": capture_probed_scenes,
+    "fading-scenes": capture_fading_scenes,
+    "mislabelled-scenes": capture_mislabelled_scenes,
+    "arriving-scenes": capture_arriving_scenes,
     "mixed-scenes": capture_mixed_scenes,
     "small-readings": capture_small_readings,
     "small-static-scenes": partial(capture_static_scenes, prepare=prepare_small_readings),

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from sheafmesh.data.clusters import estimate_scene_count, find_scene_clusters
+from sheafmesh.data.sketches import compute_similarity_sketches, compute_sketches
 from sheafmesh.sync.privacy import PARAMETERS
 from tests.data.test_duplicates import count_distinct_samples
 from tests.model.support import build_config, create_trainer, render_samples
@@ -76,3 +77,31 @@ def test_noisy_positions_of_a_route_with_one_sweep_for_each_beam_are_no_scenes()
     positions, powers = rng.normal(distances * (3, 1), 3), np.exp(-np.square(np.arange(32) - distances // 1) / 8)
 
     assert estimate_scene_count(positions, find_scene_clusters(positions, powers)) > 300
+
+
+@pytest.mark.parametrize("sensor", ["radar", "camera", "lidar"])
+@pytest.mark.parametrize("label_kind", ["index", "flags", "partial sweep", "fading sweep", "number"])
+def test_overlapping_scenes_count_once_with_any_kind_of_label(sensor, label_kind):
+    config, rng = build_config((sensor,)), np.random.default_rng(0)
+    frames = render_samples(config, 20).select_rows(np.arange(500) % 20)
+    readings, powers = rng.normal(frames.inputs[sensor], 1.2), frames.labels["beam"]
+    labels = {
+        "index": np.eye(32)[powers.argmax(axis=1)],
+        "flags": frames.labels["blockage"],
+        "partial sweep": np.where(rng.random(powers.shape) < 0.25, powers, np.nan),
+        "fading sweep": powers * 10 ** rng.normal(0, 0.2, powers.shape),
+        "number": rng.normal(powers.argmax(axis=1, keepdims=True), 1),
+    }[label_kind]
+    sketches = compute_similarity_sketches(readings)
+    clusters = find_scene_clusters(sketches, compute_sketches(labels), (readings, np.arange(500)))
+
+    assert estimate_scene_count(sketches, clusters) <= 30
+
+
+@pytest.mark.parametrize("value_count", [12, 64])
+def test_weakly_correlated_features_that_determine_their_labels_keep_their_count(value_count):
+    rng = np.random.default_rng(0)
+    features = rng.normal(rng.normal(0, 0.3, (500, 1)), 1, (500, value_count))
+    classes = (features @ rng.normal(size=value_count) > 0).astype(int)
+
+    assert count_distinct_samples(features, classes, (value_count,)) == 500

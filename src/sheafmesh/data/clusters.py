@@ -18,6 +18,7 @@ from scipy.spatial.distance import squareform
 
 from sheafmesh.data.dependence import Matrix, score_rank_dependence, score_whitened_dependence
 from sheafmesh.data.duplicates import compute_squared_distances
+from sheafmesh.data.overlap import count_resolvable_scenes, is_white_part_informative, standardize_columns
 from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE, pool_readings
 from sheafmesh.storage.types import Readings
 
@@ -46,12 +47,6 @@ class ClusterParameters:
     boundary_ratio: float = 1.2
     # Readings are near-duplicates within this fraction of the RMS distance of all readings from their median.
     near_duplicate_radius: float = 0.03
-    # Measured labels repeat if their groups are this many times further apart than adjacent labels of a group,
-    min_label_gap_ratio: float = 1.5
-    # and have at most this fraction of their variance within them.
-    max_label_variance_fraction: float = 0.05
-    # With less of the readings' variance in noise, most scenes are isolated, and overlapping groups are a route.
-    min_noise_fraction: float = 2 / 3
     refinement_count: int = 2
     max_clustered_row_count: int = 2048
     max_pooled_row_count: int = 512
@@ -93,7 +88,7 @@ def find_scene_clusters(
 
     `source` has the readings, and the index of each sketch in them. Without it, low-contrast readings can be one scene.
     """
-    rows = _draw_rows(row_count := len(sketches), PARAMETERS.max_clustered_row_count)
+    rows = _draw_rows(len(sketches), PARAMETERS.max_clustered_row_count)
     sketches, labels, groups = sketches[rows], labels[rows], np.arange(len(rows))
     if len(rows) < 4:
         return SceneClusters()
@@ -106,11 +101,11 @@ def find_scene_clusters(
                 groups[members], is_free[members] = groups.max() + 1, False
         if np.count_nonzero(is_free) > (1 - PARAMETERS.straggler_fraction) * free_count:
             break
-    max_count = _count_label_groups(points, labels, row_count)
+    load_cells = None if source is None else lambda members: pool_readings(source[0], source[1][rows[members]])
+    max_count = _count_overlapping_scenes(points, labels, load_cells) if is_free.any() else np.inf
     if is_free.all():
         return SceneClusters(max_count=max_count)
     scenes = _enclose_groups(sketches[~is_free], _renumber_groups(groups[~is_free]))
-    load_cells = None if source is None else lambda members: pool_readings(source[0], source[1][rows[members]])
     # Under heavy-tailed noise, a radius takes in many rows that its cluster lacked, also those of a removed scene.
     while len(scenes.means):
         masks = scenes.assign_rows(sketches) == np.arange(len(scenes.means))[:, None]
@@ -143,31 +138,22 @@ def estimate_scene_count(sketches: Matrix, clusters: SceneClusters) -> int:
     return max(round(min(count, clusters.max_count)), 1)
 
 
-def _count_label_groups(points: Matrix, labels: Matrix, row_count: int) -> float:
-    """Return the number of distinct labels among `row_count` such rows, if rows with one differ by heavy white noise.
-
-    Otherwise return infinity. Only dense labels such as sweeps count, since an index or a flag repeats by chance.
-    """
-    if 2 * np.count_nonzero(labels) <= max(labels.size, len(labels) * DIGEST_SKETCH_SIZE):
+def _count_overlapping_scenes(points: Matrix, labels: Matrix, load_cells: CellLoader | None) -> float:
+    """Return the number of scenes that heavy noise leaves resolvable, or infinity if the rows are not of that kind."""
+    rows = np.arange(min(len(points), PARAMETERS.max_pooled_row_count))
+    points, labels = standardize_columns(points[rows]), labels[rows]
+    if (count := count_resolvable_scenes(points)) == np.inf:
         return np.inf
-    heights = (dendrogram := linkage(labels, "single"))[:, 2]
-    # The lowest gap that leaves at most half as many groups as rows. Any lower one can be chance.
-    gaps = np.flatnonzero(heights[1:] > PARAMETERS.min_label_gap_ratio * heights[:-1])
-    if not len(gaps := gaps[2 * (gaps + 1) >= len(labels)]):
+    cells = standardize_columns(load_cells(rows)) if load_cells else points
+    # Rows that are white as a whole have no scenes, and an update averages no rows whose labels are unrelated to them.
+    if (
+        not _estimate_structured_variance(cells)
+        or score_rank_dependence(cells, labels) <= PARAMETERS.min_dependence_score
+        or is_white_part_informative(cells, labels)
+        or count_resolvable_scenes(cells, min_noise_fraction=0) == np.inf  # As with a car in night frames.
+    ):
         return np.inf
-    groups = _renumber_groups(fcluster(dendrogram, heights[gaps[0]], "distance"))
-    means, sizes = _compute_means(labels, groups)
-    if (labels - means[groups]).var(axis=0).sum() > PARAMETERS.max_label_variance_fraction * labels.var(axis=0).sum():
-        return np.inf
-    first, second = np.argsort(groups, kind="stable")[len(groups) % 2 :].reshape(-1, 2).T
-    differences = (points[first] - points[second])[groups[first] == groups[second]]
-    if np.square(differences).sum() <= 2 * len(differences) * PARAMETERS.min_noise_fraction * points.var(axis=0).sum():
-        return np.inf
-    # Rows that are white as a whole have no scenes, whatever their labels.
-    total, within = (_estimate_structured_variance(rows - rows.mean(axis=0)) for rows in (points, differences))
-    if within or not total:
-        return np.inf
-    return float(len(sizes) + np.count_nonzero(sizes == 1) * (row_count / len(labels) - 1))
+    return count
 
 
 def _iterate_isolated_clusters(points: Matrix, groups: Indices, is_free: NDArray[np.bool_]) -> Iterator[Indices]:

@@ -105,3 +105,22 @@ def test_weakly_correlated_features_that_determine_their_labels_keep_their_count
     classes = (features @ rng.normal(size=value_count) > 0).astype(int)
 
     assert count_distinct_samples(features, classes, (value_count,)) == 500
+
+
+@pytest.mark.parametrize(
+    ("scene_count", "row_count", "noise"),
+    [
+        (5, 60, 1.2),
+        (5, 60, 2.0),
+        (10, 150, 1.2),
+        (10, 150, 2.0),
+        (40, 500, 0.8),
+        (20, 60, 0.2),
+        pytest.param(20, 40, 0.4, marks=pytest.mark.xfail(strict=True, reason="journal/scene-count.md#few-frames")),
+    ],
+)
+def test_few_noisy_frames_of_each_scene_count_once(scene_count, row_count, noise):
+    frames = render_samples(build_config(("radar",)), scene_count).select_rows(np.arange(row_count) % scene_count)
+    readings = np.random.default_rng(0).normal(frames.inputs["radar"], noise)
+
+    assert count_distinct_samples(readings, frames.labels["beam"].argmax(axis=1), readings.shape[1:]) <= scene_count

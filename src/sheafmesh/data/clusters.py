@@ -16,9 +16,9 @@ from scipy.cluster.hierarchy import fcluster, linkage
 from scipy.sparse import csr_array
 from scipy.spatial.distance import squareform
 
+from sheafmesh.data import overlap
 from sheafmesh.data.dependence import Matrix, score_rank_dependence, score_whitened_dependence
 from sheafmesh.data.duplicates import compute_squared_distances
-from sheafmesh.data.overlap import count_resolvable_scenes, is_white_part_informative, standardize_columns
 from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE, pool_readings
 from sheafmesh.storage.types import Readings
 
@@ -116,7 +116,7 @@ def find_scene_clusters(
         if all(is_static):
             break
         scenes = SceneClusters(scenes.means[is_static], scenes.max_distances[is_static])
-    return scenes._replace(max_count=max_count)
+    return scenes._replace(max_count=max(max_count, len(scenes.means)))
 
 
 def _enclose_groups(sketches: Matrix, groups: Indices) -> SceneClusters:
@@ -141,16 +141,16 @@ def estimate_scene_count(sketches: Matrix, clusters: SceneClusters) -> int:
 def _count_overlapping_scenes(points: Matrix, labels: Matrix, load_cells: CellLoader | None) -> float:
     """Return the number of scenes that heavy noise leaves resolvable, or infinity if the rows are not of that kind."""
     rows = np.arange(min(len(points), PARAMETERS.max_pooled_row_count))
-    points, labels = standardize_columns(points[rows]), labels[rows]
-    if (count := count_resolvable_scenes(points)) == np.inf:
+    points, labels = overlap.standardize_columns(points[rows]), overlap.standardize_columns(labels[rows])
+    if (count := overlap.count_resolvable_scenes(points)) == np.inf:
         return np.inf
-    cells = standardize_columns(load_cells(rows)) if load_cells else points
+    cells = overlap.standardize_columns(load_cells(rows)) if load_cells else points
     # Rows that are white as a whole have no scenes, and an update averages no rows whose labels are unrelated to them.
     if (
-        not _estimate_structured_variance(cells)
-        or score_rank_dependence(cells, labels) <= PARAMETERS.min_dependence_score
-        or is_white_part_informative(cells, labels)
-        or count_resolvable_scenes(cells, min_noise_fraction=0) == np.inf  # As with a car in night frames.
+        score_rank_dependence(cells, labels) <= PARAMETERS.min_dependence_score
+        or not (_estimate_structured_variance(cells) or overlap.are_label_means_distant(cells, labels))
+        or overlap.is_white_part_informative(cells, labels)
+        or overlap.count_resolvable_scenes(cells, min_noise_fraction=0) == np.inf  # As with a car in night frames.
     ):
         return np.inf
     return count

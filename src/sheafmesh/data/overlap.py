@@ -16,7 +16,7 @@ from sheafmesh.data.duplicates import compute_squared_distances
 
 @dataclass(frozen=True)
 class OverlapParameters:
-    """The constants of `count_resolvable_scenes` and `is_white_part_informative`."""
+    """The constants of this module's tests."""
 
     # With less of the variance in noise, scenes are isolated, and rows that overlap are those of a moving object.
     min_noise_fraction: float = 0.7
@@ -25,6 +25,11 @@ class OverlapParameters:
     min_value_count: int = 32
     # Independent samples of a noisy sensor overlap in groups of up to 2.3 rows on average.
     min_scene_size: float = 4.0
+    # Smaller groups count too if twice the squared radius makes them only this much larger. A route's grow by 1.41.
+    min_separate_scene_size: float = 1.75
+    max_size_growth: float = 1.25
+    # In variances of one value. The best of 24 independent features, as a label, explains 3.8.
+    max_white_explained_variance: float = 4.0
     min_reduction_score: float = 4.0  # A z-score.
 
 
@@ -46,20 +51,35 @@ def standardize_columns(values: Matrix) -> Matrix:
 
 
 def count_resolvable_scenes(points: Matrix, min_noise_fraction: float = PARAMETERS.min_noise_fraction) -> float:
-    """Return the inverse of the probability that two of the standardised `points` differ only by noise.
+    """Return the number of groups of standardised `points` that differ only by noise, or infinity if few rows do.
 
-    Return infinity if that noise is below `min_noise_fraction` of their variance, or few rows overlap.
+    Groups that merge into each other count only if that noise is at least `min_noise_fraction` of the variance.
     """
     if len(points) < PARAMETERS.min_row_count or points.shape[1] < PARAMETERS.min_value_count:
         return np.inf
     noise_fraction, values = _compute_components(points)
-    if noise_fraction < min_noise_fraction:
-        return np.inf
-    # Half the pairs of one scene are within the median of a chi-squared distribution (Wilson and Hilferty).
-    median_distance = 2 * noise_fraction * (rank := values.shape[1]) * (1 - 2 / (9 * rank)) ** 3
-    is_near = compute_squared_distances(values, np.arange(len(values))) <= median_distance
-    sizes = (2 * is_near.sum(axis=1) - 1).clip(min=1)
-    return float(len(sizes) / sizes.mean()) if np.mean(1 / sizes) * PARAMETERS.min_scene_size <= 1 else np.inf
+    # One scene's squared distances have a chi-squared distribution, whose cube root is normal (Wilson and Hilferty).
+    variance = 2 / (9 * (rank := values.shape[1]))
+    distances = compute_squared_distances(values.astype(np.float64), np.arange(len(values))) / (
+        2 * noise_fraction * rank
+    )
+    median, maximum = ((1 - variance + score * variance**0.5) ** 3 for score in (0, 2))
+    half_sizes, sizes, wide_sizes = (
+        (distances <= limit).sum(axis=1).clip(min=1) for limit in (median, maximum, 2 * maximum)
+    )
+    if noise_fraction >= min_noise_fraction and np.mean(1 / (2 * half_sizes - 1)) * PARAMETERS.min_scene_size <= 1:
+        return float(len(points) / np.mean(2 * half_sizes - 1))
+    count = float(np.sum(1 / sizes))
+    is_separate = count <= PARAMETERS.max_size_growth * np.sum(1 / wide_sizes)
+    return count if is_separate and count * PARAMETERS.min_separate_scene_size <= len(points) else np.inf
+
+
+def are_label_means_distant(points: Matrix, labels: Matrix) -> bool:
+    """Return whether `labels`, which must vary, explain more of the standardised `points` than of any white rows."""
+    labels = labels - labels.mean(axis=0)
+    kernel = np.triu(labels @ labels.T, 1)
+    variance = np.vdot(kernel, points @ points.T) / np.vdot(kernel, kernel) * labels.var(axis=0).sum()
+    return bool(variance > PARAMETERS.max_white_explained_variance)
 
 
 def is_white_part_informative(points: Matrix, labels: Matrix) -> bool:
@@ -80,7 +100,9 @@ def _compute_components(points: Matrix) -> _Components:
     rank, size = sorted((len(points) - 1, points.shape[1]))
     is_tall = rank == points.shape[1]
     eigenvalues, vectors = np.linalg.eigh(points.T @ points if is_tall else points @ points.T)
-    variance = float(np.median(eigenvalues[-rank:])) / (size - rank / 3)
+    variance = max(float(np.median(eigenvalues[-rank:])) / (size - rank / 3), 1e-9)
     is_signal = eigenvalues >= min(variance * (size**0.5 + rank**0.5) ** 2, eigenvalues[-1])
-    vectors = vectors[:, is_signal]
-    return _Components(variance, points @ vectors if is_tall else vectors * np.sqrt(eigenvalues[is_signal].clip(min=0)))
+    vectors, eigenvalues = vectors[:, is_signal], eigenvalues[is_signal].clip(min=1e-30)
+    # A row's own noise has turned each component toward it, which would separate it from the repeats of its scene.
+    shrinkage = 1 - variance * points.shape[1] / eigenvalues
+    return _Components(variance, shrinkage * (points @ vectors if is_tall else vectors * np.sqrt(eigenvalues)))

@@ -35,6 +35,31 @@ seeds 101 to 103 its sets were larger than a fixed K on both unchanged sites tha
 Partial sweeps do not calibrate by default, since a set that has missed the best beam looks like a hit. The calibration is not stored: a set
 of all beams makes the radio send full sweeps, and 19 of those restore it.
 
+### Sparse feedback
+
+The example once covered 89.7% at a site, on overloaded cores. Overload is not needed for that: replays of recorded scores fall as low when a tenth of the rows
+calibrate, as in the example. Over n such rows, the miss rate is 5% plus the rise of the threshold's logarithm over 0.4 n. A rise of 3 over 150 rows adds 5 points.
+
+The step now grows with the root of the mean number of requests per feedback. It is unchanged if every request calibrates. Each stream was replayed with 100 or 40 random tenths of its rows:
+
+| streams | step | mean coverage | replays below 90% | below 93% | above 97% | beams |
+| --- | --- | --- | --- | --- | --- | --- |
+| 15, of seed 1 | 0.4 | 95.6 | 4.9% | 17% | 39% | 10.7 |
+| | Times the cube root of the mean interval | 96.4 | 2.4% | 7.0% | 47% | 10.8 |
+| | **Times its square root** | 96.4 | 1.5% | 6.1% | 45% | 11.0 |
+| | Times the interval | 96.4 | 0.9% | 4.7% | 42% | 17.9 |
+| | Times the square root of the last interval | 96.7 | 1.4% | 5.5% | 51% | 11.7 |
+| | The chosen one, with the threshold limited to the beam count | 96.1 | 1.6% | 6.7% | 36% | 9.8 |
+| 20, of seeds 701 to 703 | 0.4 | 94.8 | 6.0% | 22% | 22% | 6.9 |
+| | **Times the square root** | 95.9 | 2.4% | 8.9% | 34% | 8.1 |
+
+So fewer streams fall short, for 16% more beams, and about as many as before lie within 93 to 97%. The limit on the threshold was not kept: it discards misses, which
+voids the guarantee for scores without information.
+
+The camera's excess has two causes. Its top beam alone covers 98.0% on seed 1, and no set with that beam can cover less. On seeds 701 to 703 that beam covers 94.4, 96.4 and 97.5%,
+and the sets 97.0, 97.8 and 98.5% with 1.1 to 1.5 beams: `MIN_LOG_SIZE` discards the credit of long runs of hits, so a burst of misses still widens the sets. It stays, since more credit
+would delay the response to a shift.
+
 ## Out-of-distribution readings
 
 Percent of the rows flagged, for new drives and then for shifted ones, on seed 1. The shifts are night, and one standard deviation of the positions.
@@ -55,7 +80,7 @@ would flag the end of a fixed archive for good, so we did not build that. Beside
 ## Open
 
 - The camera's coverage at 1 dB reaches 98.7%, above the target's 97%, and its unchanged stream needs as many beams as a fixed K. A set cannot have fewer than one beam.
-- The target's figures have a full sweep for every row. With a tenth, as in the example, sets adapt ten times as slowly, and stay wide for the first 1,000 frames or more.
+- The target's figures have a full sweep for every row. With a tenth, as in the example, sets adapt three times as slowly.
 - Full sweeps that `is_out_of_distribution` triggers calibrate too, so hard rows count more than their share.
 - A shift of one standard deviation is flagged in only 27 to 51% of the rows at three sites, probably since it moves them along the road.
 - Each feedback request is its own transaction, and its rate was not measured. Samples from `POST /v1/samples` do not calibrate.

@@ -19,12 +19,13 @@ def create_stream(errors, seed):
     return scores, powers / powers.max(axis=1, keepdims=True)
 
 
-def run_stream(target, scores, powers):
+def run_stream(target, scores, powers, feedback_interval=1):
     """Return whether each set was a hit, and its size."""
     calibrator, sets = BeamSetCalibrator(), []
     for row in range(len(scores)):
         sets.append(select_beam_sets(scores[[row]], calibrator.get_threshold(target))[0])
-        calibrator.add_rows(scores[[row]], powers[[row]])
+        if row % feedback_interval == 0:
+            calibrator.add_rows(scores[[row]], powers[[row]])
     return (np.array(sets) & (powers >= 10 ** (-target.tolerance_db / 10))).any(axis=1), np.sum(sets, axis=1)
 
 
@@ -36,6 +37,25 @@ def test_coverage_holds_from_50_labels_after_a_shift(errors, target, seed):
     assert is_hit[1050:].mean() == pytest.approx(target.coverage, abs=0.02)
     assert sizes.min() >= 1
     assert sizes[1050:].mean() < 5 * errors[1]
+
+
+def test_coverage_follows_a_shift_with_feedback_on_a_tenth_of_the_requests():
+    streams = (create_stream(np.repeat([0.1, 5], [500, 1000]), seed) for seed in range(20))
+    coverages = [run_stream(BEST_BEAM, *stream, feedback_interval=10)[0][550:].mean() for stream in streams]
+    assert np.mean(coverages) == pytest.approx(0.95, abs=0.02)
+
+
+def test_coverage_holds_for_scores_without_information():
+    scores, powers = create_stream(np.zeros(2000), 0)
+    is_hit, _ = run_stream(BEST_BEAM, np.random.default_rng(1).permuted(scores, axis=1), powers)
+    assert is_hit.mean() == pytest.approx(0.95, abs=0.01)
+
+
+def test_coverage_exceeds_its_target_with_one_beam_if_the_highest_score_does():
+    scores, powers = create_stream(np.where(np.arange(2000) % 50 == 49, 20, 0), 0)
+    is_hit, sizes = run_stream(BEST_BEAM, scores, powers)
+    assert is_hit.mean() >= 0.98
+    assert set(sizes[19:]) == {1}
 
 
 def test_sets_are_smaller_than_any_fixed_size_with_that_coverage():

@@ -3,10 +3,12 @@
 A beam's nonconformity is its rank by score, plus the fraction by which its score is below the highest. A labelled row's
 is the least of its good beams'. A set has the beams whose nonconformity is at most a threshold. After each row,
 
-    log(1 + threshold) += STEP * (is_missed - (1 - coverage)).
+    log(1 + threshold) += STEP * sqrt(interval) * (is_missed - (1 - coverage)).
 
-That value is bounded, so the fraction of misses tends to 1 - coverage on any stream. This is adaptive conformal
-prediction in the form of quantile tracking. journal/radio-loop.md compares it with a quantile of recent rows.
+The interval is the mean number of requests per feedback. A threshold that drifts like a random walk moves by its root.
+
+The sum is bounded, so at a steady interval the fraction of misses tends to 1 - coverage on any stream. This is adaptive
+conformal prediction in the form of quantile tracking. journal/radio-loop.md compares it with a quantile of recent rows.
 """
 
 import math
@@ -20,6 +22,8 @@ from sheafmesh.storage.types import FloatArray
 
 MAX_COVERAGE = 0.99
 STEP = 0.4  # A miss widens the sets by about half. A smaller step follows a shift later, and a larger one overshoots.
+MAX_FEEDBACK_INTERVAL = 16  # In requests. One miss then widens the sets fivefold.
+INTERVAL_AVERAGING_RATE = 0.1
 # Sets of one beam cannot shrink. Without this limit, their hits would delay the response to a shift indefinitely.
 MIN_LOG_SIZE = -1.0
 MAX_CALIBRATION_ROW_COUNT = 300
@@ -53,19 +57,23 @@ class _ThresholdTracker:
         self._min_power = np.float32(10 ** (-target.tolerance_db / 10))
         self._miss_fraction = 1 - target.coverage
         self._missing_row_count = math.ceil(target.coverage / self._miss_fraction - 1e-9)
-        self._log_size = 0.0
+        self._log_size, self._feedback_interval = 0.0, 1.0
+        self.request_count = 0  # Since the last feedback.
 
     @property
     def threshold(self) -> float:
         return math.inf if self._missing_row_count else max(math.expm1(self._log_size), 0.0)
 
     def add_rows(self, nonconformities: FloatArray, powers: FloatArray) -> None:
+        self._feedback_interval += INTERVAL_AVERAGING_RATE * (self.request_count - self._feedback_interval)
+        self.request_count = 0
+        step = STEP * math.sqrt(min(max(self._feedback_interval, 1), MAX_FEEDBACK_INTERVAL))
         for value in np.where(powers >= self._min_power, nonconformities, np.inf).min(axis=1).tolist():
             if self._missing_row_count:
                 self._missing_row_count -= 1
                 self._log_size = max(self._log_size, math.log1p(value))
             else:
-                change = STEP * ((value > self.threshold) - self._miss_fraction)
+                change = step * ((value > self.threshold) - self._miss_fraction)
                 self._log_size = max(self._log_size + change, MIN_LOG_SIZE)
 
 
@@ -85,7 +93,7 @@ class BeamSetCalibrator:
             tracker.add_rows(nonconformities, labels)
 
     def get_threshold(self, target: CoverageTarget) -> float:
-        """Return the argument for `select_beam_sets`. A new target replays the recent rows."""
+        """Return the argument for `select_beam_sets`, and count one request. A new target replays the recent rows."""
         if target not in self._trackers:
             if len(self._trackers) >= MAX_TRACKER_COUNT:
                 self._trackers.popitem(last=False)
@@ -93,4 +101,5 @@ class BeamSetCalibrator:
             if self._rows:
                 self._trackers[target].add_rows(*np.stack(self._rows, axis=1))
         self._trackers.move_to_end(target)
+        self._trackers[target].request_count += 1
         return self._trackers[target].threshold

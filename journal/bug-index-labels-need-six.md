@@ -1,6 +1,6 @@
 # Up to three beam indices do not correct a reported turn
 
-- State: open: If the labels are beam indices, a turned antenna is corrected only after 6 or more new ones, even with a neighbour's report.
+- State: fixed
 - Rank: 3
 - Promises: P113
 - Scripts: none
@@ -25,3 +25,21 @@ On three real sites with boxes it corrected 60 of 60 turns. But it also rotated 
 ## Reopened
 
 [An independent model](test-review.md#bugs-that-were-closed-as-limits) did not accept this as a limit. A fleet could declare that its beams are numbered by angle, and a shift that requires a report was never tried.
+
+## Fix
+
+The beam task's argument `is_numbered_by_angle` declares the order. At a reported turn, indices then need the gain that power vectors need, which 3 rows can show.
+Without it nothing changes, since a shift would ruin a grid.
+
+On four real sites with boxes, 200 indices were followed by a report and a few new ones, through `BeamTask.correct_labels` with fixed Gaussian features (seeds 720 to 734).
+The cells count the changed histories among 60, without and with the declaration.
+
+| new indices | turned by 4 beams | mean top-1 gain | not turned | random labels |
+| --- | --- | --- | --- | --- |
+| 3 | 0; 32 | 0; 16 | 0; 0 | 0; 0 |
+| 4 | 1; 43 | 0; 22 | 0; 1, which lost 37 points | 4; 4, which lost up to 1 |
+| 6 | 4; 55 | 2; 30 | 0; 0 | 1; 1 |
+| 12 | 60; 60 | 42; 38 | 0; 0 | 0; 0 |
+
+On the tuning seeds 700 to 714, the estimator alone shifted 5 of 480 histories wrongly. Skipping the test of the gain, as power vectors do, corrected 59 of 60 turns from 3 indices,
+but also shifted 21 unchanged histories and 32 with random labels. No whole fleet was run.

@@ -3,18 +3,21 @@
 import numpy as np
 import pytest
 
-from sheafmesh.tasks.beam.rotation import align_beam_powers
-from sheafmesh.tasks.drift.changepoints import list_change_points
+from sheafmesh.tasks.base import LabelHistory
+from sheafmesh.tasks.beam.task import BeamTask
 from tests.tasks.test_drift import build_prior, create_index_labelled_rows
 
-UNCONFIRMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="indices do not confirm the beams' order")
 
-
-@pytest.mark.parametrize("label_count", [pytest.param(3, marks=UNCONFIRMED), 12])
-def test_index_labels_correct_a_reported_turn(label_count):
+@pytest.mark.parametrize(
+    ("label_count", "is_numbered_by_angle", "reported_row", "shift", "expected"),
+    [(12, False, 200, 4, 4), (3, True, 200, 4, 4), (3, False, 200, 4, 0), (3, True, None, 4, 0), (3, True, 200, 0, 0)],
+)
+def test_index_labels_correct_a_reported_turn(label_count, is_numbered_by_angle, reported_row, shift, expected):
     features, targets = create_index_labelled_rows(np.random.default_rng(0).uniform(0.3, 0.6, 200 + label_count))
-    targets[200:] = np.roll(targets[200:], 4, axis=1)
+    targets[200:] = np.roll(targets[200:], shift, axis=1)
+    history = LabelHistory(features, targets, np.zeros(len(targets), np.bool_))
+    task = BeamTask(beam_count=32, is_numbered_by_angle=is_numbered_by_angle)
 
-    powers = align_beam_powers(features, targets, list_change_points(features, targets), build_prior(200)).powers
+    labels = task.correct_labels(history, build_prior(reported_row)).labels
 
-    assert np.median(powers[:200].argmax(axis=1) - targets[:200].argmax(axis=1)) == 4
+    assert np.median(labels[:200].argmax(axis=1) - targets[:200].argmax(axis=1)) == expected

@@ -22,14 +22,16 @@ from sheafmesh.tasks.drift.reports import RotationPrior
 DONOR_ROW_COUNT = 64  # A partial sweep follows the most similar of this many full sweeps before it.
 
 
-def correct_beam_labels(history: LabelHistory, prior: RotationPrior) -> CorrectedLabels:
+def correct_beam_labels(
+    history: LabelHistory, prior: RotationPrior, is_numbered_by_angle: bool = False
+) -> CorrectedLabels:
     """Correct `history.labels`, in which NaN marks an unmeasured beam. Without a change, return the same array."""
     labels = history.labels
     rows = np.flatnonzero(np.ptp(labels, axis=1) > 0)
     if len(rows) <= MIN_OLD_ROWS:
         return CorrectedLabels(labels)
     sweeps = history.select_rows(rows)
-    result = _correct_full_sweeps(sweeps, prior.select_rows(rows))
+    result = _correct_full_sweeps(sweeps, prior.select_rows(rows), is_numbered_by_angle)
     if result.labels is not sweeps.labels:
         labels = labels.copy()
         labels[rows] = result.labels
@@ -37,7 +39,7 @@ def correct_beam_labels(history: LabelHistory, prior: RotationPrior) -> Correcte
     return CorrectedLabels(labels, result.is_rotated, result.rotation_probability)
 
 
-def _correct_full_sweeps(history: LabelHistory, prior: RotationPrior) -> FilteredLabels:
+def _correct_full_sweeps(history: LabelHistory, prior: RotationPrior, is_numbered_by_angle: bool) -> FilteredLabels:
     features, labels, beam_count = history.features, history.labels, history.labels.shape[1]
     order, is_index = np.arange(beam_count), np.count_nonzero(labels, axis=1) == 1
     order = order if is_index.all() else estimate_beam_order(labels.astype(np.float64), order)
@@ -49,8 +51,8 @@ def _correct_full_sweeps(history: LabelHistory, prior: RotationPrior) -> Filtere
 
     def estimate_rotation(powers: FloatArray) -> Alignment:
         values = powers if powers is ordered or not is_index.any() else round_indices(powers)
-        change_points = list_change_points(features, values)
-        alignment = align_beam_powers(features, values, change_points, prior, history.find_calibration_rows())
+        change_points, calibration_rows = list_change_points(features, values), history.find_calibration_rows()
+        alignment = align_beam_powers(features, values, change_points, prior, calibration_rows, is_numbered_by_angle)
         return alignment._replace(powers=powers) if alignment.powers is values else alignment
 
     # A report concerns an axis of angles, which beam indices and a flattened grid of beams do not confirm.

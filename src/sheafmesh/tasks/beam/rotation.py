@@ -90,10 +90,11 @@ def align_beam_powers(
     change_points: Sequence[ChangePoint],
     prior: RotationPrior,
     calibration_rows: NDArray[np.intp] = NO_ROWS,
+    is_numbered_by_angle: bool = False,
 ) -> Alignment:
     """Return `powers` (rows, beams) as the antenna would measure them now. Without a rotation it is the same array.
 
-    The encoders have not trained on `calibration_rows`.
+    The encoders have not trained on `calibration_rows`. `is_numbered_by_angle` confirms the order at a reported turn.
     """
     last_initial_turn = len(powers) - MIN_CONFIRMING_ROWS
     change_points = [
@@ -128,7 +129,8 @@ def align_beam_powers(
     if not is_ordered or first_new_row < max(prior.initial_row_count, len(powers) - MAX_UNCONFIRMED_ROWS):
         independence = min(_compute_share(change_points[point_index].new) / MIN_INDEPENDENCE, 1)
         statistic = compute_gain_statistic(features, ordered_powers, aligned, shifted_rows) * math.sqrt(independence)
-        if statistic < (MIN_GAIN_STATISTIC if is_ordered else MIN_UNORDERED_GAIN_STATISTIC):
+        is_confirmed = is_ordered or (is_numbered_by_angle and hazards[point_index] >= UNREPORTED_ODDS)
+        if statistic < (MIN_GAIN_STATISTIC if is_confirmed else MIN_UNORDERED_GAIN_STATISTIC):
             return Alignment(powers, 0.0)
     is_recent = 1 < len(powers) - first_new_row <= MAX_UNCONFIRMED_ROWS
     if is_recent and not _has_majority(features, ordered_powers, history, shifts, first_new_row):

@@ -36,11 +36,16 @@ class BeamTask(Task):
 
     `beam_count` 0 stands for the node's own. With `power_unit` "sign", a row with no positive value is in dB.
     "auto" also refuses positive rows that may be in either unit.
+
+    `is_numbered_by_angle` declares what index labels cannot show. After a neighbour's report, 3 to 6 of them then
+    correct a rotation, in place of 6 to 12 or more. It is off because a shift ruins the labels of a grid of beams
+    (journal/bug-index-labels-need-six.md).
     """
 
     beam_count: Annotated[int, Meta(ge=0)] = 0
     power_unit: Literal["auto", "sign", "linear", "db"] = "auto"
     drift_correction: bool = True
+    is_numbered_by_angle: bool = False
     output_name = "scores"
     depends_on_antenna = True
 
@@ -89,7 +94,9 @@ class BeamTask(Task):
 
     def correct_labels(self, history: LabelHistory, prior: RotationPrior) -> CorrectedLabels:
         """Follow a rotation or an obstacle, and replace faulty labels."""
-        return correct_beam_labels(history, prior) if self.drift_correction else CorrectedLabels(history.labels)
+        if not self.drift_correction:
+            return CorrectedLabels(history.labels)
+        return correct_beam_labels(history, prior, self.is_numbered_by_angle)
 
     def create_label_stalk(self) -> BeamStalk:
         return BeamStalk()

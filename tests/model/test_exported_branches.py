@@ -52,6 +52,35 @@ class GuardedLookup(idioms.Plain):
         return super().forward(readings + torch.arange(4.0)[indices])
 
 
+class GuardedScatter(idioms.Plain):
+    def forward(self, readings):
+        indices, counts = readings.abs().long(), torch.zeros_like(readings, dtype=torch.int64)
+        if indices.max() < 4:
+            counts.scatter_add_(2, indices, torch.ones_like(indices))
+            readings = readings + torch.nn.functional.embedding(indices[..., 0], torch.eye(4))
+        return super().forward(readings + counts)
+
+
+class ConvertedValues(idioms.Plain):
+    def forward(self, readings):
+        if (peak := float(readings.abs().max())) > 50 and isinstance(peak, float):
+            readings = readings.to(float).div(float("255")).float()
+        return super().forward(readings if int(readings.abs().max()) else 100 * readings)
+
+
+class TensorComparisons(idioms.Plain):
+    def forward(self, readings):
+        if not torch.equal(readings, readings.clamp(-50, 50)):
+            readings = readings / 255
+        return super().forward(100 * readings if readings.allclose(0 * readings, atol=0.1) else readings)
+
+
+class SparseProduct(idioms.SparseAttribute):
+    def forward(self, readings):
+        products = torch.sparse.mm(self.adjacency, readings.reshape(-1, 4).T)
+        return idioms.Plain.forward(self, products.T.reshape(readings.shape))
+
+
 class UnboundedLoop(idioms.Plain):
     def forward(self, readings):
         while readings.abs().max() > 50:
@@ -77,7 +106,19 @@ def train_encoder(encoder):
 
 @pytest.mark.parametrize(
     "encoder",
-    [idioms.IntegerSize, IntegerTypeTest, IntegerAsType, idioms.ConditionalScaling, ItemComparison, NestedBranches],
+    [
+        idioms.IntegerSize,
+        IntegerTypeTest,
+        IntegerAsType,
+        idioms.ConditionalScaling,
+        ItemComparison,
+        NestedBranches,
+        GuardedLookup,
+        GuardedScatter,
+        ConvertedValues,
+        TensorComparisons,
+        SparseProduct,
+    ],
 )
 def test_export_answers_like_the_node_on_every_path(encoder, tmp_path):
     config, model = train_encoder(encoder)
@@ -138,7 +179,7 @@ def test_export_raises_on_the_path_on_which_the_encoder_does(tmp_path):
         load_exported_model(config, model, tmp_path)(1e8 * draw_samples(config, 1).inputs["sensor"])
 
 
-@pytest.mark.parametrize("encoder", [UnboundedLoop, LazyOffset, GuardedLookup])
+@pytest.mark.parametrize("encoder", [UnboundedLoop, LazyOffset])
 def test_encoder_that_no_graph_can_express_is_refused(encoder, tmp_path):
     with pytest.raises(ValueError, match="cannot trace"):
         export_model(*train_encoder(encoder), tmp_path / "model.pt2")

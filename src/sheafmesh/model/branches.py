@@ -10,9 +10,7 @@ from torch import Tensor
 from torch.fx.experimental.proxy_tensor import get_proxy_mode
 from torch.fx.experimental.symbolic_shapes import free_unbacked_symbols
 from torch.overrides import TorchFunctionMode
-from torch.utils._pytree import tree_map
-
-from sheafmesh.data.tensors import list_tensors
+from torch.utils._pytree import tree_map, tree_map_only
 
 MAX_PATH_COUNT = 32
 _LOOKUP_PATTERN = re.compile("[gs]etitem|embedding|gather|index|one_hot|put|scatter|take")
@@ -21,7 +19,7 @@ _LOOKUP_PATTERN = re.compile("[gs]etitem|embedding|gather|index|one_hot|put|scat
 def trace_branches(function: Callable[..., Any], *arguments: Any) -> Any:
     """Return the tensors of `function(*arguments)`. A path that raises becomes an assertion in the graph."""
     pending_prefixes: list[list[bool]] = [[]]
-    results, errors, has_lookup = [], [], False
+    results, errors = [], []
     for prefix in pending_prefixes:
         path = _Path(prefix)
         try:
@@ -30,14 +28,11 @@ def trace_branches(function: Callable[..., Any], *arguments: Any) -> Any:
         except Exception as error:  # `function` runs the user's code.
             errors.append(error)
             torch._assert_async(~path.is_taken, f"{type(error).__name__}: {error}"[:200])
-        has_lookup |= path.has_lookup
         pending_prefixes += ([*path.choices[:index], True] for index in range(len(prefix), len(path.choices)))
         if len(pending_prefixes) > MAX_PATH_COUNT:
             raise ValueError(f"branches on values give more than {MAX_PATH_COUNT} paths")
     if not results:
         raise errors[0]
-    if has_lookup and len(results) > 1:
-        raise ValueError("a lookup follows a branch on values, and could fail on the path that is not taken")
     _, merged = results.pop()
     for is_taken, result in results:
         merged = tree_map(lambda new, old, mask=is_taken: None if new is None else new.where(mask, old), result, merged)
@@ -51,7 +46,6 @@ class _Path(TorchFunctionMode):
         super().__init__()
         self._prefix = iter(prefix)
         self.choices: list[bool] = []
-        self.has_lookup = False
         self.is_taken = torch.ones((), dtype=torch.bool)
 
     def call_function(self, function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
@@ -74,8 +68,19 @@ class _Path(TorchFunctionMode):
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if self.choices and _LOOKUP_PATTERN.search(getattr(func, "__name__", "")):
-            self.has_lookup |= any(tensor.dtype in (torch.int32, torch.int64) for tensor in list_tensors(args))
+            # An operator that writes needs its destination itself. Only these take indices as their first argument.
+            start = int(not func.__name__.startswith(("embedding", "one_hot")))
+            operands, kwargs = tree_map_only(Tensor, self._mask_indices, (args[start:], kwargs))
+            args = (*args[:start], *operands)
+        if func in (torch.equal, Tensor.equal):
+            return args[0].shape == args[1].shape and self._choose_branch((args[0] == args[1]).all())
+        if func in (torch.allclose, Tensor.allclose):
+            return self._choose_branch(torch.isclose(*args, **(kwargs or {})).all())
         return self._choose_branch(args[0]) if func is Tensor.__bool__ else func(*args, **(kwargs or {}))
+
+    def _mask_indices(self, tensor: Tensor) -> Tensor:
+        """Return zeros for integers unless the path is taken, since a condition may have guarded their range."""
+        return tensor * self.is_taken if tensor.dtype in (torch.int32, torch.int64) else tensor
 
     def _choose_branch(self, condition: Tensor) -> bool:
         if len(self.choices) >= MAX_PATH_COUNT:

@@ -16,7 +16,7 @@ from torch import Tensor, nn
 from torch.fx.experimental import _config as symbolic_shape_config
 from torch.fx.experimental.symbolic_shapes import statically_known_true
 from torch.overrides import TorchFunctionMode
-from torch.utils._pytree import tree_map
+from torch.utils._pytree import tree_map_only
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data.readings import EXAMPLE_LENGTH, create_example_readings
@@ -46,6 +46,7 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     module = _ExportedModel(config, encoders, model.private, config.tasks, model.members)
     module.eval().requires_grad_(False)
     _wrap_script_modules(module)
+    _convert_sparse_attributes(module)
     dynamic_axes = {
         sensor: dict.fromkeys(range(1 + (shapes[sensor][0] == VARIABLE_LENGTH)), torch.export.Dim.DYNAMIC)
         for sensor in shapes
@@ -67,19 +68,19 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
         ]
         _wrap_user_calls(module)
 
-        def trace_module(replaces_int: bool) -> torch.export.ExportedProgram:
-            with _keep_sizes_symbolic(module, replaces_int), _TraceableCalls():
+        def trace_module(replaces_types: bool) -> torch.export.ExportedProgram:
+            with _keep_sizes_symbolic(module, replaces_types), _TraceableCalls():
                 traced = torch.export.export(module, (example,), dynamic_shapes=(dynamic_axes,))
             for probe, expected in (*probes, *probes[:1]):  # A path that is not taken may write to a buffer.
                 torch.testing.assert_close(traced.module()(probe), expected, rtol=1e-3, atol=1e-3, equal_nan=True)
             return traced
 
-        # The replacement is not `int` in every use. But without it, a variable length may silently get a guard.
+        # A replacement is not its type in every use. But without one, a variable length may silently get a guard.
         is_variable = any(module.variable_length_flags)
         try:
-            program = trace_module(replaces_int=is_variable)
+            program = trace_module(replaces_types=is_variable)
         except USER_ERRORS:
-            program = trace_module(replaces_int=not is_variable)
+            program = trace_module(replaces_types=not is_variable)
     except USER_ERRORS as error:  # An encoder is the user's code.
         raise ValueError(f"torch.export cannot trace the encoders of {', '.join(config.sensors)}: {error}") from error
     _remove_dtype_assertions(program)
@@ -210,6 +211,14 @@ def _wrap_script_modules(module: nn.Module) -> None:
             _wrap_script_modules(child)
 
 
+def _convert_sparse_attributes(module: nn.Module) -> None:
+    """Make them dense, like the sparse buffers. A program's constants need a storage."""
+    for layer in module.modules():
+        for name, value in list(vars(layer).items()):
+            if isinstance(value, Tensor) and value.layout != torch.strided:
+                setattr(layer, name, value.to_dense())
+
+
 def _wrap_user_calls(module: nn.Module) -> None:
     for layer in module.modules():
         for layer_type, name in ((NodeModel, "_run_encoders"), (InputStage, "adapt_readings")):
@@ -217,26 +226,31 @@ def _wrap_user_calls(module: nn.Module) -> None:
                 setattr(layer, name, partial(trace_branches, getattr(layer, name)))
 
 
-class _IntType(type):
-    """The type of a replacement for `int` that leaves a size symbolic."""
+class _NumberType(type):
+    """The type of a replacement for its base, `int` or `float`, that leaves a size or a tensor's value symbolic."""
 
     def __call__(cls, *arguments: Any, **keywords: Any) -> Any:
-        return arguments[0] if arguments and isinstance(arguments[0], torch.SymInt) else int(*arguments, **keywords)
+        value, (base,) = next(iter(arguments), None), cls.__bases__
+        if isinstance(value, Tensor):
+            return value.to(torch.int64 if base is int else torch.float64).item()
+        if isinstance(value, torch.SymInt | torch.SymFloat):
+            return (torch.sym_int if base is int else torch.sym_float)(value)
+        return base(*arguments, **keywords)
 
     @classmethod
     def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        """PyTorch takes only `int` itself as a dtype."""
-        args, kwargs = tree_map(lambda item: int if isinstance(item, _IntType) else item, (args, kwargs or {}))
+        """PyTorch takes only the base itself as a dtype."""
+        args, kwargs = tree_map_only(_NumberType, lambda item: item.__base__, (args, kwargs or {}))
         return func(*args, **kwargs)
 
     def __instancecheck__(cls, value: object) -> bool:
-        return isinstance(value, int | torch.SymInt)
+        return isinstance(value, int | torch.SymInt if cls.__base__ is int else float | torch.SymFloat)
 
     def __eq__(cls, other: object) -> bool:
-        return other is int or other is cls
+        return other is cls.__base__ or other is cls
 
     def __hash__(cls) -> int:
-        return hash(int)
+        return hash(cls.__base__)
 
 
 def _needs_symbolic_lengths(module: NodeModel) -> bool:
@@ -245,8 +259,8 @@ def _needs_symbolic_lengths(module: NodeModel) -> bool:
 
 
 @contextmanager
-def _keep_sizes_symbolic(module: NodeModel, replaces_int: bool) -> Iterator[None]:
-    """Without this, `len`, `int`, a recurrent layer or a slice ties the program to sizes like the example's."""
+def _keep_sizes_symbolic(module: NodeModel, replaces_types: bool) -> Iterator[None]:
+    """Without this, `len`, `int`, `float`, a recurrent layer or a slice ties the program to the example."""
 
     def get_length(value: Sized) -> int:
         return value.shape[0] if isinstance(value, Tensor) else builtins.len(value)
@@ -256,9 +270,9 @@ def _keep_sizes_symbolic(module: NodeModel, replaces_int: bool) -> Iterator[None
         for name in {base.__module__ for item in (*map(type, module.modules()), *task_types) for base in item.__mro__}:
             if name in sys.modules and name.partition(".")[0] not in {"torch", *sys.stdlib_module_names}:
                 stack.enter_context(mock.patch.object(sys.modules[name], "len", get_length, create=True))
-                if replaces_int and not name.startswith("sheafmesh."):
-                    int_type = _IntType("int", (int,), {})
-                    stack.enter_context(mock.patch.object(sys.modules[name], "int", int_type, create=True))
+                if replaces_types and not name.startswith("sheafmesh."):
+                    types = {base.__name__: _NumberType(base.__name__, (base,), {}) for base in (int, float)}
+                    stack.enter_context(mock.patch.multiple(sys.modules[name], create=True, **types))
         if _needs_symbolic_lengths(module):
             from torch.export import _patches
 

@@ -18,7 +18,7 @@ from benchmarks.task_study.node import count_rows, parse_options, run_cases, sel
 from benchmarks.task_study.recordings import BEAM_CASES, load_recording
 from sheafmesh.data.retention import summarize_readings
 from sheafmesh.serving.beam_sets import BeamSetCalibrator, CoverageTarget, select_beam_sets
-from sheafmesh.serving.outliers import fit_reference
+from sheafmesh.serving.outliers import fit_reference, select_reference_rows
 
 SHIFTS = ("none", "rotation", "input")
 TARGETS = (CoverageTarget(0.95, 1.0), CoverageTarget(0.95, 0.0))
@@ -63,7 +63,8 @@ def measure_stream(case, seed, options):
     scores, outliers = [], []
     for rows in [*parts, *np.array_split(np.arange(shift_start, row_count), 2 * calm_round_count)]:
         scores.append(node.predict_rows(select_rows(arrays, rows)))
-        outliers.append(100 * fit_reference(sketches[: rows[0]]).find_outliers(sketches[rows]).mean())
+        reference = fit_reference(select_reference_rows(sketches[: rows[0]]))
+        outliers.append(100 * reference.find_outliers(sketches[rows]).mean())
         node.add_samples(select_rows(arrays, rows))
         node.run_rounds(1)
     powers = (arrays["beam"] / arrays["beam"].max(axis=1, keepdims=True))[start:].astype(np.float32)

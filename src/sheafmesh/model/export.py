@@ -234,7 +234,7 @@ class _NumberType(type):
         if isinstance(value, Tensor):
             return value.to(torch.int64 if base is int else torch.float64).item()
         if isinstance(value, torch.SymInt | torch.SymFloat):
-            return (torch.sym_int if base is int else torch.sym_float)(value)
+            return (torch.sym_int if base is int else torch.sym_float)(value)  # type: ignore[no-untyped-call]
         return base(*arguments, **keywords)
 
     @classmethod
@@ -271,8 +271,8 @@ def _keep_sizes_symbolic(module: NodeModel, replaces_types: bool) -> Iterator[No
             if name in sys.modules and name.partition(".")[0] not in {"torch", *sys.stdlib_module_names}:
                 stack.enter_context(mock.patch.object(sys.modules[name], "len", get_length, create=True))
                 if replaces_types and not name.startswith("sheafmesh."):
-                    types = {base.__name__: _NumberType(base.__name__, (base,), {}) for base in (int, float)}
-                    stack.enter_context(mock.patch.multiple(sys.modules[name], create=True, **types))
+                    for item in (_NumberType(base.__name__, (base,), {}) for base in (int, float)):
+                        stack.enter_context(mock.patch.object(sys.modules[name], item.__name__, item, create=True))
         if _needs_symbolic_lengths(module):
             from torch.export import _patches
 

@@ -52,7 +52,8 @@ class _Path(TorchFunctionMode):
         evaluate_symbol = torch.SymBool.__bool__
 
         def evaluate_condition(condition: torch.SymBool) -> bool:
-            if not free_unbacked_symbols(condition):  # It depends only on sizes, not on the result of `item`.
+            # It is no branch if an operator checks its own sizes, or if it does not depend on the result of `item`.
+            if get_proxy_mode() is None or not free_unbacked_symbols(condition):
                 return bool(evaluate_symbol(condition))  # type: ignore[no-untyped-call]
             return self._choose_branch(torch.ops.aten.scalar_tensor(condition, dtype=torch.bool))
 

@@ -1,6 +1,6 @@
 # A node with few labels follows its neighbours to an encoder that is worse for it
 
-- State: open: A node with too few labels to compare encoders ends a rollout on its neighbours' gain; in 0.4.0 that cost up to 7 points, or 28 with a one-unit encoder, which a `validation_file` prevents.
+- State: open: A node with too few labels to compare encoders ends a rollout on its neighbours' gain; that cost nodes with 12 labels up to 1.5 points, and up to 7 in 0.4.0, which a `validation_file` prevents.
 - Rank: 3
 - Promises: P174
 - Scripts: none
@@ -26,3 +26,15 @@ A node's own rows now veto from half of their margin.
 
 [An independent model](test-review.md#bugs-that-were-closed-as-limits) did not accept this as a limit. The argument holds for a few points on 12 labels. It does not explain the loss of 28 points on 60 labels:
 even 6 held-out rows include a disputed one with a probability of 86%. That node had no earlier encoder to compare with.
+
+## Measured in 0.5.0
+
+These are simulated fleets like `Fleet` of `tests/node/test_rollout.py`, at a5e00e82, scored every third round. No code was changed.
+
+| case | seeds | result |
+| --- | --- | --- |
+| A node with 60 labels is promoted to a one-unit encoder, and then wiped, without earlier definitions. It has three neighbours in a line with 400 labels, or one with 450. | 701 to 703 each | The promotion costs 17 to 28 points, as requested. After the wipe the node answers 503 for the remaining 27 or more rounds, in all six runs. |
+| 36 nodes with 12 labels, in 12 rollouts to other layer sizes, for 60 or 70 rounds | 701 to 706 | 23 ended their rollout, and none of those fell by more than 1.5 points. One of the other 13 fell by 2.3 for a while. |
+
+So the loss of 28 points after a wipe did not recur. Its original script was not available, and a neighbour whose few rows show no significant loss could still cause it.
+The losses of 0.4.0 came from other fleets, so the two figures are not paired.

@@ -10,7 +10,7 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | A day at a tenth of the rates | 3 nodes: 60% after an hour, and over 100% from the second; before the release candidate | Missed. |
 | Nightfall: 94; 75 | 95; 71, then 97; 88, then 97; 92 | Met on two of three seeds ([streams](streams.md)). |
 | 8 of 64 beams within 3 points | 1.2 at most; the camera's top-1 is 5.0 lower | Met on the score ([radio loop](radio-loop.md)). |
-| `beam_set` covers 93 to 97% | 13 of 15 cases; two cover 98 to 99%. On overloaded real nodes, one site had 89.7% | Missed narrowly. |
+| `beam_set` covers 93 to 97% | 13 of 15 cases; two camera cases cover 98 to 99%. With full sweeps in a tenth of the frames, 9% of the replays are below 93%, and 34% above 97% | Missed ([radio loop](radio-loop.md#sparse-feedback)). |
 | Beam-only lidar nodes gain 10 | 12.7, in lockstep | Met in lockstep ([cross-sensor](cross-sensor.md)). |
 | Real lidar by round 25 | At most 20 on two seeds, and 0.9 points short on the third; the seeds are not fresh | Missed ([rounds](rounds-to-target.md)). |
 | `district` on real processes: 13, 11, 9 rounds | 11, 11, 13, where 0.4.0 takes 10, 10, 10; 12, 12, 14 to the new target | Missed; the cause is unknown ([rounds](rounds-to-target.md)). |

@@ -37,3 +37,7 @@ None. A longer wait for a running node would only move the limit, and would dela
 
 [An independent model](test-review.md#bugs-that-were-closed-as-limits) did not accept this as a limit. The pair cannot know that its time is wrong. But the fleet has to follow it only because mesh time also orders
 the updates. With separate sequence numbers, the larger side's time could win.
+
+A second argument was rejected by another independent model: that promise 1 forces the step, since the pair has reported its rounds. A lone fast node has too, and it rejoins
+without moving the fleet, because its reported round may lead mesh time. Only a fast side that is the larger one is unavoidable. A fix needs each side's size, and marks that
+survive a step back. It has not been attempted.

@@ -89,12 +89,26 @@ The seeds count up from 900000. None of these commits has the new routes for sum
 Both failures are fixed. A seed takes about 35 core-seconds. In a profile of two seeds, training took 46%, the scores of every round 30%, and the
 requests 12%. The only clear waste is that a score and a request each build the model's modules, for at most 8%. Tuning the garbage collector and the allocator gained nothing.
 
+## Faulty sequencers and relays
+
+These are the healthy nodes' losses in the simulated `district`. Seeds 701 to 703 ran at a5e00e82, and the two that had been worst at 5c8ab9ea. No healthy node was quarantined.
+
+| case | 701 | 702 | 703 | 311 | 312 |
+| --- | --- | --- | --- | --- | --- |
+| `relays` | 0.57 | 0.36 | 0.57 | | |
+| `sequencers` | 0.53 | 0.60 | 0.69 | 0.52 | 1.21 |
+| `sequencers`, which keep contributing | 0.57 | 0.49 | 0.23 | | 0.75 |
+
+Sequencers are rooftops, and a quarantine took their labels from the log although their updates and sums were right. Those have checks of their own, so a node whose
+only proved fault is `wrong_step` now contributes and votes. Any other proved fault ends that. The last row is 5c8ab9ea with that change alone. For 701 to 703 it is
+compared with the fault-free runs of a5e00e82, so those three also include the two commits between. The remaining loss was not analysed.
+
 ## Open
 
 [The release checks](release-0.5.0.md#faulty-nodes) have later figures for the first two. Seed 90517 has since been fixed.
 
-- **A faulty rooftop can cost over 1 point:** 1.26 on seed 312, and two faulty sequencers 1.32 and 1.14 (19f25ab0). A quarantine for wrong sums or steps also withholds
-  the node's updates, even if those are right. Letting a node with only wrong steps contribute is untried. With only wrong updates (factor 30), that rooftop cost 0.53.
+- **A faulty rooftop once cost over 1 point:** 1.26 on seed 312 (19f25ab0). A quarantine for wrong sums also withholds
+  the node's updates, even if those are right. With only wrong updates (factor 30), that rooftop cost 0.53.
 - **Real processes have no valid figure on fresh seeds.** Seed 314 lost 1.7 points with 5% faulty and 2.2 with a rooftop (06cce190). But the three districts shared six cores with other
   runs, and the fault-free one scored only 68, with 106 violations of `availability`. Overload is the likely cause, and is not confirmed. An earlier run of seed 201 lost 0.56.
 - **Fault seed 90517, which a test names, fails `reconvergence`:** 0.074 at the bound after a one-way link. It passes at cda00780 and fails at 21a45b8f. The cause is unknown.

@@ -221,3 +221,30 @@ def test_late_jobs_postpone_an_idle_local_model_by_at_most_16_rounds(is_late, ex
     shared = SharedRound(0, result, {}, plan, trainer.buffer, LabelCoupler({}), b"", (), is_late=lambda: is_late)
 
     assert [number for number in range(66) if local.train_round(shared, False, True)] == expected_rounds
+
+
+def score_on_noisy_classes(peer_ids):
+    """Return the first node's top-1 on 8 Gaussian classes, whose 400 rows count as too few scenes for a budget."""
+    rng, authority = np.random.default_rng(2), Authority(bytes(32))
+    classes = rng.integers(8, size=4000)
+    readings = rng.normal(rng.normal(size=(8, 256))[classes], 3.5).astype(np.float32)
+    samples = SampleBatch({"sensor": readings}, {"beam": np.eye(32, dtype=np.float32)[classes]})
+    encoders = {"sensor": EncoderDefinition(input_shape=(256,))}
+    fleet = FleetDefinition(name="test", authority_key=authority.public_key, epoch_unix_seconds=0, encoders=encoders)
+    peers = {name: tuple(Peer(id=item, address=f"{item}.invalid:1") for item in ids) for name, ids in peer_ids.items()}
+    configs = {
+        name: NodeConfig(id=name, fleet=fleet, sensors=("sensor",), tasks=("beam",), peers=peers[name])
+        for name in peers
+    }
+    mesh = VirtualMesh(configs, authority, 0)
+    for index, name in enumerate(configs):
+        mesh.start_node(name, samples.select_rows(slice(400 * index, 400 * index + 400)))
+    mesh.run_until(25 * ROUND_SECONDS)
+    served = mesh.nodes["a"].served
+    assert bool(served.private_sensors) == bool(peers["a"])
+    predictions = Predictor(configs["a"]).predict_rows(served.model, {"sensor": readings[800:]})
+    return 100 * np.mean(predictions["beam"].argmax(axis=1) == classes[800:])
+
+
+def test_node_without_a_privacy_budget_learns_as_well_as_a_node_without_peers():
+    assert score_on_noisy_classes({"a": ["b"], "b": ["a"]}) >= score_on_noisy_classes({"a": []}) - 0.5

@@ -9,25 +9,28 @@ encoders train beside them, and replace them when they have had all their update
 """
 
 import zlib
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass, replace
 from math import inf
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
-from sheafmesh.model.encoders import get_prototype
+from sheafmesh.model.encoders import get_encoder_layout, get_prototype
 from sheafmesh.model.head_trainer import ARRIVALS_KEY, SEQUENCES_KEY
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.model.parameters import LIMITS
-from sheafmesh.model.state import TrainingPlan, TrainingResult
+from sheafmesh.model.state import EncoderUpdate, TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
 from sheafmesh.node.checkpoint import LocalEncoder, LocalState
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.lossless import LosslessLog
+from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.privacy import compute_budget
 from sheafmesh.tasks.stalk import Matrix
 
@@ -102,11 +105,54 @@ class SharedRound(NamedTuple):
     is_late: Callable[[], bool] = bool
 
 
+class _OuterOptimizer:
+    """Gives untrained encoders that replace all the logs a private log each, as those of a node without peers have.
+
+    A log's first entries would erase trained weights. So other encoders, also restored ones, add their updates as is.
+    """
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._config = config
+        self._logs: dict[str, LosslessLog] = {}
+
+    def create_plan(
+        self, weights: Mapping[str, FloatArray], replaced_sensors: Collection[str], is_frozen: bool = False
+    ) -> TrainingPlan:
+        """Return the plan for an update of the served `weights`."""
+        fleet = self._config.fleet
+        if any(weights.get(sensor) is not log.replica.served_weights for sensor, log in self._logs.items()):
+            self._logs = {}
+        if not (self._logs or is_frozen) and set(replaced_sensors) >= set(self._config.sensors):
+            initial_weights = checkpoint.get_initial_weights(self._config)
+            if all(np.array_equal(weights[sensor], values) for sensor, values in initial_weights.items()):
+                self._logs = {
+                    sensor: LosslessLog(get_encoder_layout(fleet, sensor), values, fleet.budget_bytes)
+                    for sensor, values in weights.items()
+                }
+        if not self._logs or is_frozen:
+            return TrainingPlan(is_frozen=is_frozen)
+        step_count = max(compute_step_plan(log.progress).local_step_count for log in self._logs.values())
+        start_weights = {sensor: log.replica.weights for sensor, log in self._logs.items()}
+        return TrainingPlan(start_weights, step_count, has_outer_optimizer=True, has_peers=False)
+
+    def apply_updates(
+        self, weights: Mapping[str, FloatArray], updates: Mapping[str, EncoderUpdate], row_count: int
+    ) -> dict[str, FloatArray]:
+        """Return the served weights after `updates`. All `row_count` rows count as labels, since none is released."""
+        weights = dict(weights)
+        for sensor in weights.keys() & updates.keys():
+            if log := self._logs.get(sensor):
+                log.append_entry({0: replace(updates[sensor], label_count=row_count)})
+            weights[sensor] = log.replica.served_weights if log else weights[sensor] + updates[sensor].delta
+        return weights
+
+
 @dataclass
 class _Successor:
     """Encoders that have never trained on the first `withdrawn_count` withdrawn samples."""
 
     trainer: Trainer
+    optimizer: _OuterOptimizer
     weights: dict[str, FloatArray]
     private: Mapping[str, FloatArray]
     due_update_count: int
@@ -131,6 +177,7 @@ class LocalModel:
         self._trainer: Trainer | None = None
         self._withdrawn_count = state.withdrawn_count
         self._successor: _Successor | None = None
+        self._optimizer = _OuterOptimizer(config)
         self._row_stop: int | None = None
         self._missing_update_count = inf
 
@@ -173,14 +220,14 @@ class LocalModel:
             {**shared.result.model.encoders, **own},
             self._private,
             shared.coupler if is_active else None,
-            TrainingPlan(is_frozen=self._due_update_count < 1),
+            self._optimizer.create_plan(own, self.required_evidence, is_frozen=self._due_update_count < 1),
             shared.neighbor_reports,
         )
         self._private = result.model.private
         if result.updates:
             self._due_update_count -= 1
             self._missing_update_count -= 1
-            self._weights |= {name: own[name] + item.delta for name, item in result.updates.items() if name in own}
+            self._weights |= self._optimizer.apply_updates(own, result.updates, len(buffer.samples))
         return result
 
     def encode_records(self, result: TrainingResult) -> dict[str, bytes]:
@@ -202,6 +249,7 @@ class LocalModel:
         if successor is None and 0 < LOCAL.retraining_fraction * len(buffer.samples) <= withdrawn_count:
             successor = self._successor = _Successor(
                 Trainer(self._config, 0, buffer=buffer),
+                _OuterOptimizer(self._config),
                 checkpoint.get_initial_weights(self._config),
                 select_row_history(self._private),
                 count_earned_updates(len(buffer.samples)),
@@ -211,11 +259,13 @@ class LocalModel:
             return
         own = {sensor: successor.weights[sensor] for sensor in self.required_evidence or self._config.sensors}
         encoders = {**shared.result.model.encoders, **own}
-        result = successor.trainer.train_round(encoders, successor.private, None, None, shared.neighbor_reports)
-        successor.weights |= {name: own[name] + item.delta for name, item in result.updates.items() if name in own}
+        plan = successor.optimizer.create_plan(own, self.required_evidence)
+        result = successor.trainer.train_round(encoders, successor.private, None, plan, shared.neighbor_reports)
+        successor.weights |= successor.optimizer.apply_updates(own, result.updates, len(buffer.samples))
         successor.private, successor.due_update_count = result.model.private, successor.due_update_count - 1
         if not successor.due_update_count:
             self._trainer, self._weights, self._private = successor.trainer, successor.weights, successor.private
+            self._optimizer = successor.optimizer
             self._withdrawn_count, self._successor = successor.withdrawn_count, None
 
     def _observe_logs(self, shared: SharedRound, is_chosen: bool) -> None:

@@ -4,13 +4,11 @@ On small fleets it beats AdamW, because the low rank regularises (journal/refere
 """
 
 from collections.abc import Iterator, Sequence
-from functools import reduce
-from operator import add
 
 import numpy as np
 import torch
 
-from sheafmesh.config import FleetDefinition, NodeConfig
+from sheafmesh.config import NodeConfig
 from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
 from sheafmesh.model.fitting import create_initial_fusion, load_sensor_rows
 from sheafmesh.model.reservoir import RequestReservoir
@@ -18,42 +16,11 @@ from sheafmesh.model.rows import TrainingSet
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.model.steps import LocalOptimizer, scale_step_count
 from sheafmesh.storage.types import SampleBatch
-from sheafmesh.sync import outer
-from sheafmesh.sync.feedback import ErrorFeedback
-from sheafmesh.sync.log.labels import LabelSummary
-from sheafmesh.sync.lowrank import FactorCodec
+from sheafmesh.sync.lossless import LosslessLog
 from sheafmesh.sync.plan import compute_step_plan
-from sheafmesh.sync.progress import Progress
 from sheafmesh.testbed.pooled import PooledModel
 
 CHECKPOINT_ROUNDS = (10, 20, 30, 45, 60)
-ENTRY_BUDGET_FRACTION = 1 / 24
-
-
-class _LosslessLog:
-    def __init__(self, fleet: FleetDefinition, sensor: str) -> None:
-        self.replica, self.progress = outer.Replica.create(create_initial_weights(fleet, sensor)), Progress()
-        self._codec = FactorCodec(get_encoder_layout(fleet, sensor))
-        self._entry_bytes = max(int(ENTRY_BUDGET_FRACTION * fleet.budget_bytes), self._codec.minimum_bytes)
-        self._basis = self._codec.derive_basis(b"", 0, self._entry_bytes)
-        self._pretrained_fraction = outer.compute_pretrained_fraction(self.replica.weights)
-        self._feedback: dict[int, ErrorFeedback] = {}
-
-    def append_entry(self, updates: dict[int, EncoderUpdate]) -> None:
-        """Apply the mean of each node's update."""
-        codec, basis, factors, weight = self._codec, self._basis, [], 0
-        for index, update in updates.items():
-            feedback = self._feedback.setdefault(index, ErrorFeedback(codec))
-            feedback.compute_residual()
-            delta, node_weight = outer.weigh_update(feedback.add_residual(update, basis))
-            factors.append(codec.project(delta, basis))
-            weight += node_weight
-        labels = reduce(LabelSummary.merge, map(LabelSummary.from_update, updates.values()))
-        self.progress = labels.advance_progress(self.progress, weight)
-        plan = compute_step_plan(self.progress, weight=weight)
-        factor = outer.build_entry_factor(codec, reduce(add, factors), weight, basis, plan, self._pretrained_fraction)
-        self.replica = outer.apply_entry(self.replica, codec, factor, basis, self.progress)
-        self._basis = codec.derive_basis(factor, basis.index + 1, self._entry_bytes)
 
 
 def train_lossless(configs: Sequence[NodeConfig], batches: Sequence[SampleBatch], seed: int) -> Iterator[PooledModel]:
@@ -64,7 +31,12 @@ def train_lossless(configs: Sequence[NodeConfig], batches: Sequence[SampleBatch]
         sensor: sum(len(batch) for config, batch in zip(configs, batches, strict=True) if sensor in config.sensors)
         for sensor in sorted({sensor for config in configs for sensor in config.sensors})
     }
-    logs = {sensor: _LosslessLog(fleet, sensor) for sensor in label_counts}
+    logs = {
+        sensor: LosslessLog(
+            get_encoder_layout(fleet, sensor), create_initial_weights(fleet, sensor), fleet.budget_bytes
+        )
+        for sensor in label_counts
+    }
     fusions = [create_initial_fusion(config) for config in configs]
     optimizers = [LocalOptimizer(rng, RequestReservoir(config)) for config in configs]
     training_sets = {

@@ -138,7 +138,7 @@ class EncoderLog:
 class Fleet:
     """The trainers, models and logs of a scenario."""
 
-    def __init__(self, options: argparse.Namespace) -> None:
+    def __init__(self, options: argparse.Namespace, log_type: type[EncoderLog] = EncoderLog) -> None:
         self.deployment = deployment = Deployment(load_scenario(options.scenario, options.seed))
         nodes = deployment.city.nodes
         graph = nx.Graph({node.index: deployment.city.get_neighbors(node.index, 0) for node in nodes})
@@ -146,7 +146,7 @@ class Fleet:
         self.trainers = [Trainer(config, options.seed << 20 | index) for index, config in enumerate(self.configs)]
         self.models = [ModelState({}, {}) for _ in nodes]
         sensors = sorted({sensor for node in nodes for sensor in node.sensors})
-        self.logs = {sensor: EncoderLog(deployment, sensor, graph, options) for sensor in sensors}
+        self.logs = {sensor: log_type(deployment, sensor, graph, options) for sensor in sensors}
         honest = [node.index for node in nodes if node.index not in deployment.samples.bad_label_nodes]
         self.scored = honest[:: max(len(honest) // options.scored_node_count, 1)]
         self.training_seconds = 0.0
@@ -183,8 +183,8 @@ class Fleet:
         return {name: round(float(np.mean(items)), 2) for name, items in values.items() if items}
 
 
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def build_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--rounds", type=int, nargs="+", default=[10, 20, 30, 50, 100], help="rounds to score")
@@ -196,7 +196,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--scored-sample-count", type=int, default=500)
     parser.add_argument("--no-privacy", action="store_true", help="as with encoder.privacy=off")
     parser.add_argument("--constant", "-c", action="append", default=[], metavar="MODULE.NAME=VALUE")
-    return parser.parse_args()
+    return parser
+
+
+def parse_options() -> argparse.Namespace:
+    return build_parser(__doc__).parse_args()
 
 
 def override_constant(assignment: str) -> None:

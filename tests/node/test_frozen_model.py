@@ -1,12 +1,14 @@
 """A frozen model's stepped weights start anew after a withdrawal, and then settle as those of a training one do."""
 
 from dataclasses import replace
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from sheafmesh.data import buffer, retention
 from sheafmesh.mixture.selection import Origin, Slot
+from sheafmesh.model import kernel
 from sheafmesh.model.state import TrainingPlan
 from sheafmesh.node.definition import compute_encoder_digests, describe_model
 from sheafmesh.node.frozen_model import FrozenModel
@@ -154,3 +156,15 @@ def test_scored_rows_keep_their_labels_across_evictions_without_a_refit(monkeypa
 
         np.testing.assert_array_equal(scored.labels, rows.samples.labels["beam"][scored.numbers - first_row])
         assert keys <= fitted_keys
+
+
+def test_kernels_are_tuned_anew_only_after_many_withdrawals():
+    step_counts = []
+    for count in (1, 100):
+        remaining = replace(render_samples(CONFIG, 300), is_replacement=True, withdrawn_count=count)
+        next(stream := run_stream([render_samples(CONFIG, 2, seed=1), remaining]))
+        with mock.patch.object(kernel, "_take_step", wraps=kernel._take_step) as take_step:
+            assert next(stream)[0]
+        step_counts.append(take_step.call_count)
+
+    assert step_counts[1] - step_counts[0] == 3 * (kernel.PARAMETERS.first_step_count - 1)

@@ -167,6 +167,7 @@ class TrainingPlan:
     has_peers: bool = True  # Whether the node has ever had a peer.
     # The sensors whose updates are verified, each with the weights to compare the served ones with, if a vote is due.
     good_weights: Mapping[str, FloatArray | None] = field(default_factory=dict)
+    keeps_tuning: bool = False  # The kernels' hyperparameters then continue even if the stepped weights start anew.
 
 
 @dataclass(frozen=True)

@@ -117,6 +117,8 @@ class Trainer:
         progress = self._head_trainer.progress
         if has_new_withdrawals(private, buffer):  # The next round may withdraw more, so this one's scale must be right.
             progress = progress.restore_unexplained_fraction(private)
+        if plan.keeps_tuning and progress.tuning_step_count is None:
+            progress = progress._replace(tuning_step_count=1)
         training_set, unthinned_sensors = self._create_training_set(corrected, indices, plan)
         start_weights = {**encoders, **plan.encoders}
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))

@@ -115,6 +115,8 @@ class FrozenModel:
             if has_few_arrivals and not is_replaced and (interval == self._fitted_interval or shared.is_late()):
                 self.result = _renumber_rows(self.result, previous_rows, rows)
                 return True
+        withdrawn_count = rows.withdrawn_row_count - (previous_rows or rows).withdrawn_row_count
+        plan = replace(plan, keeps_tuning=0 < withdrawn_count < MAX_UNFITTED_FRACTION * len(rows.keys))
         self._trainer = self._trainer or Trainer(self.config, 0, buffer=buffer)
         self._fitted_interval, self._fitted_row_stop = interval, rows.added_row_count
         self._sheaf.start_round(shared.round, {}, {})

@@ -11,7 +11,7 @@ from torch import nn
 from sheafmesh.config import EncoderDefinition
 from sheafmesh.model import consistency
 from sheafmesh.model.consistency import add_consistency_gradient
-from sheafmesh.model.objective import Loss, TaskTargets
+from sheafmesh.model.objective import Loss, TaskTargets, compute_regression_gradient
 from sheafmesh.model.rows import Batch, SensorBatch
 from sheafmesh.testbed import scenes
 from sheafmesh.testbed.scoring import score_model
@@ -50,6 +50,14 @@ def test_few_targets_do_not_gate_a_teacher_for_other_tasks(target_count, has_all
 @pytest.mark.parametrize(("row_count", "expected_norm"), [(20, 0.5), (5, 0)])
 def test_teacher_counts_with_the_fraction_of_rows_that_have_its_reading(row_count, expected_norm):
     assert compute_added_norms(1, teacher_row_count=row_count) == pytest.approx([expected_norm, 0], rel=1e-3)
+
+
+def test_teacher_hardly_changes_the_features_that_blockage_favours():
+    outputs, targets = np.random.default_rng(0).standard_normal((2, 60, 48), np.float32)
+
+    squares = np.square(compute_regression_gradient(outputs, targets))
+
+    assert squares[:, :12].mean() < 0.1 * squares[:, 12:].mean()
 
 
 def test_encoder_that_trained_on_blockage_serves_beams_better(monkeypatch):

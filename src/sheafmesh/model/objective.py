@@ -19,7 +19,7 @@ from sheafmesh.model.fusion import BIAS_FEATURE, MIN_NORM
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import Task, find_labelled_rows
-from sheafmesh.tasks.features import scale_task_features
+from sheafmesh.tasks.features import partition_features, scale_task_features
 
 Mask = NDArray[np.bool_]
 
@@ -160,9 +160,14 @@ def compute_loss(outputs: FloatArray, is_present: Mask, fusion: FloatArray, task
 
 
 def compute_regression_gradient(outputs: FloatArray, targets: FloatArray) -> FloatArray:
-    """Return the gradient, for one encoder's `outputs`, of the leave-one-out error of a ridge map onto `targets`."""
+    """Return the gradient, for one encoder's `outputs`, of the leave-one-out error of a ridge map onto `targets`.
+
+    Like a beam head, the map favours the narrow features. Fine detail in the few broad ones would lower the blockage
+    scores of nodes with few labels (journal/rounds-to-target.md).
+    """
     embeddings, factors = normalize_vectors(outputs)
-    problem = TaskTargets(targets[None], np.ones((1, 1, 1), np.float32))
+    scales = np.append(partition_features(outputs.shape[1], favors_first_quarter=False), np.float32(1))
+    problem = TaskTargets(targets[None], scales[None, None])
     _, gradient = _compute_task_losses(embeddings, np.ones(len(outputs), np.bool_), [problem])
     return _project_gradient(gradient, embeddings, factors)
 

@@ -82,3 +82,20 @@ A holder that was behind in the last round trains at once. We let it wait for it
 | with the wait | 0.13 | 0.04 | 0.56 | 0.06 |
 
 Two seeds gained and two lost, so it was not kept. While one entry moves the outputs by 0.06 to 0.08, any holder that lacks one is over the threshold.
+
+## Continuing the average without the entry
+
+This was the untried idea above. We replayed the states of `district`, seed 1, and let each holder advance its served average once for each missed round.
+
+| disagreement at round | 18 | 21 | 22 | 23 | 24 | 25 |
+| --- | --- | --- | --- | --- | --- | --- |
+| unchanged | 0.062 | 0.055 | 0.104 | 0.130 | 0.106 | 0.107 |
+| toward the last training weights | 0.028 | 0.048 | 0.127 | 0.172 | 0.141 | 0.149 |
+| with their momentum and decay | 0.033 | 0.061 | 0.139 | 0.191 | 0.162 | 0.167 |
+| each entry is served at its arrival, without a job | 0.044 | 0.055 | 0.095 | 0.137 | 0.104 | 0.065 |
+
+It can help after one missed entry, and is worse after two or more, so it was not built. No row keeps the threshold.
+
+[Relays that keep room in their budgets](busy-relays.md) lower the lag on four of six fresh runs. On seed 701, `district` is over the threshold in 1 of the rounds 15 to 24, from 5.
+The 100 streaming nodes are over it in all of them, before and after. The cause remains: one entry can move the outputs further than the threshold.
+That is a trade-off against the speed of learning and no impossibility, so this stays a known issue.

@@ -1,11 +1,11 @@
 # The leaves of a hub catch up after the bound
 
-- State: open: More than five leaves of a hub that lose a fork together have a larger reconvergence bound than their snapshots require: eight with four sensors take 36 to 44 rounds, where the usual bound is 23.
+- State: open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24.
 - Rank: 2
 - Promises: P18, P59
 - Scripts: `hub_heal_exceeds_bound`
 - Found by: an independent model that tested the fixes
-- Tests: `tests/sync/log/test_hub_heal.py`
+- Tests: `tests/sync/log/test_hub_heal.py`, `tests/sync/log/test_congested_hub.py`
 
 ## How it showed
 
@@ -94,3 +94,31 @@ leaves the hub sent 36 budgets of snapshots, where one copy each needs 21; we di
 [An independent model](test-review.md#bugs-that-were-closed-as-limits) did not accept this as a limit. A bound must grow with the leaves, and 24 rounds cannot carry sixteen of these snapshots.
 But twelve need 15.5 rounds of the budget and take 31 to 33, and the snapshots of eight leaves with four sensors would fit too. The rest is this protocol's overhead.
 The checker allows 38 rounds where the heal takes 18 to 22. No test expects this failure.
+
+## Skipped rounds
+
+With eight leaves and four sensors, snapshots were 11.7 of the 36.7 budgets that the hub sent. Most of the rest were empty entries, with their announcements, acknowledgements and
+datagrams. They only kept the leaves from electing. An entry now says how many rounds its sequencer will skip, and the timeouts start after those.
+
+Rounds to heal in the engine-only model, without training. The last column is of seeds 701 to 703, or of 701 alone.
+
+| leaves, sensors | the snapshots at the whole budget | before | with skipped rounds | and the two changes below |
+| --- | --- | --- | --- | --- |
+| 6, 4 | 8.9 | 21 to 22 | 17 | 17, 17, 17 |
+| 8, 4 | 11.8 | 36 to 44 | 22, 29, 22 | 22, 22, 22 |
+| 8, 4, at round 20 | at most 11.8 | | 42 | 28 |
+| 12, 4 | 17.7 | over 149 | 79 or more | 38 |
+| 8, 1 | 10.4 | 18 to 19 | 18 | 20, 18, 20 |
+| 12, 1 | 15.6 | 31 to 33 | 28 | 27, 29, 26 |
+| 16, 1 | 20.8 | 46 to 47 | 37 | 38, 39, 39 |
+| 16, 1, at round 20 | 20.8 | 51 to 52 | 45 | 39 |
+
+- Congestion ended while a whole budget of backlog was left, which then competed with an entry in every round. It now ends at a tenth of that.
+- In its first 24 steps, a log skips rounds too if most of its holders wait. Its entries keep their size, so that costs time and no step.
+
+The last column also has [the busy relays' changes](busy-relays.md). Sending further copies at the budget's whole rate gained at most one round, and was not kept.
+A sequencer that fails while it skips rounds is replaced up to three rounds later.
+
+The bound for sixteen leaves fell from 77 to 67. It is up to 3% larger than before at 160,000 bytes with one sensor, and larger with `max_stale_rounds` = 1.
+An independent model accepted [the argument](../docs/guarantees.md#what-a-hub-cannot-send) that a bound must grow with the leaves. It kept the known issue, since the bytes do not rule out
+24 rounds for twelve. It also accepted two changed tests: `test_hub_heal.py` asserts the smaller bound, and `test_lossy_leaves.py` counts missed steps by round, which includes skipped ones.

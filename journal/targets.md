@@ -6,7 +6,7 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | target | measured | verdict |
 | --- | --- | --- |
 | `label-stream` by round 20 | 22, 35, 29 and 29, 35, 28; the first three take 21, 27, 26 to the AdamW target | Missed: privacy noise costs 2 points ([stream privacy](stream-privacy.md)). |
-| Five times the nodes by round 25 | 75% of the gap; one seed, before the release candidate | Missed: failing links and late sums cost 5 points ([rounds](rounds-to-target.md)). |
+| Five times the nodes by round 25 | 75% of the gap; one seed, before the release candidate | Missed: failing links and late sums cost 5 points ([rounds](rounds-to-target.md)). More punctual sums [did not raise the score](busy-relays.md). |
 | A day at a tenth of the rates | 3 nodes: 60% after an hour, and over 100% from the second; before the release candidate | Missed. |
 | Nightfall: 94; 75 | 95; 71, then 97; 88, then 97; 92 | Met on two of three seeds ([streams](streams.md)). |
 | 8 of 64 beams within 3 points | 1.2 at most; the camera's top-1 is 5.0 lower | Met on the score ([radio loop](radio-loop.md)). |
@@ -25,7 +25,7 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | Rounds to the target at 12,000: 14 with an archive; 30 with arriving labels | 16; 75; real processes, one seed each | Missed ([scale](scale-0.5.0.md)). |
 | Rounds to the target at 1,000 with 5M: 30 | 22, 24, 25; real processes. The first seed led to a fix | Met. |
 | A partition at 12,000 heals in 12; a 5M district in 45 | 12 on real processes, one seed; 34 at 1,000, with three of four snapshots | Met once each ([transfer](streaming-transfer.md)). |
-| Promise 4 in `district` | Disagreement of 0.081 at round 24 | Missed. |
+| Promise 4 in `district` | At most 0.052 in rounds 15 to 24 on seed 701, from 0.104; seed 1 had 0.106 at round 24 before that change | Missed: one entry can exceed the threshold ([the bug](bug-copies-disagree-at-bound.md)). |
 | 503s after a blackout: 3 rounds | 2.0 on average and at most 3.7, at 249 nodes | Nearly met ([local faults](local-faults-and-starts.md)). |
 | A manifest reaches 99% in 5 rounds, all in 15 | 1.3 to 2.6; 6.4 to 12.2 with the earlier transfer; no training traffic | Met in that model ([control plane](control-plane.md)). |
 | The fleet's status is 10 rounds old, for 1% | 10 to 13 rounds, for 1.1%; 76 to 99% of the nodes | Missed ([summary](fleet-summary.md)). |

@@ -11,7 +11,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
 | 2 | [Five fresh fault seeds fail](bug-five-fault-seeds-fail.md) | open: Five of 390 random fault schedules fail: in three a node fails up to 12 requests, and in two it scores about 7 points less. |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
-| 3 | [A busy node needs more CPU than in 0.4.0, and fails the audit](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.4 to 1.8 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors commits late and falls out of sync, and one prediction timed out. |
+| 3 | [A busy node needs more CPU than in 0.4.0](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
 | 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | open: A node with too few labels to compare encoders ends a rollout on its neighbours' gain; that cost nodes with 12 labels up to 1.5 points, and up to 7 in 0.4.0, which a `validation_file` prevents. |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |

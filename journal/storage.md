@@ -138,5 +138,8 @@ commits. The target of 5 is missed. The next steps are values outside the write-
 Ten samples of 3.1 kB a second are 2.68 GB a day. A sync for each of 86,400 requests rewrites a partly filled page of 4 KiB, which adds 0.35. The floor is thus 3.0 GB,
 or 3.4 with the watermark, before any commit. With a write-ahead log it is 6.1.
 
-[Real nodes](../docs/storage.md#bytes-written) wrote 23 and 44 GB, where 0.4.0 wrote 14 and 31, so the simulated 15 was too low. We did not split those
+Real nodes wrote 23 and 44 GB, where 0.4.0 wrote 14 and 31, so the simulated 15 was too low. We did not split those
 bytes by record; the heads of three models in each round are the likely cause. The third seed did not finish, because its cores were overloaded.
+
+With [fewer refits of the slots and a larger log](busy-node.md), [real nodes](../docs/storage.md#bytes-written) write 19 to 35 GB, and 0.4.0 writes 16 to 39 beside them. In a simulation's first 32 rounds,
+a round changed 780 kB of the current heads and 610 kB of the slots'. In the next 32, those were 72 and 34 kB. Samples were 10 to 11 GB a day.

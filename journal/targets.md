@@ -34,7 +34,7 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | 15,000 requests/s at a p99 of 5 ms, and twice Triton | That p99 holds at 5,000, and not at 10,000. The peak is 12,200 to 20,000, or 2.0 to 2.3 times Triton's | Missed: the server has one core ([throughput](serving-throughput.md)). Twice Triton's peak is met. |
 | p99 of 6 ms for the camera CNN | 2.6 to 3.1 ms; three seeds | Met. |
 | A gap of 0.5 s after a kill | At most 0.09 s over HTTP, and 0.11 s over gRPC; real processes | Met. |
-| 0.5 GB a day when idle; 5 at 10 labels/s | 0.46, 0.63; 23, 44; real processes, two seeds | Idle: met on one seed. The stream: missed, and worse than 0.4.0 ([storage](storage.md)). |
+| 0.5 GB a day when idle; 5 at 10 labels/s | 0.46, 0.63 on two seeds; 19 to 35 on three; real processes | Idle: met on one seed. The stream: missed; 0.4.0 writes 16 to 39 ([storage](storage.md)). |
 | 0.09 CPU s a round; 0.04 when converged | 0.27 to 0.29 in a real `district` (0.4.0: 0.24 to 0.26); 0.05 to 0.08, simulated | Missed ([unchanged work](unchanged-work.md)). |
 | 1 GiB with the 4.9M CNN | With a peer, by round 20: PSS 990 MiB, and RSS 1,208 in all; one run | Missed ([memory](memory.md)). |
 | ResNet-18 on a GPU | Not run, for lack of one | Open ([devices](devices.md)). |

@@ -84,7 +84,7 @@ nodes from 0.210 to 0.187 CPU seconds a round, with identical checkpoints. Most 
 ## Open
 
 - At 100 labels a round, a node takes [more CPU than in 0.4.0](../docs/storage.md#bytes-written). At 200, `find_scene_clusters` is a quarter of py-spy's samples, and `find_scenes` 9%.
-  Both added and evicted rows count toward a recount. A member whose weight falls to 0 and returns also causes two recordings.
+  [A busy node](busy-node.md) has the later changes.
 - Both CPU targets. Learning needs fewer kernel fits or fewer steps, which changes results. In a converged round, LOCAL is an eighth and the mesh a third.
-- Under a stream, each new label refits and rewrites the heads of all three models while they have kernels: up to 3 MB a round.
+- Under a stream, each new label refits and rewrites the current model's heads: 0.8 MB a round while they have kernels.
 - A snapshot entry rounds the weights of a converged log too. That moved one encoder's embeddings by 9%, and causes a refit.

@@ -83,6 +83,9 @@ Remembering the largest pool cut that loss to 1, and the mean largest drop by un
 Of 200 planned fault-free fleets, 183 finished in the available time: 144 from seed 190000 at 1375c9a9, and 39 from 190160 at 22dd64c9. 3 fail: 190098 by 2.1, 190111 by 2.5, 190164 by 2.3 points.
 They are not diagnosed, and the aim of 1 in 200 is missed. All fleets' 27,936 log entries have no revert and no quarantine.
 
+At 52df7dd0, none of the 31 fleets 700 to 730 fails, which is too few to show a lower rate. 190111 passes there, and 190098 and 190164 passed shortly before.
+No change was aimed at them, so their runs have probably only taken another course.
+
 ## A related report
 
 In recorded fleets of real processes, a small node's F1 fell from 81 to 16, and one scored 34 on `local` after a purge beside a neighbour

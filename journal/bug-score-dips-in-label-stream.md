@@ -1,24 +1,72 @@
 # A node's score dips while labels keep arriving
 
-- State: open: While beam indices keep arriving, a node's score can dip by 2 to 7 points for tens of rounds without a fault.
+- State: open: A wiped node can score up to 2.3 points less than before. While beam indices keep arriving, a node with only a linear head can dip by 3 points, and by 5 if all nodes are late.
 - Rank: 2
 - Promises: P63
 - Found by: [the audit](audit.md), check `node_regression`
-- Tests: none
+- Tests: `tests/sync/test_plan.py::test_average_is_longer_only_for_few_fresh_labels_beside_many_learned_ones`, `tests/sync/test_freshness.py::test_late_holder_reports_the_freshness_of_a_timely_one`, `tests/sync/log/test_labels.py::test_deletion_counts_once_in_a_survey_that_has_its_holder_twice`
 
 ## How it showed
 
 Seven real processes receive 3 to 10 beam indices a round each. The node with only a camera fell from 95.1 to 88.6 over 40 rounds and recovered, on an overloaded machine.
 Two other runs had dips of 2.4 and about 3.
 
-## Cause
+## Method
 
-New labels keep the shared encoder moving. That node serves only its linear head, whose top-1 accuracy varies by several points with the encoder. Four simulated nodes with the audit's samples
-show the same once their kernel heads are turned off. Probably the head loses one of the 32 beams at a time, which costs 3 points and little squared error. That was not confirmed.
+The audit's seven nodes ran in the simulator, with its samples and label rates, for 105 to 130 rounds. A *drop* is the largest of any node by the audit's rule.
+*Linear* runs have no kernel heads and no `local` model. Seeds 1 to 8 tuned.
+
+## Three causes
+
+**The served average was too short.** Release 0.4.0 does not dip on these samples. At a freshness `F` of 0.2, the rate `0.4 F` averaged over 12 entries.
+The dips come in the same rounds with other heads, so they probably follow the noise of particular rows.
+
+| least averaging rate | drop, seed 1 | 2 | 3 | linear, seed 1 |
+| --- | --- | --- | --- | --- |
+| release 0.4.0 | 0.8 | 0.7 | | |
+| `0.4 F` | 2.4 | 1.8 | 1.6 | 2.5 |
+| `0.15 F`; `0.03 F` | | | | 1.5; 2.4 |
+| `0.12 F` | 0.9 | | | |
+| a factor that rises from 0.12 to 0.4 with `F` | | | 0.9 | |
+
+A long average costs a log that has much left to learn, so the factor also follows its evidence. These are points in lockstep, on seed 1:
+
+| factor | `label-stream`, round 60 | a tenth of its rates, rounds 100; 250 | ten times its initial labels, round 130 | nightfall |
+| --- | --- | --- | --- | --- |
+| 0.4 | 82.2 | 59.3; 68.9 | 90.2 | 95.9 / 74.0 |
+| by `F` alone | 82.2 | 57.5; 67.6 | | 95.1 / 78.5 |
+| **by `F` and the evidence** | | 59.3; 68.5 | 90.1 | |
+
+**A late holder reported about twice its freshness.** Its update had the novelty of several rounds and the decay of one. With every job taking 1.6 to 2.8 rounds from round 35 on,
+the linear drop was 10.7 with the longer average alone, and is 3.5 with a decay for each step of the log. The camera node's mean score rose from 80.8 to 85.8. All failed audits had run on an overloaded machine.
+
+**A survey counted a deletion twice.** On seed 5, a deletion of weight 15 in a fleet of 99 did not retrain the log. After a wipe 40 rounds later, one survey had 30, and erased 31% of the weights.
+The wiped node had no earlier model, and lost 9.0 points. A survey now names the holder with the largest deletion, and of two subtrees that name the same one, only the larger counts.
+A smaller deletion in another subtree can still count twice.
+
+## Results
+
+These runs have a wrong batch that is deleted, a wipe and a restore. No node is late, and the second row includes other changes.
+
+| commit | drop, seed 701 | 702 | 703 | mean scores from round 20 |
+| --- | --- | --- | --- | --- |
+| a5e00e82 | 0.8 | 1.8 | 2.8 | 92.7, 91.6, 91.3 |
+| 9425af72 | 1.2 | 0.6 | **2.1** | 92.6, 91.6, 91.2 |
+
+The 2.1 is a wiped node's first round; the other nodes of that run drop by at most 1.2. `district` and the real cameras without a shift were not run for these changes.
+
+Three audits of real processes on 8 idle cores then passed `node_regression`: `operate` 722, `changes` 723 and `run` 725, with drops of 1.6, 1.1 and 0.8. On idle cores, `run` 701 had also passed at a5e00e82.
+
+## What remains
+
+- **A wipe loses the average of the stepped weights.** In 18 replays, a first fit scored about 1 point less than the running node, and at worst 2.2. Without the local delta it scored 0.4 more than that node,
+  but [the ray-traced city needs the delta](memorised-rows.md). The node of `test_small_node_keeps_its_score_through_a_wipe` ends at 55.8 both at a5e00e82 and now. Its score before the wipe rose from 57.4 to 58.0, and that test has failed since b5650b2b.
+- **A linear head still dips.** Four linear camera nodes drop by 3.1 points, and by 5.2 if all are late, on seed 1. At a5e00e82 they dropped by 6.3 and 9.1. In the seven-node runs that we read, every node kept its kernel heads for beams.
+- **Late jobs train badly.** With all jobs late from the start, and before the second fix, the linear camera node averaged 70.5 points in place of about 87.
 
 ## Attempts that failed
 
-These are the largest losses of those simulations in 90 rounds, by the audit's rule.
+These are the largest losses of four simulated nodes in 90 rounds, by the audit's rule.
 
 | | seed 501 | seed 503 |
 | --- | --- | --- |
@@ -29,11 +77,16 @@ These are the largest losses of those simulations in 90 rounds, by the audit's r
 Stacking compares squared errors, and gave the snapshot no weight in the deepest dips. The kernel heads halve the loss and do not remove it. They make a saved model four times as large,
 and need a second pass through the encoders in each prediction. Neither was kept.
 
-## Next steps
+Wrong guess: that a ridge head masks one beam at a time. It does in the first 20 rounds, but in seed 1's dip of 2.4 points the worst beam kept a recall of about 70%.
 
-Weigh the kernel heads and the slots by their picks where the labels are classes, or average the served encoder over more entries.
+| option | result |
+| --- | --- |
+| Fitting the fusion after a wipe | No gain: its parameters stay near 0. |
+| 64 tuning steps in a first fit, or its delta scaled by the real unexplained variance | At most 0.5 points in the first round. |
+| Linear discriminant analysis in place of the ridge head, in replays | 1 to 14 points above the linear head, with drops up to 1.5. Not built; it was not tried on real data. |
+| Targets that spread an index over adjacent beams | With a Gaussian of 1.5 beams, the linear drop falls from 2.5 to 0.9, and nodes with beam labels gain 2 to 17 points. With `exp(-d / 2.5)`, lone nodes on nine synthetic and real sites rise from 37.4 to 44.0 top-1, but fall from 37.9 to 30.1 if the beams are not numbered by angle. It needs a test of that order, and is the most promising next step. |
 
 ## A related finding
 
 In another audit, two nodes stayed 2 to 2.8 points lower for over 80 rounds after wrong labels were deleted. On the one that we read, a snapshot of round 16 had had all of the beam weight, and left when those labels arrived.
-The held-out rows gave the next snapshot all of the weight too, so the retrained encoders were no better. A rollout and a wipe followed. It was not reproduced.
+The held-out rows gave the next snapshot all of the weight too, so the retrained encoders were no better. A rollout and a wipe followed. It was not reproduced. None of seven simulations with a deleted wrong batch showed it either.

@@ -54,3 +54,6 @@ All were replays of such fleets.
 [An independent model](test-review.md#bugs-that-were-closed-as-limits) did not accept this as a limit. The argument counts only the held-out tenth of the rows, which is this design's choice.
 A node that scored each label before training on it would miss a difference of 10 points on 60 labels with a probability of 0.2%, not 53%. And one that served `local`
 until it had evidence would never score less than alone, at a cost on average.
+
+The test's node scores 25.9 at a5e00e82 and 36.6 in the release candidate, against 37.7 alone. Its expected failure has passed since b5650b2b, which only reordered the kernels' arithmetic.
+So that one case depends on rounding, and does not show a fix. The other figures were not measured again.

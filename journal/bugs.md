@@ -7,7 +7,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | --- | --- | --- |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 183 small fleets, a node still falls 2.1 to 2.5 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
-| 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open: While beam indices keep arriving, a node's score can dip by 2 to 7 points for tens of rounds without a fault. |
+| 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open: A wiped node can score up to 2.3 points less than before. While beam indices keep arriving, a node with only a linear head can dip by 3 points, and by 5 if all nodes are late. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
 | 2 | [Five fresh fault seeds fail](bug-five-fault-seeds-fail.md) | open: Five of 390 random fault schedules fail: in three a node fails up to 12 requests, and in two it scores about 7 points less. |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |

@@ -106,6 +106,8 @@ The loss of 3.9 points on lidar's seed 202 has no known cause.
 - [3 of 183 fresh fault-free fleets](bug-few-labels-fall-below-best.md) break promise 5, where the aim is 1 of 200.
 - The losses against training alone are still those of 0.4.0. The drift benchmark was not repeated after the filter's last changes; two camera seeds were replayed.
 - [A score dips while labels keep arriving](bug-score-dips-in-label-stream.md), which no slot prevents.
+- In fault seed 950199 with publications, at a5e00e82, two lost branches with 0.44 of the weight leave as no better than the winner, and the score falls from 78 to 72.
+  Requiring a gain of one standard error only delays that by 14 rounds. A significant gain and no lower score prevents it, but keeps equal branches for good, and is not in the product.
 - The count of independent targets was measured on lidar's seed 202 alone, which also chose it.
 - `mixture/selection.py` holds both the weights and the rollout's pooling, and should be split.
 - A slot without weight costs nothing in a prediction. Until it leaves after 10 rounds, it is still refitted when samples arrive, since the weights need its residuals.

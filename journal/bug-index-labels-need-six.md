@@ -1,6 +1,6 @@
 # Up to three beam indices do not correct a reported turn
 
-- State: open: If the labels are beam indices, a turned antenna is corrected only after 6 to 12 new ones; after a neighbour's report 3 to 6 suffice, if the task declares `is_numbered_by_angle`.
+- State: open: If the labels are beam indices, a turned antenna is corrected only after about 12 new ones; after a neighbour's report 3 to 6 suffice, if the task declares `is_numbered_by_angle`.
 - Rank: 3
 - Promises: P113
 - Scripts: none

@@ -15,7 +15,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | open: A node with too few labels to compare encoders ends a rollout on its neighbours' gain; that cost nodes with 12 labels up to 1.5 points, and up to 7 in 0.4.0, which a `validation_file` prevents. |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
-| 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | open: If the labels are beam indices, a turned antenna is corrected only after 6 to 12 new ones; after a neighbour's report 3 to 6 suffice, if the task declares `is_numbered_by_angle`. |
+| 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | open: If the labels are beam indices, a turned antenna is corrected only after about 12 new ones; after a neighbour's report 3 to 6 suffice, if the task declares `is_numbered_by_angle`. |
 | 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 83% of its gap to central training, where `drift-small` expects 90%. |
 | 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | closed as a limit: an encoder must suit the format of `torch.export`. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | a limit, stated in docs/guarantees.md: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |

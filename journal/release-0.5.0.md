@@ -102,7 +102,7 @@ deletions, relabellings and a pin. It then uses the earlier client, ingests grow
 **A fleet of 0.1.0 fails the limit on accuracy in three runs of four.** The node with 80 labels is upgraded last, and trains alone until then. In the run on the candidate, it
 fell from 90.9 to 87.1 while it still ran 0.1.0, gave 91.1 after its upgrade, and soon 93.2. In the run that passed, its first answers under 0.5.0 were 0.7 points lower, for about five rounds.
 
-The duplicates were new rows without ids that a client of 0.1.0 had sent, in float32. The later runs in the table left that use out. A node now recognises that client's ids, and compares such rows in float32 like those that 0.1.0 had stored, so the benchmark sends them again.
+The duplicates were new rows without ids that a client of 0.1.0 had sent, in float32. The later runs in the table left that use out. A node now recognises that client's ids, and compares such rows in float32 like those that 0.1.0 had stored, so the benchmark sends them again. One real node and the client of 0.1.0 confirmed that. The opposite order still stores rows twice: the node has no float32 hash of a row that a later client sent first. The changelog forbids it.
 
 Not run: the benchmark of 20 nodes, an upgrade of running nodes in an open rollout, and any upgrade to a commit after 1375c9a9.
 

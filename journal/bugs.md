@@ -1,6 +1,6 @@
 # Bugs since 0.3.0
 
-Of 362 bugs, 343 are fixed, 6 are closed otherwise, and 13 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 366 bugs, 347 are fixed, 6 are closed otherwise, and 13 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
@@ -9,7 +9,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 183 small fleets, a node still falls 2.1 to 2.5 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
 | 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open: A wiped node can score up to 2.3 points less than before. While beam indices keep arriving, a node with only a linear head can dip by 3 points, and by 5 if all nodes are late. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
-| 2 | [Five fresh fault seeds fail](bug-five-fault-seeds-fail.md) | open: Five of 390 random fault schedules fail: in three a node fails up to 12 requests, and in two it scores about 7 points less. |
+| 2 | [A lost branch leaves on noise: the last of five failing fault seeds](bug-five-fault-seeds-fail.md) | open: A fork's loser can drop its lost branch too early, and then score less: by 7 points in one of about 1,000 random fault schedules. |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
 | 3 | [A busy node needs more CPU than in 0.4.0](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
 | 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | open: A node with too few labels to compare encoders ends a rollout on its neighbours' gain; that cost nodes with 12 labels up to 1.5 points, and up to 7 in 0.4.0, which a `validation_file` prevents. |
@@ -127,6 +127,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed |
 | 2 | [A failed erasure makes an answer false, is not retried, or holds up a start](bug-erasure-failures.md) | fixed |
 | 2 | [A false turn after a report outlasts the next labels](bug-outlier-outlasts-next-label.md) | fixed |
+| 2 | [A faulty node serves the updates that its own check has rejected](bug-rejected-update-enters-stepped-weights.md) | fixed |
 | 2 | [A few random labels can agree on a turn](bug-few-random-labels-agree.md) | fixed |
 | 2 | [A file from before a class was inserted under an earlier release is not recognised](bug-class-inserted-before-upgrade.md) | fixed |
 | 2 | [A file that joins two growing logs can store rows of the second again](bug-joined-logs-restore-deleted-rows.md) | fixed |
@@ -146,12 +147,14 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A model that is exported after a deletion holds the deleted positions (K18)](bug-export-holds-deleted-readings.md) | fixed |
 | 2 | [A module with both a task and an encoder is imported without a seed](bug-task-import-is-unseeded.md) | fixed |
 | 2 | [A new district that wins a fork answers 503 at the heal](bug-fork-winner-stops-answering.md) | fixed |
+| 2 | [A node in a rollout refuses requests when it reaches the fleet's log](bug-catch-up-interrupts-rollout.md) | fixed |
 | 2 | [A node that deleted samples under an earlier release reports a false score after the upgrade](bug-upgrade-keeps-inflated-score.md) | fixed |
 | 2 | [A node that is down turns a report's checks off](bug-absent-nodes-disable-checks.md) | fixed |
 | 2 | [A node that is wiped during a rollout does not regain the fleet's training of the retained encoder](bug-wiped-node-loses-fleet-training.md) | fixed |
 | 2 | [A node that left with a wrong file wins a fork while the fleet's main holder is down](bug-briefly-shared-deletion-wins-fork.md) | fixed |
 | 2 | [A node that was promoted on trial keeps the rejected encoder after the change is undone](bug-undone-trial-keeps-rejected-encoder.md) | fixed |
 | 2 | [A node writes an earlier definition that stops its later starts](bug-node-writes-invalid-earlier-fleet.md) | fixed |
+| 2 | [A node's score falls while a narrow encoder trains](bug-narrow-encoder-displaces-readings.md) | fixed |
 | 2 | [A party without a key moves a working link to its own address](bug-replay-moves-link.md) | fixed |
 | 2 | [A paused node, or a host whose guests have left, answers with encoders_in_sync true](bug-sync-flag-outlives-links.md) | fixed |
 | 2 | [A promotion just after a deletion hangs, blocks pins and applies later](bug-promotion-hangs.md) | fixed |
@@ -339,6 +342,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [SIGTERM waits for all queued writes, and refuses a pin that it then commits](bug-stop-during-requests.md) | fixed |
 | 3 | [The CSV id 12.0 is read as 12 or 12.0, depending on the other rows](bug-csv-id-depends-on-other-rows.md) | fixed |
 | 3 | [The attack on image encoders raises an exception](bug-image-attack-raises.md) | fixed |
+| 3 | [The availability checker requires an old copy on a full disk to answer](bug-checker-requires-old-copy-to-serve.md) | fixed |
 | 3 | [The checkers excuse failures that the promises do not](bug-lenient-availability-checks.md) | fixed |
 | 3 | [The client refuses a list of 64-bit hashes as ids](bug-client-refuses-large-ids.md) | fixed |
 | 3 | [The default adapter averages coordinates with intensity](bug-adapter-mixes-columns.md) | fixed |

@@ -17,8 +17,8 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | No dataset scores less | Cameras and lidar are level. The ray-traced city is 1.1 lower, and `district` 0.5 to 1.0 | Missed ([rounds](rounds-to-target.md)). |
 | No privacy attack gains 0.1 | Means of at most 0.093, except 0.19 to 0.24 on noisy static scenes with index labels | Missed ([scene count](scene-count.md#overlapping-scenes)). |
 | `drift-small` closes 90% | 83%; one seed | Missed: the privacy budgets of small nodes. |
-| One node or 5% faulty costs under 1 point | 5%: at most 0.77, and 0.03 on real processes. A rooftop: 0.53, 0.31, and up to 1.26 earlier. Two sequencers: up to 1.32 earlier | Met in the latest runs, on few seeds ([release checks](release-0.5.0.md#faulty-nodes)). |
-| 1,000 fault seeds | 6 of 390 failed; one of those is fixed | Missed ([the seeds](bug-five-fault-seeds-fail.md)). |
+| One node or 5% faulty costs under 1 point | 5%: at most 0.77, and 0.03 on real processes. A rooftop: 0.53, 0.31, and up to 1.26 earlier. Relays: at most 0.57. Sequencers: at most 0.75 | Met in the latest runs, on few seeds ([faulty nodes](faulty-nodes.md#faulty-sequencers-and-relays)). |
+| 1,000 fault seeds | 7 of about 1,000 failed on several commits; the causes of six are fixed | Missed ([the seeds](bug-five-fault-seeds-fail.md)). |
 | At most 1 of 200 fault-free fleets fails; none reverts | 3 of 183 fail, by 2.1 to 2.5 points; no revert or quarantine. At 52df7dd0, 0 of 31 | Missed ([mixture](mixture.md)). |
 | On time at 1,000 nodes: 0.8; with 5M 0.45 | 0.84, 0.84, 0.82; 0.49, 0.55, 0.46; no restarts or training | Met in that model ([round](round.md)). |
 | On time at 12,000: 0.5; with 5M 0.4 | 0.34, 0.44; 0.05. About 0.1 on real processes | Missed: holders are 43 to 52 hops deep. |

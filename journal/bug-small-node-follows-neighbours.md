@@ -1,6 +1,6 @@
 # A node with few labels follows its neighbours to an encoder that is worse for it
 
-- State: open: A node with too few labels to compare encoders ends a rollout on its neighbours' gain; that cost nodes with 12 labels up to 1.5 points, and up to 7 in 0.4.0, which a `validation_file` prevents.
+- State: closed as a limit: a few held-out rows cannot exclude a loss of a few points.
 - Rank: 3
 - Promises: P174
 - Scripts: none
@@ -38,3 +38,5 @@ These are simulated fleets like `Fleet` of `tests/node/test_rollout.py`, at a5e0
 
 So the loss of 28 points after a wipe did not recur. Its original script was not available, and a neighbour whose few rows show no significant loss could still cause it.
 The losses of 0.4.0 came from other fleets, so the two figures are not paired.
+
+A model that wrote none of this accepted the rest as the limit. `tests/node/test_repeated_trials.py` has the wiped node.

@@ -12,7 +12,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A lost branch leaves on noise: the last of five failing fault seeds](bug-five-fault-seeds-fail.md) | open: A fork's loser can drop its lost branch too early, and then score less: by 7 points in one of about 1,000 random fault schedules. |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
 | 3 | [A busy node needs more CPU than in 0.4.0](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
-| 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | open: A node with too few labels to compare encoders ends a rollout on its neighbours' gain; that cost nodes with 12 labels up to 1.5 points, and up to 7 in 0.4.0, which a `validation_file` prevents. |
+| 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | closed as a limit: a few held-out rows cannot exclude a loss of a few points. |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
 | 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | open: If the labels are beam indices, a turned antenna is corrected only after about 12 new ones; after a neighbour's report 3 to 6 suffice, if the task declares `is_numbered_by_angle`. |

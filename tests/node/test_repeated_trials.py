@@ -50,3 +50,17 @@ def test_node_that_an_earlier_release_promoted_returns_to_the_earlier_encoders(s
     lone.restart_node(config)
 
     assert lone.run_rounds(3)[-1].sources == (Source.SHARED,)
+
+
+def test_trial_node_that_is_wiped_does_not_serve_the_rejected_encoder():
+    fleet = Fleet()
+    trial, narrow = fleet.hosts[3], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]})
+    for host in fleet.hosts:
+        fleet.change_encoders(host, radar=narrow)
+    trial.node.finish_rollout()
+    assert fleet.list_served_sources(trial, 9)[-1] == (Source.SHARED,)
+
+    trial.replace_disk()
+    trial.start_process()
+
+    assert set(fleet.list_served_sources(trial, 36)) == {()}

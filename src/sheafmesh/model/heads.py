@@ -11,7 +11,6 @@ from typing import Protocol
 
 import numpy as np
 import torch
-from scipy.linalg import get_blas_funcs, get_lapack_funcs
 from torch import Tensor
 
 from sheafmesh.model.fusion import BIAS_FEATURE
@@ -84,28 +83,19 @@ def complete_targets(task: Task, features: Tensor, values: FloatArray) -> FloatA
     return task.smooth_targets(targets.numpy())
 
 
-@np.errstate(all="ignore")
 def fit_ridge(features: Tensor, targets: Tensor, ridge: float) -> HeadFit:
     """Solve in the precision of `features`. A kernel's leverages are near 1, so it needs float64."""
-    x = features.detach().contiguous().numpy()
-    y = targets.detach().numpy().astype(x.dtype, copy=False)
-    gram = x.T @ x  # NumPy computes only one triangle of this product.
-    gram.flat[:: len(gram) + 1] += ridge
-    inverse_root = invert_root(gram)
-    whitened = get_blas_funcs("trmm", dtype=x.dtype)(1, inverse_root, x.T, lower=True).T
-    products = y.T @ whitened
-    outputs = y - (y - whitened @ products.T) / (1 - np.vecdot(whitened, whitened))[:, None]
+    gram = features.T @ features
+    gram.diagonal().add_(ridge)
+    root = torch.linalg.cholesky_ex(gram).L
+    whitened, targets = torch.linalg.solve_triangular(root.T, features, upper=True, left=False), targets.to(gram.dtype)
+    products = targets.T @ whitened
+    head = torch.linalg.solve_triangular(root, products, upper=False, left=False)
+    outputs = targets - (targets - whitened @ products.T) / (1 - whitened.square().sum(dim=1, keepdim=True))
     features32, targets32, head32, outputs32 = (
-        np.ascontiguousarray(item, np.float32) for item in (x, y, products @ inverse_root, outputs)
+        item.float().contiguous().numpy() for item in (features, targets, head, outputs)
     )
-    return HeadFit(features32, targets32, ridge, head32, outputs32, whitened)
-
-
-def invert_root(gram: Matrix) -> Matrix:
-    """Return the inverse of the lower Cholesky factor of `gram`, which is overwritten. It never raises for NaN."""
-    factorize, invert = get_lapack_funcs(("potrf", "trtri"), dtype=gram.dtype)
-    root, _ = factorize(gram.T, lower=True, overwrite_a=True)
-    return np.asarray(invert(root, lower=True, overwrite_c=True)[0])
+    return HeadFit(features32, targets32, ridge, head32, outputs32, whitened.numpy())
 
 
 def calibrate_head(head: FloatArray, calibration: Calibration) -> FloatArray:

@@ -9,7 +9,6 @@ part then becomes features by Nystrom's method, which is exact while every row i
 """
 
 from dataclasses import dataclass
-from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +16,6 @@ import torch
 from torch import Tensor
 
 from sheafmesh.data.duplicates import Digests
-from sheafmesh.model.heads import invert_root
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.features import RIDGE
 
@@ -59,21 +57,24 @@ class Kernel(NamedTuple):
     centres: Tensor
     amplitudes: Tensor
 
-    def evaluate_rows(self, scaled: Tensor) -> Tensor:
-        """Return the Gaussian part between each centre and the (rows, sensors, layers, size) in the centres' frame."""
-        centres = self.centres.permute(2, 1, 0, 3).flatten(2)
-        biases = self.amplitudes.log()[:, None, None] - centres.square().sum(dim=2)[:, None]
-        return sum_gaussians(scaled, (2 * centres).mT, biases)
+    def evaluate_rows(self, layers: Tensor) -> Tensor:
+        """Return the Gaussian part between the (rows, sensors, layers, size) `layers` and each centre."""
+        return self.evaluate_scaled_rows((layers - self.frames[:, 0]) * self.frames[:, 1])
+
+    def evaluate_scaled_rows(self, scaled: Tensor) -> Tensor:
+        """Like `evaluate_rows`, for rows in the frame of the centres."""
+        rows, centres = scaled.permute(2, 0, 1, 3).flatten(2), self.centres.permute(2, 1, 0, 3).flatten(2)
+        offsets = self.amplitudes.log()[:, None, None] - centres.square().sum(dim=2)[:, None]
+        return sum_gaussians(rows, (2 * centres).mT, offsets)
 
 
-def sum_gaussians(scaled: Tensor, doubled_centres: Tensor, biases: Tensor) -> Tensor:
+def sum_gaussians(rows: Tensor, doubled_centres: Tensor, biases: Tensor) -> Tensor:
     """Return the (rows, centres) sums over the layers of exp(x . 2 c + bias - x . x).
 
-    `scaled` is (rows, sensors, layers, size), and `doubled_centres` is (layers, sensors * size, centres).
+    `rows` is (layers, rows, size), and `doubled_centres` is (layers, size, centres).
     """
-    rows = scaled.permute(2, 0, 1, 3).flatten(2)
     exponents = torch.bmm(rows, doubled_centres).add_(biases).sub_((rows * rows).sum(2, True))
-    return reduce(torch.add, exponents.clamp_min_(_MIN_EXPONENT).exp_().unbind())
+    return exponents.clamp_min_(_MIN_EXPONENT).exp_().sum(dim=0)
 
 
 class KernelFeatures(NamedTuple):
@@ -104,27 +105,25 @@ def compute_kernel_features(
     used = slice(prior.first_layer, prior.first_layer + len(prior.widths))
     layers, scales = layers[:, :, used].expand(-1, -1, len(prior.widths), -1), scales[used]
     offsets = layers.mean(dim=0)
-    deviations = layers - offsets
-    variances = (deviations.square().mean(dim=0) * scales.square()).sum(dim=2, keepdim=True)
+    variances = ((layers - offsets).square_().mean(dim=0) * scales.square()).sum(dim=2, keepdim=True)
     is_varying = variances > 1e-10 * offsets.square().sum(dim=2, keepdim=True) + 1e-30  # Beyond rounding errors.
     scales = torch.where(is_varying, scales * (2 * variances).rsqrt(), 0)
     shape = (3, layers.shape[1] + 1, len(prior.widths) + 1)
     state = torch.tensor(tuning) if tuning is not None and tuning.shape == shape else torch.zeros(shape)
     indices = torch.from_numpy(np.sort(row_keys.argsort()[: PARAMETERS.max_centre_count]))
-    centres = deviations.index_select(0, indices)
     if step_count:
-        rows = (centres * scales).permute(2, 1, 0, 3)
+        rows = ((layers[indices] - offsets) * scales).permute(2, 1, 0, 3)
         problem = features[indices] @ features[indices].T, torch.cdist(rows, rows).square(), targets[indices]
         for _ in range(step_count):
             state = _take_step(state, _compute_gradient(prior, state[0], *problem))
     widths, amplitudes, ridge = _decode_ratios(prior, state[0])
     frames = torch.stack([offsets, scales * widths.sqrt()[..., None]], dim=1)
-    centres = (centres * frames[:, 1]).half().float()  # They are stored in float16.
+    centres = ((layers[indices] - offsets) * frames[:, 1]).half().float()  # They are stored in float16.
     kernel = Kernel(frames, centres.transpose(0, 1), amplitudes)
     identity, exact = torch.eye(len(centres), dtype=torch.float64), Kernel(*(item.double() for item in kernel))
-    gram = exact.evaluate_rows(centres.double()) + PARAMETERS.jitter * amplitudes.sum() * identity
-    whitening = torch.from_numpy(invert_root(gram.numpy())).T.float()
-    values = kernel.evaluate_rows(deviations.mul_(frames[:, 1])) @ whitening
+    gram = exact.evaluate_scaled_rows(centres.double()) + PARAMETERS.jitter * amplitudes.sum() * identity
+    whitening = torch.linalg.solve_triangular(torch.linalg.cholesky_ex(gram).L, identity, upper=False).T.float()
+    values = kernel.evaluate_rows(layers) @ whitening
     return KernelFeatures(kernel, whitening, values, float(ridge), state.numpy())
 
 

@@ -177,8 +177,10 @@ class KernelHead(nn.Module):
 
     def forward(self, features: Tensor, layers: Tensor, is_present: Tensor | None) -> Tensor:
         """Take the fused features, and the layers and the presence of the model's `sensors`."""
-        rows = (self._select_sensors(layers[:, :, self.layer_indices]) - self.offsets).mul_(self.scales)
-        outputs = features @ self.head + sum_gaussians(rows, self.doubled_centres, self.biases) @ self.coefficients
+        rows = (self._select_sensors(layers[:, :, self.layer_indices]) - self.offsets) * self.scales
+        rows = rows.permute(2, 0, 1, 3).flatten(2)
+        values = sum_gaussians(rows, self.doubled_centres, self.biases)
+        outputs = features @ self.head + values @ self.coefficients
         return outputs if is_present is None else outputs.where(self._select_sensors(is_present).all(1, True), 0)
 
     def _select_sensors(self, values: Tensor) -> Tensor:

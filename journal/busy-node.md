@@ -14,7 +14,7 @@ Each figure is from one run on a busy machine. A share is that of py-spy's sampl
 
 | change | measured effect |
 | --- | --- |
-| Ridge fits compute one triangle and multiply by the inverse factor. Kernels are evaluated in place, and clamp their exponents. | One model's round: 443 to 377 ms. Its large predictions: 100 to 81 ms. The score is equal. |
+| Ridge fits compute one triangle and multiply by the inverse factor (reverted, see below). Kernels are evaluated in place, and clamp their exponents. | One model's round: 443 to 377 ms. Its large predictions: 100 to 81 ms. The score is equal. |
 | A slot refits for arrivals of under 1/16 of its rows once in four rounds, and keeps its encoders' modules. | With the first row, 1.63 to 1.15 CPU s a round. The slots' fits went from 16% to 8%. |
 | The sheaf's scene counts hold until 1/16 of their rows is new. A row that evicts another counts once toward the budget's recount. | The former went from 5 to 10% to 1%. The latter was not measured. |
 | The compiler keeps the recordings of a recurring structure. | 5 to 8% to 2%. |
@@ -27,6 +27,8 @@ Each figure is from one run on a busy machine. A share is that of py-spy's sampl
 
 Not adopted:
 
+- The ridge fits' inverse factor, and another order of the kernels' sums. By itself the former took a fit of 2,000 rows from 10.7 to 9.6 ms, and one of 40 from 0.4 to 0.7. It was as exact, but its rounding failed
+  three tests. In two, a wiped node lost 2.3 and 2.8 points, which is [a real defect](bug-score-dips-in-label-stream.md) that the revert does not fix. The figures below include both changes.
 - A GIL switch interval of 2 ms left the first job at 2.3 to 2.7 s.
 - Searching for scenes less often on large nodes would leave more repeats unthinned. At the audit's rate that search is only 2 to 4%, and not the expected quarter.
 - A longer delay before a program repeats a large request: in three of four scorings, both tasks together took at most 0.36 s.

@@ -62,6 +62,13 @@ All three ran at f01d2cca, with that commit's references. [Performance](../docs/
 
 The references of a 5M fleet take 30 minutes, five times as long as its run, since `central` trains on one core. All runs together took 570 core-hours.
 
+## After the changes to relays and local steps
+
+Busy relays now send less optional traffic, and the local steps of an MLP add input noise. Both were measured only on small fleets.
+
+5. Do 12,000 nodes with an archive now reach the target by round 14? Seed 701 runs for 25 rounds on 80 machines.
+6. Do 1,000 nodes with 5M parameters still score 85.0 at round 30? Seed 502 runs again on 20 of them.
+
 ## Not run
 
 - 12,000 nodes with 5M parameters, which need about 2,500 GiB.

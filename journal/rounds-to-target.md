@@ -90,10 +90,74 @@ At fd7e9ea0, seeds 601 to 603 did not confirm that the regression is gone. Each 
 
 Real lidar ran only on seeds 201 to 203, without new references. Two hold their recorded target in rounds 20 and 25, and the third is 0.9 points short.
 
+## `district`: the output sides' noise, and sensor noise
+
+Lockstep shows the regression without a network, verifier or mixture: 80.8 and 82.2 at round 20 of seeds 1 and 2, against 81.5 and 83.0.
+The next table is lockstep with entries of 1,300 bytes, no losses, and heads fitted only in the scored rounds. Differences under 0.3 are noise.
+
+| variant, by itself | seed 1, round 10 | seed 2, round 10 | 20 |
+| --- | --- | --- | --- |
+| none | 78.4 | 80.2 | 81.3 |
+| the output sides' noise of 0.4.0, which [leaks](stream-privacy.md#the-leak-near-50-samples) | 78.8 | 80.4 | 81.8 |
+| no Wiener filter; half weight at an SNR of 1 | 78.4; 78.3 | | |
+| a weight decay of 0.04 / 0.12 | 78.8 / 78.0 | | |
+| a step size of 0.8; a relative ridge of 2; a residual that keeps 0.8 | 78.5; 78.5; 77.9 | | |
+| half of the factor's core kept; the core removed before quantisation | 78.6; 78.5 | | |
+| local steps scaled by 0.3 outside the round's subspace / and in its core | 79.1 / 78.5 | | |
+| input dropout of 0.25 on wide readings | 79.0 | | |
+| input noise of 0.6 / 1 standard deviation on wide readings | 79.0 / | 80.7 / 80.3 | 82.2 / 81.9 |
+| 0.7 times the readings' own white noise | | 80.8 | 82.1 |
+| **the same, only where that is over a quarter of their variance** | | 80.7 | 82.0 |
+
+The privacy noise explains about half of the loss, and must stay. The last row is `model/sensor_noise.py`. Neither the subspace nor a lower decay added to input noise.
+A noise of 0.8 deviations changed `label-stream` by 0.3 and 2.1 points at round 20, and by -1.7 and 0.7 at round 10.
+
+| ten MLP nodes, round 20, mean of seeds 1 to 3 | no noise | noise without the gate |
+| --- | --- | --- |
+| real camera frames, scaled to 15 by 20 | 86.2 | 85.9 |
+| blockage from real powers | 78.0 | **76.3** |
+| 96 independent Gaussian features | 40.2 | 41.9 |
+
+Hence the gate, whose range was set between those powers and the synthetic radar. **No real recording is known to gain from this noise.** It repays the loss on our own generator only.
+The AdamW reference does not take it, so that target is the one of 0.4.0. The reference with the mesh's optimizer does.
+
+## The ray-traced city: the blockage features
+
+These runs have the layout of `holdout.toml` on 18 tuning sites, with 200 test rows each. Simulated, round 20; points, then beam and blockage.
+
+| variant | seed 1 | seed 2 |
+| --- | --- | --- |
+| release 0.4.0 | 72.4; 69.9, 78.3 | 78.6; 77.7, 80.7 |
+| a5e00e82 | 70.1; 70.8, 74.2 | 78.3; 78.5, 78.9 |
+| no consistency loss | 71.5; 68.7, 78.8 | |
+| none on nodes that have every task | 71.2; 69.5, 77.0 | 78.4; 77.1, 80.2 |
+| **its ridge map has a beam head's feature scales** | 71.6; 70.8, 77.0 | 78.8; 78.7, 79.6 |
+
+The mean hid a trade: the loss gained on beams, and cost nodes with few blockage labels up to 13 points. Its map used the whole embedding, including the quarter that
+blockage heads favour. The last row also has a later rule for the served average under fresh labels. Beam-only lidar nodes keep their gain: 56.1 and 59.4 in lockstep, from 57.8 and 56.3.
+
+In lockstep at round 12 of seeds 1 to 3, half the consistency weight changed the mean by -0.2, the output sides' earlier noise by 0.2, and no alignment term with less pixel noise by 0.1.
+**Wrong guess:** that round 12 shows this regression. On seed 1 it is 0.2 points there, and 2.3 at round 20.
+
+## Fresh seeds with both changes
+
+**The regression is not gone.** Simulated at 773b7d2f, relative to release 0.4.0. The third seed of each fleet did not finish on the busy machine.
+
+| fleet, seed | points at round 10 | at round 20 | beam | blockage |
+| --- | --- | --- | --- | --- |
+| `district`, 711 | 0.3 | -0.2 | -0.2 | -0.3 |
+| `district`, 712 | 0.1 | -1.0 | -0.5 | -1.4 |
+| ray-traced tuning sites, 712 | -1.6 | -1.1 | -0.5 | -1.7 |
+| ray-traced tuning sites, 713 | -0.2 | -0.5 | 0.5 | -0.8 |
+
+In `district`, blockage nodes with under 18 labels lose 2.5 and 5.1 points, and those with 80 or more gain 0.7 and 0.5. That points to the
+[threshold factor of 0.55](bug-few-labels-fall-below-best.md#the-blockage-threshold-of-a-node-with-very-few-labels), which no list of candidates had.
+With `FEW_ROW_FACTORS` of 1, lockstep gains 0.4 and 0.7 points at round 10 of those seeds. It is the largest known cause.
+
 ## Open
 
-- `district` is half a point lower at round 20, and the ablations above ended at round 14. Candidates: the output sides' [fourfold noise](stream-privacy.md#the-leak-near-50-samples),
-  and the shorter steps of the update verifier. The new prior was not measured at round 20 either.
-- On real processes it loses another half point against its simulation, which release 0.4.0 does not. The cause is unknown. It also takes 14% more CPU.
-- The ray-traced city is 1.1 points lower, of which the consistency loss may explain half. Untried: no such loss on nodes that have labels for every task.
+- That factor stays, since it limits the falls of promise 5 in small fleets. Untried: applying it only where the logs have little evidence, and its cost in the ray-traced city.
+- The scene count takes independent ray-traced lidar frames for repeats. Two holders count 24 of 262 and 453 of 987, where 0.4.0 counted all.
+- `district` has not run on real processes since these changes. There it lost another half point against its simulation, for an unknown cause, and took 14% more CPU.
+- Nor have the holdout sites, the real cameras and lidar, or `label-stream` in the simulator. Neither change affects a node whose only encoder is a CNN.
 - The lidar's new target, the 100 streaming nodes and the first hour of a slow day have no figures at fd7e9ea0, since those runs exceeded their timeout.

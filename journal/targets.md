@@ -14,7 +14,7 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | Beam-only lidar nodes gain 10 | 12.7, in lockstep | Met in lockstep ([cross-sensor](cross-sensor.md)). |
 | Real lidar by round 25 | At most 20 on two seeds, and 0.9 points short on the third; the seeds are not fresh | Missed ([rounds](rounds-to-target.md)). |
 | `district` on real processes: 13, 11, 9 rounds | 11, 11, 13, where 0.4.0 takes 10, 10, 10; 12, 12, 14 to the new target | Missed; the cause is unknown ([rounds](rounds-to-target.md)). |
-| No dataset scores less | Cameras and lidar are level. The ray-traced city is 1.1 lower, and `district` 0.5 to 1.0 | Missed ([rounds](rounds-to-target.md)). |
+| No dataset scores less | Cameras and lidar are level. On two seeds each, the ray-traced tuning sites are 0.5 and 1.1 lower, and `district` 0.2 and 1.0 | Missed: the blockage threshold of small nodes costs `district` 0.4 to 0.7 ([rounds](rounds-to-target.md)). |
 | No privacy attack gains 0.1 | Means of at most 0.093, except 0.19 to 0.24 on noisy static scenes with index labels | Missed ([scene count](scene-count.md#overlapping-scenes)). |
 | `drift-small` closes 90% | 83%; one seed | Missed: the privacy budgets of small nodes. |
 | One node or 5% faulty costs under 1 point | 5%: at most 0.77, and 0.03 on real processes. A rooftop: 0.53, 0.31, and up to 1.26 earlier. Relays: at most 0.57. Sequencers: at most 0.75 | Met in the latest runs, on few seeds ([faulty nodes](faulty-nodes.md#faulty-sequencers-and-relays)). |

@@ -120,36 +120,59 @@ Requests have no labels, so `model/reservoir.py` still leaves night frames out o
 The scenes that are not isolated do leak. On 500 radar frames with a noise of 2.4 deviations, ICA gained 0.31 on 20 scenes and 0.17 on 40 (seed 1).
 With 5 and 3 frames each and a noise of 1 deviation, it gained 0.08 and 0.04.
 
-A sweep does not repeat by chance. So the count is limited to the number of distinct sweeps, if the readings have structure, none of it remains among
-rows with one sweep, and noise is two thirds of their variance. The 40 scenes then gain 0.02. Where the readings as a whole look white, the rule does not apply, and
-40 camera scenes gained 0.04.
+The first rule limited the count to the number of distinct sweeps. Every other kind of label leaked. Gains on 20 scenes in 500 frames, seed 1; a noise of 1.2 is about 3 deviations:
 
-Sets of 500 frames that count as more than twice their 20 or 40 scenes, of 18 (radar, camera and lidar; seeds 221 to 223; with 0.6 in place of two thirds):
-
-| noise, in deviations | equal sweeps: before | now | sweeps with 2% noise: before | now |
+| readings, noise | index | blockage flags | 8 of 32 beams | sweeps that fade by 2 dB |
 | --- | --- | --- | --- | --- |
-| 1.5 | 5 | 1 | 4 | 4 |
-| 2.5 | 16 | 0 | 16 | 3 |
-| 4 | 18 | 0 | 18 | 2 |
+| radar, 1.2 | 0.29 | 0.23 | 0.27 | 0.23 |
+| radar, 2.4 | 0.15 | 0.09 | 0.13 | 0.11 |
+| camera, 1.2 | 0.12 | 0.10 | 0.10 | 0.12 |
+| lidar, 0.6 | 0.19 | 0.18 | 0.05 | 0.09 |
 
-No count of independent synthetic samples or of the real recordings changes.
+Positions gained at most 0.07 at any noise from 0.15 to 1.2 on seeds 1 to 3, so readings of under 32 values are exempt. **Wrong guess:** on seeds 711 to 713,
+they gain 0.108 at a noise of 0.6.
+
+`data/overlap.py` replaces that rule. It estimates the white noise from the median eigenvalue, and counts rows as one scene if their principal components above the
+noise differ by no more than it. The count applies if the noise is 70% of the variance and a scene has 4 rows on average, or if smaller groups are clearly separate.
+It does not apply if the labels are unrelated to the readings, if they depend on the white part, as with independent features, or if the rows are white as a whole.
+
+Of 1,080 sets of 24 to 600 independent synthetic samples, one counted less than its rows: 44 of 50. The rule limited no set of 40 to 500 rows of the real camera, by day,
+dusk or night, or of the blockage recording. Those two checks preceded a last change, which made the test for white rows stricter. In the ray-traced city, 1 of 38 counts changed, from 39 to 18.
 
 | attempt | result |
 | --- | --- |
-| The labels' groups as one more partition for the test of isolation | Most sets at noise 2.5 still counted 500. Isolation fails there, not only the clustering. |
-| No least fraction of noise | Noisy positions of a route, with one made-up sweep for each beam, always counted as 32 scenes. |
-| A least fraction of 0.6 | So did a moving object at a noise of 0.2, in half of the draws. With two thirds, 2 of 360 do, but 40 lidar scenes at 0.7 a value are missed. |
+| The labels' groups as one more partition for the test of isolation | Most sets at 2.5 deviations still counted 500. Isolation fails there, not only the clustering. |
+| The number of distinct labels, for indices too | It cannot cover flags, which many scenes share, or labels that never repeat. |
+| A limit on the noise fraction alone | Independent camera samples have 0.68 to 0.75, and over 0.8 in 30 rows. Lidar scenes that leak have about 0.75. |
+| No least noise fraction | A moving object's 600 frames count 67 to 150. |
+| The sketches alone | The real camera counted 2 at night and 15 to 27 at dusk. Its cells must overlap too. |
+| Principal components without shrinkage | A row's own noise separates it from its repeats. 5 scenes in 60 frames and 10 in 150 gained up to 0.39. |
 
-**Open:** with an index as the label (`--situation indexed-scenes`), 20 radar scenes at a noise of 3 deviations gain 0.24, and 0.27 at worst (seeds 601 to 603).
-Those rows are also independent samples of 20 classes, or of a faint object in front of 20 beams. Applying the rule to them would take such a node's budget for good.
+### A node without a budget
 
-That was tried. No count of the real recordings or the synthetic sensors changed from 100 rows on, and 12 of 340 did at 30 rows. But four nodes with 400 rows of 8 Gaussian classes
-(256 values, noise 3.5) fell below training alone on each of seeds 1 to 3. The rule can cover index labels once a node without a budget learns as well as a lone one.
+Independent samples of a few noisy classes cannot be told from such scenes, and lose their budget. Their node serves `local` encoders, which added their updates directly.
+A node without peers has a private log, whose low rank, decay and average regularise. Untrained `local` encoders now get such a log too.
 
-| top-1 | round 15 | 60 |
-| --- | --- | --- |
-| **without the rule** | 98.1 | 98.0 |
-| alone | 95.1 | 95.5 |
-| with the rule | 88.6 | 92.7 |
+Top-1 of four nodes with 400 rows of 8 Gaussian classes (256 values, noise 3.5), on seed 1:
 
-Such classes pay that cost today if each has one made-up sweep as its label.
+| | round 5 | 8 | 15 | 60 |
+| --- | --- | --- | --- | --- |
+| `encoder.privacy=off` | 97.3 | 98.3 | 98.5 | 98.5 |
+| without peers | 92.7 | 94.7 | 94.8 | 95.0 |
+| `encoder.sync=none` | 88.8 | 91.5 | 93.1 | 93.3 |
+| no budget, direct updates | 86.8 | 85.8 | 91.5 | 93.1 |
+| **no budget, a private log** | 86.8 | 85.9 | 95.4 | 95.8 |
+
+So the rule costs these nodes 2.7 points of the mesh's gain. They also start about six rounds late, until the log's survey shows that it will not learn.
+After a restart, the remaining updates are direct. Five fleets of three nodes with 12 to 22 synthetic samples change by -0.7 to 1.3 points at round 30, or 0.3 on average
+(seeds 701 to 705). The largest fall of one of those nodes below its best score rose from 2.0 to 2.9 points, and the mean fell from 0.7 to 0.5.
+
+### Few frames
+
+**Open.** A scene with 2 to 5 frames, under noise of about its own deviation, still counts as that many samples. Its rows are as far apart as independent neighbours: at five radii, 20 scenes
+in 60 radar frames counted 54, 36, 19, 11 and 3, and 60 independent samples 58, 51, 30, 13 and 3. A stream of such frames passes through that range, and spends a budget meanwhile.
+[The attacks](stream-privacy.md#attacks-with-the-count-for-all-labels) have the gains.
+
+Untried: testing whether a row's difference from its nearest neighbour is white along the reading's axes. It would cover smooth readings only.
+
+The test of isolation errs the other way on two ray-traced lidars of seed 2, which count 24 of 262 and 453 of 987 independent rows.

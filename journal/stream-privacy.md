@@ -109,7 +109,7 @@ A median of 25 readings varies by 0.02 between draws, even for an attack that kn
 - **A budget for each sample.** The oldest samples of a stream have been in every update, so their own budget would bind first. That is stricter
   than one account, so it cannot gain rounds. The account with `p` = 0.25 goes three quarters of the way to it.
 - **Masked sums.** In a lockstep prototype, masks for each branch gained nothing. A fleet-wide pool gained 2.6 points at round 20, about what changes 1 and 2 gain,
-  for sums two to three times as large that no relay could check. They were not evaluated further.
+  for sums two to three times as large that no relay could check. [A later benchmark](masked-sums.md) confirmed the decision.
 
 ## With the leak closed
 
@@ -191,10 +191,43 @@ The filter's last change was not compared on these seeds.
 Six attacks were repeated on it with seeds 701 to 703. Mean gains: 40 rare events 0.093 (worst 0.113), 40 scenes with a noise of 1 0.029, `mixed-scenes` 0.020, the CNN with 100 samples 0.019,
 sections of 40 samples 0.012, and `indexed-scenes` **0.194**. The others, unrolled inversion among them, were not.
 
+## Attacks with the count for all labels
+
+At 773b7d2f, on seeds 711 to 713, for 30 rounds (`wipes`: 90). Radar, 500 frames and the fast attacks unless stated. The 300-round command with gradient inversion was not repeated.
+
+| situation | samples or scenes | mean gain | worst seed and attack |
+| --- | --- | --- | --- |
+| `indexed-scenes`, noise 1.2: radar, camera, lidar; lidar at 0.6 | 20 | nothing is sent | |
+| `flagged-scenes`, `probed-scenes`, `fading-scenes`, noise 1.2 | 20 | nothing is sent | |
+| `indexed-scenes`: 60 frames at 1.2; 500 at 0.8 | 5 and 20; 40 | nothing is sent | |
+| noise 2.4: `indexed-scenes`; `flagged-scenes` | 20 | 0.091; 0.058 | 0.097 |
+| noise 1.2: `mislabelled-scenes`; `mixed-scenes` | 20 | 0.053; 0.068 | 0.077 |
+| `indexed-scenes`, 60 frames at 0.4 | 20 | 0.084 | **0.103** |
+| `arriving-scenes`, noise 0.05; 0.4; 0.8 | 20 | 0.042; **0.136**; 0.022 | **0.151** |
+| `indexed-scenes`, position at 0.6 | 20 | **0.108** | **0.145** |
+| `static-scenes`: radar; position; `small-static-scenes` | 40 | 0.031; 0.012; 0.006 | 0.043 |
+| `mixed-scenes` | 6 | 0.032 | 0.058 |
+| `plain`: radar | 30; 50; 100; 200 | 0.025; 0.035; 0.048; 0.033 | 0.055 |
+| camera | the same | 0.022; 0.038; 0.041; 0.033 | 0.047 |
+| lidar | 50; 100 | 0.045; 0.029 | **0.108** |
+| position | the same | 0.027; 0.005 | 0.043 |
+| `stream`: radar; camera | 25 and 5 a round | 0.039; 0.027 | 0.046 |
+| `rare-events` | 20; 40 | 0.041; 0.081 | 0.095 |
+| `wipes`; `small-readings`; `--sections` | 40 | 0.040; 0.053; 0.015 | 0.060 |
+| `solo-start`; `images` | 20; 100 | -0.001; 0.008 | 0.036 |
+| unrolled inversion: radar | 54 | 0.063 | 0.093 |
+| unrolled inversion: camera | 54 | 0.090 | 0.101 |
+| unrolled inversion: `stream`, 1 a round | 25 | did not finish |  |
+
+`label-stream` **misses its target** at that commit, on the same seeds. It closes 59, 74 and 72% of the gap at round 20, and 82, 86 and 94% at round 40. Only seed 713 holds 90%,
+from round 35. The AdamW target takes 35, 22 and 17 rounds, about as before. The lossless reference may have gained more from the local steps' input noise than the mesh has,
+but no run compares the two commits on one seed.
+
 ## Open
 
 - `drift-small` has not been measured since the filter's last change. Its last figure is 87% on seed 201. A run with its references takes over an hour of one core.
-- Static scenes with [index labels under heavy noise](scene-count.md#overlapping-scenes) exceed the limit, and 40 rare events come close.
-- Fleet-wide masked sums are not built. No noise at all would gain `label-stream` 2 more points at round 18.
+- Scenes with [a few noisy frames](scene-count.md#few-frames) exceed the limit, and so do noisy static positions. The count of overlapping scenes exempts readings of under 32 values,
+  although the earlier rule covered those with repeated sweeps and two thirds of their variance in noise. No attack has run on a user's task.
+- No noise at all would gain `label-stream` 2 more points at round 18. [Masked sums](masked-sums.md) gain half of that, and cost too much.
 - Unrolled inversion has never run on a CNN, on noisy static scenes or on a stream of over 125 samples.
 - At 200 labels a round with a full buffer, the scene count takes 30% of a node's CPU, since both added and evicted rows count toward a recount.

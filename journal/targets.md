@@ -5,7 +5,7 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 
 | target | measured | verdict |
 | --- | --- | --- |
-| `label-stream` by round 20 | 22, 35, 29 and 29, 35, 28; the first three take 21, 27, 26 to the AdamW target | Missed: privacy noise costs 2 points ([stream privacy](stream-privacy.md)). |
+| `label-stream` by round 20 | Over 40, over 40, 35; 35, 22, 17 to the AdamW target | Missed: privacy noise costs 2 points ([stream privacy](stream-privacy.md)), and [masked sums](masked-sums.md) do not qualify. |
 | Five times the nodes by round 25 | 75% of the gap; one seed, before the release candidate | Missed: failing links and late sums cost 5 points ([rounds](rounds-to-target.md)). More punctual sums [did not raise the score](busy-relays.md). |
 | A day at a tenth of the rates | 3 nodes: 60% after an hour, and over 100% from the second; before the release candidate | Missed. |
 | Nightfall: 94; 75 | 95; 71, then 97; 88, then 97; 92 | Met on two of three seeds ([streams](streams.md)). |
@@ -15,7 +15,7 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | Real lidar by round 25 | At most 20 on two seeds, and 0.9 points short on the third; the seeds are not fresh | Missed ([rounds](rounds-to-target.md)). |
 | `district` on real processes: 13, 11, 9 rounds | 11, 11, 13, where 0.4.0 takes 10, 10, 10; 12, 12, 14 to the new target | Missed; the cause is unknown ([rounds](rounds-to-target.md)). |
 | No dataset scores less | Cameras and lidar are level. On two seeds each, the ray-traced tuning sites are 0.5 and 1.1 lower, and `district` 0.2 and 1.0 | Missed: the blockage threshold of small nodes costs `district` 0.4 to 0.7 ([rounds](rounds-to-target.md)). |
-| No privacy attack gains 0.1 | Means of at most 0.093, except 0.19 to 0.24 on noisy static scenes with index labels | Missed ([scene count](scene-count.md#overlapping-scenes)). |
+| No privacy attack gains 0.1 | Means of at most 0.091, except 0.136 on a stream of noisy static scenes, and 0.108 on noisy static positions | Missed ([scene count](scene-count.md#few-frames)). |
 | `drift-small` closes 90% | 83%; one seed | Missed: the privacy budgets of small nodes. |
 | One node or 5% faulty costs under 1 point | 5%: at most 0.77, and 0.03 on real processes. A rooftop: 0.53, 0.31, and up to 1.26 earlier. Relays: at most 0.57. Sequencers: at most 0.75 | Met in the latest runs, on few seeds ([faulty nodes](faulty-nodes.md#faulty-sequencers-and-relays)). |
 | 1,000 fault seeds | 7 of about 1,000 failed on several commits; the causes of six are fixed | Missed ([the seeds](bug-five-fault-seeds-fail.md)). |

@@ -607,11 +607,36 @@ These are all 18 rows of the two lists above, [since 0.3.0](#checks-that-are-mor
 | The flag beside an earlier model | Unchanged. `test_slot_origins.py` requires a false flag beside every model that is not from the node's branch. |
 | The checkers' exemptions for a node that stays down, slow clocks before the epoch, a wiped peer and a full disk; the two files that survive a simulated wipe | Unchanged. Each matches the manual, and `test_absent_nodes.py` shows that the first, second and fourth do not turn their check off. No schedule loses a whole machine. |
 
-## 0.5.0, awaiting review
+## 0.5.0, fourth review
 
-The scripts `idle_node_exceeds_write_target`, `start_and_deletion_read_whole_store` and `fast_ingest_ignores_buffer_limit` read only the supervisor's counters. They pass with
-`SHEAFMESH_SINGLE_PROCESS=1`. `benchmarks/node_resources.py` measures the first over all processes, without a limit. `test_start_and_deletion_read_a_small_part_of_large_samples` and
-`test_job_does_not_keep_the_batches_that_the_buffer_has_copied` cover causes of the others. No test limits a real node's RSS.
+A model that wrote none of the code read the third review's own changes, and every change to `tests/`, `audit/` and `testbed/` from a50f9c32 to 48ebe7ee.
+For 13 of those commits it ran the added tests on the source from before the fix. Each commit has a test that fails there. It only read the others.
 
-| old test | new test | why |
+### Known issues that were proposed as limits
+
+| issue | verdict | reason |
 | --- | --- | --- |
+| [Export](bug-export-needs-tensor-code.md) | A limit | No self-contained file holds arbitrary Python. `test_export_requirements.py` shows that PyTorch alone also refuses each remaining kind. One kind failed that condition, and was fixed. |
+| [Following the neighbours](bug-small-node-follows-neighbours.md) | A limit | The argument on few labels covers the few points that remain. The 28 points after a wipe did not recur. A first refusal was wrong: it took the loss after an operator's promotion for that bug. That 23 nodes lost at most 1.5 points does not exclude the 7 of 0.4.0. |
+| [A hub's heal](bug-hub-heal-exceeds-bound.md) | A limit in part | No bound is independent of the number of leaves. But 12 leaves take 27 to 38 rounds where their snapshots need 16 to 18, and the usual 24 is not ruled out. |
+| [Fast clocks](bug-fast-clocks-move-round.md) | Refused | A lone fast node also never reports an earlier round, and rejoins without moving the fleet. Only the stamps of the updates force the step. |
+| [256 repeats](bug-only-some-repeats-train.md) | Refused | A version without the cap was built. The cap cost no accuracy there, but a label rarer than 1/512 can round to 0. |
+| [Beam indices](bug-index-labels-need-six.md), without `is_numbered_by_angle` | Refused | The test's line and grid are equal only for chosen labels: about 1 in 8 sets of three, and 1 in 64 of six. The default corrects 0 and 4 of 60 turns. |
+
+### Changed tests and checkers
+
+| check | verdict |
+| --- | --- |
+| The third review's seed 34, `test_gain_is_near_zero_...`, `test_node_that_is_much_worse_in_the_mesh_...` and `is_excused_by_process` | Each is stricter than what it replaced. |
+| `availability` exempts a start on a full disk whose checkpoint is below a reported round | **More lenient, and right.** This, and no fix, makes seed 950249 pass. An answer would violate `rollback`, as a test shows, and the guarantees prescribe 503. A copy of the last round, and an old copy once space is free, are still checked. |
+| The bound of a hub: 67 rounds for 16 leaves, from 77 | Stricter at the default budget, but **still weaker than in 0.4.0.** It is up to 3% wider than before with one sensor at 160,000 bytes, and wider at `max_stale_rounds = 1`. `test_congested_hub.py` runs the protocol without training. |
+| `test_index_labels_correct_a_reported_turn[3]`, an expected failure | **Narrower.** It passes only with the declaration, and asserts no shift without it. |
+| `test_endless_backlog_defers_no_early_step_...` counts rounds, not entries | Stricter, since it also sees a skipped round. |
+| `GuardedLookup` is exported; `test_division_before_a_bounded_function_...` has no mark | Stricter. |
+| `test_trace_names_the_holder_...` patches `verify_delta`; `test_outliers.py` selects its reference rows | As strict. They follow the product's calls, with the same assertions. |
+| `test_restarted_trainer_changes_the_outputs_...` gives both trainers the same random draws | As strict. The original fails with a ratio of 2.1, but a trainer that was not restarted changes as much under those draws. A planted loss of the stepped weights gives 45 or more, against the limit of 1.5. |
+| The `lossless` reference imports its log from the product | The same arithmetic. |
+| The reproductions `idle_node_exceeds_write_target`, `start_and_deletion_read_whole_store` and `fast_ingest_ignores_buffer_limit` | **They read only the supervisor's counters,** so only a run with `SHEAFMESH_SINGLE_PROCESS=1` counts. Their authors report that this passes; the review did not repeat it. `benchmarks/node_resources.py` measures the first over all processes, without a limit. `test_start_and_deletion_read_a_small_part_of_large_samples` and `test_job_does_not_keep_the_batches_...` cover causes of the others. No test limits a real node's RSS. |
+
+A faster ridge fit, b5650b2b, changed the outcome of `test_disk_that_is_restored_with_its_clock_...` and of tests in `test_few_labels.py`.
+A narrower assertion for the first was refused, and 48ebe7ee restores the arithmetic. Those tests therefore depend on rounding, and may fail on another CPU.

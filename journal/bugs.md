@@ -1,6 +1,6 @@
 # Bugs since 0.3.0
 
-Of 366 bugs, 347 are fixed, 6 are closed otherwise, and 13 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 366 bugs, 347 are fixed, 8 are closed otherwise, and 11 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
@@ -12,11 +12,11 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A lost branch leaves on noise: the last of five failing fault seeds](bug-five-fault-seeds-fail.md) | open: A fork's loser can drop its lost branch too early, and then score less: by 7 points in one of about 1,000 random fault schedules. |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
 | 3 | [A busy node needs more CPU than in 0.4.0](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
-| 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | closed as a limit: a few held-out rows cannot exclude a loss of a few points. |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
 | 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | open: If the labels are beam indices, a turned antenna is corrected only after about 12 new ones; after a neighbour's report 3 to 6 suffice, if the task declares `is_numbered_by_angle`. |
 | 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 83% of its gap to central training, where `drift-small` expects 90%. |
+| 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | closed as a limit: a few held-out rows cannot exclude a loss of a few points. |
 | 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | closed as a limit: an encoder must suit the format of `torch.export`. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | a limit, stated in docs/guarantees.md: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
 | 3 | [A fork's loser answers with `encoders_in_sync` false long after the heal](bug-fork-loser-reports-no-sync.md) | not a bug: the flag says that part of the answer comes from a lost branch. |

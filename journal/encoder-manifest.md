@@ -28,10 +28,11 @@ which then got normalised readings without a message. Release 0.4.0 had given th
 | option | outcome |
 | --- | --- |
 | Lower the limit on that deviation from 16 to 4 | Not built: it would refuse a unit vector or an FFT of 64 values, and still miss a single column and a bounded function. |
-| Follow the constants themselves, and refuse | Chosen. It refuses 18 forms, and admits 10 that have constants without a unit (`tests/model/test_required_declarations.py`). |
+| Follow the constants themselves, and refuse | Chosen. It refuses 18 forms, and admits 11 that have constants without a unit (`tests/model/test_required_declarations.py`). |
 
 A divisor counts from 4, an offset above 4 and a factor above 16, in any column. A sum undoes a division, so means pass. A wiped node of an earlier fleet uses
 the same probe, and now gives such an encoder the raw readings that its manual promised. The first version took the epsilon of `rms_norm` for a factor.
+It also refused `4 * sqrt(x + 4) - 8`, which an outside reproduction uses. An offset after a root, a power or an exponential no longer counts.
 
 ## Wrong guesses
 

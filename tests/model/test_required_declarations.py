@@ -79,6 +79,7 @@ UNIT_FREE_FUNCTIONS = {
     "unit vector": lambda x: nn.functional.normalize(x.flatten(1)),
     "moving average": lambda x: reduce(lambda level, step: level + 0.2 * (step - level), x.unbind(1), torch.zeros(4)),
     "unit interval": lambda x: 2 * x - 1,
+    "centred root": lambda x: 4 * torch.sqrt(x.abs() + 4) - 8,
     "radians": lambda x: x / torch.pi,
     "unit Fourier features": lambda x: compute_fourier_features(torch.pi * x[..., None] * 2 ** torch.arange(10)),
 }

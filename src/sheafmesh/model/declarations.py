@@ -38,6 +38,7 @@ _BOUND_TOLERANCE = 0.05
 _MAX_UNIFORM_PEAK_RATIO = 1.9
 _ARITHMETIC_NAMES = ("add", "sub", "mul", "div")
 _LINEAR_NAMES = ("mm", "bmm", "mv", "deg2rad")
+_POWER_NAMES = ("sqrt", "rsqrt", "pow", "exp")
 _CLAMP_NAMES = ("clamp", "clamp_min", "clamp_max", "hardtanh", "minimum", "maximum")
 _COMPARISON_NAMES = ("lt", "le", "gt", "ge", "eq", "ne", "bucketize", "searchsorted")
 
@@ -104,6 +105,7 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         # The factor by which constants have shrunk each of `_readings`, in its smallest column. A bounded function
         # or another column would hide that from `_check_scale`.
         self._gains = dict.fromkeys(self._readings, 1.0)
+        self._powers: dict[int, Tensor] = {}  # Functions of `_POWER_NAMES`, which need centring in any unit.
 
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
@@ -119,13 +121,15 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         )
         is_layer = bool(readings and weights) and name not in (*_ARITHMETIC_NAMES, *_COMPARISON_NAMES, "cat")
         kind, has_mask = None, any(get_address(tensor) in self._masks for tensor in tensors)
+        is_power = name in _POWER_NAMES or any(get_address(tensor) in self._powers for tensor in readings)
         if is_layer:
             self.dependences |= _check_scale(max(readings, key=Tensor.numel))
             self._remaining_layer_count -= 1
         elif readings and not features:
             constants = [item for item in args if not any(item is tensor for tensor in readings)]
             kind = _classify_operator(name, constants, (kwargs or {}).get("dtype"))
-            kind = Dependence.CONSTANT if _has_large_constant(name, args, readings) else kind
+            if _has_large_constant(name, args, readings) and (name in ("mul", "div") or not is_power):
+                kind = Dependence.CONSTANT
         results = list_dense_tensors(result := func(*args, **(kwargs or {})))
         gains = [self._gains[get_address(tensor)] for tensor in readings]
         gain = sum(gains) if name == "add" else (max if name == "sub" else min)(gains, default=1.0)
@@ -145,6 +149,7 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
             self._readings.pop(address := get_address(tensor), None)
             if has_unit and (tensor.is_floating_point() or tensor.is_complex()):
                 self._readings[address], self._gains[address] = tensor, gain
+                self._powers |= {address: tensor} if is_power else {}
             elif readings or features or weights:
                 (self._features if readings or features else self._weights)[address] = tensor
         return result

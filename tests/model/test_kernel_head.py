@@ -146,11 +146,8 @@ def test_restarted_trainer_changes_the_outputs_no_more_than_another_round():
     samples = render_samples(CONFIG, 100)
     trainer = create_trainer(CONFIG, samples)
     model = fit_rounds(trainer, 20).model
-    restarted_trainer = create_trainer(CONFIG, samples)
-    # A round's change varies twofold with its sensor noise, so both rounds get the same random draws.
-    restarted_trainer._rng.bit_generator.state = trainer._rng.bit_generator.state
 
-    models = (fit_rounds(item, 1, model.private).model for item in (trainer, restarted_trainer))
+    models = (fit_rounds(item, 1, model.private).model for item in (trainer, create_trainer(CONFIG, samples)))
 
     continued, restarted = (np.abs(predict_beams(item) - predict_beams(model)).mean() for item in models)
     assert restarted < 1.5 * continued

@@ -70,7 +70,6 @@ class StepParameters:
     fusion_decay: float = 0.004
     sensor_dropout: float = 0.4
     pixel_noise: float = 0.5
-    sensor_noise: float = 0.7  # On the readings of an MLP, as a multiple of their own white noise.
     alignment_weight: float = 0.02
     # The heads' penalty over the variance of the unit embeddings, which counts as at least the minimum.
     relative_ridge: float = 0.8

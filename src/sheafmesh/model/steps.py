@@ -25,7 +25,6 @@ from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.preconditioner import Preconditioner
 from sheafmesh.model.reservoir import RequestReservoir
 from sheafmesh.model.rows import Batch, SensorBatch, SensorRows, TrainingSet
-from sheafmesh.model.sensor_noise import add_sensor_noise
 from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.isolation import USER_ERRORS
@@ -128,7 +127,6 @@ class LocalOptimizer:
         self, batch: Batch, weights: Mapping[str, Vector], fusion: FloatArray
     ) -> tuple[dict[str, Vector], FloatArray | None]:
         """Return each encoder's step and the gradient of `fusion`. Raise `EncoderError` if a step is not finite."""
-        batch = batch._replace(sensors={sensor: add_sensor_noise(part) for sensor, part in batch.sensors.items()})
         gradients, steps = compute_gradients(weights, [batch], [fusion]), {}
         for sensor, gradient in gradients.encoders.items():
             norm, buffer_change = float(compute_norm(gradient)), gradients.buffer_changes.get(sensor)

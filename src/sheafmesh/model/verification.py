@@ -20,7 +20,6 @@ from sheafmesh.model.gradients import run_training_pass
 from sheafmesh.model.objective import compute_row_errors
 from sheafmesh.model.rows import SensorBatch, TrainingSet
 from sheafmesh.model.scheduling import Scheduler
-from sheafmesh.model.sensor_noise import add_sensor_noise
 from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.isolation import USER_ERRORS
@@ -124,7 +123,7 @@ def _run_training(weights: FloatArray, part: SensorBatch, seed: int) -> FloatArr
         torch.default_generator.manual_seed(seed)
         if part.features.is_cuda:
             torch.cuda.manual_seed_all(seed)
-        return run_training_pass(weights, [add_sensor_noise(part)]).outputs
+        return run_training_pass(weights, [part]).outputs
 
 
 def _run_evaluation(weights: FloatArray, part: SensorBatch, seed: int) -> FloatArray:

@@ -1,6 +1,6 @@
 # A node with few labels follows its neighbours to an encoder that is worse for it
 
-- State: closed as a limit: a few held-out rows cannot exclude a loss of a few points.
+- State: open: A wiped node with few labels follows a small neighbour to a rollout's worse encoder: with a one-unit encoder it lost 14 to 23 points.
 - Rank: 3
 - Promises: P174
 - Scripts: none
@@ -36,7 +36,8 @@ These are simulated fleets like `Fleet` of `tests/node/test_rollout.py`, at a5e0
 | A node with 60 labels is promoted to a one-unit encoder, and then wiped, without earlier definitions. It has three neighbours in a line with 400 labels, or one with 450. | 701 to 703 each | The promotion costs 17 to 28 points, as requested. After the wipe the node answers 503 for the remaining 27 or more rounds, in all six runs. |
 | 36 nodes with 12 labels, in 12 rollouts to other layer sizes, for 60 or 70 rounds | 701 to 706 | 23 ended their rollout, and none of those fell by more than 1.5 points. One of the other 13 fell by 2.3 for a while. |
 
-So the loss of 28 points after a wipe did not recur. Its original script was not available, and a neighbour whose few rows show no significant loss could still cause it.
+The loss of 28 points after a wipe did not recur in those runs. Its original script was not available.
 The losses of 0.4.0 came from other fleets, so the two figures are not paired.
 
-A model that wrote none of this accepted the rest as the limit. `tests/node/test_repeated_trials.py` has the wiped node.
+It does recur with a smaller neighbour. At 48ebe7ee, with one neighbour of 200 labels whose rollout was still open, the wiped node served the one-unit encoder and ended
+23 and 14 points lower (seeds 711 and 712). With 300 or 450 labels it answered 503 (seeds 713 to 716). `tests/node/test_repeated_trials.py` covers only such larger neighbours.

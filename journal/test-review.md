@@ -617,7 +617,7 @@ For 13 of those commits it ran the added tests on the source from before the fix
 | issue | verdict | reason |
 | --- | --- | --- |
 | [Export](bug-export-needs-tensor-code.md) | A limit | No self-contained file holds arbitrary Python. `test_export_requirements.py` shows that PyTorch alone also refuses each remaining kind. One kind failed that condition, and was fixed. |
-| [Following the neighbours](bug-small-node-follows-neighbours.md) | A limit | The argument on few labels covers the few points that remain. The 28 points after a wipe did not recur. A first refusal was wrong: it took the loss after an operator's promotion for that bug. That 23 nodes lost at most 1.5 points does not exclude the 7 of 0.4.0. |
+| [Following the neighbours](bug-small-node-follows-neighbours.md) | Accepted, then reopened | The argument on few labels covers a few points. The review accepted six runs in which the large loss after a wipe did not recur, although no code had changed. With a smaller neighbour, it then reproduced losses of 14 and 23 points. |
 | [A hub's heal](bug-hub-heal-exceeds-bound.md) | A limit in part | No bound is independent of the number of leaves. But 12 leaves take 27 to 38 rounds where their snapshots need 16 to 18, and the usual 24 is not ruled out. |
 | [Fast clocks](bug-fast-clocks-move-round.md) | Refused | A lone fast node also never reports an earlier round, and rejoins without moving the fleet. Only the stamps of the updates force the step. |
 | [256 repeats](bug-only-some-repeats-train.md) | Refused | A version without the cap was built. The cap cost no accuracy there, but a label rarer than 1/512 can round to 0. |

@@ -107,9 +107,9 @@ The next table is lockstep with entries of 1,300 bytes, no losses, and heads fit
 | input dropout of 0.25 on wide readings | 79.0 | | |
 | input noise of 0.6 / 1 standard deviation on wide readings | 79.0 / | 80.7 / 80.3 | 82.2 / 81.9 |
 | 0.7 times the readings' own white noise | | 80.8 | 82.1 |
-| **the same, only where that is over a quarter of their variance** | | 80.7 | 82.0 |
+| the same, only where that is over a quarter of their variance | | 80.7 | 82.0 |
 
-The privacy noise explains about half of the loss, and must stay. The last row is `model/sensor_noise.py`. Neither the subspace nor a lower decay added to input noise.
+The privacy noise explains about half of the loss, and must stay. The last row was 773b7d2f. Neither the subspace nor a lower decay added to input noise.
 A noise of 0.8 deviations changed `label-stream` by 0.3 and 2.1 points at round 20, and by -1.7 and 0.7 at round 10.
 
 | ten MLP nodes, round 20, mean of seeds 1 to 3 | no noise | noise without the gate |
@@ -119,7 +119,7 @@ A noise of 0.8 deviations changed `label-stream` by 0.3 and 2.1 points at round 
 | 96 independent Gaussian features | 40.2 | 41.9 |
 
 Hence the gate, whose range was set between those powers and the synthetic radar. **No real recording is known to gain from this noise.** It repays the loss on our own generator only.
-The AdamW reference does not take it, so that target is the one of 0.4.0. The reference with the mesh's optimizer does.
+**We removed it again:** with it, a small node of the fault-free fleet with seed 34 lost 6.9 points, and without it under 2. We did not find out why.
 
 ## The ray-traced city: the blockage features
 
@@ -142,6 +142,7 @@ In lockstep at round 12 of seeds 1 to 3, half the consistency weight changed the
 ## Fresh seeds with both changes
 
 **The regression is not gone.** Simulated at 773b7d2f, relative to release 0.4.0. The third seed of each fleet did not finish on the busy machine.
+These runs have the input noise, so `district` may now be lower still.
 
 | fleet, seed | points at round 10 | at round 20 | beam | blockage |
 | --- | --- | --- | --- | --- |

@@ -69,7 +69,7 @@ Busy relays now send less optional traffic, and the local steps of an MLP add in
 5. Do 12,000 nodes with an archive now reach the target by round 14? Seed 701 runs for 25 rounds on 80 machines.
 6. Do 1,000 nodes with 5M parameters still score 85.0 at round 30? Seed 502 runs again on 20 of them.
 
-Both ran at 48ebe7ee, and took 170 core-hours.
+Both ran at 48ebe7ee, and took 170 core-hours. The input noise has [since been removed](rounds-to-target.md#district-the-output-sides-noise-and-sensor-noise).
 
 - **The fifth is missed:** 18 rounds, with 86% of the gap at round 14. The seed differs from the fourth's, so that shows neither a gain nor a loss. Copies disagreed by 0.062 at round 25.
   Five rooftops, which have the most labels and sensors, failed `availability` eight times: six requests in rounds 1 and 2, and two late commits in rounds 4 and 5. We did not keep their logs.

@@ -193,7 +193,7 @@ sections of 40 samples 0.012, and `indexed-scenes` **0.194**. The others, unroll
 
 ## Attacks with the count for all labels
 
-At 773b7d2f, on seeds 711 to 713, for 30 rounds (`wipes`: 90). Radar, 500 frames and the fast attacks unless stated. The 300-round command with gradient inversion was not repeated.
+At 773b7d2f, whose input noise has since been removed, on seeds 711 to 713, for 30 rounds (`wipes`: 90). Radar, 500 frames and the fast attacks unless stated. The 300-round command with gradient inversion was not repeated.
 
 | situation | samples or scenes | mean gain | worst seed and attack |
 | --- | --- | --- | --- |

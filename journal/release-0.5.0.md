@@ -3,12 +3,38 @@
 ## Audits
 
 A model that wrote none of the code listed [the promises](../audit/promises.md), added the schedule `operate`, and ran the audits.
-Every run is listed, and none was repeated. **No run passed all of its checks.**
+Every run is listed, and none was repeated. **The target, that `run`, `changes` and `shard` pass on three fresh seeds, is missed.**
 
 No run lost an acknowledged sample or feedback, restored a deleted one, gave two answers under one version, or exceeded the budget.
 In `operate`, every manifest reached every node and none went back, and the aborted canary stayed withdrawn.
 
-### On the release candidate
+### On the last candidates
+
+Another model that wrote none of the code ran these, two at a time. Each had 8 cores of its own, a fresh seed and the default round. Other checks filled the other 16 cores
+of the virtual machine; *load* is its 5-minute load average at the run's end. fa179fed removes the input noise of MLPs. The shards were three processes on loopback, without a loss of power.
+`changes` and `shard` did not run with seed 813, for lack of time. [Nine further runs](busy-node.md#audits) preceded these, of which four passed.
+
+| schedule, seed | commit | load | failed checks (violations) | largest drop of a node |
+| --- | --- | --- | --- | --- |
+| `run`, 811 | 48ebe7ee | 76 | `wrong_clock` (2) | 1.8 |
+| `run`, 812 | 48ebe7ee | 35 | `availability` (1), `wrong_clock` (1) | 1.1 |
+| `run`, 813 | fa179fed | 26 | None | 1.9 |
+| `changes`, 811 | 48ebe7ee | 53 | `progress` (3) | 1.3 |
+| `changes`, 812 | fa179fed | 27 | None | 1.3 |
+| `shard`, 811 | 48ebe7ee | 49 | None | 1.8 |
+| `shard`, 812 | 48ebe7ee | 34 | None | 1.4 |
+| `operate`, 811 | 48ebe7ee | 66 | `progress` (2), `node_regression` (8) | 2.1 |
+
+| failure | what the history shows |
+| --- | --- |
+| `wrong_clock` | A restarted node with three sensors still answered 503 after 1.03 to 1.13 rounds, against a limit of 1. In `run` 811 its clock was right. |
+| `availability` | A restarted node refused one prediction about a round after its first status. A status request from 0.4 rounds earlier has `is_ready`; we did not trace that. |
+| `progress` | Nodes with three sensors stalled for 2.5 to 3.0 rounds, against a limit of 2.5. Each served a mixture, and had recently started or reloaded. |
+| `node_regression` | One node was 2.0 to 2.1 points lower, against a limit of 2, while it was late in 80% of its rounds. |
+
+These resemble the known issues of [a busy node](bug-busy-node-is-late.md) and of [score dips](bug-score-dips-in-label-stream.md). We did not profile them.
+
+### On the first candidate
 
 Each run had 8 cores of a 32-core virtual machine, a fresh seed and the default round. Other checks filled the remaining cores; *load* is the machine's
 load average. The runs span three commits, since two fixes landed meanwhile. The shards were three processes on loopback, without a loss of power.
@@ -117,6 +143,20 @@ Not run: the benchmark of 20 nodes, an upgrade of running nodes in an open rollo
 
 The operator's examples of the README and the manual ran in order on two real nodes. Two failed because an earlier example had used their id or readings, and pass now. On full cores, the first request once got 503 after the example's 30 s.
 The manual's `simulate`, `cluster`, benchmark, systemd and GPU commands were not run in this check.
+
+### A new user's checks
+
+A model that wrote none of the code ran these once, on two to four real nodes at a5e00e82.
+
+| check | result |
+| --- | --- |
+| gRPC with tritonclient: dtypes, outputs, limits, TLS, a token and a reload | Its answers and errors match those of HTTP. An unknown request parameter was ignored by both. |
+| Feedback across eight kills of the server, the trainer or the node | None of 2,118 acknowledged rows was lost or changed. |
+| A running node's backup, restored 560 rounds later | It has its 847 samples, and catches up before it answers. |
+| A simulated nightfall on DeepSense 6G frames, with 4 labels a round | `shifted` and its alert appear and end. **`is_out_of_distribution` ended after 4 to 8 labels,** at a score of 8 to 26. Since 3ec6b0c6 it holds until the score is 89. |
+| The alert rules in Prometheus 2.34 | All 23 evaluate, and six fired. **`SheafmeshPredictionsFailing` fired two minutes after a start had ended.** It now waits 5 minutes. |
+| `examples/radio_loop`, seed 701 | `beam_set` covers 94.2 to 97.3% in the second halves. |
+| 51 variants of a sample file, and 65 of an inventory | None is misread, and each refusal names its cause. |
 
 ## Fault seeds
 

@@ -609,7 +609,7 @@ These are all 18 rows of the two lists above, [since 0.3.0](#checks-that-are-mor
 
 ## 0.5.0, fourth review
 
-A model that wrote none of the code read the third review's own changes, and every change to `tests/`, `audit/` and `testbed/` from a50f9c32 to 48ebe7ee.
+A model that wrote none of the code read the third review's own changes, and every change to `tests/`, `audit/` and `testbed/` from a50f9c32 to fa179fed.
 For 13 of those commits it ran the added tests on the source from before the fix. Each commit has a test that fails there. It only read the others.
 
 ### Known issues that were proposed as limits
@@ -634,7 +634,7 @@ For 13 of those commits it ran the added tests on the source from before the fix
 | `test_endless_backlog_defers_no_early_step_...` counts rounds, not entries | Stricter, since it also sees a skipped round. |
 | `GuardedLookup` is exported; `test_division_before_a_bounded_function_...` has no mark | Stricter. |
 | `test_trace_names_the_holder_...` patches `verify_delta`; `test_outliers.py` selects its reference rows | As strict. They follow the product's calls, with the same assertions. |
-| `test_restarted_trainer_changes_the_outputs_...` gives both trainers the same random draws | As strict. The original fails with a ratio of 2.1, but a trainer that was not restarted changes as much under those draws. A planted loss of the stepped weights gives 45 or more, against the limit of 1.5. |
+| `test_restarted_trainer_changes_the_outputs_...` gives both trainers the same random draws | As strict. The original fails with a ratio of 2.1, but a trainer that was not restarted changes as much under those draws. A planted loss of the stepped weights gives 45 or more, against the limit of 1.5. fa179fed removes the input noise that caused this, with its tests, and restores the original. |
 | The `lossless` reference imports its log from the product | The same arithmetic. |
 | The reproductions `idle_node_exceeds_write_target`, `start_and_deletion_read_whole_store` and `fast_ingest_ignores_buffer_limit` | **They read only the supervisor's counters,** so only a run with `SHEAFMESH_SINGLE_PROCESS=1` counts. Their authors report that this passes; the review did not repeat it. `benchmarks/node_resources.py` measures the first over all processes, without a limit. `test_start_and_deletion_read_a_small_part_of_large_samples` and `test_job_does_not_keep_the_batches_...` cover causes of the others. No test limits a real node's RSS. |
 

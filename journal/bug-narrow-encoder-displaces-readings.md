@@ -1,9 +1,9 @@
 # A node's score falls while a narrow encoder trains
 
-- State: fixed
+- State: open: An encoder with one hidden unit can displace a better head on the readings, which cost a node 9.6 points in one random fault schedule.
 - Rank: 2
 - Found by: the fault search, in seed 960418
-- Tests: `tests/model/test_narrow_encoder.py::test_score_does_not_fall_while_a_narrow_encoder_trains`
+- Tests: none
 
 ## How it showed
 
@@ -36,3 +36,8 @@ If the readings' head alone scores significantly more than the encoders' heads, 
 Those two raised a weight of 0.07 to 0.6, against the held-out rows. So the rule now at most doubles the fitted weight. Only the lidar row was measured with that limit.
 
 A weight for each direction of the targets would need no such rule, but changes every model, and is untried. Stacking still follows the squared error alone.
+
+## The fix is withdrawn
+
+With 33048d6e, `test_new_samples_compare_the_models_too` failed: one node's gain on 21 new rows went from -5.2 to -2.8 points, against a limit of -5.
+That is about one row, so the test may be at fault. The fix can return once a reviewed test replaces it, and its cost in `district` is measured.

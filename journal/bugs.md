@@ -1,6 +1,6 @@
 # Bugs since 0.3.0
 
-Of 366 bugs, 347 are fixed, 7 are closed otherwise, and 12 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 366 bugs, 346 are fixed, 7 are closed otherwise, and 13 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
@@ -8,6 +8,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 183 small fleets, a node still falls 2.1 to 2.5 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
 | 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open: A wiped node can score up to 2.3 points less than before. While beam indices keep arriving, a node with only a linear head can dip by 3 points, and by 5 if all nodes are late. |
+| 2 | [A node's score falls while a narrow encoder trains](bug-narrow-encoder-displaces-readings.md) | open: An encoder with one hidden unit can displace a better head on the readings, which cost a node 9.6 points in one random fault schedule. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
 | 2 | [A lost branch leaves on noise: the last of five failing fault seeds](bug-five-fault-seeds-fail.md) | open: A fork's loser can drop its lost branch too early, and then score less: by 7 points in one of about 1,000 random fault schedules. |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
@@ -154,7 +155,6 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A node that left with a wrong file wins a fork while the fleet's main holder is down](bug-briefly-shared-deletion-wins-fork.md) | fixed |
 | 2 | [A node that was promoted on trial keeps the rejected encoder after the change is undone](bug-undone-trial-keeps-rejected-encoder.md) | fixed |
 | 2 | [A node writes an earlier definition that stops its later starts](bug-node-writes-invalid-earlier-fleet.md) | fixed |
-| 2 | [A node's score falls while a narrow encoder trains](bug-narrow-encoder-displaces-readings.md) | fixed |
 | 2 | [A party without a key moves a working link to its own address](bug-replay-moves-link.md) | fixed |
 | 2 | [A paused node, or a host whose guests have left, answers with encoders_in_sync true](bug-sync-flag-outlives-links.md) | fixed |
 | 2 | [A promotion just after a deletion hangs, blocks pins and applies later](bug-promotion-hangs.md) | fixed |

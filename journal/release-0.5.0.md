@@ -185,3 +185,12 @@ An earlier run at 5c5fd2d4 found two regressions, which are fixed: a node did no
 
 On real processes at 882e215c, 5% faulty nodes cost `district` 0.03 points (seed 514), with no violation. In simulations at 60270ec2, a faulty rooftop cost 0.53 and 0.31
 (seeds 312 and 511), and the same rooftop switched off 0.21 and 0.43. Seed 312 had cost 1.26 before. Two faulty sequencers, which had cost 1.32, and the new case `relays` were not run.
+
+## The second candidate's other checks
+
+Of 349 fresh fault seeds from 980000 on, at 48ebe7ee and fa179fed, 1 failed (980189). Of 120 fault-free fleets from 210000 on, seed 210114 failed.
+Both ran with [a fix that is now withdrawn](bug-narrow-encoder-displaces-readings.md).
+
+At 48ebe7ee, 171 of the 185 later reproductions and 41 of the 44 earlier ones passed as they are. Two more need the git history, and pass with it. One found
+[a false refusal of an encoder](encoder-manifest.md#constants-that-the-first-layers-input-does-not-show), and passes since its fix. The rest are among
+[those above](#the-outside-reproductions), and their changed copies were not run again. Nor were the upgrades of running fleets.

@@ -18,8 +18,8 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | No privacy attack gains 0.1 | Means of at most 0.091, except 0.136 on a stream of noisy static scenes, and 0.108 on noisy static positions | Missed ([scene count](scene-count.md#few-frames)). |
 | `drift-small` closes 90% | 83%; one seed | Missed: the privacy budgets of small nodes. |
 | One node or 5% faulty costs under 1 point | 5%: at most 0.77, and 0.03 on real processes. A rooftop: 0.53, 0.31, and up to 1.26 earlier. Relays: at most 0.57. Sequencers: at most 0.75 | Met in the latest runs, on few seeds ([faulty nodes](faulty-nodes.md#faulty-sequencers-and-relays)). |
-| 1,000 fault seeds | 7 of about 1,000 failed on several commits; the causes of six are fixed | Missed ([the seeds](bug-five-fault-seeds-fail.md)). |
-| At most 1 of 200 fault-free fleets fails; none reverts | 3 of 183 fail, by 2.1 to 2.5 points; no revert or quarantine. At 52df7dd0, 0 of 31 | Missed ([mixture](mixture.md)). |
+| 1,000 fault seeds | 7 of about 1,000 failed on several commits; the causes of five are fixed. Then 1 of 349 at 48ebe7ee and fa179fed | Missed ([the seeds](bug-five-fault-seeds-fail.md)). |
+| At most 1 of 200 fault-free fleets fails; none reverts | 3 of 183 fail, by 2.1 to 2.5 points; no revert or quarantine. At fa179fed, 1 of 120, by 2.8 points (seed 210114) | Missed ([mixture](mixture.md)). |
 | On time at 1,000 nodes: 0.8; with 5M 0.45 | 0.84, 0.84, 0.82; 0.49, 0.55, 0.46; no restarts or training | Met in that model ([round](round.md)). |
 | On time at 12,000: 0.5; with 5M 0.4 | 0.34, 0.44; 0.05. About 0.1 on real processes | Missed: holders are 43 to 52 hops deep. |
 | Rounds to the target at 12,000: 14 with an archive; 30 with arriving labels | 16, 18; 75; real processes | Missed ([scale](scale-0.5.0.md)). |
@@ -38,5 +38,5 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | 0.09 CPU s a round; 0.04 when converged | 0.27 to 0.29 in a real `district` (0.4.0: 0.24 to 0.26); 0.05 to 0.08, simulated | Missed ([unchanged work](unchanged-work.md)). |
 | 1 GiB with the 4.9M CNN | With a peer, by round 20: PSS 990 MiB, and RSS 1,208 in all; one run | Missed ([memory](memory.md)). |
 | ResNet-18 on a GPU | Not run, for lack of one | Open ([devices](devices.md)). |
-| At most 50,000 lines in `src`; five known issues | 66,500; 15 | Missed. |
+| At most 50,000 lines in `src`; five known issues | 66,400; 16 | Missed. |
 | The audits pass on three fresh seeds | None passes | Missed ([release checks](release-0.5.0.md)). |

@@ -1,4 +1,7 @@
+import os
 import shutil
+import sqlite3
+import sys
 import threading
 from pathlib import Path
 
@@ -6,8 +9,14 @@ import pytest
 
 from sheafmesh.config import InputError
 from sheafmesh.runtime.backup import write_backup
-from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage import reader as reader_module
+from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.errors import ConcurrentWriteError, CorruptStorageError, StorageError
+from sheafmesh.storage.files import lock_directory
+from sheafmesh.storage.reader import StoreReader, open_reader
 from tests.runtime.support import NodeProcess, build_config, wait_until
+from tests.storage.full_disk import fill_disk
+from tests.storage.test_reserve import run_on_small_file_system
 from tests.support import create_samples
 
 
@@ -53,3 +62,94 @@ def test_backup_overwrites_nothing_and_a_failed_one_leaves_nothing(tmp_path):
     with pytest.raises(StorageError, match="does not exist"):
         write_backup(config, tmp_path / "copy")
     assert [path.name for path in tmp_path.iterdir()] == ["file"]
+
+
+def create_stopped_node(directory):
+    config = build_config(directory)
+    with DiskStore(config) as store:
+        store.add_samples(*create_samples(200))
+    return config
+
+
+@pytest.fixture
+def deny_index(monkeypatch):
+    """Make readers fail as they do if they cannot create the index of the log."""
+    connect_database = reader_module.connect_database
+
+    def connect_without_index(uri, *arguments):
+        return connect_database(uri.replace("node.sqlite", "absent") if uri.endswith("?mode=ro") else uri, *arguments)
+
+    monkeypatch.setattr(reader_module, "connect_database", connect_without_index)
+
+
+def test_read_without_locks_fails_after_another_writer(tmp_path, deny_index):
+    config = create_stopped_node(tmp_path)
+    with open_reader(config.data_directory) as reader:
+        assert len(reader.load_sample_ids()) == 200
+        with DiskStore(config) as store:
+            store.add_samples(*create_samples(200, seed=1))
+        with pytest.raises(ConcurrentWriteError):
+            reader.load_samples()
+
+
+def test_backup_without_locks_starts_again_after_another_writer(tmp_path, deny_index, monkeypatch):
+    config, copy_database = create_stopped_node(tmp_path), StoreReader.copy_database
+
+    def write_before_first_copy(reader, path):
+        monkeypatch.setattr(StoreReader, "copy_database", copy_database)
+        with DiskStore(config) as store:
+            store.add_samples(*create_samples(2000, seed=1))
+        copy_database(reader, path)
+
+    monkeypatch.setattr(StoreReader, "copy_database", write_before_first_copy)
+    assert write_backup(config, tmp_path / "copy").sample_count == 2200
+    with open_reader(tmp_path / "copy") as reader:
+        assert len(reader.load_samples()) == 2200
+
+
+def test_backup_of_a_damaged_sample_fails(tmp_path):
+    config = create_stopped_node(tmp_path)
+    connection = sqlite3.connect(Path(config.data_directory, "node.sqlite"), isolation_level=None)
+    connection.execute("UPDATE samples SET checksum = checksum + 1 WHERE rowid = 7")
+    connection.close()
+    with pytest.raises(CorruptStorageError, match="table samples"):
+        write_backup(config, tmp_path / "copy")
+    assert not (tmp_path / "copy").exists()
+
+
+def test_backup_keeps_the_times_of_saved_models(tmp_path):
+    config = create_stopped_node(tmp_path)
+    (path := Path(config.data_directory, "round-3.model")).touch()
+    os.utime(path, (1e9, 1e9))
+    write_backup(config, tmp_path / "copy")
+    assert (tmp_path / "copy" / path.name).stat().st_mtime == 1e9
+
+
+def test_backup_deletes_the_copies_of_killed_commands_only(tmp_path):
+    config = create_stopped_node(tmp_path)
+    for name in ("killed", "running"):
+        (tmp_path / f".sheafmesh-backup-{name}" / "backup").mkdir(parents=True)
+    descriptor = lock_directory(tmp_path / ".sheafmesh-backup-running")
+    write_backup(config, tmp_path / "copy")
+    os.close(descriptor)
+    assert [path.name for path in tmp_path.glob(".sheafmesh-*")] == [".sheafmesh-backup-running"]
+
+
+def copy_to_and_from_a_mount_point(directory):
+    (directory / "lost+found").mkdir()
+    write_backup(create_stopped_node(directory.parent), directory)
+    assert not list(directory.glob(".sheafmesh-*"))
+    config = build_config(directory, data_directory=str(directory))
+    DiskStore(config).close()
+    fill_disk(directory)
+    (directory / "filler").rename(directory / "filler.new")
+    assert write_backup(config, directory.parent / "copy").sample_count == 200
+
+
+def test_backup_fills_a_mount_point_and_reads_a_full_disk(tmp_path):
+    (directory := tmp_path / "volume").mkdir()
+    if not shutil.which("unshare") or run_on_small_file_system(directory, "true").returncode:
+        pytest.skip("mounting a tmpfs needs unprivileged user namespaces")
+    code = f"import pathlib, sys, {__name__} as tests; tests.copy_to_and_from_a_mount_point(pathlib.Path(sys.argv[1]))"
+    result = run_on_small_file_system(directory, sys.executable, "-c", code, directory)
+    assert result.returncode == 0, result.stderr

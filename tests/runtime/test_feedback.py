@@ -174,3 +174,12 @@ def test_cached_header_serves_each_request_with_its_own_id():
         body, headers = encode_inference_response(request, np.ones((1, 4), np.float32), 1, True)
         assert json.loads(body[: int(dict(headers)[JSON_LENGTH_HEADER])]).get("id") == request_id
         assert request.is_complete or request_id not in ("longer", "b")
+
+
+def test_rows_of_one_feedback_may_have_different_forms(node):
+    node.client.predict("beam", {"position": POSITIONS[:4] + 0.003}, "forms")
+    answer = node.client.send_feedback("forms", {"beam": [12, {9: -60, 10: -70}, None, POWERS[3]]})
+    samples = node.client.list_samples(SampleSelection(ids=answer["sample_ids"]))
+    labels = np.array([sample["labels"]["beam"] for sample in samples], float)
+    assert np.nanargmax(labels, axis=1).tolist() == [12, 9, POWERS[3].argmax()]
+    np.testing.assert_allclose(labels[1, 9:12], [1, 0.1, np.nan], rtol=1e-4)

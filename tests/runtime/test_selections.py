@@ -117,7 +117,20 @@ def test_size_limit_of_an_export_counts_widened_rows():
     assert len(encode_samples(*store.export_samples(SampleSelection(), limit=99, max_bytes=200_000))) < 200_000
 
 
-@pytest.mark.parametrize("sample_ids", [[2**63 + 5, 7], (2**127, "a"), np.array([2**70, 1], object)])
+@pytest.mark.parametrize(
+    "sample_ids", [[2**63 + 5, 7], (2**127, "a"), np.array([2**70, 1], object), range(2**63 - 1, 2**63 + 1)]
+)
 def test_client_stores_integer_ids_of_any_size(node, sample_ids):
     node.client.ingest({"id": sample_ids, "position": np.eye(2), "beam": [0, 1]})
     assert [row["id"] for row in node.client.list_samples(SampleSelection())] == list(map(str, sample_ids))
+
+
+def test_running_node_takes_every_time_that_a_stopped_one_takes(node):
+    ingest_rows(node, 3)
+    for early_time in ("0001-01-02", "1970-01-01T00:00:00.000001Z", "1971-01-01"):
+        assert node.client.delete_samples(build_selection(None, None, early_time)) == 0
+    for late_time in ("2300-01-01", "9999-12-31T23:59-05:00"):
+        assert len(node.client.list_samples(build_selection(None, "1971-01-01", late_time))) == 3
+    for number in (2025, 1.8e12):  # A year, and milliseconds.
+        with pytest.raises(NodeRequestError, match="expected a time"):
+            node.client.delete_samples(SampleSelection(until=number))

@@ -1,6 +1,7 @@
 """`sheafmesh samples list|export|delete|relabel`."""
 
 import json
+from contextlib import ExitStack
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -37,14 +38,20 @@ def list_samples(
     since: SinceOption = None,
     until: UntilOption = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON, with all label values.")] = False,
+    url: UrlOption = None,
 ) -> None:
     """Print the id, the time of arrival, the sensors and the labels of samples, oldest first."""
     from sheafmesh.migrations.database import open_store_reader
+    from sheafmesh.runtime.node_location import find_remote_node
     from sheafmesh.runtime.samples.batches import describe_samples
 
-    config = load_node_config(config_path)
-    with report_errors(), open_store_reader(config) as reader:
-        samples = describe_samples(reader.list_samples(_build_selection(ids, since, until)))
+    config, selection = load_node_config(config_path), _build_selection(ids, since, until)
+    with report_errors():
+        if client := find_remote_node(config, url):
+            samples = client.list_samples(selection)
+        else:
+            with open_store_reader(config) as reader:
+                samples = describe_samples(reader.list_samples(selection))
     if as_json:
         print(json.dumps({"samples": samples}))
         return
@@ -68,19 +75,29 @@ def export_samples(
     ids: IdsOption = None,
     since: SinceOption = None,
     until: UntilOption = None,
+    url: UrlOption = None,
 ) -> None:
     """Write samples to a file that ingest, evaluate and relabel read."""
     from sheafmesh.migrations.database import open_store_reader
+    from sheafmesh.runtime.node_location import find_remote_node
+    from sheafmesh.runtime.samples.download import open_downloaded_samples
     from sheafmesh.runtime.samples.export import write_export
     from sheafmesh.storage.files import open_output_file
 
     config = load_node_config(config_path)
     if output_path.suffix.lower() != ".npz":
         raise InputError(f"--output {output_path}: expected a name that ends in .npz")
-    with report_errors(), open_store_reader(config) as reader:
-        selection, names = _build_selection(ids, since, until), (*config.sensors, *config.tasks)
-        with reader.open_samples(selection, names) as (manifest, read_samples), open_output_file(output_path) as file:
-            row_count = write_export(file, config, read_samples, manifest.class_lists)
+    selection, class_lists = _build_selection(ids, since, until), {}
+    with report_errors(), ExitStack() as resources:
+        if client := find_remote_node(config, url):
+            pages = client.iterate_export_pages(selection)
+            read_samples = resources.enter_context(open_downloaded_samples(config, pages))
+        else:
+            reader, names = resources.enter_context(open_store_reader(config)), (*config.sensors, *config.tasks)
+            manifest, read_samples = resources.enter_context(reader.open_samples(selection, names))
+            class_lists = manifest.class_lists
+        file = resources.enter_context(open_output_file(output_path))
+        row_count = write_export(file, config, read_samples, class_lists)
     print(f"Wrote {row_count} samples of node {config.id} to {output_path}.")
 
 
@@ -100,7 +117,7 @@ def delete_samples(
     if selects_all == any(value is not None for value in (ids or None, since, until)):
         raise InputError("expected either --all, or at least one of --id, --since and --until")
     selection = _build_selection(ids, since, until)
-    with report_errors(), open_node(config, url) as node:
+    with report_errors(), open_node(config, url, may_create=False) as node:
         print(f"Deleted {node.delete_samples(selection)} samples in {node.location}.")
 
 
@@ -131,7 +148,9 @@ def relabel_samples(
         raise InputError("expected either FILE, or --label with at least one of --id, --since and --until")
     with report_errors():
         if path is None:
-            source, arrays = "--label", _build_label_arrays(config, labels or [], ids, since, until)
+            if since is not None or until is not None:
+                ids = _load_sample_ids(config, url, _build_selection(ids, since, until))
+            source, arrays = "--label", _build_label_arrays(config, labels or [], ids)
         else:
             ((source, arrays),) = read_array_files(
                 [path], ArraySpecification.from_config(config, merge_column_options(columns, id_column))
@@ -140,7 +159,7 @@ def relabel_samples(
             sample_ids, label_arrays = validate_labels(config, arrays)
             if path is not None and path.suffix.lower() != ".npz" and len(label_arrays) > 1:
                 _check_labels_present(label_arrays)
-        with open_node(config, url) as node:
+        with open_node(config, url, may_create=False) as node:
             changed_count = node.relabel_samples(sample_ids, mark_normalized_labels(config, label_arrays))
     print(f"Changed the labels of {changed_count} of {len(sample_ids)} samples in {node.location}.")
 
@@ -157,20 +176,24 @@ def _check_labels_present(label_arrays: dict[str, Any]) -> None:
             )
 
 
-def _build_label_arrays(
-    config: NodeConfig, labels: list[str], ids: list[str] | None, since: str | None, until: str | None
-) -> dict[str, Any]:
+def _load_sample_ids(config: NodeConfig, url: str | None, selection: "SampleSelection") -> list[str]:
+    from sheafmesh.migrations.database import open_store_reader
+    from sheafmesh.runtime.node_location import find_remote_node
+
+    if client := find_remote_node(config, url):
+        return [sample["id"] for sample in client.list_samples(selection)]
+    with open_store_reader(config) as reader:
+        return reader.load_sample_ids(selection)
+
+
+def _build_label_arrays(config: NodeConfig, labels: list[str], ids: list[str] | None) -> dict[str, Any]:
     """A value is a number, `nan`, a class name, or numbers with commas between them."""
     import numpy as np
 
-    from sheafmesh.migrations.database import open_store_reader
     from sheafmesh.runtime.samples.files import ArraySpecification
     from sheafmesh.runtime.samples.files.cells import CellParser
 
     types = ArraySpecification.from_config(config).types
-    if since is not None or until is not None:
-        with open_store_reader(config) as reader:
-            ids = reader.load_sample_ids(_build_selection(ids, since, until))
     if not ids:
         raise InputError("no stored sample is selected")
     arrays: dict[str, Any] = {"id": np.array(list(dict.fromkeys(ids)))}

@@ -41,11 +41,13 @@ from sheafmesh.runtime.samples.arrays import (
     split_complex_values,
 )
 from sheafmesh.runtime.samples.batches import (
+    LAST_SEQUENCE_HEADER,
     MAX_SAMPLE_ROWS,
     build_selection,
     check_source_options,
     convert_samples,
     encode_samples,
+    format_time,
     get_batch_arrays,
 )
 from sheafmesh.runtime.samples.class_order import encode_class_order
@@ -238,6 +240,24 @@ class NodeClient:
                 samples += page
                 part = replace(part, after_sequence=page[-1]["sequence"])
         return sorted(samples, key=itemgetter("sequence"))
+
+    def iterate_export_pages(self, selection: SampleSelection) -> Iterator[bytes]:
+        """Yield the selected samples as the `.npz` archives of `GET /v1/samples/export`."""
+        row_limit = MAX_SAMPLE_ROWS
+        for part in _split_selection(selection):
+            while True:
+                try:
+                    query = _encode_selection(part, limit=row_limit)
+                    page, headers = self._send_request("GET", "/v1/samples/export", query, {})
+                except NodeRequestError as error:
+                    if error.status != http.client.REQUEST_ENTITY_TOO_LARGE or row_limit == 1:
+                        raise
+                    row_limit = max(row_limit // 4, 1)
+                    continue
+                if LAST_SEQUENCE_HEADER not in headers:
+                    break
+                yield page
+                part = replace(part, after_sequence=int(headers[LAST_SEQUENCE_HEADER]))
 
     def list_models(self) -> Any:
         """Return the parsed body of `GET /v1/models`."""
@@ -551,7 +571,7 @@ def _split_selection(selection: SampleSelection) -> list[SampleSelection]:
     with _convert_input_errors():
         if isinstance(selection.ids, str | bytes):
             raise InputError(f"ids = {selection.ids!r:.140}: expected a list of ids")
-        parsed = build_selection(selection.ids, selection.since, selection.until)
+        parsed = build_selection(selection.ids, format_time(selection.since), format_time(selection.until))
     parsed = replace(parsed, after_sequence=selection.after_sequence)
     return [replace(parsed, ids=ids) for ids in _split_ids(list(dict.fromkeys(parsed.ids)))] if parsed.ids else [parsed]
 
@@ -563,7 +583,8 @@ def _split_ids(ids: list[str]) -> list[list[str]]:
 
 
 def _encode_selection(selection: SampleSelection, **parameters: int) -> bytes:
-    table = {"id": selection.ids, "since": selection.since, "until": selection.until, "after": selection.after_sequence}
+    since, until = format_time(selection.since), format_time(selection.until)
+    table = {"id": selection.ids, "since": since, "until": until, "after": selection.after_sequence}
     return msgspec.json.encode({key: value for key, value in (table | parameters).items() if value is not None})
 
 
@@ -572,10 +593,15 @@ def connect_node(config_path: Path | str, url: str | None = None) -> NodeClient:
     return create_client(load_node_config(config_path), url)
 
 
+def get_api_address(config: NodeConfig) -> tuple[str, int]:
+    """Return the host and the port of `http_address`, with loopback in place of a wildcard."""
+    host, port = parse_address(config.http_address)
+    return {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host), port
+
+
 def create_client(config: NodeConfig, url: str | None = None) -> NodeClient:
     """Return a client with the node's token and certificate, for `url` or else for the node on this machine."""
-    host, port = parse_address(config.http_address)
-    host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
+    host, port = get_api_address(config)
     url = url or (f"[{host}]:{port}" if ":" in host else f"{host}:{port}")
     tls_context = None if config.tls is None else create_pinned_context(config.tls.certificate_file)
     return NodeClient(url, load_node_token(config), tls_context, config)

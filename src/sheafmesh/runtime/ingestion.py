@@ -15,13 +15,15 @@ import numpy as np
 
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
 from sheafmesh.migrations.database import open_store
-from sheafmesh.runtime.client import NodeClient, create_client
+from sheafmesh.runtime.client import NodeClient, NodeRequestError
+from sheafmesh.runtime.node_location import connect_verified, find_remote_node
 from sheafmesh.runtime.samples.batches import summarize_receipt, validate_labels, validate_samples
 from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import DatabaseGrowthError, DirectoryLockedError, StorageError
 from sheafmesh.storage.ragged import is_ragged
 from sheafmesh.storage.sample_encoding import decode_sample, encode_samples
+from sheafmesh.storage.schema import DATABASE_FILENAME
 from sheafmesh.storage.sources import SampleKeys, Source, slice_keys
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
 
@@ -150,17 +152,22 @@ def _run_steps(run_step: Callable[[], float | None]) -> None:
 
 
 @contextmanager
-def open_node(config: NodeConfig, url: str | None = None) -> Iterator[StoppedNode | NodeClient]:
-    """Yield the node's data directory if `url` is None and no process uses it, and otherwise a client."""
-    try:
-        store = None if url else open_store(config)
-    except DirectoryLockedError:
-        store = None
-    if store is not None:
-        with store:
-            yield StoppedNode(config, store)
-        return
-    client = create_client(config, url)
-    if (node_id := client.get_status().get("id")) != config.id:
-        raise InputError(f"{client.url} is node {node_id!r}, but the configuration is for node {config.id!r}")
+def open_node(
+    config: NodeConfig, url: str | None = None, may_create: bool = True
+) -> Iterator[StoppedNode | NodeClient]:
+    """Yield a client of the running node, or else its data directory. A missing database needs `may_create`."""
+    if (client := find_remote_node(config, url)) is None:
+        if not may_create and not (path := Path(config.data_directory, DATABASE_FILENAME)).exists():
+            raise StorageError(f"{path} does not exist, and no node answers at {config.http_address}")
+        try:
+            store = open_store(config)
+        except DirectoryLockedError as lock_error:
+            try:
+                client = connect_verified(config)
+            except NodeRequestError as error:
+                raise NodeRequestError(f"{lock_error}; {error}", error.status) from error
+        else:
+            with store:
+                yield StoppedNode(config, store)
+            return
     yield client

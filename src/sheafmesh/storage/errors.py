@@ -19,6 +19,10 @@ class ActiveReaderError(StorageError):
     """Another process reads a state of the database whose pages an erasure must overwrite."""
 
 
+class ConcurrentWriteError(StorageError):
+    """Another process has changed a database while it was read without locks."""
+
+
 class StorageFullError(StorageError):
     """The disk is full, or the samples would exceed `sample_limit_bytes`."""
 

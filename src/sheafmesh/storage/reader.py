@@ -1,10 +1,9 @@
 """Verified reads of a node's database."""
 
 import math
-import os
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from functools import cache
 from pathlib import Path
 from typing import Self
@@ -22,12 +21,17 @@ from sheafmesh.storage.sample_encoding import StackedSize, StoredSample, decode_
 from sheafmesh.storage.sample_history import HistoryTable
 from sheafmesh.storage.sources import SampleKeys, Source
 from sheafmesh.storage.types import AppliedUpdate, Checkpoint, SampleBatch, SampleSelection, SampleSummary
+from sheafmesh.storage.unlocked_reads import WriteDetector
 from sheafmesh.storage.watermark import read_watermark
 
 BUSY_TIMEOUT_SECONDS = 2.0
 PAGE_CACHE_KIB = 256
 ALL_SAMPLES = SampleSelection()
 NO_LIMIT = -1
+_INDEX_ERROR_CODES = (sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR)
+
+# Encloses each read, and raises if its result is invalid.
+ReadGuard = Callable[[], AbstractContextManager[object]]
 
 
 def connect_database(uri: str, first_statement: str = "") -> sqlite3.Connection:
@@ -35,7 +39,11 @@ def connect_database(uri: str, first_statement: str = "") -> sqlite3.Connection:
     connection = sqlite3.connect(
         uri, uri=True, timeout=BUSY_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False
     )
-    connection.executescript(f"{first_statement}; PRAGMA cache_size = -{PAGE_CACHE_KIB}")
+    try:
+        connection.executescript(f"{first_statement}; PRAGMA cache_size = -{PAGE_CACHE_KIB}")
+    except sqlite3.Error:
+        connection.close()
+        raise
     return connection
 
 
@@ -49,8 +57,9 @@ def connect_without_writes(path: Path) -> sqlite3.Connection:
 class StoreReader:
     """Read access to a store. Each method sees one consistent, durable state and verifies what it returns."""
 
-    def __init__(self, connection: sqlite3.Connection, location: str) -> None:
+    def __init__(self, connection: sqlite3.Connection, location: str, read_guard: ReadGuard = nullcontext) -> None:
         self._permutations: Permutations = {}
+        self._read_guard = read_guard
         self._connection = connection
         self._location = location
 
@@ -80,7 +89,20 @@ class StoreReader:
     def copy_database(self, path: Path) -> None:
         """Write the database, as of one transaction, to the empty file `path`. The node can commit meanwhile."""
         with self._begin_transaction(), closing(sqlite3.connect(path)) as copy:
-            self._connection.backup(copy)
+            try:
+                self._connection.backup(copy)
+            except sqlite3.OperationalError as error:  # The fault may be that of either disk.
+                raise StorageError(f"cannot copy {self._location} to {path}: {error}") from error
+
+    def check_contents(self) -> None:
+        """Raise `CorruptStorageError` unless all pages are intact, and all records and samples match a checksum."""
+        self.load_checkpoint()
+        with self._begin_transaction() as manifest:
+            self._check_structure(reads_values=True)
+            self._check_totals()
+            self._check_sample_count(manifest)
+            for row in self._select_samples("id, checksum, value", ALL_SAMPLES):
+                schema.verify_row("samples", *row)
 
     def set_class_order(self, config: NodeConfig) -> None:
         """List and export labels in the order of the configured classes, which the store adopts at its next start."""
@@ -286,7 +308,7 @@ class StoreReader:
     @contextmanager
     def _begin_transaction(self, mode: str = "DEFERRED") -> Iterator[schema.Manifest]:
         """Yield the manifest inside a transaction, which commits unless the block raises."""
-        with schema.translate_errors(self._location):
+        with self._read_guard(), schema.translate_errors(self._location):
             self._connection.execute(f"BEGIN {mode}")
             try:
                 yield read_manifest(self._connection)
@@ -339,24 +361,37 @@ def open_reader(
     path = Path(data_directory).resolve() / schema.DATABASE_FILENAME
     if not path.exists():
         raise StorageError(f"{path} does not exist")
-    with schema.translate_errors(str(path)):
-        ensure_temporary_directory(path.parent)
-        watermark = read_watermark(path.parent)
-        if os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists():
-            connection = connect_database(f"{path.as_uri()}?mode=ro")
-        else:
-            connection = connect_without_writes(path)
-        if read_format_version(connection, str(path)) != schema.FORMAT_VERSION:
-            with closing(connection) as original:
-                original.backup(connection := connect_database(""))
-            connection.execute("BEGIN")
-            migrate(connection, manifest := read_manifest(connection))
-            write_manifest(connection, manifest)
-            connection.commit()
     with ExitStack() as cleanup:
-        reader = cleanup.enter_context(StoreReader(connection, str(path)))
+        with schema.translate_errors(str(path)):
+            ensure_temporary_directory(path.parent)
+            watermark = read_watermark(path.parent)
+        connection, read_guard = _connect_reader(path)
+        cleanup.callback(connection.close)
+        with read_guard(), schema.translate_errors(str(path)):
+            if read_format_version(connection, str(path)) != schema.FORMAT_VERSION:
+                with closing(connection) as original:
+                    original.backup(connection := cleanup.enter_context(closing(connect_database(""))))
+                connection.execute("BEGIN")
+                migrate(connection, manifest := read_manifest(connection))
+                write_manifest(connection, manifest)
+                connection.commit()
+                read_guard = nullcontext
+        reader = StoreReader(connection, str(path), read_guard)
         reader.check_manifest(watermark, config)
         if config is not None:
             reader.set_class_order(config)
         cleanup.pop_all()
     return reader
+
+
+def _connect_reader(path: Path) -> tuple[sqlite3.Connection, ReadGuard]:
+    """SQLite's locks are in the index of the log, which cannot be created without write access or free space."""
+    with schema.translate_errors(str(path)):
+        try:
+            return connect_database(f"{path.as_uri()}?mode=ro", "PRAGMA user_version"), nullcontext
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode & 0xFF not in _INDEX_ERROR_CODES:
+                raise
+        detector = WriteDetector(path)
+    with detector.guard_read(), schema.translate_errors(str(path)):
+        return connect_without_writes(path), detector.guard_read

@@ -57,7 +57,7 @@ class FeedbackRoutes:
 
 def _convert_feedback(config: NodeConfig, inputs: Mapping[str, Any], labels: Mapping[str, Any]) -> SampleBatch:
     tasks, row_count = get_tasks(config), len(next(iter(inputs.values())))
-    arrays: dict[str, NDArray[Any]] = {}
+    columns: dict[str, list[NDArray[Any]]] = {}
     for name, rows in labels.items():
         if name not in tasks:
             raise InputError(f"labels: {name!a:.80} is not one of this node's tasks: {', '.join(tasks)}")
@@ -66,9 +66,23 @@ def _convert_feedback(config: NodeConfig, inputs: Mapping[str, Any], labels: Map
         if len(rows) != row_count:
             raise InputError(f"labels.{name}: {len(rows)} items, expected one for each of the {row_count} request rows")
         expanded = [_expand_row(f"{name}: row {index}", row, tasks[name]) for index, row in enumerate(rows)]
-        arrays[name] = convert_column(name, expanded)
+        columns[name] = [convert_column(name, form_rows) for form_rows in _split_forms(expanded)]
     # A reload may have removed a sensor since the request.
-    return batches.convert_samples(config, {name: inputs[name] for name in config.sensors if name in inputs} | arrays)
+    readings = {name: inputs[name] for name in config.sensors if name in inputs}
+    batch = batches.convert_samples(config, readings | {name: arrays[0] for name, arrays in columns.items()})
+    merged = dict(batch.labels)
+    for name, arrays in columns.items():
+        for array in arrays[1:]:
+            converted = batches.convert_samples(config, readings | {name: array}).labels[name]
+            merged[name] = np.where(find_labelled_rows(converted)[:, None], converted, merged[name])
+    return SampleBatch(batch.inputs, merged)
+
+
+def _split_forms(rows: list[Any]) -> list[list[Any]]:
+    """Return `rows` once for each form of label (a number, a name or a list), with None in place of the others."""
+    forms = [type(row) if isinstance(row, str | list) else float for row in rows]
+    present_forms = dict.fromkeys(form for form, row in zip(forms, rows, strict=True) if row is not None) or [float]
+    return [[row if form is kept else None for form, row in zip(forms, rows, strict=True)] for kept in present_forms]
 
 
 def _expand_row(location: str, row: Any, task: Task) -> Any:

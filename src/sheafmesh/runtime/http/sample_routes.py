@@ -25,7 +25,6 @@ from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
 
 ResultT = TypeVar("ResultT")
-LAST_SEQUENCE_HEADER = "Sheafmesh-Last-Sequence"
 
 
 class _AdditionQuery(Section, frozen=True, kw_only=True):
@@ -164,7 +163,7 @@ class SampleRoutes:
         def export_page(store: Store) -> tuple[bytes, dict[str, str]]:
             sample_ids, batch = store.export_samples(*page, array_names=(*self._config.sensors, *self._config.tasks))
             last_samples = store.list_samples(SampleSelection(ids=sample_ids[-1:]))
-            headers = {LAST_SEQUENCE_HEADER: str(last_samples[0].sequence)} if last_samples else {}
+            headers = {batches.LAST_SEQUENCE_HEADER: str(last_samples[0].sequence)} if last_samples else {}
             return batches.encode_export(self._config, sample_ids, batch, store.manifest.class_lists), headers
 
         body, headers = await self._read_store(export_page)

@@ -54,7 +54,7 @@ def _convert_integer_ids(values: Any) -> Any:
 
 def convert_column(name: str, values: Any) -> NDArray[Any]:
     """Like `convert_to_array`, for a column of samples. Booleans with missing rows keep their type."""
-    if name == "id" and isinstance(values, list | tuple | np.ndarray):
+    if name == "id" and isinstance(values, list | tuple | range | np.ndarray):
         values = _convert_integer_ids(values)
     array = convert_to_array(name, values)
     is_plain_array = type(values) is np.ndarray and values.dtype != object

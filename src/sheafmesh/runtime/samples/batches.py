@@ -37,11 +37,19 @@ from sheafmesh.tasks.classification import ClassificationTask
 MAX_BODY_BYTES = 16 * 2**20
 MAX_SAMPLE_ROWS = 20_000
 MAX_ID_LENGTH = 128
+LAST_SEQUENCE_HEADER = "Sheafmesh-Last-Sequence"
 _AGE_UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
+# Shorter numbers are a year or a date, and longer ones are milliseconds.
+_UNIX_SECONDS = re.compile(r"(0|[0-9]{9,10})(\.[0-9]+)?")
+_MAX_UNIX_SECONDS = datetime(9999, 12, 31, tzinfo=UTC).timestamp()
 # `datetime.fromisoformat` takes any character between the date and the time, and reads 14.5 as 14:00:00.5.
 _ISO_TIME = re.compile(
     r"\d{4}(-?)(\d\d\1\d\d|W\d\d(\1\d)?)([Tt ]\d\d(:?\d\d(:?\d\d([.,]\d+)?)?)?( ?(Z|[-+]\d\d(:?\d\d)?))?)?", re.ASCII
 )
+
+
+class _ParsedTime(float):
+    """Unix seconds from `build_selection`. Unlike a user's number, it cannot be a year or milliseconds."""
 
 
 def get_batch_arrays(batch: SampleBatch, config: NodeConfig | None = None) -> dict[str, NDArray[Any]]:
@@ -144,14 +152,23 @@ def build_selection(
     return SampleSelection(ids=sample_ids, since=_parse_time("since", since), until=_parse_time("until", until))
 
 
+def format_time(value: float | None) -> float | str | None:
+    """Return a selection's time in a form that `build_selection` accepts, if that function has produced it."""
+    if not isinstance(value, _ParsedTime):
+        return value
+    if _UNIX_SECONDS.fullmatch(str(value)):
+        return float(value)
+    return datetime.fromtimestamp(min(value, _MAX_UNIX_SECONDS), UTC).isoformat()
+
+
 def _parse_time(name: str, value: float | str | None) -> float | None:
-    if value is None:
-        return None
-    text = str(value).strip()
+    return None if value is None else _ParsedTime(_parse_seconds(name, str(value).strip()))
+
+
+def _parse_seconds(name: str, text: str) -> float:
     if match := re.fullmatch(r"([0-9]{1,9}(?:\.[0-9]+)?)([smhd])", text):
         return max(time.time() - float(match[1]) * _AGE_UNIT_SECONDS[match[2]], 0.0)
-    # Shorter numbers are a year or a date, and longer ones are milliseconds.
-    if re.fullmatch(r"(0|[0-9]{9,10})(\.[0-9]+)?", text):
+    if _UNIX_SECONDS.fullmatch(text):
         return float(text)
     try:
         if not _ISO_TIME.fullmatch(text):

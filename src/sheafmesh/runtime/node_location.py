@@ -1,0 +1,100 @@
+"""Decides whether a command uses the data directory of a configuration, or the node's HTTP API.
+
+An operator may hold a copy of `node.toml`, whose data directory no node uses. Such a directory must never stand in
+for the node's.
+"""
+
+import os
+import socket
+from contextlib import suppress
+from http import HTTPStatus
+from pathlib import Path
+
+from sheafmesh.config import InputError, NodeConfig, parse_address
+from sheafmesh.runtime.client import (
+    REQUEST_TIMEOUT_SECONDS,
+    NodeClient,
+    NodeRequestError,
+    create_client,
+    get_api_address,
+)
+from sheafmesh.runtime.daemon.record_file import get_external_path, get_identity_path
+from sheafmesh.runtime.fleet.enrollment import read_enrolled_cells
+from sheafmesh.storage.files import lock_directory
+
+
+def connect_verified(config: NodeConfig, url: str | None = None) -> NodeClient:
+    """Return a client of the node of `config`, which has answered as that node."""
+    client = create_client(config, url)
+    if (node_id := client.get_status().get("id")) != config.id:
+        message = f"{client.url} is node {node_id!r}, but the configuration is for node {config.id!r}"
+        raise NodeRequestError(message, HTTPStatus.MISDIRECTED_REQUEST)
+    return client
+
+
+def find_remote_node(config: NodeConfig, url: str | None = None) -> NodeClient | None:
+    """Return a client if `url` is given, or if the node does not use the data directory of `config`.
+
+    Return None if it runs from that directory or is stopped. Raise if it is on another machine and is silent.
+    """
+    if url:
+        return connect_verified(config, url)
+    if not _is_local_host(get_api_address(config)[0]):
+        return None if _is_directory_locked(config) else connect_verified(config)
+    if (client := find_running_copy(config)) is None:
+        _check_enrolled_machine(config)
+    return client
+
+
+def find_running_copy(config: NodeConfig) -> NodeClient | None:
+    """Return a client if the node answers at `http_address`, but runs from another data directory."""
+    # A test of the lock could prevent a start, so it follows the test of the port.
+    if not _is_listening(config) or _is_directory_locked(config):
+        return None
+    try:
+        return connect_verified(config)
+    except NodeRequestError as error:
+        if error.status in (HTTPStatus.NOT_FOUND, HTTPStatus.MISDIRECTED_REQUEST) or not _is_listening(config):
+            return None
+        raise
+
+
+def _check_enrolled_machine(config: NodeConfig) -> None:
+    """Raise `InputError` for a configuration in a fleet directory whose node is installed on another machine."""
+    node_directory = get_identity_path(config).absolute().parent
+    if node_directory.parent.name != "nodes" or get_external_path(config, "state").exists():
+        return
+    cells = read_enrolled_cells(node_directory.parents[1]).get(config.id)
+    if cells is not None and not _is_local_host(parse_address(cells.address)[0]):
+        raise InputError(
+            f"node {config.id!r} has the address {cells.address} of another machine, and has never started from "
+            f"{node_directory}; give --url, or run the command with the node.toml that is installed there"
+        )
+
+
+def _is_local_host(host: str) -> bool:
+    """Return whether `host` is an address of this machine."""
+    with suppress(OSError, UnicodeError):
+        for family, _, _, _, address in socket.getaddrinfo(host, 0, type=socket.SOCK_DGRAM):
+            with suppress(OSError), socket.socket(family, socket.SOCK_DGRAM) as probe:
+                probe.bind(address)
+                return True
+    return False
+
+
+def _is_listening(config: NodeConfig) -> bool:
+    try:
+        socket.create_connection(get_api_address(config), REQUEST_TIMEOUT_SECONDS).close()
+    except TimeoutError:  # A paused node's backlog may be full.
+        return True
+    except OSError:
+        return False
+    return True
+
+
+def _is_directory_locked(config: NodeConfig) -> bool:
+    with suppress(FileNotFoundError):
+        if (descriptor := lock_directory(Path(config.data_directory))) is None:
+            return True
+        os.close(descriptor)
+    return False

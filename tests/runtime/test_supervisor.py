@@ -16,8 +16,11 @@ from msgspec.structs import replace
 from torch import nn
 
 from sheafmesh.config import EncoderDefinition
+from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime.client import NodeRequestError, SampleSelection
+from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.keys import write_private_file
+from sheafmesh.storage.errors import DirectoryLockedError
 from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config, wait_until
 from tests.support import AUTHORITY, create_samples
 
@@ -119,6 +122,17 @@ def test_server_answers_any_format_from_the_pinned_model_without_pytorch_and_wit
         assert rounds[-1] > round_number
         assert addition.result()["added_count"] == 5
     assert b"\nsheafmesh_trainer_up 1" in node.send_request("GET", "/metrics")[1]
+
+
+def test_command_during_a_restart_of_the_trainer_goes_through_the_node(node):
+    node.kill_trainer_without_restart()
+    with pytest.raises(DirectoryLockedError):
+        open_store(node.config).close()
+
+    psutil.Process(node.process.pid).resume()
+    with open_node(node.config) as client:
+        assert client.delete_samples(SampleSelection(ids=create_samples(1)[0])) == 1
+    assert node.client.get_status()["sample_count"] == 199
 
 
 def test_new_server_has_the_model_although_the_trainer_is_paused(node):

@@ -68,6 +68,11 @@ class MeshClock:
         self._min_peer_boot_time = inf  # `_boot_time` by the earliest of the peers' wall clocks that can be taken.
         self._is_contradicted = self._has_refused_time = False
 
+    def continue_from(self, previous: "MeshClock") -> None:
+        """Replace the boot estimate by the time and the state of the clock from before a reload."""
+        self._boot_time, self.state = previous.get_time(self._boot_seconds), previous.state
+        self._wall_time = previous._wall_time + self._boot_time - previous._boot_time
+
     @property
     def is_confirmed(self) -> bool:
         """Whether a neighbour has corroborated or replaced the boot estimate."""

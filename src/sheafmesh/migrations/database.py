@@ -69,9 +69,9 @@ class _StoredDefinition(msgspec.Struct):
     tasks: dict[str, TaskDefinition]
 
 
-def open_store(config: NodeConfig) -> DiskStore:
+def open_store(config: NodeConfig, lock_descriptor: int | None = None) -> DiskStore:
     """Open the node's store for writing, and migrate its database if an earlier release wrote it."""
-    return DiskStore(config, partial(migrate_database, config))
+    return DiskStore(config, partial(migrate_database, config), lock_descriptor)
 
 
 def open_store_reader(config: NodeConfig) -> StoreReader:

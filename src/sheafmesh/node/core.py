@@ -106,7 +106,7 @@ class Node:
 
     `external_record` is the last result of `create_external_record` that an earlier incarnation made durable.
     Incarnations with the same `host_boot_id` read `now` from the same clock. A snapshot's download continues from the
-    blocks in `snapshot_store`.
+    blocks in `snapshot_store`. After a reload, the stopped `predecessor` supplies the mesh time and the revocations.
     """
 
     def __init__(
@@ -122,6 +122,7 @@ class Node:
         blob_store: BlobStore | None = None,
         host_boot_id: str | None = None,
         snapshot_store: BlobStore | None = None,
+        predecessor: "Node | None" = None,
     ) -> None:
         fleet = config.fleet
         if identity.node_id != config.id:
@@ -136,6 +137,9 @@ class Node:
         self._clock = MeshClock(
             fleet.round_seconds, wall_time, decode_mesh_round(stored), now, decode_confirmed_round(stored)
         )
+        if predecessor and encode_time_base(predecessor._config.fleet) == encode_time_base(fleet):
+            self._clock.continue_from(predecessor._clock)
+            wall_time = self._clock.get_time(now)
         private = records.decode_private(config, stored)
         self._selector = Selector(config, digests, stored)
         had_model = checkpoint is not None and records.has_model(checkpoint.records)
@@ -149,6 +153,8 @@ class Node:
         link_table.set_peers(config.peers)
         self._transport = Transport(config, link_table, self._clock, compute_max_link_count(config), now)
         self.revocations = self._transport.revocations
+        if predecessor and predecessor._config.fleet.authority_key == fleet.authority_key:
+            self.revocations.add_revocations(predecessor.revocations.list_revocations(), now)
         self._refusals = RefusalLog(config.id)
         self._ledger = UpdateLedger(fleet.max_stale_rounds, select_marks(fleet, stored))
         self._exchange = Exchange(self._transport, self._clock, self._ledger, self._refusals, now)

@@ -1,6 +1,7 @@
 """Refusals of a request."""
 
 from sheafmesh.config import InputError
+from sheafmesh.storage.errors import StorageError
 
 # A command that fails with one of these has bad input.
 INPUT_ERRORS = (InputError, FileNotFoundError, FileExistsError, IsADirectoryError, NotADirectoryError, PermissionError)
@@ -20,6 +21,13 @@ class ConflictError(InputError):
 
 class PredictionError(Exception):
     """The user's encoder, adapter or task has failed for a request."""
+
+
+class NodeStoppingError(StorageError):
+    """A stopping node has refused a request whose repetition has no second effect, so a reload may repeat it."""
+
+    def __init__(self, message: str = "the node is stopping") -> None:
+        super().__init__(message)
 
 
 class OverloadError(Exception):

@@ -28,11 +28,10 @@ from sheafmesh.storage.errors import (
     ActiveReaderError,
     CorruptStorageError,
     DatabaseGrowthError,
-    DirectoryLockedError,
     StorageError,
     StorageFullError,
 )
-from sheafmesh.storage.files import PRIVATE_MODE, ensure_temporary_directory, lock_directory, sync_path
+from sheafmesh.storage.files import PRIVATE_MODE, ensure_temporary_directory, lock_data_directory, sync_path
 from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import (
@@ -64,14 +63,19 @@ MIN_STEP_FRACTION = 1 / 64  # Of a deletion's step. It fits the smallest reserve
 
 
 class DiskStore(Store):
-    """Lock `config.data_directory`, then open, check and migrate its database, or create one if it never had any."""
+    """Lock `config.data_directory`, then open, check and migrate its database, or create one if it never had any.
 
-    def __init__(self, config: NodeConfig, migrate: schema.Migration = refuse_migration) -> None:
+    A running node passes the `lock_descriptor` that it holds from its start to its exit.
+    """
+
+    def __init__(
+        self, config: NodeConfig, migrate: schema.Migration = refuse_migration, lock_descriptor: int | None = None
+    ) -> None:
         self._path = Path(config.data_directory).resolve() / schema.DATABASE_FILENAME
         self._has_committed = self._has_failed_commit = self._uses_reserve = self._is_writable = False
         with ExitStack() as cleanup:
             with schema.translate_errors(str(self._path)):
-                cleanup.callback(os.close, _lock_data_directory(self._path.parent))
+                cleanup.enter_context(lock_data_directory(self._path.parent, lock_descriptor))
                 ensure_temporary_directory(self._path.parent)
                 watermark = read_watermark(self._path.parent)
                 self._prepare_file(watermark)
@@ -385,15 +389,6 @@ class DiskStore(Store):
                 if self._log.get_size() > WAL_SIZE_LIMIT_BYTES and not self._uses_reserve:
                     self._empty_log()
             raise
-
-
-def _lock_data_directory(directory: Path) -> int:
-    """Create `directory` and return the descriptor that locks it. The lock ends with the process."""
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    descriptor = lock_directory(directory)
-    if descriptor is None:
-        raise DirectoryLockedError(f"data_directory {directory} is in use by another process")
-    return descriptor
 
 
 def _create_database(path: Path) -> None:

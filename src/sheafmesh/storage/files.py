@@ -10,6 +10,8 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import IO
 
+from sheafmesh.storage.errors import DirectoryLockedError, select_error_type
+
 PRIVATE_MODE = 0o600
 
 
@@ -31,6 +33,26 @@ def lock_directory(directory: Path) -> int | None:
         os.close(descriptor)
         return None
     return descriptor
+
+
+@contextmanager
+def lock_data_directory(directory: Path, held_descriptor: int | None = None) -> Iterator[int]:
+    """Create `directory` and yield a descriptor that locks it, or raise `StorageError`. Child processes share the lock.
+
+    `held_descriptor` is from an enclosing call. It is used unless `directory` has been replaced since then.
+    """
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        is_held = held_descriptor is not None and os.path.samestat(os.fstat(held_descriptor), directory.stat())
+        descriptor = os.dup(held_descriptor) if held_descriptor is not None and is_held else lock_directory(directory)
+    except OSError as error:
+        raise select_error_type(error)(f"data_directory {directory}: {error}") from error
+    if descriptor is None:
+        raise DirectoryLockedError(f"data_directory {directory} is in use by another process")
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
 
 
 def ensure_temporary_directory(fallback_directory: Path) -> None:

@@ -11,7 +11,7 @@ import logging
 import math
 import os
 import time
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -47,7 +47,7 @@ from sheafmesh.runtime.daemon.reverts import RevertRequest, add_revert_order, li
 from sheafmesh.runtime.daemon.slot_file import SlotFile
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.daemon.weights_copies import update_weights_copies
-from sheafmesh.runtime.errors import OverloadError
+from sheafmesh.runtime.errors import NodeStoppingError, OverloadError
 from sheafmesh.runtime.evaluation import load_validation_samples
 from sheafmesh.runtime.fleet.revocations import read_revocations, write_revocations
 from sheafmesh.serving.outliers import Matrix
@@ -73,21 +73,31 @@ STOP_TIMEOUT_SECONDS = 2.0
 ResultT = TypeVar("ResultT")
 
 
-class _StoppingError(StorageError):
-    """The node takes no more requests to its store."""
+async def _return_no_successor() -> None:
+    """A driver without a `TrainerApi` has no successor."""
 
 
 class NodeDriver:
-    """A node restored from `store`. `stopped` resolves on `request_stop`, or holds the exception that ended it."""
+    """A node restored from `store`. `stopped` resolves on `request_stop`, or holds the exception that ended it.
 
-    def __init__(self, config: NodeConfig, identity: Identity, store: DiskStore, udp_socket: DatagramSocket) -> None:
+    `predecessor` is the stopped node after a reload. No driver keeps a reference to another.
+    """
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        identity: Identity,
+        store: DiskStore,
+        udp_socket: DatagramSocket,
+        predecessor: Node | None = None,
+    ) -> None:
         self.config = config
         self.udp_socket = udp_socket
         self._store = store
         self._loop = asyncio.get_running_loop()
         self.stopped: asyncio.Future[None] = self._loop.create_future()
         self.needs_successor = False  # Whether the process must start another driver once this one has stopped.
-        self.successor: asyncio.Future[NodeDriver | None] = self._loop.create_future()
+        self.wait_for_successor: Callable[[], Awaitable[NodeDriver | None]] = _return_no_successor
         self._training_executor = ThreadPoolExecutor(1, "training")
         self._scheduler = ThreadScheduler(config.fleet.round_seconds)
         self.core_wait_rounds = 0.0  # Of the latest job.
@@ -135,6 +145,7 @@ class NodeDriver:
                 PublishedFiles(config),
                 read_host_boot_id(),
                 BlobDirectory(Path(config.data_directory, "snapshots")),
+                predecessor,
             )
             self.node.restore_slots(self._slot_file.read_slots())
             keep_replaced_definition(config, checkpoint.records if checkpoint else {})
@@ -248,20 +259,18 @@ class NodeDriver:
 
         try:
             return await asyncio.to_thread(load_samples_in_steps, self.config, read_store)
-        except _StoppingError:
+        except NodeStoppingError:
             return SampleBatch({}, {})
 
     async def erase_old_copies(self, timeout_seconds: float | None = None, waits_for_readers: bool = False) -> None:
         """Return once the data directory holds no copy of a withdrawn sample, or raise `StorageError`."""
         erasure = Erasure(self._store, self._archive, timeout_seconds)
-        while not self.stopped.done():
-            async with self._request_lock:
-                delay_seconds = await self.run_on_storage_thread(erasure.run_step, waits_for_readers)
-            if delay_seconds is None:
-                return
-            await asyncio.sleep(delay_seconds)
+        with suppress(NodeStoppingError):
+            while (delay_seconds := await self.read_store(lambda _: erasure.run_step(waits_for_readers))) is not None:
+                await asyncio.sleep(delay_seconds)
+            return
         # The background erasure, whose timeout is 0, must end before the successor can start.
-        if self.needs_successor and timeout_seconds != 0 and (successor := await asyncio.shield(self.successor)):
+        if self.needs_successor and timeout_seconds != 0 and (successor := await self.wait_for_successor()):
             await successor.erase_old_copies(timeout_seconds, waits_for_readers)
             return
         raise build_erasure_error(StorageError("the node is stopping"))
@@ -279,12 +288,17 @@ class NodeDriver:
 
     async def _read_running_store(self, read: Callable[[Store], ResultT]) -> ResultT:
         self.verify_running()
-        return await self.run_on_storage_thread(read, self._store)
+        try:
+            return await self.run_on_storage_thread(read, self._store)
+        except StorageError as error:
+            if type(error) is StorageError:  # As from `abort_additions`. The transaction was rolled back.
+                self.verify_running()
+            raise
 
     def verify_running(self) -> None:
-        """Raise `StorageError` if the node is stopping."""
+        """Raise `NodeStoppingError` if the node is stopping. A request that has written must not let it propagate."""
         if self.stopped.done():
-            raise _StoppingError("the node is stopping")
+            raise NodeStoppingError
 
     async def set_peers(self, peers: tuple[Peer, ...]) -> None:
         """Store the peers durably, then use them. Raise `InputError`, with nothing changed, if they are unusable."""
@@ -332,11 +346,15 @@ class NodeDriver:
         return list_restore_points(self.node)
 
     async def add_revert_order(self, request: RevertRequest) -> None:
-        """Spread the order and wait for a commit that stores it. Raise `InputError` if it is invalid."""
+        """Spread the order and wait for a commit that stores it. Raise `InputError` if it is invalid.
+
+        The signed `order_round` identifies an order, so its repetition after a reload has no second effect.
+        """
 
         def count_events(name: str) -> int:
             return self.node.get_status(read_node_seconds()).counters.get(name, 0)
 
+        self.verify_running()
         add_revert_order(self.node, request)
         self.update_node()
         # A commit that is being written now lacks the order.
@@ -395,14 +413,14 @@ class NodeDriver:
         # A stopping node still commits the round in progress.
         await asyncio.wait([outcome, self._commits_ended], return_when=asyncio.FIRST_COMPLETED)
         if not outcome.done():
-            raise StorageError("the change was not made: the node is stopping")
+            raise NodeStoppingError("the change was not made: the node is stopping")
         if (failure := outcome.result()) is not None:
             raise type(failure)(f"the change was not made: {failure}")
 
     async def _poll_until(self, is_done: Callable[[], bool]) -> None:
         while not is_done():
             if self.stopped.done():
-                raise StorageError("the node is stopping; check its status after the next start")
+                raise NodeStoppingError("the node is stopping; check its status after the next start")
             await asyncio.wait([self.stopped], timeout=POLL_INTERVAL_SECONDS)
 
     def _restore_peers(self) -> None:

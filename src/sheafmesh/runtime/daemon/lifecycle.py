@@ -8,6 +8,7 @@ import gc
 import logging
 import os
 import signal
+import weakref
 from contextlib import AsyncExitStack, ExitStack, closing
 from functools import partial
 from pathlib import Path
@@ -20,6 +21,7 @@ from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.migrations.database import open_store
 from sheafmesh.migrations.fleets import upgrade_config
 from sheafmesh.model.encoders import verify_encoders
+from sheafmesh.node.core import Node
 from sheafmesh.runtime.daemon.driver import POLL_INTERVAL_SECONDS, NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
@@ -44,8 +46,14 @@ class NodeLifecycle:
     """An error under an overlay that is on trial reverts it. Any other ends the process."""
 
     def __init__(
-        self, config: NodeConfig, config_path: Path | None, identity: Identity, channels: Channels | None
+        self,
+        config: NodeConfig,
+        config_path: Path | None,
+        identity: Identity,
+        channels: Channels | None,
+        lock_descriptor: int,
     ) -> None:
+        self._lock_descriptor = lock_descriptor
         self._config = config
         self._has_config_file = config_path is not None
         self._identity = identity
@@ -55,6 +63,7 @@ class NodeLifecycle:
         self._api: TrainerApi | None = None
         self._driver: NodeDriver | None = None
         self._answering_driver: NodeDriver | None = None
+        self._nodes = weakref.WeakSet[Node]()
         self._is_terminating = False
 
     async def run_until_stopped(self) -> None:
@@ -78,15 +87,17 @@ class NodeLifecycle:
         torch.set_num_threads(config.settings.compute.thread_count)
         verify_encoders(config)
         with ExitStack() as resources:
-            store = resources.enter_context(open_store(config))
+            store = resources.enter_context(open_store(config, self._lock_descriptor))
             link_timeout_seconds = LINK_TIMEOUT_ROUNDS * config.fleet.round_seconds
             udp_socket = resources.enter_context(closing(DatagramSocket(config.listen_address, link_timeout_seconds)))
-            self._driver = resources.enter_context(closing(NodeDriver(config, self._identity, store, udp_socket)))
-            driver, agent = self._driver, ManifestAgent(self._driver, self._trials)
+            driver = NodeDriver(config, self._identity, store, udp_socket, self._driver.node if self._driver else None)
+            self._driver = resources.enter_context(closing(driver))
+            self._nodes.add(driver.node)
+            agent = ManifestAgent(driver, self._trials)
             if self._api is None:
                 await self._start_serving(driver, agent)
             else:
-                await self._api.set_driver(driver, agent)
+                self._api.set_driver(driver, agent)
             logger.info(
                 "node %s started: durable round %s, %d samples, UDP %s, HTTP %s",
                 *(config.id, driver.manifest.round, driver.manifest.sample_count),
@@ -123,9 +134,17 @@ class NodeLifecycle:
                 return
         self._api.finish_overlap()
         self._answering_driver = driver
-        gc.unfreeze()  # The predecessor's objects are frozen.
-        gc.collect()
-        gc.freeze()
+        await self._collect_stopped_nodes(driver)
+
+    async def _collect_stopped_nodes(self, driver: NodeDriver) -> None:
+        """Their cycles are frozen, and a request or an abandoned job may still use one. The attempts back off."""
+        interval_seconds = 1.0
+        while len(self._nodes) > 1 and not driver.stopped.done():
+            gc.unfreeze()
+            gc.collect()
+            gc.freeze()
+            await asyncio.wait([driver.stopped], timeout=interval_seconds)
+            interval_seconds *= 2
 
     def _request_termination(self) -> None:
         self._is_terminating = True

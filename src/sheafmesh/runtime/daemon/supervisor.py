@@ -1,4 +1,4 @@
-"""The process of `sheafmesh node`. It holds the ports, and keeps a server and a trainer running as its children.
+"""The process of `sheafmesh node`. It holds the ports and the data directory, and keeps its two children running.
 
 It has imported all of the server and nothing of PyTorch, so a new server answers within milliseconds, while new
 connections wait in the port's backlog. The kernel kills both children if this process ends.
@@ -28,6 +28,8 @@ from sheafmesh.runtime.daemon.log_handler import log_to_stderr
 from sheafmesh.runtime.errors import INPUT_ERRORS
 from sheafmesh.runtime.server.application import Server
 from sheafmesh.runtime.server.listener import MAX_CONNECTIONS
+from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.files import lock_data_directory
 
 logger = logging.getLogger(__name__)
 
@@ -119,7 +121,7 @@ def supervise_node(config: NodeConfig, config_path: Path | None) -> int:
 
         # A published change may have replaced the files since the first start.
         current_config = config if trainer.exit_code is None or config_path is None else load_node_config(config_path)
-        run_node(current_config, config_path=config_path, channels=server.channels)
+        run_node(current_config, config_path=config_path, channels=server.channels, lock_descriptor=lock_descriptor)
 
     def run_server() -> None:
         # The ports stay closed until the first trainer has accepted the configuration and the store.
@@ -131,6 +133,10 @@ def supervise_node(config: NodeConfig, config_path: Path | None) -> int:
     configure_allocator()
     with ExitStack() as cleanup:
         cleanup.callback(server.close)
+        try:
+            lock_descriptor = cleanup.enter_context(lock_data_directory(Path(config.data_directory).resolve()))
+        except StorageError as error:
+            raise InputError(str(error)) from error
         cleanup.callback(signal.signal, signal.SIGCHLD, signal.signal(signal.SIGCHLD, signal.SIG_DFL))
         cleanup.callback(signal.pthread_sigmask, signal.SIG_SETMASK, signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS))
         gc.freeze()  # A collection in a child would copy the pages of these objects.

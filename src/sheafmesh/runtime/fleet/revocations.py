@@ -51,13 +51,17 @@ def read_revocations(config: NodeConfig, add_revocations: Callable[[list[Revocat
 
 
 def write_revocations(config: NodeConfig, revocations: Sequence[Revocation]) -> None:
-    """Replace the node's copies durably, or raise `StorageError`."""
+    """Replace the node's copies durably, or raise `StorageError` after attempting each."""
+    failures: list[tuple[Path, OSError]] = []
     for path in _list_copy_paths(config):
         try:
             replace_file(path, encode_revocations(revocations))
             sync_path(path.parent)
         except OSError as error:
-            raise select_error_type(error)(f"cannot write {path}: {error.strerror}") from error
+            failures.append((path, error))
+    if failures:
+        path, cause = failures[0]
+        raise select_error_type(cause)(f"cannot write {path}: {cause.strerror}") from cause
 
 
 def _list_copy_paths(config: NodeConfig) -> list[Path]:

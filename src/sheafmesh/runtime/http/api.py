@@ -1,10 +1,9 @@
 """The management routes of a node, which its trainer answers. docs/api.md is their reference."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 
 from aiohttp import web
-from aiohttp.typedefs import Middleware
 
 from sheafmesh.config import Peer, Section, convert_table
 from sheafmesh.node.status import NodeStatus
@@ -34,39 +33,33 @@ class PeerList(Section, frozen=True, kw_only=True):
     peers: tuple[Peer, ...]
 
 
-def build_application(
-    driver: NodeDriver, middlewares: Sequence[Middleware], limit_status: StatusFilter
-) -> web.Application:
-    """Return the trainer's HTTP application."""
+def list_management_routes(driver: NodeDriver, limit_status: StatusFilter) -> list[web.RouteDef]:
+    """Return the routes that `driver` answers. Each has a unique name."""
     management = ManagementRoutes(driver, NodeMetrics(driver), limit_status)
     samples = SampleRoutes(driver, management.get_write_slot)
     feedback = FeedbackRoutes(driver, management.get_write_slot)
     models = ModelRoutes(driver, management.get_write_slot)
-    application = web.Application(middlewares=middlewares)
-    application.add_routes(
-        [
-            web.get("/v1/status", management.get_status, name="status"),
-            web.post("/v1/samples", samples.add_samples, name="samples"),
-            web.post("/v1/feedback", feedback.add_feedback, name="feedback"),
-            web.get("/v1/samples", samples.list_samples, name="samples_read.list"),
-            web.get("/v1/samples/export", samples.export_samples, name="samples_read.export"),
-            web.post("/v1/samples/compare", samples.compare_rows, name="samples_read.compare"),
-            web.delete("/v1/samples", samples.delete_samples, name="samples_edit.delete"),
-            web.patch("/v1/samples", samples.relabel_samples, name="samples_edit.relabel"),
-            web.get("/v1/models", models.list_models, name="models.list"),
-            web.put("/v1/models/pin", models.pin_model, name="models.pin"),
-            web.delete("/v1/models/pin", models.remove_pin, name="models.unpin"),
-            web.post("/v1/models/promote", models.finish_rollout, name="models.promote"),
-            web.get("/v1/models/restore-points", models.list_restore_points, name="models.restore_points"),
-            web.post("/v1/models/revert", models.add_revert_order, name="models.revert"),
-            web.get("/v1/peers", management.get_peers, name="peers.get"),
-            web.put("/v1/peers", management.set_peers, name="peers.put"),
-            web.get("/v1/revocations", management.get_revocations, name="revocations.get"),
-            web.post("/v1/revocations", management.add_revocations, name="revocations.post"),
-            web.get("/metrics", management.get_metrics, name="metrics"),
-        ]
-    )
-    return application
+    return [
+        web.get("/v1/status", management.get_status, name="status"),
+        web.post("/v1/samples", samples.add_samples, name="samples"),
+        web.post("/v1/feedback", feedback.add_feedback, name="feedback"),
+        web.get("/v1/samples", samples.list_samples, name="samples_read.list"),
+        web.get("/v1/samples/export", samples.export_samples, name="samples_read.export"),
+        web.post("/v1/samples/compare", samples.compare_rows, name="samples_read.compare"),
+        web.delete("/v1/samples", samples.delete_samples, name="samples_edit.delete"),
+        web.patch("/v1/samples", samples.relabel_samples, name="samples_edit.relabel"),
+        web.get("/v1/models", models.list_models, name="models.list"),
+        web.put("/v1/models/pin", models.pin_model, name="models.pin"),
+        web.delete("/v1/models/pin", models.remove_pin, name="models.unpin"),
+        web.post("/v1/models/promote", models.finish_rollout, name="models.promote"),
+        web.get("/v1/models/restore-points", models.list_restore_points, name="models.restore_points"),
+        web.post("/v1/models/revert", models.add_revert_order, name="models.revert"),
+        web.get("/v1/peers", management.get_peers, name="peers.get"),
+        web.put("/v1/peers", management.set_peers, name="peers.put"),
+        web.get("/v1/revocations", management.get_revocations, name="revocations.get"),
+        web.post("/v1/revocations", management.add_revocations, name="revocations.post"),
+        web.get("/metrics", management.get_metrics, name="metrics"),
+    ]
 
 
 class ManagementRoutes:

@@ -3,13 +3,16 @@
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager, closing
+from typing import cast
 
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
 from sheafmesh.runtime.daemon.publisher import ModelPublisher
-from sheafmesh.runtime.http.api import build_application
+from sheafmesh.runtime.errors import NodeStoppingError
+from sheafmesh.runtime.http.api import list_management_routes
 from sheafmesh.runtime.http.control_routes import list_control_routes
 from sheafmesh.runtime.http.middleware import RequestGuard
 from sheafmesh.runtime.http.tensors import RETRY_HEADER
@@ -18,7 +21,7 @@ from sheafmesh.runtime.server.channels import Channels
 
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
 # These describe the model that answers, which after a reload is at first the previous driver's.
-_STATUS_PATHS = ("/v1/status", "/metrics")
+_STATUS_ROUTES = ("status", "metrics")
 
 
 @asynccontextmanager
@@ -32,7 +35,8 @@ async def serve_http(
             server = resources.enter_context(closing(Server(driver.config)))
             channels = server.channels
         api = TrainerApi(channels, resources.enter_context(closing(ModelPublisher(channels, driver, outlives_trainer))))
-        await api.set_driver(driver, agent)
+        await api.start_serving(driver, agent)
+        del driver, agent  # This frame lasts as long as the process, and a reload must free them.
         if not outlives_trainer:
             resources.enter_context(server.run_on_thread(lambda: loop.call_soon_threadsafe(api.driver.request_stop)))
         try:
@@ -41,52 +45,66 @@ async def serve_http(
             await api.close()
 
 
-async def _wait_for_successor(driver: NodeDriver) -> NodeDriver | None:
-    """Return None at once if `driver` runs."""
-    return await asyncio.shield(driver.successor) if driver.stopped.done() else None
-
-
 class TrainerApi:
-    """Passes each request to the application of the current driver. Between two drivers, requests wait."""
+    """Passes each request to the handlers of the current driver. Between two drivers, requests wait.
+
+    One application serves all drivers, since aiohttp keeps an application's handlers in a global cache.
+    """
 
     driver: NodeDriver
-    _application: web.Server
+    _server: web.Server
 
     def __init__(self, channels: Channels, publisher: ModelPublisher) -> None:
         self._queue, self._publisher = channels.management, publisher
-        self._loop, self._guard = asyncio.get_running_loop(), RequestGuard(None, lambda *_: None)
-        self._status_application: web.Server | None = None
-        self._server = web.Server(
-            self._handle_request,
-            request_factory=lambda *arguments: self._application.request_factory(*arguments),
-            access_log=None,
-        )
+        self._loop = asyncio.get_running_loop()
+        self._handlers: dict[str, Handler] = {}
+        self._status_handlers: dict[str, Handler] = {}
+        self._driver_change, self._is_closed = asyncio.Event(), False
         self._opening_tasks: set[asyncio.Task[object]] = set()
         publisher.task.add_done_callback(self._check_publisher)
 
-    async def set_driver(self, driver: NodeDriver, agent: ManifestAgent | None) -> None:
-        """Answer all later requests from `driver`, except those that wait for `finish_overlap`."""
-        application = build_application(driver, [self._guard.build_middleware()], self._publisher.limit_status)
-        application.add_routes(list_control_routes(driver, agent))
-        await (runner := web.AppRunner(application)).setup()  # It never owns a connection, so it needs no cleanup.
+    async def start_serving(self, driver: NodeDriver, agent: ManifestAgent | None) -> None:
+        """Accept requests, and answer them from the first `driver`."""
+        application = web.Application(middlewares=[RequestGuard(None, lambda *_: None).build_middleware()])
+        for route in self._replace_handlers(driver, agent):
+            application.add_routes([web.route(route.method, route.path, self._handle_request, **route.kwargs)])
+        self.finish_overlap()
+        await (runner := web.AppRunner(application, access_log=None)).setup()  # `close` ends its connections.
         assert runner.server is not None
-        if self._status_application is None:
-            self._status_application = runner.server
-            self._loop.add_reader(self._queue.receiver, self._accept_connections)
-        else:
-            self._publisher.set_driver(driver)
-            self.driver.successor.set_result(driver)
-        self.driver, self._application = driver, runner.server
+        self._server = runner.server
+        self._loop.add_reader(self._queue.receiver, self._accept_connections)
+
+    def set_driver(self, driver: NodeDriver, agent: ManifestAgent | None) -> None:
+        """Answer all later requests from `driver`, except those that wait for `finish_overlap`."""
+        self._replace_handlers(driver, agent)
+        self._publisher.set_driver(driver)
+        self._driver_change.set()
 
     def finish_overlap(self) -> None:
         """Let the current driver answer for the status and the metrics too."""
-        self._status_application = self._application
+        self._status_handlers = self._handlers
 
     async def close(self) -> None:
         """Finish the requests in progress."""
         self._loop.remove_reader(self._queue.receiver)
-        self.driver.successor.set_result(None)
+        self._is_closed = True
+        self._driver_change.set()
         await self._server.shutdown(SHUTDOWN_TIMEOUT_SECONDS)
+
+    def _replace_handlers(self, driver: NodeDriver, agent: ManifestAgent | None) -> list[web.RouteDef]:
+        routes = list_management_routes(driver, self._publisher.limit_status) + list_control_routes(driver, agent)
+        self._handlers = {route.kwargs["name"]: cast(Handler, route.handler) for route in routes}
+        self.driver, driver.wait_for_successor = driver, self._wait_for_running_driver
+        return routes
+
+    async def _wait_for_running_driver(self) -> NodeDriver | None:
+        """Return None if the process ends first."""
+        while self.driver.stopped.done():
+            if self._is_closed:
+                return None
+            self._driver_change.clear()
+            await self._driver_change.wait()
+        return self.driver
 
     def _check_publisher(self, task: asyncio.Task[None]) -> None:
         if not task.cancelled():
@@ -98,15 +116,18 @@ class TrainerApi:
             self._opening_tasks.add(task)
             task.add_done_callback(self._opening_tasks.remove)
 
-    async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
-        driver, application = self.driver, self._application
-        if request.path in _STATUS_PATHS:
-            application = self._status_application or application
-        elif await _wait_for_successor(driver):
-            return await self._handle_request(request)
-        response = await application.request_handler(request)
-        if response.status == 503 and await _wait_for_successor(driver):
-            response.headers[RETRY_HEADER] = "1"
-        elif request.path.startswith("/v1/models"):
+    async def _handle_request(self, request: web.Request) -> web.StreamResponse:
+        """Only a `NodeStoppingError` makes the server repeat a request. Any other error may follow a write."""
+        if (route_name := str(request.match_info.route.name)) in _STATUS_ROUTES:
+            return await self._status_handlers[route_name](request)
+        if await self._wait_for_running_driver() is None:
+            raise NodeStoppingError
+        try:
+            response = await self._handlers[route_name](request)
+        except NodeStoppingError:
+            if await self._wait_for_running_driver() is None:
+                raise
+            return web.Response(status=503, headers={RETRY_HEADER: "1"})
+        if route_name.startswith("models."):
             await self._publisher.wait_until_published()
         return response

@@ -1,0 +1,165 @@
+"""A reload changes only the configuration."""
+
+import asyncio
+import gc
+import time
+import weakref
+from contextlib import ExitStack, asynccontextmanager
+from pathlib import Path
+
+import pytest
+
+from sheafmesh.mesh.clock import ClockState
+from sheafmesh.mesh.revocation import Revocation
+from sheafmesh.migrations.database import open_store
+from sheafmesh.runtime.client import NodeRequestError, create_client
+from sheafmesh.runtime.daemon import erasure, lifecycle
+from sheafmesh.runtime.fleet.revocations import read_revocations
+from sheafmesh.storage.errors import DirectoryLockedError
+from sheafmesh.storage.files import lock_data_directory
+from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.types import SampleSelection
+from tests.runtime.support import TIMEOUT_SECONDS, build_config
+from tests.support import AUTHORITY, create_samples
+
+
+async def wait_for_condition(is_true):
+    while not is_true():
+        await asyncio.sleep(0.01)
+
+
+class ReloadableNode:
+    """A lifecycle on the test's event loop."""
+
+    def __init__(self, config, lock_descriptor):
+        self.config, self.client = config, create_client(config)
+        identity = AUTHORITY.issue_identity(config.id, bytes(32))
+        self.lifecycle = lifecycle.NodeLifecycle(config, None, identity, None, lock_descriptor)
+
+    @property
+    def driver(self):
+        return self.lifecycle._driver
+
+    async def reload_driver(self):
+        previous = self.driver
+        previous.request_successor()
+        await wait_for_condition(lambda: self.driver is not previous)
+
+    async def get_status(self):
+        return await asyncio.to_thread(self.client.get_status)
+
+
+@pytest.fixture
+def run_node(tmp_path, monkeypatch):
+    monkeypatch.setattr(lifecycle, "BACKGROUND_NICENESS", 0)
+    config = build_config(tmp_path, identity_file=str(tmp_path / "identity.key"))
+
+    @asynccontextmanager
+    async def run_lifecycle():
+        with lock_data_directory(Path(config.data_directory)) as lock_descriptor:
+            node = ReloadableNode(config, lock_descriptor)
+            task = asyncio.create_task(node.lifecycle.run_until_stopped())
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                await wait_for_condition(lambda: node.lifecycle._api)
+                await asyncio.to_thread(node.client.add_samples, *create_samples(50))
+                try:
+                    yield node
+                finally:
+                    node.lifecycle._request_termination()
+                    await task
+
+    yield run_lifecycle
+    gc.unfreeze()
+
+
+@pytest.mark.parametrize("does_erasure_fail", [False, True])
+def test_deletion_is_not_repeated(run_node, monkeypatch, does_erasure_fail):
+    async def reload_during_erasure():
+        async with run_node() as node:
+            with ExitStack() as readers:
+                reader = readers.enter_context(open_reader(node.config.data_directory))
+                readers.enter_context(reader._begin_transaction())
+                delete_all = create_client(node.config).delete_samples, SampleSelection()
+                deletion = asyncio.create_task(asyncio.to_thread(*delete_all))
+                await wait_for_condition(lambda: node.driver.manifest.sample_count == 0)
+                await asyncio.to_thread(node.client.add_samples, *create_samples(7, seed=1))
+                if does_erasure_fail:
+                    monkeypatch.setattr(erasure, "ERASURE_TIMEOUT_SECONDS", 0)
+                await node.reload_driver()
+                if does_erasure_fail:
+                    with pytest.raises(NodeRequestError, match=r"503.*the samples are changed"):
+                        await deletion
+            if not does_erasure_fail:
+                assert await deletion == 50
+            assert node.driver.manifest.sample_count == 7
+
+    asyncio.run(reload_during_erasure())
+
+
+def test_earlier_drivers_are_freed(run_node):
+    async def reload_repeatedly():
+        async with run_node() as node:
+            references = []
+            for _ in range(3):
+                references += map(weakref.ref, (node.driver, node.driver.node))
+                await wait_for_condition(lambda: node.driver.node.served)
+                await asyncio.to_thread(node.client.list_samples)
+                await node.reload_driver()
+            await wait_for_condition(lambda: not any(reference() for reference in references))
+
+    asyncio.run(reload_repeatedly())
+
+
+def test_directory_stays_locked(run_node, monkeypatch):
+    verified_configs = []
+
+    def verify_lock(config):
+        with pytest.raises(DirectoryLockedError):
+            open_store(config).close()
+        verified_configs.append(config)
+
+    async def reload_once():
+        async with run_node() as node:
+            monkeypatch.setattr(lifecycle, "verify_encoders", verify_lock)
+            await node.reload_driver()
+
+    asyncio.run(reload_once())
+    assert len(verified_configs) == 1
+
+
+@pytest.mark.parametrize("state", [ClockState.CONFIRMED, ClockState.UNCONFIRMED])
+def test_mesh_time_continues_after_a_step_of_the_wall_clock(run_node, monkeypatch, state):
+    async def reload_after_step():
+        async with run_node() as node:
+            (clock := node.driver.node._clock).state = state
+            monkeypatch.setattr(time, "time", lambda read_time=time.time: read_time() + 86_400)
+            await node.reload_driver()
+            assert node.driver.node._clock.get_time(0) == pytest.approx(clock.get_time(0), abs=1e-3)
+            assert node.driver.node._clock.state is state
+
+    asyncio.run(reload_after_step())
+
+
+@pytest.mark.parametrize("writable_copy_count", [0, 1])
+def test_revocation_that_the_disk_refused_is_kept_and_stored_later(run_node, tmp_path, writable_copy_count):
+    revocation = Revocation(key := bytes(range(32)), AUTHORITY.sign_revocation(key))
+    blocked_paths = [tmp_path / "data/revocations.new", tmp_path / "identity.revocations.new"]
+    del blocked_paths[2 - writable_copy_count :]
+
+    def count_copies(config):
+        read_revocations(config, (copies := []).append)
+        return copies.count([revocation])
+
+    async def reload_after_refusal():
+        async with run_node() as node:
+            for path in blocked_paths:
+                path.mkdir()
+            assert await node.driver.add_revocations([revocation]) == (1, 1, False)
+            assert count_copies(node.config) == writable_copy_count
+            await node.reload_driver()
+            assert node.driver.node.revocations.list_revocations() == [revocation]
+            for path in blocked_paths:
+                path.rmdir()
+            await wait_for_condition(lambda: count_copies(node.config) == 2)
+
+    asyncio.run(reload_after_refusal())

@@ -103,20 +103,25 @@ def interrupt_deletion(config_path, sample_ids):
         store.begin_deletion(SampleSelection(ids=sample_ids[samples.PENDING_ROWS]))
 
 
-with tempfile.TemporaryDirectory() as name:
-    enroll_fleet(Path(name))
-    train_fleet(Path(name))
+def describe_and_correct_nodes(directory):
     for node_id in samples.NODE_IDS:
-        node_directory = Path(name, "nodes", node_id)
+        node_directory = directory / "nodes" / node_id
         expected = describe_node(load_node_config(node_directory / "node.toml"))
         (node_directory / "expected.json").write_text(json.dumps(expected))
         if node_id in samples.CORRECTED_NODE_IDS:
-            copy = shutil.copytree(node_directory, Path(name, "corrected", node_id))
+            copy = shutil.copytree(node_directory, directory / "corrected" / node_id)
             correct_samples(copy)
             interrupt_deletion(copy / "node.toml", expected["sample_ids"])
-    with tempfile.TemporaryDirectory() as copy_name:
-        change_fleet(shutil.copytree(name, Path(copy_name), dirs_exist_ok=True))
-        shutil.move(Path(copy_name, "nodes"), Path(name, "changed"))
-    with tarfile.open(sys.argv[1], "w:xz") as archive:
-        for member in ("nodes", "corrected", "changed", "fleet.toml", "inventory.csv"):
-            archive.add(Path(name, member), member, filter=filter_member)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as name:
+        enroll_fleet(Path(name))
+        train_fleet(Path(name))
+        describe_and_correct_nodes(Path(name))
+        with tempfile.TemporaryDirectory() as copy_name:
+            change_fleet(shutil.copytree(name, Path(copy_name), dirs_exist_ok=True))
+            shutil.move(Path(copy_name, "nodes"), Path(name, "changed"))
+        with tarfile.open(sys.argv[1], "w:xz") as archive:
+            for member in ("nodes", "corrected", "changed", "fleet.toml", "inventory.csv"):
+                archive.add(Path(name, member), member, filter=filter_member)

@@ -50,7 +50,8 @@ def assert_outputs(config, model, member, halves):
 
 @pytest.mark.parametrize("is_rollout_open", [False, True])
 @pytest.mark.parametrize("is_blended", [False, True])
-def test_checkpoint_gives_the_same_outputs_and_keeps_training(trained, is_rollout_open, is_blended):
+@pytest.mark.parametrize("model_fields", [{}, {"private": b""}], ids=["0.4.0", "0.3.0"])
+def test_checkpoint_gives_the_same_outputs_and_keeps_training(trained, is_rollout_open, is_blended, model_fields):
     config, records, (member, earlier, retained, current) = trained
     selection = {"is_rollout_open": is_rollout_open, "blend_round_count": int(is_blended), "pre_trial_digests": {}}
     records = records | {
@@ -61,7 +62,7 @@ def test_checkpoint_gives_the_same_outputs_and_keeps_training(trained, is_rollou
     }
     halves = [earlier] * is_blended + [retained if is_rollout_open else current]
     for suffix, model in zip(("", "/blend"), reversed(halves if is_rollout_open else halves[:-1]), strict=False):
-        records |= {f"previous/model{suffix}": encode(describe_old_model(records, model))}
+        records |= {f"previous/model{suffix}": encode(describe_old_model(records, model, **model_fields))}
         records |= {f"previous/private{suffix}": encode((decode_definition(records), encode_arrays(model.private)))}
 
     upgraded = upgrade_checkpoint(config, Checkpoint(10, records))

@@ -193,7 +193,7 @@ def _decode_retained(old: _OldSelection, stored: Mapping[str, bytes], origin: Or
         is_fetched=old.is_substitute and origin is Origin.ROLLOUT,
         due_update_count=math.floor(progress[0]),
     )
-    saved = SavedSlot(slot, model, sheaf_state)
+    saved = SavedSlot(slot, replace(model, private=model.private or encode_arrays({})), sheaf_state)  # Empty in 0.3.0.
     return _Part(saved, definition, safetensors.numpy.load(private) if private else {})
 
 

@@ -24,8 +24,14 @@ def convert_powers(powers, **arrays):
 
 
 @pytest.mark.parametrize("row_count", [1, 5])
-def test_row_with_a_maximum_of_one_is_in_the_declared_unit(row_count):
-    np.testing.assert_allclose(convert_powers(DECIBELS[:row_count]), LABELS[:row_count], rtol=1e-5)
+def test_row_with_a_maximum_of_one_is_in_the_declared_unit_if_its_marker_says_so(row_count):
+    labels = convert_powers(DECIBELS[:row_count], **{"beam:is_normalized": np.zeros(row_count, np.bool_)})
+    np.testing.assert_allclose(labels, LABELS[:row_count], rtol=1e-5)
+
+
+def test_row_that_is_the_same_label_in_either_unit_needs_no_marker():
+    powers = np.array([[1, np.nan, np.nan, np.nan], [1, 1, 1, 1]])
+    np.testing.assert_equal(convert_powers(powers), convert_powers(powers - 60))
 
 
 def test_marker_selects_the_stored_labels():
@@ -38,6 +44,8 @@ def test_marker_selects_the_stored_labels():
     ("powers", "arrays", "message"),
     [
         (LABELS, {}, "add the boolean array beam:is_normalized"),
+        (LABELS[2:3], {}, "row 0: .* add the boolean array beam:is_normalized"),
+        (np.r_[DECIBELS[2:], LABELS[2:]], {}, "row 3: .* add the boolean array beam:is_normalized"),
         (DECIBELS, {"beam:is_normalized": np.ones(5, np.bool_)}, "row 1: got 30, .* to false"),
         (LABELS, {"beam:is_normalized": np.ones(5)}, "got float64 .* expected booleans"),
     ],
@@ -59,8 +67,8 @@ def test_commands_convert_powers_once(tmp_path, monkeypatch, is_running):
         with open_store_reader(config) as reader:
             np.testing.assert_allclose(reader.load_samples().labels["beam"], expected, rtol=1e-5)
 
-    np.savez(path := tmp_path / "a.npz", id=np.arange(5), position=np.eye(5, 2), beam=DECIBELS)
-    np.savez(reversed_path := tmp_path / "b.npz", id=np.arange(5), beam=DECIBELS[::-1])
+    np.savez(path := tmp_path / "a.npz", id=np.arange(5), position=np.eye(5, 2), beam=DECIBELS + 2)
+    np.savez(reversed_path := tmp_path / "b.npz", id=np.arange(5), beam=DECIBELS[::-1] + 2)
     with NodeProcess(config) if is_running else nullcontext():
         run_and_check(LABELS, "ingest", path)
         run_and_check(LABELS, "samples export", "--output", export_path := tmp_path / "export.npz")

@@ -18,8 +18,6 @@ from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.labels import check_values, convert_to_matrix
 
 NORMALIZED_SUFFIX = ":is_normalized"
-# Measured powers in dB do not give this many rows, and no others, with a maximum of exactly 1 and no negative value.
-MIN_REFUSED_ROW_COUNT = 4
 
 
 def list_beam_tasks(config: NodeConfig) -> dict[str, BeamTask]:
@@ -44,14 +42,16 @@ def convert_beam_labels(name: str, task: BeamTask, array: NDArray[Any], marker: 
     if task.power_unit != "db" or array.shape[1:] != (task.beam_count,):
         return task.convert_labels(array)
     values = convert_to_matrix(array, task.beam_count, allow_infinite=True)
-    maxima = np.fmax.reduce(values, axis=1)
+    minima, maxima = np.fmin.reduce(values, axis=1), np.fmax.reduce(values, axis=1)
     is_labelled = ~np.isnan(maxima)
-    is_normalized = (maxima == 1) & (np.fmin.reduce(values, axis=1) >= 0)
+    is_normalized = (maxima == 1) & (minima >= 0)
     if marker is None:
-        if is_normalized.sum() == is_labelled.sum() >= MIN_REFUSED_ROW_COUNT:
+        if (is_ambiguous := is_normalized & (minima < 1)).any():
             raise ValueError(
-                'power_unit is "db", but every row has a maximum of 1 and no negative value, like the linear labels of '
-                f"an export; add the boolean array {name}{NORMALIZED_SUFFIX}, with true for each such row"
+                f'row {is_ambiguous.argmax()}: power_unit is "db", but the row has a maximum of 1 and no negative '
+                "value, like the linear labels of an export or of a client before 0.5.0; upgrade such a client, or add "
+                f"the boolean array {name}{NORMALIZED_SUFFIX}, with true for linear rows and false for rows in dB. "
+                "Adding a constant to a row in dB also decides it, and gives the same label"
             )
         return task.convert_labels(array)
     if marker.dtype != bool or marker.ndim != 1:

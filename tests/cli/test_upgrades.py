@@ -36,7 +36,7 @@ def enroll_addresses(directory, addresses, *options):
 
 def test_version_is_printed_and_heads_the_changelog():
     assert run_command("--version") == f"sheafmesh {version('sheafmesh')}\n"
-    headings = re.findall(r"^## (.*)", (ROOT_DIRECTORY / "CHANGELOG.md").read_text(), re.MULTILINE)
+    headings = re.findall(r"^## (?!Unreleased$)(.*)", (ROOT_DIRECTORY / "CHANGELOG.md").read_text(), re.MULTILINE)
     assert headings[0] == tomllib.loads((ROOT_DIRECTORY / "pyproject.toml").read_text())["project"]["version"]
     assert len(set(headings)) == len(headings)
 

@@ -78,3 +78,17 @@ def test_clients_and_requests_follow_the_same_rules(config):
         for query in ("", "equal_rows=store", "source=", "source=a&first_row_index=-1", f"source=a&source_id={2**63}"):
             assert post_rows(query, create_rows([60])) == "status 400"
         assert post_rows("source=a", create_rows([60]) | {"id": [1]}) == "status 400"
+
+
+def test_growing_log_that_had_no_source_keeps_its_new_rows_under_skip(config, tmp_path, monkeypatch):
+    def ingest_log(row_count, *options):
+        lines = [f"{number},{min(number, 3)},0,1\n" for number in range(row_count)]
+        (path := tmp_path / "log.csv").write_text("".join(["frame,position_x,position_y,beam\n", *lines]))
+        return CliRunner().invoke(app, ["ingest", "node.toml", str(path), "--growing", *options]).output
+
+    monkeypatch.setattr(ingest, "load_node_config", lambda _: config)
+
+    assert "Stored 10 " in ingest_log(10, "--id-column=frame")
+    assert "--equal-rows=resume" in ingest_log(15)
+    assert "Stored 5 " in ingest_log(15, "--equal-rows=skip")
+    assert "Stored 6 " in ingest_log(21)

@@ -42,7 +42,9 @@ def run_ingest_command(
     equal_rows: Annotated[
         str,
         typer.Option(
-            "--equal-rows", metavar="refuse|skip|store", help="For new rows with the readings of another source's."
+            "--equal-rows",
+            metavar="refuse|skip|resume|store",
+            help="For new rows with the readings of another source's.",
         ),
     ] = "refuse",
     restore_deleted: Annotated[bool, typer.Option("--restore-deleted", help="Store deleted samples again.")] = False,
@@ -61,6 +63,8 @@ def run_ingest_command(
 
     config = load_node_config(config_path)
     name = str(paths[0]) if source_name is None else source_name
+    if is_growing and equal_rows == "skip":  # A log's further rows are measurements, whatever their readings.
+        equal_rows = "resume"
     source = Source(name, source_name is not None, first_row_index, cast(EqualRows, equal_rows))
     files = read_sample_files(config, paths, merge_column_options(columns, id_column), is_growing, source)
     check_repeated_ids(config, files)

@@ -1,8 +1,8 @@
 """Finds the deleted samples of which the store has no reading hashes, but only an id that digests the whole row."""
 
 import hashlib
-from collections.abc import Iterator
-from itertools import count, product, takewhile
+from collections.abc import Container, Iterator
+from itertools import compress, count, product, takewhile
 
 import msgspec
 import numpy as np
@@ -12,18 +12,34 @@ from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, round_s
 from sheafmesh.storage.sample_history import HistoryTable
 
 
-def find_digested_samples(table: HistoryTable, manifest: schema.Manifest, sample: StoredSample) -> Iterator[int]:
-    """Yield the sequences of the samples whose id is `DIGEST-N`, for a digest of `sample` in a recorded layout."""
+def find_digested_samples(
+    table: HistoryTable, manifest: schema.Manifest, sample: StoredSample, class_tasks: Container[str]
+) -> Iterator[int]:
+    """Yield the sequences of the samples whose id is `DIGEST-N`, for a digest of `sample` in a recorded layout.
+
+    Releases before 0.5.0 discarded a label of `class_tasks` that had a NaN, so the samples without those follow.
+    """
+    tasks, visited = [task for task in sample.labels if task in class_tasks], set[bytes]()
+    for is_discarded in product((False, True), repeat=len(tasks)):
+        discarded = set(compress(tasks, is_discarded))
+        labels = {task: label for task, label in sample.labels.items() if task not in discarded}
+        values = _encode_variants(manifest, StoredSample(sample.inputs, labels)) - visited
+        visited |= values
+        for value in sorted(values):
+            digest = hashlib.blake2b(value, digest_size=16).hexdigest()
+            for histories in takewhile(bool, (table.find_all(f"{digest}-{number}") for number in count(1))):
+                yield histories[0].sequence
+
+
+def _encode_variants(manifest: schema.Manifest, sample: StoredSample) -> set[bytes]:
+    """Return the values that an earlier release may have stored for `sample`."""
     values = set[bytes]()
     for labels in product(*(_list_label_variants(manifest, *item) for item in sample.labels.items())):
         variant = StoredSample(sample.inputs, dict(zip(sample.labels, labels, strict=True)))
         values.update(map(msgspec.msgpack.encode, [variant, *map(variant.select_arrays, manifest.digest_layouts)]))
     if manifest.has_rounded_readings:
         values.update(list(map(round_sample, values)))
-    for value in sorted(values):
-        digest = hashlib.blake2b(value, digest_size=16).hexdigest()
-        for histories in takewhile(bool, (table.find_all(f"{digest}-{number}") for number in count(1))):
-            yield histories[0].sequence
+    return values
 
 
 def _list_label_variants(manifest: schema.Manifest, task: str, label: StoredArray) -> set[StoredArray]:

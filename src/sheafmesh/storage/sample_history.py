@@ -37,6 +37,11 @@ class SampleHistory(msgspec.Struct, array_like=True):
     original_sequence: int | None = None  # Of the sample that an alias is paired with.
     paired_source_id: int = NO_SOURCE  # The latest source with an alias of this sample.
 
+    @property
+    def is_deleted(self) -> bool:
+        """Whether the sample was removed, and not by an eviction."""
+        return self.id_hash is not None and not self.eviction_index
+
     def mark_removed(self, sample_id: str, eviction_index: int | None) -> None:
         """Record an eviction, or for None a deletion. Of the id, only a hash remains."""
         self.id_hash, self.eviction_index = hash_bytes(sample_id.encode()), eviction_index

@@ -8,10 +8,12 @@ from collections.abc import Iterator, Sequence
 from enum import Enum, auto
 from typing import NamedTuple
 
+import numpy as np
+
 from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import resize_label
-from sheafmesh.storage.errors import SampleConflictError
-from sheafmesh.storage.fingerprints import ClassNames, Fingerprint, Layout, hash_bytes
+from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
+from sheafmesh.storage.fingerprints import MISSING_LABEL, NO_CLASSES, ClassNames, Fingerprint, Layout, hash_bytes
 from sheafmesh.storage.row_digests import find_digested_samples
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample, encode_samples
 from sheafmesh.storage.sample_history import SampleHistory
@@ -40,9 +42,25 @@ class Row(NamedTuple):
     sample: StoredSample
     fingerprints: dict[bool, Fingerprint]
 
+    def get_fingerprint(self, history: SampleHistory) -> Fingerprint:
+        """Return the hashes to compare with `history`.
+
+        Releases before 0.5.0 discarded a partial sweep. It counts as missing for a sample that was then relabelled.
+        """
+        fingerprint = self.fingerprints[history.is_rounded]
+        discarded = {
+            task: MISSING_LABEL
+            for task in history.corrections.keys() & self.sample.labels.keys()
+            if fingerprint.labels[task].class_hash != NO_CLASSES
+            if not any(label.size for label in history.labels.get(task, ()))
+            if fingerprint.labels[task] not in history.corrections[task]
+            if np.isnan(self.sample.labels[task].decode_values()).any()
+        }
+        return fingerprint._replace(labels=fingerprint.labels | discarded) if discarded else fingerprint
+
     def is_repeat_of(self, history: SampleHistory) -> bool:
         """Return whether the sample has had the row's content, in the arrays that both have."""
-        fingerprint = self.fingerprints[history.is_rounded]
+        fingerprint = self.get_fingerprint(history)
         return history.matches_readings(fingerprint) and not history.list_changed_tasks(fingerprint)
 
 
@@ -65,6 +83,7 @@ class SampleInserter(SampleWriter):
         self._restores_deleted = restores_deleted
         # By a row's content, the equal samples that no row with that content has visited yet.
         self._unpaired_samples: dict[int, Iterator[int]] = {}
+        self._checked_readings: set[tuple[int, ...]] = set()
         self.inserted_sequences: list[int] = []
 
     def iterate_rows(self) -> Iterator[Row]:
@@ -76,7 +95,9 @@ class SampleInserter(SampleWriter):
 
     def insert_samples(self, sample_ids: Sequence[str]) -> Iterator[Outcome]:
         """Insert each row under its id. Raise `SampleConflictError` if a stored sample has it with other content."""
-        self._manifest.has_rounded_readings |= any(map(is_digest_id, sample_ids))
+        if any(map(is_digest_id, sample_ids)):
+            self._manifest.has_rounded_readings = True
+            self.extend_reading_index(self._manifest.last_sequence)
         for sample_id, row in zip(sample_ids, self.iterate_rows(), strict=True):
             histories = self._histories.find_all(sample_id) or [
                 history
@@ -84,12 +105,39 @@ class SampleInserter(SampleWriter):
                 for history in filter(row.is_repeat_of, self._histories.find_all(spelling))
             ]
             histories = histories or self._pair_with_unknown_id(sample_id, row)
+            if not histories and is_digest_id(sample_id):
+                self._check_digest_id(sample_id, row)
             yield self._insert_known_key(sample_id, row, histories) if histories else self._add_sample(sample_id, row)
+
+    def _check_digest_id(self, sample_id: str, row: Row) -> None:
+        """Refuse a new id that digests its row, if a sample with the row's readings could not have had that digest.
+
+        A client before 0.5.0 derives such ids, so they change with the node's tasks, and differ from a source's.
+        """
+        if not row.sample.inputs or (key := tuple(row.fingerprints[False].inputs.values())) in self._checked_readings:
+            return
+        self._checked_readings.add(key)
+        batch_names = set(self._batch.array_names)
+        for history in map(self._histories.load_history, self._find_equal_samples(row, None)):
+            self._remove_if_pending(history)
+            names = history.inputs.keys() | history.labels.keys()
+            present_names = {*filter(history.inputs.get, names), *filter(history.list_labels, names)}
+            has_same_arrays = names >= {*row.sample.inputs, *row.sample.labels} and present_names <= batch_names
+            if history.source_id or history.is_deleted or not has_same_arrays:
+                raise AmbiguousSampleError(
+                    row.number,
+                    f"id {sample_id!r} is a digest of the row, as a client before 0.5.0 derives it, and another stored "
+                    "or deleted sample has its readings; upgrade the client, or give other ids to new measurements",
+                )
+
+    def _find_equal_samples(self, row: Row, excluded_source_id: int | None) -> Iterator[int]:
+        for fingerprint in row.fingerprints.values():
+            yield from self._histories.find_equal_samples(fingerprint, self._manifest.sensor_sets, excluded_source_id)
 
     def _pair_with_unknown_id(self, sample_id: str, row: Row) -> list[SampleHistory]:
         """Return a new alias of the first equal sample that has `has_unknown_id`, if there is one."""
         if self._manifest.has_unknown_ids and sample_id.removeprefix("-").isdecimal():
-            sequences = find_digested_samples(self._histories, self._manifest, row.sample)
+            sequences = find_digested_samples(self._histories, self._manifest, row.sample, self._layout.class_names)
             for sequence in self._unpaired_samples.setdefault(hash_bytes(row.value), sequences):
                 if (history := self._histories.load_history(sequence)).has_unknown_id and row.is_repeat_of(history):
                     history.has_unknown_id = False
@@ -109,7 +157,7 @@ class SampleInserter(SampleWriter):
         """`histories` are the samples that have had the key, the current one first."""
         history = histories[0]
         self._remove_if_pending(history)
-        fingerprint, is_repeat = row.fingerprints[history.is_rounded], row.is_repeat_of(history)
+        fingerprint, is_repeat = row.get_fingerprint(history), row.is_repeat_of(history)
         if history.id_hash is None:
             if outcome := self._extend_sample(history, row.sample, fingerprint):
                 return outcome
@@ -117,7 +165,7 @@ class SampleInserter(SampleWriter):
                 raise SampleConflictError(row.number, sample_id)
             return Outcome.EVICTED_BEFORE if earlier.eviction_index else Outcome.DELETED_BEFORE
         if not history.eviction_index and self._restores_deleted:
-            return self._restore_sample(history, sample_id, row.value, fingerprint)
+            return self._restore_sample(history, sample_id, row.value, row.fingerprints[history.is_rounded])
         if is_repeat:
             self._remember_row(history, fingerprint)
         if not history.eviction_index:
@@ -132,9 +180,9 @@ class SampleInserter(SampleWriter):
         if alias.original_sequence is None or not self._histories.has_history(alias.original_sequence):
             return Outcome.DUPLICATE
         original = self._histories.load_history(alias.original_sequence)
-        if not row.is_repeat_of(original):
-            return Outcome.DUPLICATE
         self._remove_if_pending(original)
+        if not row.is_repeat_of(original) and not (self._restores_deleted and original.is_deleted):
+            return Outcome.DUPLICATE
         id_hash = original.id_hash
         outcome = self._insert_known_key(sample_id, row, [original])
         if outcome == Outcome.RESTORED:  # Only a hash remained of its id, so the sample and the alias swap theirs.
@@ -167,7 +215,9 @@ class SampleInserter(SampleWriter):
         inputs = {name: array for name, array in sample.inputs.items() if name not in stored.inputs}
         other_labels = {task: label for task, label in sample.labels.items() if label != stored.labels.get(task)}
         labels = {
-            task: label for task, label in other_labels.items() if not history.is_replaced(task, row.labels[task])
+            task: label
+            for task, label in other_labels.items()
+            if row.labels[task].size and not history.is_replaced(task, row.labels[task])
         }
         self._remember_row(history, row)
         resized_labels = self._resize_stored_labels(stored, sample)

@@ -54,8 +54,8 @@ class SourceInserter(SampleInserter):
             if histories := self._histories.find_all(sample_id):
                 if not any(map(row.is_repeat_of, histories)):
                     raise SampleConflictError(row.number, sample_id)
-                yield self._insert_known_key(sample_id, row, histories)
-            elif source.equal_rows == "skip" and (outcome := self._skip_if_equal(sample_id, row, source.source_id)):
+                yield self._insert_known_row(source, sample_id, row, histories)
+            elif source.equal_rows in ("skip", "resume") and (outcome := self._skip_if_equal(source, sample_id, row)):
                 yield outcome
             elif source.equal_rows == "refuse" and self._has_equal_sample(row, source.source_id):
                 raise AmbiguousSampleError(row.number, EQUAL_ROW_REASON)
@@ -64,6 +64,16 @@ class SourceInserter(SampleInserter):
         if self._manifest.last_sequence > initial_sequence:
             self._save_source(source, first_index + len(self._batch))
             self.extend_reading_index(self._manifest.last_sequence)
+
+    def _insert_known_row(self, source: Source, sample_id: str, row: Row, histories: list[SampleHistory]) -> Outcome:
+        """A row that was skipped without a sample to pair with may now be declared new, or the correction of one."""
+        assert source.source_id is not None
+        if histories[0].is_alias and histories[0].original_sequence is None:
+            if source.equal_rows == "store":
+                return self._add_sample(sample_id, row)
+            if original := self._pair_corrected_row(row, source.source_id):
+                histories = [self._add_alias(sample_id, row, original)]
+        return self._insert_known_key(sample_id, row, histories)
 
     def _load_source(self, name: str) -> tuple[int, int]:
         """Return the id and the row count of the latest source of `name`."""
@@ -96,16 +106,13 @@ class SourceInserter(SampleInserter):
             )
 
     @cached_property
-    def _equality_cache(self) -> dict[tuple[int, ...], bool]:
+    def _equality_cache(self) -> dict[tuple[int | bytes, ...], bool]:
         return {}
 
-    def _find_equal_samples(self, row: Row, source_id: int) -> Iterator[int]:
-        for fingerprint in row.fingerprints.values():
-            yield from self._histories.find_equal_samples(fingerprint, self._manifest.sensor_sets, source_id)
-
-    def _find_digested_samples(self, row: Row) -> Iterator[int]:
+    def _find_digested_samples(self, row: Row, source_id: int) -> Iterator[int]:
         if self._manifest.digest_layouts:
-            yield from find_digested_samples(self._histories, self._manifest, row.sample)
+            sequences = find_digested_samples(self._histories, self._manifest, row.sample, self._layout.class_names)
+            yield from (item for item in sequences if self._histories.load_history(item).source_id != source_id)
 
     def _has_equal_sample(self, row: Row, source_id: int) -> bool:
         """Return whether `row` has a reading, and a sample outside the source has the same readings."""
@@ -113,20 +120,57 @@ class SourceInserter(SampleInserter):
             return False
         if (key := (source_id, *row.fingerprints[False].inputs.values())) not in self._equality_cache:
             self._equality_cache[key] = any(self._find_equal_samples(row, source_id))
-        return self._equality_cache[key] or any(self._find_digested_samples(row))
+        if self._equality_cache[key] or not self._manifest.digest_layouts:
+            return self._equality_cache[key]
+        if (row_key := (source_id, row.value)) not in self._equality_cache:
+            self._equality_cache[row_key] = any(self._find_digested_samples(row, source_id))
+        return self._equality_cache[row_key]
 
     def _pair_row(self, row: Row, source_id: int) -> SampleHistory | None:
         """Return the first sample that `row` repeats and that is not paired with another row of the source."""
         if (key := hash_bytes(row.value)) not in self._unpaired_samples:
             self._unpaired_samples[key] = chain(
-                self._find_digested_samples(row), self._find_equal_samples(row, source_id)
+                self._find_digested_samples(row, source_id), self._find_equal_samples(row, source_id)
             )
         for history in map(self._histories.load_history, self._unpaired_samples[key]):
             if history.paired_source_id != source_id and row.is_repeat_of(history):
-                history.paired_source_id = source_id
-                self._histories.save_history(history)
-                return history
+                return self._mark_paired(history, source_id)
         return None
+
+    def _pair_corrected_row(self, row: Row, source_id: int) -> SampleHistory | None:
+        """Return the deleted sample that has the readings of `row` with other labels, if the batch restores samples."""
+        if not self._restores_deleted or not row.sample.inputs:
+            return None
+        histories = {}
+        for history in map(self._histories.load_history, self._find_equal_samples(row, source_id)):
+            if row.is_repeat_of(history):
+                return None
+            self._remove_if_pending(history)
+            histories[history.sequence] = history
+        deleted = [item for item in histories.values() if item.is_deleted and item.paired_source_id != source_id]
+        if deleted and len(histories) > 1:
+            raise AmbiguousSampleError(
+                row.number,
+                f"it has the readings of {len(histories)} samples and the labels of none, so the sample to restore is "
+                "unknown; ingest only the corrected rows, with --equal-rows=store and --source NAME",
+            )
+        return self._mark_paired(deleted[0], source_id) if deleted else None
+
+    def _mark_paired(self, history: SampleHistory, source_id: int) -> SampleHistory:
+        history.paired_source_id = source_id
+        self._histories.save_history(history)
+        return history
+
+    def _adopt_sample(self, history: SampleHistory, source_id: int) -> None:
+        """Move a sample that has no source into one, so that further rows of that source may have its readings."""
+        is_indexed = bool(history.inputs) and not history.is_alias
+        if is_indexed:
+            self._histories.unindex_readings(history, history.inputs)
+        history.source_id = source_id
+        self._histories.save_history(history)
+        if is_indexed:
+            self._histories.index_readings(history, self._manifest.sensor_sets)
+        self._equality_cache.clear()
 
     def _is_surplus_copy(self, row: Row, source_id: int) -> bool:
         """A row without any reading is a copy only of a sample with its labels."""
@@ -134,10 +178,14 @@ class SourceInserter(SampleInserter):
             return self._has_equal_sample(row, source_id)
         return any(map(row.is_repeat_of, map(self._histories.load_history, self._find_equal_samples(row, source_id))))
 
-    def _skip_if_equal(self, sample_id: str, row: Row, source_id: int) -> Outcome | None:
+    def _skip_if_equal(self, source: Source, sample_id: str, row: Row) -> Outcome | None:
         """Make `sample_id` an alias if a sample of another source has the row's readings."""
-        original = self._pair_row(row, source_id)
+        source_id = source.source_id
+        assert source_id is not None
+        original = self._pair_row(row, source_id) or self._pair_corrected_row(row, source_id)
         if original is None and not self._is_surplus_copy(row, source_id):
             return None
+        if original and source.equal_rows == "resume" and not original.source_id:
+            self._adopt_sample(original, source_id)
         outcome = self._insert_known_key(sample_id, row, [self._add_alias(sample_id, row, original)])
         return Outcome.SKIPPED if outcome == Outcome.DUPLICATE else outcome

@@ -16,11 +16,12 @@ from typing import Literal, NamedTuple, get_args
 from sheafmesh.config import InputError
 from sheafmesh.storage.errors import AmbiguousSampleError
 
-EqualRows = Literal["refuse", "skip", "store"]
+EqualRows = Literal["refuse", "skip", "resume", "store"]
 MAX_ROW_INDEX = 2**53
 EQUAL_ROW_REASON = (
     "its readings equal those of a stored, evicted or deleted sample of another source; pass --equal-rows=skip if "
-    "such rows are copies, or --equal-rows=store with --source NAME if they are new measurements"
+    "such rows are copies, --equal-rows=resume if the file has grown since a release before 0.5.0 stored it, or "
+    "--equal-rows=store with --source NAME if they are new measurements"
 )
 
 
@@ -36,7 +37,7 @@ class Source:
 
     def __post_init__(self) -> None:
         if self.equal_rows not in get_args(EqualRows):
-            raise InputError(f"--equal-rows = {self.equal_rows!a:.80}: expected refuse, skip or store")
+            raise InputError(f"--equal-rows = {self.equal_rows!a:.80}: expected refuse, skip, resume or store")
         if self.is_declared and not (isinstance(self.name, str) and self.name and self.name.isprintable()):
             raise InputError(f"--source = {self.name!a:.80}: expected one or more printable characters")
         if self.equal_rows == "store" and not self.is_declared:

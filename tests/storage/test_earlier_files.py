@@ -1,0 +1,158 @@
+"""Files that an earlier release has stored, and the clients of those releases, lose no row and restore none."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.migrations.database import open_store
+from sheafmesh.runtime.samples.batches import validate_samples
+from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
+from sheafmesh.storage.sources import Source, slice_keys
+from sheafmesh.storage.types import SampleSelection
+from tests.storage.old_formats import convert_to_version_3, validate_old_samples, validate_repeated_samples
+from tests.storage.test_class_changes import CLASSES
+from tests.storage.test_repeated_ingest import build_class_config
+from tests.support import CONFIG
+
+POSITIONS = np.arange(24).reshape(12, 2) / 7
+POWERS = -60.0 - np.random.default_rng(0).permuted(np.tile(np.arange(CONFIG.beam_count), (12, 1)), axis=1)
+
+
+@pytest.fixture
+def config(tmp_path):
+    return replace(CONFIG, data_directory=str(tmp_path), sensors=("position",), tasks=("beam",))
+
+
+def store_under_version_3(config, arrays, deleted_rows=()):
+    sample_ids, batch = validate_old_samples(config, arrays)
+    with DiskStore(config) as store:
+        store.add_samples(sample_ids, batch)
+        store.delete_samples(SampleSelection(ids=(deleted_ids := [sample_ids[row] for row in deleted_rows])))
+        convert_to_version_3(store, config, deleted_ids)
+
+
+@pytest.mark.parametrize("task", ["beam", "kind"])
+def test_deleted_row_whose_label_had_a_nan_stays_deleted(config, tmp_path, task):
+    if task == "kind":
+        config = build_class_config(tmp_path, CLASSES)
+    labels = POWERS.copy() if task == "beam" else np.eye(3)[np.arange(12) % 2]
+    labels[::3, -1] = np.nan
+    discarded = np.where(np.isnan(labels).any(axis=1, keepdims=True), np.nan, labels)
+    store_under_version_3(config, {"position": POSITIONS, task: discarded}, range(6, 12))
+
+    with open_store(config) as store:
+        receipt = store.add_samples(*validate_repeated_samples(config, {"position": POSITIONS, task: labels}))
+
+    assert (receipt.sample_count, receipt.extended_count, receipt.previously_deleted_count) == (6, 2, 6)
+
+
+@pytest.mark.parametrize("is_label_removed", [False, True])
+def test_partial_sweep_of_a_relabelled_sample_is_skipped(config, is_label_removed):
+    arrays, partial = {"id": np.arange(12), "position": POSITIONS}, POWERS.copy()
+    partial[:, -1] = np.nan
+    corrections = [np.eye(1, config.beam_count, dtype="f4"), np.full((1, config.beam_count), np.nan, "f4")]
+    with DiskStore(config) as store:
+        store.add_samples(*validate_samples(config, arrays | {"beam": np.full_like(POWERS, np.nan)}))
+        for label in corrections[: 1 + is_label_removed]:
+            store.relabel_samples(["0"], {"beam": label})
+        if not is_label_removed:  # No release has discarded a whole sweep.
+            with pytest.raises(SampleConflictError):
+                store.add_samples(*validate_samples(config, arrays | {"beam": POWERS}))
+
+        for extended_count in (11, 0):
+            receipt = store.add_samples(*validate_samples(config, arrays | {"beam": partial}))
+            assert (receipt.extended_count, receipt.previously_deleted_count) == (extended_count, 1)
+        np.testing.assert_equal(store.load_samples().labels["beam"][0], corrections[is_label_removed][0])
+
+
+def record_log(row_count, sensor):
+    """Return the first rows of a log whose readings recur."""
+    numbers, rng = np.arange(90), np.random.default_rng(1)
+    readings = rng.integers(3, size=90) if sensor == "discrete" else np.where(numbers % 30 < 20, numbers, -1)
+    return {"position": np.c_[readings, readings][:row_count] / 7, "beam": rng.integers(2, size=90)[:row_count]}
+
+
+def ingest_in_parts(store, config, arrays, source):
+    source, batch = validate_samples(config, arrays, source)
+    source = store.resolve_source(source, batch)
+    for start in range(0, len(batch), 7):
+        store.add_samples(slice_keys(source, start, start + 7), batch.select_rows(slice(start, start + 7)))
+
+
+def list_rows(positions, beams):
+    return sorted(zip(positions[:, 0].tolist(), beams.tolist(), strict=True))
+
+
+@pytest.mark.parametrize("sensor", ["discrete", "parked"])
+@pytest.mark.parametrize("steps", [("resume", "refuse"), ("skip", "store")])
+def test_growing_log_keeps_all_rows_but_the_deleted_ones(config, sensor, steps):
+    deleted_rows = [3, 25]
+    store_under_version_3(config, record_log(30, sensor), deleted_rows)
+
+    with open_store(config) as store:
+        for row_count, equal_rows in zip((60, 90, 90), (*steps, steps[1]), strict=True):
+            ingest_in_parts(store, config, record_log(row_count, sensor), Source("log", True, equal_rows=equal_rows))
+        stored = store.load_samples()
+
+    expected = [np.delete(array, deleted_rows, axis=0) for array in record_log(90, sensor).values()]
+    assert list_rows(stored.inputs["position"], stored.labels["beam"].argmax(axis=1)) == list_rows(*expected)
+
+
+def test_joined_copies_of_an_earlier_file_are_skipped(config):
+    store_under_version_3(config, arrays := record_log(30, "parked"), [3, 25])
+    joined = {name: np.concatenate([array, array]) for name, array in arrays.items()}
+
+    with open_store(config) as store:
+        assert store.add_samples(*validate_repeated_samples(config, joined)).sample_count == 28
+
+
+@pytest.mark.parametrize("was_skipped", [False, True])
+def test_deleted_rows_are_restored_with_their_corrected_labels(config, was_skipped):
+    corrected = {"position": POSITIONS, "beam": np.arange(12) % 3 + 1}
+    wrong = corrected | {"beam": np.where(np.arange(12) < 8, corrected["beam"], 0)}
+    with DiskStore(config) as store:
+        store.add_samples(*validate_samples(config, wrong, Source("file")))
+        store.begin_deletion(SampleSelection(ids=store.load_sample_ids()[7:]))
+        for restores_deleted in [False] * was_skipped + [True, True]:
+            keys, batch = validate_samples(config, corrected, Source("file", equal_rows="skip"))
+            receipt = store.add_samples(keys, batch, restores_deleted=restores_deleted)
+            assert receipt.sample_count == (12 if restores_deleted else 7)
+
+        np.testing.assert_equal(store.load_samples().labels["beam"].argmax(axis=1), corrected["beam"])
+
+
+def test_corrected_row_is_refused_if_several_samples_have_its_readings(config):
+    arrays = {"position": np.ones((3, 2)), "beam": np.zeros(3, int)}
+    with DiskStore(config) as store:
+        store.add_samples(*validate_samples(config, arrays, Source("file")))
+        store.begin_deletion(SampleSelection(ids=store.load_sample_ids()[2:]))
+        keys, batch = validate_samples(config, arrays | {"beam": np.arange(3) // 2}, Source("file", equal_rows="skip"))
+
+        with pytest.raises(AmbiguousSampleError, match="row 2: it has the readings of 3 samples"):
+            store.add_samples(keys, batch, restores_deleted=True)
+
+
+@pytest.mark.parametrize("difference", ["a source has the rows", "they gained a task", "they are deleted"])
+def test_digest_ids_of_known_readings_are_refused(config, difference):
+    arrays, config = {"position": POSITIONS, "beam": POWERS}, replace(config, tasks=CONFIG.tasks)
+    validate_first = validate_samples if difference == "a source has the rows" else validate_old_samples
+    with DiskStore(config) as store:
+        store.add_samples(*validate_first(config, arrays))
+        if difference == "they gained a task":
+            arrays["blockage"] = np.ones((12, 8))
+        elif difference == "they are deleted":
+            store.begin_deletion(SampleSelection())
+            arrays["beam"] = POWERS[::-1]
+        sample_count = store.manifest.sample_count
+
+        with pytest.raises(AmbiguousSampleError, match="upgrade the client"):
+            store.add_samples(*validate_old_samples(config, arrays))
+        assert store.load_manifest().sample_count == sample_count
+
+
+def test_export_with_digest_ids_and_recurring_readings_fills_another_node(config):
+    sample_ids, batch = validate_old_samples(config, record_log(90, "discrete"))
+    with DiskStore(config) as store:
+        for rows in (slice(0, 40), slice(0, 90)):
+            assert store.add_samples(sample_ids[rows], batch.select_rows(rows)).sample_count == rows.stop

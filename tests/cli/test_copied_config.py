@@ -11,6 +11,7 @@ import pytest
 from sheafmesh.config import load_node_config, parse_address
 from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime import client as client_module
+from sheafmesh.runtime import ingestion
 from tests.runtime.support import NodeProcess, find_free_address
 from tests.support import create_samples
 
@@ -74,7 +75,15 @@ def test_listener_that_does_not_answer_may_be_the_node(run_command, monkeypatch)
     assert not Path("fleet/nodes/roof/data").exists()
 
 
-def test_second_command_names_the_lock(run_command):
+def test_command_waits_for_the_holder_of_the_lock(run_command, monkeypatch):
     enroll_node(run_command, find_free_address())
+    store = open_store(load_node_config(INSTALLED_PATH))
+    monkeypatch.setattr(ingestion.time, "sleep", lambda _: store.close())
+    assert "Stored 10" in run_command(f"ingest {INSTALLED_PATH} 1.npz")
+
+
+def test_second_command_names_the_lock(run_command, monkeypatch):
+    enroll_node(run_command, find_free_address())
+    monkeypatch.setattr(ingestion, "LOCK_TIMEOUT_SECONDS", 0)
     with open_store(load_node_config(INSTALLED_PATH)):
         assert "is in use by another process" in run_command(f"ingest {INSTALLED_PATH} 1.npz", 1)

@@ -33,6 +33,8 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 SPLIT_PART_COUNT = 32
+LOCK_TIMEOUT_SECONDS = 30.0
+LOCK_POLL_SECONDS = 0.25
 
 
 class SampleFile(NamedTuple):
@@ -156,7 +158,8 @@ def open_node(
     config: NodeConfig, url: str | None = None, may_create: bool = True
 ) -> Iterator[StoppedNode | NodeClient]:
     """Yield a client of the running node, or else its data directory. A missing database needs `may_create`."""
-    if (client := find_remote_node(config, url)) is None:
+    deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+    while (client := find_remote_node(config, url)) is None:
         if not may_create and not (path := Path(config.data_directory, DATABASE_FILENAME)).exists():
             raise StorageError(f"{path} does not exist, and no node answers at {config.http_address}")
         try:
@@ -164,8 +167,12 @@ def open_node(
         except DirectoryLockedError as lock_error:
             try:
                 client = connect_verified(config)
+                break
             except NodeRequestError as error:
-                raise NodeRequestError(f"{lock_error}; {error}", error.status) from error
+                # A starting node has the lock before its port is open, and another command never opens it.
+                if error.status is not None or time.monotonic() >= deadline:
+                    raise NodeRequestError(f"{lock_error}; {error}", error.status) from error
+            time.sleep(LOCK_POLL_SECONDS)
         else:
             with store:
                 yield StoppedNode(config, store)

@@ -31,7 +31,13 @@ from sheafmesh.storage.errors import (
     StorageError,
     StorageFullError,
 )
-from sheafmesh.storage.files import PRIVATE_MODE, ensure_temporary_directory, lock_data_directory, sync_path
+from sheafmesh.storage.files import (
+    create_missing_file,
+    disable_copy_on_write,
+    ensure_temporary_directory,
+    lock_data_directory,
+    sync_path,
+)
 from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import (
@@ -59,6 +65,7 @@ WAL_BYTES_PER_SAMPLE_BYTE = 2  # With the index, the manifest and partly filled 
 MAX_WAL_CHECKPOINT_PAGES = 2**14
 # A write that fails for lack of space is retried at most this often, each time with more of the reserve in the log.
 RESERVED_RETRY_COUNT = 16
+_PAGE_COUNT_OFFSET = 28  # In the database's header (sqlite.org/fileformat2.html).
 MIN_STEP_FRACTION = 1 / 64  # Of a deletion's step. It fits the smallest reserve.
 
 
@@ -77,6 +84,7 @@ class DiskStore(Store):
             with schema.translate_errors(str(self._path)):
                 cleanup.enter_context(lock_data_directory(self._path.parent, lock_descriptor))
                 ensure_temporary_directory(self._path.parent)
+                disable_copy_on_write(self._path.parent)
                 watermark = read_watermark(self._path.parent)
                 self._prepare_file(watermark)
                 self._reserve = Reserve(self._path.parent)
@@ -146,6 +154,9 @@ class DiskStore(Store):
                     step_bytes = self._reserve.size_bytes // RESERVED_RETRY_COUNT
                     self._extend_file(self._log.descriptor, self._log.get_size() + step_bytes)
             return write()
+        except StorageFullError:
+            self._release_unused_pages()
+            raise
         finally:
             self._uses_reserve = False
             self._reserve.allocate_space()
@@ -206,10 +217,10 @@ class DiskStore(Store):
             if watermark or has_log:
                 raise CorruptStorageError("the file is missing from a data directory that had one")
             _create_database(self._path)
-        if not has_log and self._path.stat().st_size % schema.PAGE_BYTES:
+        if not has_log and _is_last_page_truncated(self._path):
             raise CorruptStorageError("the file ends inside a page")
         if not watermark:
-            self._path.with_name(WATERMARK_FILENAME).touch(PRIVATE_MODE)
+            create_missing_file(self._path.with_name(WATERMARK_FILENAME), self._path)
             sync_path(self._path.parent)
 
     def _open_database(self) -> None:
@@ -250,13 +261,13 @@ class DiskStore(Store):
     def _create_empty_log(self) -> None:
         """A backup that is copied over a data directory then replaces its log, which SQLite would otherwise apply."""
         with suppress(OSError):
-            log_path, status = Path(f"{self._path}-wal"), self._path.stat()
-            log_path.touch(PRIVATE_MODE)
-            os.chown(log_path, status.st_uid, status.st_gid)  # As SQLite does, since root may run `ingest`.
+            create_missing_file(Path(f"{self._path}-wal"), self._path)
 
     def _open_connection(self) -> sqlite3.Connection:
         """Return a configured connection, which has created the log and its index."""
         with schema.translate_errors(str(self._path)), ExitStack() as cleanup:
+            for suffix in ("-wal", "-shm"):  # SQLite would not report that a lack of space prevents their creation.
+                create_missing_file(Path(f"{self._path}{suffix}"), self._path)
             connection = cleanup.enter_context(closing(connect_database(f"{self._path.as_uri()}?mode=rw")))
             self._stored_version = read_format_version(connection, str(self._path))
             connection.executescript(
@@ -338,6 +349,13 @@ class DiskStore(Store):
         except StorageFullError as error:
             raise DatabaseGrowthError(str(error)) from error
 
+    def _release_unused_pages(self) -> None:
+        """Free the space of a refused transaction. Even a failed allocation keeps the blocks that it got."""
+        with suppress(OSError, sqlite3.Error):
+            size_bytes = self._connection.execute("PRAGMA page_count").fetchone()[0] * schema.PAGE_BYTES
+            if self._is_writable and not self._has_failed_commit and os.fstat(self._descriptor).st_size > size_bytes:
+                os.ftruncate(self._descriptor, size_bytes)
+
     def _commit_write(self, manifest: schema.Manifest) -> None:
         initial_bytes = os.fstat(self._descriptor).st_size
         try:
@@ -389,6 +407,15 @@ class DiskStore(Store):
                 if self._log.get_size() > WAL_SIZE_LIMIT_BYTES and not self._uses_reserve:
                     self._empty_log()
             raise
+
+
+def _is_last_page_truncated(path: Path) -> bool:
+    """A partial page beyond the header's page count is harmless: a failed allocation or a kill has left it."""
+    if (size_bytes := path.stat().st_size) % schema.PAGE_BYTES == 0:
+        return False
+    with path.open("rb") as file:
+        file.seek(_PAGE_COUNT_OFFSET)
+        return not 0 < int.from_bytes(file.read(4)) * schema.PAGE_BYTES <= size_bytes
 
 
 def _create_database(path: Path) -> None:

@@ -1,18 +1,24 @@
 """File system calls that the store, enrolment and the testbed share."""
 
+import array
 import fcntl
 import os
 import secrets
 import sqlite3
+import struct
 import tempfile
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
 from sheafmesh.storage.errors import DirectoryLockedError, select_error_type
 
 PRIVATE_MODE = 0o600
+# FS_IOC_GETFLAGS, FS_IOC_SETFLAGS and FS_NOCOW_FL of linux/fs.h.
+_GET_FLAGS_REQUEST = 0x8000_6601 | struct.calcsize("l") << 16
+_SET_FLAGS_REQUEST = 0x4000_6602 | struct.calcsize("l") << 16
+_NO_COPY_ON_WRITE_FLAG = 0x0080_0000
 
 
 def sync_path(path: Path) -> None:
@@ -22,6 +28,35 @@ def sync_path(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def disable_copy_on_write(path: Path) -> None:
+    """Let Btrfs overwrite an empty file, or a directory's later files, in place. Other file systems refuse the flag.
+
+    Otherwise every overwrite needs free space, and one through a memory map ends the process with SIGBUS.
+    """
+    with suppress(OSError):
+        descriptor, flags = os.open(path, os.O_RDONLY), array.array("i", [0])
+        try:
+            fcntl.ioctl(descriptor, _GET_FLAGS_REQUEST, flags)
+            if not flags[0] & _NO_COPY_ON_WRITE_FLAG:
+                fcntl.ioctl(descriptor, _SET_FLAGS_REQUEST, array.array("i", [flags[0] | _NO_COPY_ON_WRITE_FLAG]))
+        finally:
+            os.close(descriptor)
+
+
+def copy_owner(reference_path: Path, path: Path) -> None:
+    """Give `path` the owner of `reference_path` if that exists and the process may, since root may run a command."""
+    with suppress(OSError):
+        status = reference_path.stat()
+        os.chown(path, status.st_uid, status.st_gid, follow_symlinks=False)
+
+
+def create_missing_file(path: Path, reference_path: Path) -> None:
+    """Create `path` with `PRIVATE_MODE` and the owner of `reference_path`. An existing file is not even opened."""
+    with suppress(FileExistsError):
+        path.touch(PRIVATE_MODE, exist_ok=False)
+        copy_owner(reference_path, path)
 
 
 def lock_directory(directory: Path) -> int | None:
@@ -68,7 +103,8 @@ def ensure_temporary_directory(fallback_directory: Path) -> None:
 
 def replace_file(path: Path, content: bytes, mode: int = 0o666) -> None:
     """Write `path` so that a concurrent reader, or one after a power loss, finds the old content or the new."""
-    with _open_replacement(path.with_suffix(".new"), path, mode) as file:
+    with _open_replacement(temporary_path := path.with_suffix(".new"), path, mode) as file:
+        copy_owner(path, temporary_path)
         file.write(content)
 
 

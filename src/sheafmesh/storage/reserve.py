@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import TypeVar
 
 from sheafmesh.storage.errors import StorageFullError
+from sheafmesh.storage.files import create_missing_file
+from sheafmesh.storage.schema import DATABASE_FILENAME
 
 RESERVE_FILENAME = "node.reserve"
 RESERVE_BYTES = 2**19
@@ -40,7 +42,7 @@ class Reserve:
         with suppress(OSError):
             offsets = range(self.get_allocated_bytes() if start_offset is None else start_offset, self.size_bytes)
             if offsets:
-                self._path.touch(mode=0o600)
+                create_missing_file(self._path, self._path.with_name(DATABASE_FILENAME))
                 with self._path.open("r+b") as reserve:
                     for offset in offsets[::STEP_BYTES]:
                         os.posix_fallocate(reserve.fileno(), offset, STEP_BYTES)

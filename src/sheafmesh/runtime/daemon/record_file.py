@@ -12,7 +12,7 @@ from pathlib import Path
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage.errors import StorageError, select_error_type
-from sheafmesh.storage.files import sync_path
+from sheafmesh.storage.files import disable_copy_on_write, sync_path
 
 SLOT_BYTES = 2**14
 _CHECKSUM_BYTES = 4
@@ -51,6 +51,7 @@ class RecordFile:
 
     def _allocate_slots(self) -> None:
         self.path.touch(mode=0o600)
+        disable_copy_on_write(self.path)
         with self.path.open("ab") as file:
             file.write(bytes(2 * SLOT_BYTES - file.tell()))
         sync_path(self.path.parent)

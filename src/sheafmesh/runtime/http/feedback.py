@@ -14,6 +14,7 @@ from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.arrays import convert_column
 from sheafmesh.runtime.samples.class_order import check_class_order
+from sheafmesh.runtime.samples.normalized_powers import NORMALIZED_SUFFIX, list_beam_tasks
 from sheafmesh.runtime.server.feedback import decode_arrays, encode_arrays
 from sheafmesh.storage.errors import SampleConflictError
 from sheafmesh.storage.store import Store
@@ -69,6 +70,8 @@ def _convert_feedback(config: NodeConfig, inputs: Mapping[str, Any], labels: Map
         columns[name] = [convert_column(name, form_rows) for form_rows in _split_forms(expanded)]
     # A reload may have removed a sensor since the request.
     readings = {name: inputs[name] for name in config.sensors if name in inputs}
+    # Measured powers are never the normalised labels of an export.
+    readings |= {name + NORMALIZED_SUFFIX: np.zeros(row_count, np.bool_) for name in list_beam_tasks(config)}
     batch = batches.convert_samples(config, readings | {name: arrays[0] for name, arrays in columns.items()})
     merged = dict(batch.labels)
     for name, arrays in columns.items():

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from sheafmesh.config import Settings, StorageSettings
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.loading import load_training_samples
-from sheafmesh.data.retention import HISTORY_SPAN_RATIO
+from sheafmesh.data.retention import HISTORY_SPAN_RATIO, RECENT_FRACTION, compute_recent_fraction
 from sheafmesh.model.embeddings import select_head_rows
 from sheafmesh.model.fitting import load_sensor_rows
 from sheafmesh.storage.memory import MemoryStore
@@ -81,13 +81,54 @@ def test_rows_that_arrive_between_two_rounds_are_copied_only_if_they_are_kept():
     assert peak_bytes < images.nbytes
 
 
-@pytest.mark.parametrize("is_shuffled", [False, True])
-def test_head_takes_a_history_only_of_correlated_rows(is_shuffled):
-    config, drives = build_config((2,)), create_drives(8000)
+def select_beam_rows(samples):
+    row_count, sensors = len(samples), load_sensor_rows(build_config((2,)), samples)
+    return select_head_rows(sensors, samples.labels, np.zeros(row_count, np.intp), np.arange(row_count))["beam"]
+
+
+@pytest.mark.parametrize(("is_shuffled", "expected_recent_count"), [(False, 2048), (True, 3584)])
+def test_head_takes_a_short_history_of_independent_rows(is_shuffled, expected_recent_count):
     order = np.random.default_rng(0).permutation(8000) if is_shuffled else np.arange(8000)
-    samples = build_samples(drives.inputs["sensor"][order], drives.labels["beam"][order].argmax(axis=1))
 
-    rows = select_head_rows(load_sensor_rows(config, samples), samples.labels, np.zeros(8000, np.intp), np.arange(8000))
+    rows = select_beam_rows(create_drives(8000).select_rows(order))
 
-    assert len(rows["beam"]) == 4096
-    assert rows["beam"][0] == 8000 - 4096 if is_shuffled else rows["beam"][0] < 100
+    assert len(rows) == 4096
+    assert rows[0] < 100
+    assert rows[-expected_recent_count] == 8000 - expected_recent_count
+    assert rows[-expected_recent_count - 50] < 8000 - expected_recent_count - 50
+
+
+@pytest.mark.parametrize("later_beams", [[0], [0, 1]])
+def test_head_keeps_the_classes_that_the_newest_rows_lack(later_beams):
+    rng = np.random.default_rng(0)
+    beams = np.append(rng.integers(4, size=3000), rng.choice(later_beams, 5000))
+
+    rows = select_beam_rows(build_samples(rng.normal(beams[:, None], size=(8000, 2)), beams))
+
+    assert np.bincount(beams[rows], minlength=4).min() > 50
+
+
+@pytest.mark.parametrize("user_count", [2, 3, 16])
+def test_interleaved_users_count_as_correlated(user_count):
+    starts = np.random.default_rng(0).random(user_count) / user_count + np.arange(user_count) / user_count
+    labels = (starts + np.linspace(0, 0.3, 8000 // user_count)[:, None]).reshape(-1, 1)
+
+    assert compute_recent_fraction(np.eye(64, dtype=np.float32)[(labels[:, 0] % 1 * 64).astype(int)]) == RECENT_FRACTION
+
+
+def test_noisy_plateau_counts_as_correlated():
+    labels = np.random.default_rng(0).normal(0, np.repeat([30, 0.3], 4000)).astype(np.float32)
+
+    assert compute_recent_fraction(labels[:, None]) == RECENT_FRACTION
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_other_labels_outlast_a_run_that_is_longer_than_the_history(is_restarted):
+    samples = create_drives(400 + (HISTORY_SPAN_RATIO + 8) * ROW_LIMIT)
+    samples.labels["beam"][400:] = samples.labels["beam"][0]
+
+    store, buffer = stream_samples(samples)
+    if is_restarted:
+        (buffer := SampleBuffer(CONFIG)).add_samples(load_training_samples(CONFIG, store))
+
+    assert buffer.samples.labels["beam"].sum(axis=0).min() >= ROW_LIMIT / 20

@@ -203,3 +203,14 @@ def test_repeats_that_train_have_uniform_keys(fill_buffer, noise_m):
     keys = fill_buffer(create_drives(240), parked).get_rows().keys[240:]
 
     np.testing.assert_allclose(np.quantile(keys / 2.0**64, [0.25, 0.5, 0.75]), [0.25, 0.5, 0.75], atol=0.1)
+
+
+@pytest.mark.parametrize("state_count", [1, 20])
+def test_frequent_wide_readings_among_distinct_ones_are_no_copies(fill_buffer, state_count):
+    rng = np.random.default_rng(0)
+    distinct = build_samples(
+        rng.normal(size=(1000 + state_count, 32)), rng.integers(BEAM_COUNT, size=1000 + state_count)
+    )
+    rows = rng.permutation(np.append(np.arange(1000), np.repeat(1000 + np.arange(state_count), 100)))
+
+    assert len(fill_buffer(distinct.select_rows(rows), config=build_config((32,))).samples) == len(rows)

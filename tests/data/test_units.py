@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.config import EncoderDefinition
+from sheafmesh.config import EncoderDefinition, TaskDefinition
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.readings import find_usable_readings
 from sheafmesh.data.scenes import find_scenes
@@ -26,8 +26,8 @@ def draw_samples(row_count, seed, factor=1, offset=0):
     return SampleBatch({"sensor": positions * factor + offset}, {"beam": np.eye(32, dtype=np.float32)[beams]})
 
 
-def list_training_sequences(*batches):
-    buffer = SampleBuffer(CONFIG)
+def list_training_sequences(*batches, config=CONFIG):
+    buffer = SampleBuffer(config)
     for batch in batches:
         buffer.add_samples(batch)
         buffer.get_rows()
@@ -107,3 +107,70 @@ def test_road_in_a_smaller_unit_is_no_single_scene(row_count):
     )
 
     assert len(np.unique(scenes)) == len(readings)
+
+
+def draw_classes(classes, row_count, seed):
+    """Return samples whose readings are about 100 times larger for the classes from 2 on."""
+    rng = np.random.default_rng(seed)
+    beams = rng.choice(classes, row_count)
+    readings = np.array([[1, 1.4], [2, 5], [100, 300], [200, 150]])[beams] * rng.normal(1, 0.1, (row_count, 2))
+    return SampleBatch({"sensor": readings}, {"beam": np.eye(32, dtype=np.float32)[beams]})
+
+
+@pytest.mark.parametrize(
+    ("earlier_classes", "later_classes"),
+    [([0, 1], [2, 3]), ([2, 3], [0, 1]), ([0, 1], [1, 2, 3]), ([0, 1], [0, 1, 2, 3]), ([0, 1, 2, 3], [0, 1])],
+)
+def test_other_classes_displace_no_reading(earlier_classes, later_classes):
+    batches = (
+        draw_classes(earlier_classes, 600, 0),
+        draw_classes(later_classes, 60, 1),
+        draw_classes(later_classes, 90, 2),
+    )
+
+    beams = batches[0].labels["beam"].argmax(axis=1)
+
+    sequences = list_training_sequences(*batches)
+
+    counts = np.bincount(beams[sequences[sequences < 600]], minlength=4)
+    assert counts[earlier_classes].min() > 100  # A narrow class may count as a scene, of which 256 rows train.
+
+
+@pytest.mark.parametrize("beam_offset", [16, 8])
+def test_second_road_with_other_beams_displaces_no_reading(beam_offset):
+    first, second = draw_samples(600, 0), draw_samples(200, 1, 1, 30)
+    for batch, offset in ((first, 0), (second, beam_offset)):
+        batch.labels["beam"][:] = np.eye(32)[batch.labels["beam"].argmax(axis=1) // 2 + offset]
+
+    assert len(list_training_sequences(first, second)) == 800
+
+
+def test_second_road_in_degrees_with_the_same_beams_displaces_no_reading():
+    batches = draw_samples(600, 0, 1e-4, 48), draw_samples(200, 1, 1e-4, 48.002)
+
+    assert len(list_training_sequences(*batches)) == 800
+
+
+def test_dark_8_bit_frames_displace_no_reading():
+    batches = draw_samples(600, 0, 120, 125), draw_samples(200, 1, 10, 12)
+    batches = [SampleBatch({"sensor": item.inputs["sensor"].astype(np.uint8)}, item.labels) for item in batches]
+
+    assert np.mean(list_training_sequences(*batches) < 600) > 0.7
+
+
+def test_new_unit_is_adopted_if_the_labels_change_from_powers_to_indices():
+    earlier = draw_samples(600, 0)
+    earlier.labels["beam"][:] = np.exp(-np.square(np.arange(32) - earlier.labels["beam"].argmax(axis=1)[:, None]) / 12)
+
+    assert list_training_sequences(earlier, draw_samples(200, 1, 0.02)).min() >= 595
+
+
+@pytest.mark.parametrize("rate_factor", [1e-6, 1, 1e6])
+def test_unit_of_another_task_does_not_prevent_a_new_unit(rate_factor):
+    tasks = {**CONFIG.fleet.tasks, "rate": TaskDefinition(factory="regression")}
+    config = replace(CONFIG, fleet=replace(CONFIG.fleet, tasks=tasks), tasks=("beam", "rate"))
+    rng, batches = np.random.default_rng(0), [draw_samples(600, 0), draw_samples(100, 1, 1e-3)]
+    for batch in batches:
+        batch.labels["rate"] = rate_factor * rng.normal(5, 1, (len(batch), 1))
+
+    assert list_training_sequences(*batches, config=config).min() >= 595

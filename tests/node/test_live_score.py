@@ -11,11 +11,19 @@ import pytest
 from benchmarks.task_study.node import VirtualNode
 from sheafmesh.config import EncoderDefinition, TaskDefinition
 from sheafmesh.model.validation import TaskScore
-from sheafmesh.node.live_score import compute_significant_drop, is_contradicted, score_predictions, update_reference
+from sheafmesh.node.live_score import (
+    compute_significant_drop,
+    has_input_shift,
+    is_contradicted,
+    score_predictions,
+    update_reference,
+)
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.model_archive import ArchiveEntry
 from sheafmesh.runtime.monitoring.health import HealthLimits, assess_fleet
 from sheafmesh.runtime.monitoring.polling import PollResult
+from sheafmesh.tasks.blockage import BlockageTask
+from sheafmesh.tasks.regression import RegressionTask
 from sheafmesh.testbed.samples import concatenate_batches
 from tests.tasks.test_beam_powers import TASK, create_powers
 
@@ -164,3 +172,67 @@ def test_drop_is_reported_only_after_a_change_and_for_as_long_as_that_lasts(hit_
 
     assert not any(drops[:300])
     assert np.mean(np.array(drops[308:]) > 20) > 0.95
+
+
+@pytest.mark.parametrize("user_count", [2, 4])
+def test_live_score_covers_all_interleaved_users(user_count):
+    node = VirtualNode({"position": EncoderDefinition(input_shape=(2,))}, {"beam": TaskDefinition()}, 0, 8)
+    rng = np.random.default_rng(0)
+    for row_count, round_count in ((1000, 8), *[(32 * user_count, 1)] * 4):
+        points = rng.random((row_count, 2))
+        is_wrong = (np.arange(row_count) % 2 == 1) & (row_count < 1000)
+        node.add_samples(
+            {"position": points, "beam": np.where(is_wrong, rng.integers(4, 8, row_count), 4 * points[:, 0] // 1)}
+        )
+        node.run_rounds(round_count)
+
+    assert 25 < node.get_status().live_score < 75
+
+
+def test_live_score_covers_the_repeats_that_do_not_train():
+    node = VirtualNode({"position": EncoderDefinition(input_shape=(2,))}, {"beam": TaskDefinition()}, 0, 8)
+    points = np.append(np.random.default_rng(0).random((300, 2)), np.full((6000, 2), 0.1), axis=0)
+    node.add_samples({"position": points, "beam": (4 * points[:, 0]).astype(int)})
+    node.run_rounds(8)
+
+    node.add_samples({"position": points[-32:], "beam": np.full(32, 7)})
+    node.run_rounds(2)
+
+    score = node.get_status().live_task_scores["beam"]
+    assert (score.row_count, score.metrics["score"]) == (32, 0)
+
+
+def draw_ranges(rng, is_steady, error):
+    labels = np.where(is_steady, rng.normal(45, 0.3, len(is_steady)), rng.uniform(20, 100, len(is_steady)))[:, None]
+    return RegressionTask(), labels + rng.normal(0, 50 * error, labels.shape), labels
+
+
+def draw_blockages(rng, is_steady, error):
+    is_blocked = ~is_steady & (rng.random(len(is_steady)) < 0.25)
+    is_predicted = is_blocked ^ (rng.random(len(is_steady)) < error)
+    return BlockageTask(), *(np.repeat(flags[:, None], 8, axis=1) * 1.0 for flags in (is_predicted, is_blocked))
+
+
+@pytest.mark.parametrize("draw_rows", [draw_ranges, draw_blockages])
+@pytest.mark.parametrize(("is_steady", "error", "has_drop"), [(True, 0.05, False), (False, 0.7, True)])
+def test_only_larger_errors_cause_a_drop_and_steady_labels_do_not(draw_rows, is_steady, error, has_drop):
+    rng, drops = np.random.default_rng(0), []
+    task, *earlier = draw_rows(rng, np.zeros(1000, bool), 0.05)
+    predictions, labels = map(
+        np.concatenate, zip(earlier, draw_rows(rng, np.full(512, is_steady), error)[1:], strict=True)
+    )
+    reference = score_predictions(task, predictions[:1000], labels[:1000], labels[:1000])
+    for stop in range(1000, len(labels), 16):
+        if score := score_predictions(task, predictions[stop - 256 : stop], labels[stop - 256 : stop], labels[:stop]):
+            drops.append(compute_significant_drop(reference, score))
+
+    assert any(drops) == has_drop
+
+
+@pytest.mark.parametrize("offset", [0, 5])
+def test_shift_of_an_intermittent_sensor_is_found(offset):
+    sketches = np.random.default_rng(0).normal(size=(1000, 8))
+    sketches[-24:] += offset
+    sketches[::2] = np.nan
+
+    assert has_input_shift(sketches) == bool(offset)

@@ -5,7 +5,9 @@ import math
 import numpy as np
 import pytest
 
+from sheafmesh.serving.advice import TaskSchema
 from sheafmesh.serving.beam_sets import MAX_TRACKER_COUNT, BeamSetCalibrator, CoverageTarget, select_beam_sets
+from sheafmesh.serving.feedback_state import FeedbackState
 
 BEST_BEAM = CoverageTarget(0.95, 0)
 
@@ -43,6 +45,25 @@ def test_coverage_follows_a_shift_with_feedback_on_a_tenth_of_the_requests():
     streams = (create_stream(np.repeat([0.1, 5], [500, 1000]), seed) for seed in range(20))
     coverages = [run_stream(BEST_BEAM, *stream, feedback_interval=10)[0][550:].mean() for stream in streams]
     assert np.mean(coverages) == pytest.approx(0.95, abs=0.02)
+
+
+@pytest.mark.parametrize(("delay", "batch_size"), [(5, 1), (20, 1), (200, 1), (0, 20), (5, 20), (0, 400)])
+def test_late_or_batched_feedback_keeps_the_coverage_with_small_sets(delay, batch_size):
+    rng = np.random.default_rng(0)
+    centres, errors = rng.uniform(16, 48, (8000, 1)), np.convolve(rng.normal(size=8039), np.ones(40), "valid") / 2
+    scores, powers = (1 / (1 + np.square(np.arange(64) - item) / 16) for item in (centres + np.c_[errors], centres))
+    powers /= powers.max(axis=1, keepdims=True)
+    state, batches, sets = FeedbackState(), np.arange(8000).reshape(-1, batch_size), []
+    state.apply_tasks({"beam": TaskSchema("scores", 64, True)})
+    for index, rows in enumerate(batches):
+        sets.append(select_beam_sets(scores[rows], state.calibrators["beam"].get_threshold(BEST_BEAM)))
+        state.record_prediction(state.request_log.add_request(str(index), {}, 0), "beam", scores[rows])
+        if entry := state.request_log.get_request(str(index - delay), 0):
+            state.calibrate_beam_sets(entry, "beam", powers[batches[index - delay]], False)
+
+    sets = np.concatenate(sets)[2000:]
+    assert (sets & (powers[2000:] == 1)).any(axis=1).mean() == pytest.approx(0.955, abs=0.02)
+    assert sets.sum(axis=1).mean() < 30
 
 
 def test_coverage_holds_for_scores_without_information():

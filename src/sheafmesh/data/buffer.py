@@ -18,9 +18,9 @@ from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.data.normalization import compute_input_statistics
 from sheafmesh.data.reading_sets import ReadingSet
 from sheafmesh.data.scenes import Indices, find_first_rows, find_scenes
-from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE, compute_row_digests, compute_sketches
+from sheafmesh.data.sketches import compute_label_sketches, compute_row_digests
 from sheafmesh.data.units import find_outdated_readings, remove_readings
-from sheafmesh.storage.types import SampleBatch
+from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
 MAX_BUFFERED_ROWS = 8_192
@@ -28,6 +28,14 @@ MAX_SCENE_ROWS = 256
 FINGERPRINT_DIGEST_COUNT = 4
 # The distinct readings are counted again once this fraction of the rows is new, or has been removed.
 RECOUNT_FRACTION = 1 / 16
+
+
+class BufferedRows(NamedTuple):
+    """All rows of the buffer, oldest first, with those that do not train. `keys` are as in `TrainingRows`."""
+
+    samples: SampleBatch
+    keys: Digests
+    is_copy: NDArray[np.bool_]
 
 
 class TrainingRows(NamedTuple):
@@ -53,6 +61,7 @@ class TrainingRows(NamedTuple):
     withdrawn_row_count: int
     sequences: Sequences
     is_held_out: NDArray[np.bool_]
+    buffered: BufferedRows
 
 
 class _SensorIndex:
@@ -91,7 +100,6 @@ class SampleBuffer:
         self._indexes = {sensor: _SensorIndex() for sensor in config.sensors}
         self._reading_digests, self._label_digests = Column((), np.uint64), Column((), np.uint64)
         self._occurrences = Column((), np.uint64)  # Numbers the rows that have equal readings.
-        self._label_sketches = Column((DIGEST_SKETCH_SIZE,), np.float64)
         self._rows: TrainingRows | None = None
         self._fingerprints = IdentityCache()
         self._scenes = np.zeros(0, np.intp)  # Of all buffered rows, while `_rows` is set.
@@ -144,7 +152,7 @@ class SampleBuffer:
             # A replacement may have changed few rows. Found scenes never outlast it, since they may rest on those.
             has_scenes = len(index.clusters.means) or index.clusters.max_count < np.inf
             if has_scenes or max(changed_counts) > RECOUNT_FRACTION * len(rows):
-                index.clusters = find_scene_clusters(sketches, self._label_sketches.values[rows], source)
+                index.clusters = find_scene_clusters(sketches, self._compute_label_sketches()[rows], source)
                 index.clustered_keys, changed_counts = keys, (0, 0)
             count = estimate_scene_count(sketches, index.clusters)
             index.distinct_count = min(count, len(np.unique(self._scenes[rows])))
@@ -177,7 +185,6 @@ class SampleBuffer:
         self._occurrences.append_rows(counts[first_rows[buffered_count:]] + ranks)
         self._reading_digests.append_rows(summary.row_digests)
         self._label_digests.append_rows(compute_row_digests(batch.labels.values()))
-        self._label_sketches.append_rows(compute_sketches(np.concatenate(list(batch.labels.values()), axis=1)))
         for name, values in {**batch.inputs, **batch.labels}.items():
             self._columns[name].append_rows(values)
         for sensor, index in self._indexes.items():
@@ -187,38 +194,46 @@ class SampleBuffer:
         self.added_row_count, self._rows = self.added_row_count + len(batch), None
 
     def _keep_rows(self, rows: Indices) -> None:
-        columns = [self._reading_digests, self._label_digests, self._occurrences, self._label_sketches, self._sequences]
+        columns = [self._reading_digests, self._label_digests, self._occurrences, self._sequences]
         for index in self._indexes.values():
             index.removed_row_count += int(np.delete(index.find_present_rows(), rows).sum())
             columns += [index.sketches, index.digests]
         for column in (*columns, *self._columns.values()):
             column.keep_rows(rows)
 
+    def _list_labels(self) -> list[FloatArray]:
+        return [self._columns[task].values for task in self._config.tasks]
+
+    def _compute_label_sketches(self) -> NDArray[np.float64]:
+        return compute_label_sketches(self._list_labels())
+
     def _list_task_rows(self) -> list[Indices]:
-        return [np.flatnonzero(find_labelled_rows(self._columns[task].values)) for task in self._config.tasks]
+        return [np.flatnonzero(find_labelled_rows(labels)) for labels in self._list_labels()]
 
     def _evict_rows(self) -> None:
         """Keep the rows of the largest limit for each task under which all fit, and at least one row for each."""
         sketches = [index.sketches.values for index in self._indexes.values()]
-        scenes = find_scenes(self._reading_digests.values, sketches, self._label_sketches.values)
-        labels = [self._columns[task].values for task in self._config.tasks]
+        scenes = find_scenes(self._reading_digests.values, sketches, self._compute_label_sketches())
         masks, sequences = [index.find_present_rows() for index in self._indexes.values()], self._sequences.values
-        groups = []  # Each has rows, their ranks, its fraction of the limit and its recent fraction.
-        for values in labels:
+        groups = []  # Each has rows, their ranks, their label runs, its fraction of the limit and its recent fraction.
+        for values in self._list_labels():
             recent_fraction = retention.compute_recent_fraction(values)
             for rows in retention.list_output_rows(values):
-                groups.append((rows, rank_rows(scenes[rows]), 1.0, recent_fraction))
+                groups.append(
+                    (rows, rank_rows(scenes[rows]), retention.number_label_runs(values[rows]), 1.0, recent_fraction)
+                )
             for rows in retention.list_sensor_rows(values, masks):
-                groups.append((rows, rank_rows(scenes[rows]), retention.MIN_SENSOR_FRACTION, 1.0))
+                runs = retention.number_label_runs(values[rows])
+                groups.append((rows, rank_rows(scenes[rows]), runs, retention.MIN_SENSOR_FRACTION, 1.0))
         # Neither a restart nor a deletion would find a row that the store has evicted.
         is_stored = sequences >= self._first_stored_sequence
         row_bytes = np.sum([column.compute_row_bytes() for column in self._columns.values()], axis=0)
 
         def select_rows(limit: int) -> Indices:
             is_kept = np.zeros(len(scenes), np.bool_)
-            for rows, ranks, fraction, recent in groups:
+            for rows, ranks, runs, fraction, recent in groups:
                 kept_rows = retention.select_rows(
-                    ranks, sequences[rows], int(fraction * limit), recent, is_stored[rows]
+                    ranks, runs, sequences[rows], int(fraction * limit), recent, is_stored[rows]
                 )
                 is_kept[rows[kept_rows]] = True
             return np.flatnonzero(is_kept)
@@ -235,8 +250,11 @@ class SampleBuffer:
 
     def _mark_outdated_readings(self) -> None:
         for sensor, index in self._indexes.items():
-            compute_statistics = partial(compute_input_statistics, self._config, sensor, self._columns[sensor].values)
-            is_outdated = find_outdated_readings(index.sketches.values, self._label_sketches.values, compute_statistics)
+            readings = self._columns[sensor].values
+            compute_statistics = partial(compute_input_statistics, self._config, sensor, readings)
+            is_outdated = find_outdated_readings(
+                readings, index.sketches.values, self._list_labels(), compute_statistics
+            )
             index.uncounted_row_count += abs(int(is_outdated.sum()) - int(index.is_outdated.sum()))
             index.is_outdated = is_outdated
 
@@ -258,6 +276,7 @@ class SampleBuffer:
         ranks = retention.rank_proportionally(2 * groups + is_copy, self._label_digests.values, keys)
         is_current = np.any([item.find_present_rows() & ~item.is_outdated for item in self._indexes.values()], axis=0)
         kept = np.flatnonzero((ranks < MAX_SCENE_ROWS) & ~is_copy & is_current)
+        buffered = BufferedRows(samples, keys, is_copy)
         samples = samples if len(kept) == len(ranks) else samples.select_rows(kept)
         scenes = find_first_rows(self._scenes[kept])
         counts = self.added_row_count, self._replaced_row_count
@@ -282,4 +301,5 @@ class SampleBuffer:
             self.withdrawn_row_count,
             sequences,
             self.held_out.find_rows(sequences),
+            buffered,
         )

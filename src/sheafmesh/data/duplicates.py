@@ -21,6 +21,8 @@ MAX_RECALLED_ROW_COUNT = 192
 _MAX_AMBIGUOUS_REPEATS = 3
 # unless the node has fewer distinct readings than this, which are then the codes of some states.
 _MIN_COPIED_READING_COUNT = 16
+# Rows are copied together. A reading that recurs this many times as often as the median one is a state of the site.
+_MAX_COPY_RATIO = 8
 
 
 def rank_rows(groups: NDArray[np.integer], priorities: NDArray[np.number] | None = None) -> NDArray[np.intp]:
@@ -47,6 +49,9 @@ def find_copied_rows(
         if len(first_rows) >= _MIN_COPIED_READING_COUNT and np.median(np.bincount(inverse)) > _MAX_AMBIGUOUS_REPEATS:
             is_copy |= rank_rows(inverse, np.arange(len(inverse))) >= _MAX_AMBIGUOUS_REPEATS
         is_copy[first_rows] = False
+        if np.count_nonzero(~is_copy) > MAX_RECALLED_ROW_COUNT:  # No recall head would answer such a state.
+            counts = np.bincount(inverse)
+            is_copy &= (counts <= _MAX_COPY_RATIO * np.median(counts))[inverse]
     return is_copy
 
 

@@ -19,7 +19,8 @@ from sheafmesh.data.buffer import MAX_BUFFERED_ROWS
 from sheafmesh.data.duplicates import rank_rows
 from sheafmesh.data.readings import matches_input_shape
 from sheafmesh.data.scenes import Indices, find_scenes
-from sheafmesh.data.sketches import compute_sketches
+from sheafmesh.data.sketches import compute_label_sketches
+from sheafmesh.data.subsampling import select_spread_indices
 from sheafmesh.storage.reader import StoreReader
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, stack_samples
 from sheafmesh.storage.types import SampleBatch
@@ -112,18 +113,21 @@ class _Loader:
     def skip_surplus_repeats(self, task: str, sequences: Indices, fitting_count: int) -> Indices:
         """Return `sequences` without those between probed rows that a buffer of `fitting_count` drops as repeats."""
         stride = _compute_probe_stride(len(sequences), fitting_count)
-        probes, summaries, labels = list[int](), [], []
-        for samples, batch in self._read_chunks(task, sequences[::stride]):
+        probes, summaries, batches = list[int](), [], []
+        probed_sequences = sequences[select_spread_indices(len(sequences), stride)]
+        for samples, batch in self._read_chunks(task, probed_sequences):
             probes += samples
             summaries.append(retention.summarize_readings(batch.inputs))
-            labels.append(compute_sketches(np.concatenate(list(batch.labels.values()), axis=1)))
+            batches.append(batch.labels)
         if not probes:
             return sequences
         sketches = [np.concatenate([item.sketches[sensor] for item in summaries]) for sensor in self._config.sensors]
-        scenes = find_scenes(np.concatenate([item.row_digests for item in summaries]), sketches, np.concatenate(labels))
+        labels = {name: np.concatenate([item[name] for item in batches]) for name in self._config.tasks}
+        digests = np.concatenate([item.row_digests for item in summaries])
+        ranks = rank_rows(find_scenes(digests, sketches, compute_label_sketches(labels.values())))
         limit = min(fitting_count, MAX_BUFFERED_ROWS) // stride
-        surplus = np.array(probes)[retention.find_surplus_repeats(rank_rows(scenes), limit)]
-        is_surplus = np.isin(sequences[::stride], surplus)
+        surplus = np.array(probes)[retention.find_surplus_rows(ranks, retention.number_label_runs(labels[task]), limit)]
+        is_surplus = np.isin(probed_sequences, surplus)
         # The probes of a drive through a scene may count as its repeats, so those beside other probes are not skipped.
         is_skipped = np.repeat(sliding_window_view(np.pad(is_surplus, (2, 3)), 6).all(axis=1), stride)
         return sequences[np.flatnonzero(~is_skipped[: len(sequences)])]
@@ -139,11 +143,12 @@ class _Loader:
         if not is_rare.any():
             return []
         stride, probes, labels = _compute_probe_stride(len(sequences), len(loaded)), list[int](), []
-        for samples, batch in self._read_chunks(task, sequences[::stride]):
+        probed_sequences = sequences[select_spread_indices(len(sequences), stride)]
+        for samples, batch in self._read_chunks(task, probed_sequences):
             probes += samples
             labels.append(batch.labels[task][:, is_rare])
         output_rows = retention.list_output_rows(np.concatenate(labels)) if labels else []
-        masks = (np.isin(sequences[::stride], np.array(probes)[rows]) for rows in output_rows)
+        masks = (np.isin(probed_sequences, np.array(probes)[rows]) for rows in output_rows)
         return [sequences[np.repeat(mask, stride)[: len(sequences)]] for mask in masks]
 
     def load_rows_of_rare_sensor(

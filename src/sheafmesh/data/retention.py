@@ -3,7 +3,8 @@
 Each output of each task keeps its own rows. Where those exceed the limit, the scenes with the most repeats give way
 first, so neither a busy task nor a parked vehicle displaces the other rows. Of the rest, the newest are kept, and a
 *history*: an even sample of the older ones, which thins with age. So a fast sensor's rows span many drives, and the
-day's rows outlast the night. Each sensor keeps a smaller number of its own rows, so that it has a head after an outage.
+day's rows outlast the night. A run of equal labels gives way like a scene, so other labels outlast it at any length.
+Each sensor keeps a smaller number of its own rows, so that it has a head after an outage.
 
 The sample is a function of the rows' sequences, so a restart repeats it.
 journal/streams.md has the measurements.
@@ -33,14 +34,17 @@ from sheafmesh.tasks import find_labelled_rows, get_tasks
 
 # A scene gives way down to this fraction of a limit.
 MIN_SCENE_FRACTION = 1 / 32
+# A run of equal labels gives way down to this fraction of a limit.
+MIN_RUN_FRACTION = 1 / 2
 # A sensor keeps this fraction of the buffer's limit.
 MIN_SENSOR_FRACTION = 1 / 8
 # The newest rows have this fraction of a limit if consecutive labels are correlated, as in a sequence of frames.
 RECENT_FRACTION = 1 / 2
-# Independent rows need little history, which is outdated after a lasting change. Only the encoders then train on it.
+# Independent rows need little history, which is outdated after a lasting change.
 INDEPENDENT_RECENT_FRACTION = 7 / 8
 _CORRELATION_RANGE = (0.25, 0.75)
 _CORRELATION_ROW_COUNT = 1_024
+_MAX_CORRELATION_LAG = 64  # The frames of up to this many users may be interleaved.
 # The history's density falls with this power of the age. It ends at an age of this many times the limit.
 HISTORY_EXPONENT = 0.5
 HISTORY_SPAN_RATIO = 32
@@ -58,13 +62,14 @@ class ReadingSummary(NamedTuple):
 
 def select_rows(
     repeat_ranks: Indices,
+    label_runs: Indices,
     sequences: Sequences,
     limit: int,
     recent_fraction: float = 1.0,
     is_history: NDArray[np.bool_] | None = None,
 ) -> Indices:
-    """Return the ascending indices of up to `limit` rows. `repeat_ranks` are within a scene, whose highest go first."""
-    rows = np.flatnonzero(~find_surplus_repeats(repeat_ranks, limit))
+    """Return the ascending indices of up to `limit` rows. The first two arguments are for `find_surplus_rows`."""
+    rows = np.flatnonzero(~find_surplus_rows(repeat_ranks, label_runs, limit))
     if len(rows) <= limit:
         return rows
     order = order_rows(sequences[rows], limit, recent_fraction, None if is_history is None else is_history[rows])
@@ -85,14 +90,31 @@ def order_rows(
     return np.asarray(len(sequences) - 1 - priorities[::-1].argsort(kind="stable"))
 
 
-def compute_recent_fraction(labels: FloatArray, max_fraction: float = INDEPENDENT_RECENT_FRACTION) -> float:
-    """Return a task's `recent_fraction`, from the correlation between its newest consecutive `labels`."""
-    labels = labels[find_labelled_rows(labels)]
+def compute_recent_fraction(labels: FloatArray) -> float:
+    """Return a task's `recent_fraction`, from the largest correlation of its newest `labels` at any short lag.
+
+    The correlation is relative to the variance of all labels, so it is 1 for a run of equal ones.
+    """
+    labels = np.nan_to_num(labels[find_labelled_rows(labels)]).astype(np.float64)
     row_count = min(int(RECENT_FRACTION * len(labels)), _CORRELATION_ROW_COUNT)  # None of these is of a history.
-    newest = np.nan_to_num(labels[len(labels) - row_count :]).astype(np.float64)
-    centred = newest - newest.sum(axis=0) / max(len(newest), 1)
-    correlation = np.vdot(centred[1:], centred[:-1]) / (np.vdot(centred, centred) or 1)
-    return float(np.interp(correlation, _CORRELATION_RANGE, (max_fraction, RECENT_FRACTION)))
+    if row_count < 2 or not (variance := labels.var(axis=0).sum()):
+        return RECENT_FRACTION
+    newest = labels[-row_count:] - labels[-1]
+    lags = range(1, min(_MAX_CORRELATION_LAG, row_count // 2) + 1)
+    squares = np.vecdot(newest, newest)
+    semivariances = [
+        ((squares[lag:] + squares[:-lag]).sum() / 2 - np.vdot(newest[lag:], newest[:-lag])) / (row_count - lag)
+        for lag in lags
+    ]
+    # The largest of many estimates is too high by chance.
+    correlation = 1 - min(semivariances[0] / variance, min(semivariances) / variance + 3 / math.sqrt(row_count))
+    return float(np.interp(correlation, _CORRELATION_RANGE, (INDEPENDENT_RECENT_FRACTION, RECENT_FRACTION)))
+
+
+def number_label_runs(labels: FloatArray) -> Indices:
+    """Return, for each row, the ascending number of its run of equal `labels`."""
+    values = np.nan_to_num(labels)
+    return np.cumsum(np.any(values != np.concatenate([values[:1], values[:-1]]), axis=1), dtype=np.intp)
 
 
 def list_output_rows(labels: FloatArray) -> list[Indices]:
@@ -106,10 +128,21 @@ def list_sensor_rows(labels: FloatArray, sensor_masks: Collection[NDArray[np.boo
     return [rows[mask[rows]] for rows in list_output_rows(labels) for mask in sensor_masks if not mask[rows].all()]
 
 
-def find_surplus_repeats(repeat_ranks: Indices, limit: int) -> NDArray[np.bool_]:
-    """Return which rows `select_rows` leaves out as repeats, whatever their age."""
-    fitting_rank_count = int(np.bincount(repeat_ranks).cumsum().searchsorted(limit, "right"))
-    return repeat_ranks >= max(fitting_rank_count, MIN_SCENE_FRACTION * limit, 1)
+def find_surplus_rows(repeat_ranks: Indices, label_runs: Indices, limit: int) -> NDArray[np.bool_]:
+    """Return which rows exceed `limit` as repeats of a scene or of a label, whatever their age.
+
+    `repeat_ranks` are within a scene, whose highest go first. `label_runs` are from `number_label_runs`.
+    """
+    is_surplus = _find_surplus_ranks(repeat_ranks, limit, MIN_SCENE_FRACTION)
+    runs = label_runs[~is_surplus]
+    run_ranks = runs.searchsorted(runs, "right") - 1 - np.arange(len(runs))
+    is_surplus[~is_surplus] = _find_surplus_ranks(run_ranks, limit, MIN_RUN_FRACTION)
+    return is_surplus
+
+
+def _find_surplus_ranks(ranks: Indices, limit: int, min_fraction: float) -> NDArray[np.bool_]:
+    fitting_rank_count = int(np.bincount(ranks).cumsum().searchsorted(limit, "right"))
+    return ranks >= max(fitting_rank_count, min_fraction * limit, 1)
 
 
 def rank_proportionally(scenes: Indices, label_digests: Digests, row_keys: Digests) -> Indices:

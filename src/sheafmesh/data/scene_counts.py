@@ -9,7 +9,7 @@ from sheafmesh.data.buffer import RECOUNT_FRACTION, TrainingRows
 from sheafmesh.data.clusters import estimate_scene_count, find_scene_clusters
 from sheafmesh.data.duplicates import Digests
 from sheafmesh.data.scenes import Indices
-from sheafmesh.data.sketches import compute_sketches
+from sheafmesh.data.sketches import compute_label_sketches
 
 _MAX_CACHED_COUNTS = 256
 
@@ -45,9 +45,8 @@ class SceneCounter:
             for readings, sketches in zip(rows.samples.inputs.values(), rows.sketches, strict=True):
                 is_present = ~np.isnan(sketches[indices, 0])
                 if len(present := indices[is_present]):
-                    clusters = find_scene_clusters(
-                        sketches[present], compute_sketches(labels[is_present]), (readings, present)
-                    )
+                    label_sketches = compute_label_sketches(values[present] for values in rows.samples.labels.values())
+                    clusters = find_scene_clusters(sketches[present], label_sketches, (readings, present))
                     fraction = min(fraction, estimate_scene_count(sketches[present], clusters) / len(present))
             if len(self._counts) >= _MAX_CACHED_COUNTS:
                 self._counts.clear()

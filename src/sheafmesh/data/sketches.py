@@ -14,6 +14,7 @@ from sheafmesh.storage.types import Readings
 DIGEST_SKETCH_SIZE = 32
 SIMILARITY_SKETCH_SIZE = 128
 MAX_CELL_COUNT = 512
+_LABEL_DEVIATION = 0.5  # That of a flag that is set in half of the rows.
 
 
 def compute_sketches(readings: Readings, size: int = DIGEST_SKETCH_SIZE) -> NDArray[np.float64]:
@@ -34,6 +35,23 @@ def compute_sketches(readings: Readings, size: int = DIGEST_SKETCH_SIZE) -> NDAr
             np.copyto(chunk_products, 0, where=~np.isfinite(chunk_products))
         sketches[start : start + len(chunk)] = chunk_products.reshape(len(chunk), -1, size).sum(axis=1)
     return sketches
+
+
+def standardize_labels(labels: Readings) -> Readings:
+    """Return one task's `labels` without their unit, and with 0 for a missing value.
+
+    Flags and relative powers, which lie between 0 and a maximum of 1, have no unit.
+    """
+    known_values = labels[~np.isnan(labels)]
+    if known_values.min(initial=0) == 0 and known_values.max(initial=0) == 1:
+        return np.nan_to_num(labels)
+    centred = np.ma.masked_invalid(labels.astype(np.float64)).anom(axis=0)
+    return np.asarray((centred * _LABEL_DEVIATION / centred.std(axis=0)).filled(0))
+
+
+def compute_label_sketches(labels: Iterable[Readings]) -> NDArray[np.float64]:
+    """Return sketches of the `labels` of all tasks, which do not depend on any task's unit."""
+    return compute_sketches(np.concatenate(list(map(standardize_labels, labels)), axis=1))
 
 
 def compute_similarity_sketches(readings: Readings) -> NDArray[np.float64]:

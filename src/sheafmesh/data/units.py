@@ -3,12 +3,12 @@
 No frame resolves both kinds, so the earlier kind does not train. It stays in the buffer and the store, and the rule has
 no state: if the sensor returns to the earlier unit, those readings train again.
 
-A parked vehicle, a slow drive and a distant road also differ from the other readings. The labels tell them from a
-change of unit, after which other readings explain the same range of labels (journal/unit-changes.md).
+A parked vehicle, a slow drive, a distant road and new classes also differ from the other readings. The labels tell them
+from a change of unit, after which other readings explain the same labels (journal/unit-changes.md).
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,30 +18,51 @@ from sheafmesh.data.duplicates import Matrix, compute_squared_distances
 from sheafmesh.data.frames import Statistics
 from sheafmesh.data.scenes import Indices
 from sheafmesh.data.sites import MIN_GAIN_Z, MIN_ROW_COUNT
+from sheafmesh.data.sketches import standardize_labels
+from sheafmesh.data.subsampling import subsample_rows
 from sheafmesh.storage.ragged import build_ragged, is_ragged
-from sheafmesh.storage.types import Readings
+from sheafmesh.storage.types import FloatArray, Readings
+from sheafmesh.tasks import find_labelled_rows
 
 CENTRE_ROW_COUNT = 15
-MIN_LABEL_SPREAD_RATIO = 0.5  # Of the rows in the newest unit to the others.
+# The newest rows cover this fraction of the earlier labels' variance that as many earlier rows cover.
+MIN_LABEL_COVERAGE = 0.8
+MAX_COORDINATE_CHANGE = 0.01  # World coordinates whose means differ by at most this fraction have the same unit.
+_MAX_OUTLIER_FRACTION = 1 / 16  # A frame ignores so few distant rows, so they can train.
+_MIN_TESTED_ROW_COUNT = 16
 _MAX_TESTED_ROW_COUNT = 512
 _BLOCK_COUNT = 8  # Consecutive rows are correlated, so a row's neighbour is taken from another block.
 
 
 def find_outdated_readings(
-    sketches: Matrix, labels: Matrix, compute_statistics: Callable[[Indices], Statistics | None]
+    readings: Readings,
+    sketches: Matrix,
+    task_labels: Sequence[FloatArray],
+    compute_statistics: Callable[[Indices], Statistics | None],
 ) -> NDArray[np.bool_]:
     """Return which rows, oldest first, are in an earlier unit. `sketches` are NaN for a missing reading.
 
-    `labels` are sketches too. `compute_statistics` takes the indices of some rows.
+    Each task whose labels the newest readings explain must show the change. `compute_statistics` takes row indices.
     """
     rows, is_outdated = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1)), np.zeros(len(sketches), np.bool_)
     for run in _list_deviating_runs(sketches[rows]) if len(rows) >= 2 * MIN_ROW_COUNT else ():
-        earlier, current = (_select_spaced_rows(part) for part in (rows[run], np.delete(rows, run)))
-        if (
-            _compute_spread(labels[current]) >= MIN_LABEL_SPREAD_RATIO * _compute_spread(labels[earlier])
-            and _need_own_readings(sketches, labels, current, earlier)
-            and _need_own_frames(compute_statistics(current), compute_statistics(earlier))
-        ):
+        if all(_is_8_bit(readings[row]) for row in np.append(subsample_rows(rows, CENTRE_ROW_COUNT), rows[-1])):
+            break  # The format fixes their unit, so dark frames are no other unit.
+        verdicts = []
+        for labels in task_labels:
+            is_labelled = find_labelled_rows(labels)
+            earlier, current = (
+                subsample_rows(part[is_labelled[part]], _MAX_TESTED_ROW_COUNT)
+                for part in (rows[run], np.delete(rows, run))
+            )
+            if min(len(earlier), len(current)) >= _MIN_TESTED_ROW_COUNT:
+                values = standardize_labels(labels).astype(np.float64)
+                if _need_own_readings(sketches, values, current, earlier):
+                    matches = _match_earlier_labels(values, current, earlier)
+                    verdicts.append(
+                        len(matches) > 0 and _need_own_frames(compute_statistics(matches), compute_statistics(earlier))
+                    )
+        if verdicts and all(verdicts):
             is_outdated[rows[run]] = True
             break
     return is_outdated
@@ -66,20 +87,41 @@ def _list_deviating_runs(points: Matrix) -> Iterator[slice]:
         sums = np.append(0, np.cumsum(levels - levels.mean()))
         stop = int(np.argmax(sums - np.minimum.accumulate(sums)))
         run = slice(int(sums[: stop + 1].argmin()), stop)
-        if stop < len(points) and MIN_ROW_COUNT <= stop - run.start <= len(points) - MIN_ROW_COUNT:
+        min_count = max(MIN_ROW_COUNT, _MAX_OUTLIER_FRACTION * len(points) * sign)
+        if stop < len(points) and min_count <= stop - run.start <= len(points) - MIN_ROW_COUNT:
             # Half the ratio leaves the decision to `_need_own_frames`, and still spares most rounds the label tests.
             ratio = math.exp(np.median(levels[run]) - np.median(np.delete(levels, run)))
             if ratio > frames.PARAMETERS.outlier_ratio / 2:
                 yield run
 
 
-def _select_spaced_rows(rows: Indices) -> Indices:
-    return rows[:: -(-len(rows) // _MAX_TESTED_ROW_COUNT)]
+def _is_8_bit(reading: Readings) -> bool:
+    """A missing row widens a column of `uint8` to `float16`."""
+    return reading.dtype in (np.uint8, np.float16) and np.array_equal(reading, reading.round().clip(0, 255))
 
 
-def _compute_spread(labels: Matrix) -> float:
-    """Return the sum of the principal deviations. Unlike the variance, it grows with the number of classes."""
-    return float(np.linalg.norm(labels - labels.mean(axis=0), "nuc")) / math.sqrt(len(labels))
+def _match_earlier_labels(labels: Matrix, current: Indices, earlier: Indices) -> Indices:
+    """Return the `current` rows whose labels are nearest to the `earlier` ones, or none unless they cover those.
+
+    A label is covered if the nearest label of its nearest match is close to it. That also holds between beam indices
+    and powers, which are far apart themselves.
+    """
+    rng = np.random.default_rng(0)
+    own_rows, probes = np.array_split(rng.permutation(earlier), 2)
+    variance = labels[probes].var(axis=0).sum()
+
+    def find_nearest_rows(queries: Indices, candidates: Indices) -> Indices:
+        distances = compute_squared_distances(labels[np.append(queries, candidates)], np.arange(len(queries)))
+        distances = distances[:, len(queries) :]
+        return np.asarray(candidates[(distances + 1e-6 * variance * rng.random(distances.shape)).argmin(axis=1)])
+
+    def compute_coverage(matches: Indices) -> float:
+        errors = labels[probes] - labels[find_nearest_rows(matches, probes)]
+        return float(2 * variance - np.square(errors).sum(axis=1).mean())
+
+    matches = find_nearest_rows(probes, current)
+    own_coverage = compute_coverage(find_nearest_rows(probes, own_rows[: len(current)]))
+    return np.unique(matches) if compute_coverage(matches) > MIN_LABEL_COVERAGE * own_coverage > 0 else matches[:0]
 
 
 def _need_own_readings(points: Matrix, labels: Matrix, current: Indices, earlier: Indices) -> bool:
@@ -99,5 +141,9 @@ def _need_own_frames(first: Statistics | None, second: Statistics | None) -> boo
     """Return whether the readings behind one of the statistics are outliers of the other's."""
     if first is None or second is None:
         return False
-    low, high = sorted(float(item.variance.mean()) for item in (first, second))
-    return bool(high + np.square(first.mean - second.mean).mean() > frames.PARAMETERS.outlier_ratio**2 * low)
+    shift = np.abs(first.mean - second.mean)
+    is_coordinate = first.find_world_coordinates() & second.find_world_coordinates()
+    if not (is_free := ~is_coordinate | (shift > MAX_COORDINATE_CHANGE * np.abs(first.mean))).any():
+        return False
+    low, high = sorted(float(item.variance[is_free].mean()) for item in (first, second))
+    return bool(high + np.square(shift[is_free]).mean() > frames.PARAMETERS.outlier_ratio**2 * low)

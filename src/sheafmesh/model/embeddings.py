@@ -15,7 +15,13 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import TrainingRows
 from sheafmesh.data.held_out import Sequences
 from sheafmesh.data.readings import has_variable_length
-from sheafmesh.data.retention import compute_recent_fraction, list_output_rows, list_sensor_rows, select_rows
+from sheafmesh.data.retention import (
+    compute_recent_fraction,
+    list_output_rows,
+    list_sensor_rows,
+    number_label_runs,
+    select_rows,
+)
 from sheafmesh.model.failures import EncoderError, isolate_failures
 from sheafmesh.model.fusion import fuse_embeddings, stack_embeddings
 from sheafmesh.model.heads import solve_ridge
@@ -198,7 +204,8 @@ def add_sensor_rows(
     for task in head_rows:
         for indices in list_sensor_rows(rows.samples.labels[task], masks):
             if np.isin(indices, head_rows[task]).sum() < LIMITS.sensor_head_rows:
-                newest = select_rows(rows.repeat_ranks[indices], rows.sequences[indices], LIMITS.sensor_head_rows)
+                runs = number_label_runs(rows.samples.labels[task][indices])
+                newest = select_rows(rows.repeat_ranks[indices], runs, rows.sequences[indices], LIMITS.sensor_head_rows)
                 result[task] = np.union1d(result[task], indices[newest])
     return result
 
@@ -222,14 +229,15 @@ def _create_row_selector(
     """Return the function that selects a head's rows from those that have one output of a task's `labels`."""
     low, high = LIMITS.head_row_range
     row_count = int(min(max(LIMITS.head_flops / sum(rows.cost.flops for rows in sensors.values()), low), high))
-    recent_fraction = compute_recent_fraction(labels, max_fraction=1.0) if len(labels) > row_count else 1.0
+    recent_fraction = compute_recent_fraction(labels) if len(labels) > row_count else 1.0
     has_reading = np.stack([rows.is_usable for rows in sensors.values()], axis=1)
 
     def select_output_rows(rows: RowIndices) -> RowIndices:
         # An old row with a sensor that the newest rows lack would decide that sensor's answers, even if it is outdated.
         is_usual = 2 * has_reading[rows[-row_count:]].sum(axis=0) > min(len(rows), row_count)
         is_history = (has_reading[rows] <= is_usual).all(axis=1) | (np.arange(len(rows)) >= len(rows) - row_count)
-        return rows[select_rows(repeat_ranks[rows], sequences[rows], row_count, recent_fraction, is_history)]
+        runs = number_label_runs(labels[rows])
+        return rows[select_rows(repeat_ranks[rows], runs, sequences[rows], row_count, recent_fraction, is_history)]
 
     return select_output_rows
 

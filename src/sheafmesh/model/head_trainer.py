@@ -182,7 +182,7 @@ class HeadTrainer:
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
             if scored := scorer.select_rows(inputs, blocks, labels[name], self._drift.rows.start):
                 scored_rows[name] = scored
-                if score := scorer.estimate_score(scored):
+                if score := scorer.estimate_score(scored, labels[name][rows]):
                     scores[name] = score
         unexplained_fraction = float(errors[0] / errors[1]) if errors[0] < errors[1] else 1.0
         explained_fraction = 1 - unexplained_fraction
@@ -332,9 +332,9 @@ class _Scorer:
         held_out, arrivals = ([_exclude_trained_scenes(inputs, rows) for rows in part] for part in (held_out, arrivals))
         return validation.select_scored_rows(held_out, arrivals, labels, first_row, lag)
 
-    def estimate_score(self, rows: ScoredRows) -> TaskScore | None:
-        """Score the result of `select_rows`."""
-        if score := validation.estimate_score(self._task, rows):
+    def estimate_score(self, rows: ScoredRows, population: FloatArray) -> TaskScore | None:
+        """Score the result of `select_rows`. `population` has the labels of all fitted rows."""
+        if score := validation.estimate_score(self._task.bind_population(population), rows):
             self._warn_on_fall(score)
         return score
 

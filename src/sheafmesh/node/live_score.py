@@ -1,7 +1,8 @@
 """The live score: how well the served model predicted each new label before anything trained on it.
 
-A row is new if it follows every row that the training buffer had in the previous job. So rows that are loaded at a
-start, sent again, relabelled or reloaded are not predicted. A task's *window* has the keys and the predictions of its
+A row is new if it follows every row that the buffer had in the previous job, whether or not it trains. So rows that are
+loaded at a start, sent again, relabelled or reloaded are not predicted.
+A task's *window* has the keys and the predictions of its
 recent new rows. Their labels are read from the buffer, so a relabelling or a deletion corrects the score.
 
 If the newest rows of a window contradict its older ones, they alone are scored (Bifet and Gavalda's adaptive
@@ -21,8 +22,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.data.buffer import TrainingRows
-from sheafmesh.data.duplicates import Digests
+from sheafmesh.data.buffer import BufferedRows, TrainingRows
 from sheafmesh.data.shifts import count_shifted_rows
 from sheafmesh.model.failures import EncoderError
 from sheafmesh.model.predictor import Predictor
@@ -119,7 +119,7 @@ class LiveScorer:
             }
             window = replace(window, predictions=tuple(predictions.values())[-MAX_WINDOW_ROW_COUNT:])
             if rows is not self._rows or window != previous:
-                score = _score_window(self._tasks[name], window, rows.keys, rows.samples.labels[name])
+                score = _score_window(self._tasks[name], window, rows.buffered, rows.samples.labels[name], name)
                 is_shifted = score is not None and any(map(has_input_shift, rows.sketches))
                 window = replace(window, score=score, has_input_shift=is_shifted)
             if window.score and new_predictions:
@@ -144,17 +144,19 @@ class LiveScorer:
         indices = _find_new_rows(task, self._rows, rows)
         if not len(indices):
             return []
-        indices = indices[:: math.ceil(len(indices) / MAX_ROUND_ROW_COUNT)]
+        samples, keys, _ = rows.buffered
+        # The keys are pseudo-random. A stride would select only some of several interleaved users.
+        indices = np.sort(indices[keys[indices].argsort()[:MAX_ROUND_ROW_COUNT]])
         try:
             if indices.tobytes() not in outputs_by_rows:
-                inputs = rows.samples.select_rows(indices).inputs
+                inputs = samples.select_rows(indices).inputs
                 outputs_by_rows[indices.tobytes()] = self._predictor.predict_rows(model, inputs)
         except (EncoderError, ValueError):  # The model would not answer a request with these sensors either.
             return []
         outputs = outputs_by_rows[indices.tobytes()].get(task, ())
         return [
             _Prediction(key, last_round, values.astype("<f4").tobytes())
-            for key, values in zip(rows.keys[indices].tolist(), outputs, strict=False)
+            for key, values in zip(keys[indices].tolist(), outputs, strict=False)
             if np.isfinite(values).all()
         ]
 
@@ -216,7 +218,7 @@ def score_predictions(
     # Equal labels, as from a stuck receiver or of a frequent class, do not show whether the readings changed.
     is_equal = steps == 0
     steps[is_equal] = compute_steps(predictions, predictions)[is_equal]
-    return estimate_recent_score(task, predictions, labels, steps)
+    return estimate_recent_score(task.bind_population(population), predictions, labels, steps)
 
 
 def estimate_recent_score(
@@ -279,19 +281,24 @@ def _collect_scores(windows: Mapping[str, _Window]) -> LiveScores:
 
 
 def _find_new_rows(task: str, previous: TrainingRows, rows: TrainingRows) -> RowIndices:
-    indices = np.flatnonzero(find_labelled_rows(rows.samples.labels[task]))
-    known_keys = previous.keys[find_labelled_rows(previous.samples.labels[task])]
-    known = indices[np.isin(rows.keys[indices], known_keys)]
+    samples, keys, is_copy = rows.buffered
+    indices = np.flatnonzero(find_labelled_rows(samples.labels[task]) & ~is_copy)
+    known_keys = previous.buffered.keys[find_labelled_rows(previous.buffered.samples.labels[task])]
+    known = indices[np.isin(keys[indices], known_keys)]
     if len(known):
         return np.asarray(indices[indices > known[-1]])
     return indices if rows.replaced_row_count == previous.replaced_row_count else known
 
 
-def _score_window(task: Task, window: _Window, keys: Digests, labels: FloatArray) -> TaskScore | None:
+def _score_window(
+    task: Task, window: _Window, rows: BufferedRows, training_labels: FloatArray, name: str
+) -> TaskScore | None:
+    keys, labels = rows.keys, rows.samples.labels[name]
     values = {item.key: item.values for item in window.predictions}
     is_labelled = find_labelled_rows(labels)
     indices = np.flatnonzero(is_labelled & np.isin(keys, np.array(list(values), np.uint64)))
     if not len(indices):
         return None
     predictions = np.stack([np.frombuffer(values[key], "<f4") for key in keys[indices].tolist()])
-    return score_predictions(task, predictions, labels[indices], labels[is_labelled])
+    population = training_labels[find_labelled_rows(training_labels)]  # A parked vehicle's repeats would dominate.
+    return score_predictions(task, predictions, labels[indices], population if len(population) else labels[indices])

@@ -3,9 +3,12 @@
 A beam's nonconformity is its rank by score, plus the fraction by which its score is below the highest. A labelled row's
 is the least of its good beams'. A set has the beams whose nonconformity is at most a threshold. After each row,
 
-    log(1 + threshold) += STEP * sqrt(interval) * (is_missed - (1 - coverage)).
+    log(1 + threshold) += STEP * sqrt(interval / delay) * (is_missed - (1 - coverage)).
 
 The interval is the mean number of requests per feedback. A threshold that drifts like a random walk moves by its root.
+The delay is the mean number of rows that calibrate from a set's request up to its own row, which is 1 for immediate
+feedback. All of them were served before the threshold could react, so full steps would overshoot.
+`is_missed` refers to the set that was served, not to the present threshold.
 
 The sum is bounded, so at a steady interval the fraction of misses tends to 1 - coverage on any stream. This is adaptive
 conformal prediction in the form of quantile tracking. journal/radio-loop.md compares it with a quantile of recent rows.
@@ -13,17 +16,20 @@ conformal prediction in the form of quantile tracking. journal/radio-loop.md com
 
 import math
 from collections import OrderedDict, deque
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from sheafmesh.data.subsampling import subsample_rows
 from sheafmesh.storage.types import FloatArray
 
 MAX_COVERAGE = 0.99
 STEP = 0.4  # A miss widens the sets by about half. A smaller step follows a shift later, and a larger one overshoots.
 MAX_FEEDBACK_INTERVAL = 16  # In requests. One miss then widens the sets fivefold.
 INTERVAL_AVERAGING_RATE = 0.1
+MAX_DELAYED_STEP_COUNT = 5  # The full steps that all rows within one delay add up to. More would oscillate.
 # Sets of one beam cannot shrink. Without this limit, their hits would delay the response to a shift indefinitely.
 MIN_LOG_SIZE = -1.0
 MAX_CALIBRATION_ROW_COUNT = 300
@@ -36,6 +42,13 @@ class CoverageTarget(NamedTuple):
 
     coverage: float
     tolerance_db: float
+
+
+class CalibrationSnapshot(NamedTuple):
+    """A calibrator's thresholds at the time of a request, and the number of rows that it had taken."""
+
+    thresholds: Mapping[CoverageTarget, float]
+    row_count: int
 
 
 def compute_nonconformities(scores: FloatArray) -> FloatArray:
@@ -64,16 +77,21 @@ class _ThresholdTracker:
     def threshold(self) -> float:
         return math.inf if self._missing_row_count else max(math.expm1(self._log_size), 0.0)
 
-    def add_rows(self, nonconformities: FloatArray, powers: FloatArray) -> None:
+    def add_rows(
+        self, nonconformities: FloatArray, powers: FloatArray, served_threshold: float | None = None, delay: float = 1.0
+    ) -> None:
+        """Without a `served_threshold`, the rows count as if each had been served after the previous one's feedback."""
         self._feedback_interval += INTERVAL_AVERAGING_RATE * (self.request_count - self._feedback_interval)
         self.request_count = 0
         step = STEP * math.sqrt(min(max(self._feedback_interval, 1), MAX_FEEDBACK_INTERVAL))
+        step *= min(1 / math.sqrt(delay), MAX_DELAYED_STEP_COUNT / delay)
         for value in np.where(powers >= self._min_power, nonconformities, np.inf).min(axis=1).tolist():
             if self._missing_row_count:
                 self._missing_row_count -= 1
                 self._log_size = max(self._log_size, math.log1p(value))
             else:
-                change = step * ((value > self.threshold) - self._miss_fraction)
+                threshold = self.threshold if served_threshold is None else served_threshold
+                change = step * ((value > threshold) - self._miss_fraction)
                 self._log_size = max(self._log_size + change, MIN_LOG_SIZE)
 
 
@@ -83,21 +101,37 @@ class BeamSetCalibrator:
     def __init__(self) -> None:
         self._rows: deque[FloatArray] = deque(maxlen=MAX_CALIBRATION_ROW_COUNT)
         self._trackers: OrderedDict[CoverageTarget, _ThresholdTracker] = OrderedDict()
+        self._row_count, self._delay = 0, 1.0
+        self._snapshot: CalibrationSnapshot | None = None
 
-    def add_rows(self, scores: FloatArray, labels: FloatArray) -> None:
-        """Take the `scores` that were served, and the stored labels of rows whose best beam was measured."""
-        scores, labels = scores[-MAX_CALIBRATION_ROW_COUNT:], labels[-MAX_CALIBRATION_ROW_COUNT:]
-        nonconformities = compute_nonconformities(scores)
+    def get_snapshot(self) -> CalibrationSnapshot:
+        """Return what `add_rows` needs to know about a request that is served now."""
+        if self._snapshot is None:
+            thresholds = {target: tracker.threshold for target, tracker in self._trackers.items()}
+            self._snapshot = CalibrationSnapshot(thresholds, self._row_count)
+        return self._snapshot
+
+    def add_rows(self, scores: FloatArray, labels: FloatArray, snapshot: CalibrationSnapshot | None = None) -> None:
+        """Take the `scores` that were served at `snapshot`, and the labels of rows whose best beam was measured."""
+        rows = subsample_rows(np.arange(len(scores)), MAX_CALIBRATION_ROW_COUNT)
+        nonconformities, labels = compute_nonconformities(scores[rows]), labels[rows]
         self._rows.extend(np.stack(row) for row in zip(nonconformities, labels, strict=True))
-        for tracker in self._trackers.values():
-            tracker.add_rows(nonconformities, labels)
+        self._row_count, self._snapshot = self._row_count + len(rows), None
+        if snapshot:
+            weight = 1 - (1 - INTERVAL_AVERAGING_RATE) ** len(rows)
+            self._delay += weight * (max(self._row_count - snapshot.row_count, 1) - self._delay)
+        for target, tracker in self._trackers.items():
+            if snapshot and snapshot.thresholds.get(target, math.inf) < math.inf:
+                tracker.add_rows(nonconformities, labels, snapshot.thresholds[target], self._delay)
+            else:
+                tracker.add_rows(nonconformities, labels)
 
     def get_threshold(self, target: CoverageTarget) -> float:
         """Return the argument for `select_beam_sets`, and count one request. A new target replays the recent rows."""
         if target not in self._trackers:
             if len(self._trackers) >= MAX_TRACKER_COUNT:
                 self._trackers.popitem(last=False)
-            self._trackers[target] = _ThresholdTracker(target)
+            self._trackers[target], self._snapshot = _ThresholdTracker(target), None
             if self._rows:
                 self._trackers[target].add_rows(*np.stack(self._rows, axis=1))
         self._trackers.move_to_end(target)

@@ -28,6 +28,12 @@ class FeedbackState:
         }
         self._beam_counts, self.request_log.prediction_size = counts, sum(counts.values())
 
+    def record_prediction(self, entry: LoggedRequest, task: str, scores: FloatArray) -> None:
+        """Keep the first `scores` that `entry` gets for a beam task, and the thresholds with which they are served."""
+        if task in self.calibrators and task not in entry.predictions and not entry.is_ambiguous:
+            entry.predictions[task] = scores.copy()  # A view would keep the whole batch in memory.
+            entry.snapshots[task] = self.calibrators[task].get_snapshot()
+
     def calibrate_beam_sets(
         self, entry: LoggedRequest, task: str, labels: FloatArray, includes_best_beam: bool
     ) -> None:
@@ -37,5 +43,5 @@ class FeedbackState:
             return
         is_usable = find_labelled_rows(labels) if includes_best_beam else ~np.isnan(labels).any(axis=1)
         if len(rows := np.flatnonzero(is_usable & ~np.isnan(scores[:, 0]))):
-            self.calibrators[task].add_rows(scores[rows], labels[rows])
+            self.calibrators[task].add_rows(scores[rows], labels[rows], entry.snapshots.get(task))
             scores[rows] = np.nan

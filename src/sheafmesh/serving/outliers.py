@@ -62,8 +62,7 @@ def select_reference_rows(sketches: Matrix) -> Matrix:
     The first samples after an input shift are omitted: dark frames are so alike that one would match all others.
     """
     rows = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1))
-    usable_sketches = sketches if len(rows) == len(sketches) else sketches[rows]
-    if 0 < (shifted_count := count_shifted_rows(usable_sketches, MIN_SHIFTED_ROW_COUNT)) < MIN_SHIFTED_ROW_COUNT:
+    if 0 < (shifted_count := count_shifted_rows(sketches, MIN_SHIFTED_ROW_COUNT)) < MIN_SHIFTED_ROW_COUNT:
         rows = rows[:-shifted_count]
     return sketches[rows[np.linspace(0, len(rows) - 1, min(len(rows), MAX_REFERENCE_ROW_COUNT)).astype(np.intp)]]
 

@@ -8,6 +8,7 @@ from itertools import count
 
 import numpy as np
 
+from sheafmesh.serving.beam_sets import CalibrationSnapshot
 from sheafmesh.storage.types import FloatArray, Readings
 
 MAX_AGE_SECONDS = 600.0
@@ -18,13 +19,17 @@ _FLOAT32_BYTES = 4
 
 @dataclass(slots=True)
 class LoggedRequest:
-    """`predictions` are by task. It `is_ambiguous` once a request with other readings has used its id."""
+    """`predictions` and `snapshots` are by task.
+
+    It `is_ambiguous` once a request with other readings has used its id.
+    """
 
     number: int
     arrival_seconds: float
     inputs: Mapping[str, Readings]
     size_bytes: int
     predictions: dict[str, FloatArray] = field(default_factory=dict)
+    snapshots: dict[str, CalibrationSnapshot] = field(default_factory=dict)
     is_ambiguous: bool = False
 
 

@@ -104,6 +104,10 @@ class Task(ABC):
         """Return the number of rows on which the score depends. It sets the least margin of error."""
         return len(labels)
 
+    def bind_population(self, labels: FloatArray) -> "Task":
+        """Return the task that scores a part of a node's `labels`, if the score depends on that part's variance."""
+        return self
+
     def calibrate_outputs(self, held_out_outputs: FloatArray, labels: FloatArray) -> Calibration:
         """Return the map from the scale of the targets to the scale that `convert_outputs` expects."""
         return Calibration()

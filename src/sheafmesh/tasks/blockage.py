@@ -31,6 +31,8 @@ FEW_ROW_FACTORS = (0.55, 1.0)
 LOGIT_SCALE = 6.0
 # The change-point filter's outcome is the number of blocked horizons. It varies by one of these among similar rows.
 OUTCOME_SPREADS = np.array([0.3, 0.6, 1.2, 2.5])
+# A part of a node's rows is scored as if its odds of blockage were at least this fraction of those of all rows.
+MIN_SCORED_ODDS_RATIO = 0.5
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -122,5 +124,43 @@ class BlockageTask(Task):
         index = self._find_scored_index()
         return int(np.sum(np.maximum(predictions[:, index], labels[:, index]) > 0.5))
 
+    def bind_population(self, labels: FloatArray) -> Task:
+        column = labels[:, self._find_scored_index()]
+        odds = int(np.sum(column > 0.5)) / max(int(np.sum(column <= 0.5)), 1)
+        return _PopulationBlockageTask(
+            horizons_seconds=self.horizons_seconds,
+            scored_horizon_seconds=self.scored_horizon_seconds,
+            min_odds=MIN_SCORED_ODDS_RATIO * odds,
+        )
+
     def _find_scored_index(self) -> int:
         return int(np.abs(np.subtract(self.horizons_seconds, self.scored_horizon_seconds)).argmin())
+
+
+@dataclass(frozen=True, kw_only=True)
+class _PopulationBlockageTask(BlockageTask):
+    """Scales the false positives down to odds of `min_odds`. Any model's F1 falls with the frequency of blockage."""
+
+    min_odds: float
+
+    def compute_metrics(self, predictions: FloatArray, labels: FloatArray) -> Metrics:
+        metrics = super().compute_metrics(predictions, labels)
+        hit_count, error_count = self._count_outcomes(predictions, labels)
+        if not hit_count + error_count:
+            return {name: value for name, value in metrics.items() if name != SCORE_METRIC}
+        return metrics | {SCORE_METRIC: 200 * hit_count / (2 * hit_count + error_count)}
+
+    def count_scored_rows(self, predictions: FloatArray, labels: FloatArray) -> int:
+        return round(sum(self._count_outcomes(predictions, labels)))
+
+    def _count_outcomes(self, predictions: FloatArray, labels: FloatArray) -> tuple[float, float]:
+        index = self._find_scored_index()
+        is_predicted, is_blocked, is_clear = (
+            predictions[:, index] > 0.5,
+            labels[:, index] > 0.5,
+            labels[:, index] <= 0.5,
+        )
+        min_blocked_count = self.min_odds * is_clear.sum()
+        weight = is_blocked.sum() / min_blocked_count if is_blocked.sum() < min_blocked_count else 1.0
+        error_count = np.sum(is_blocked & ~is_predicted) + weight * np.sum(is_clear & is_predicted)
+        return float(np.sum(is_blocked & is_predicted)), float(error_count)

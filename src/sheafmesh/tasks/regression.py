@@ -38,11 +38,28 @@ class RegressionTask(Task):
             return {}
         errors = predictions.astype(np.float64) - labels
         metrics = {"rmse": float(np.sqrt(np.nanmean(errors**2))), "mae": float(np.nanmean(np.abs(errors)))}
-        _, deviations = _compute_moments(labels)
-        if not (is_varying := deviations > 0).any():
+        deviations = self._compute_scored_deviations(labels)
+        if not (is_varying := (deviations > 0) & ~np.isnan(labels).all(axis=0)).any():
             return metrics
         r_squared = 1 - np.nanmean(errors[:, is_varying] ** 2, axis=0) / deviations[is_varying] ** 2
         return {SCORE_METRIC: 100 * float(r_squared.clip(min=0).mean()), **metrics}
+
+    def bind_population(self, labels: FloatArray) -> Task:
+        _, deviations = _compute_moments(_clip_outliers(labels))
+        return _PopulationRegressionTask(output_size=self.output_size, min_deviations=tuple(deviations))
+
+    def _compute_scored_deviations(self, labels: FloatArray) -> NDArray[np.float64]:
+        return _compute_moments(labels)[1]
+
+
+@dataclass(frozen=True, kw_only=True)
+class _PopulationRegressionTask(RegressionTask):
+    """Relates the errors to at least `min_deviations`. Any model has an R2 of 0 on labels that hardly vary."""
+
+    min_deviations: tuple[float, ...]
+
+    def _compute_scored_deviations(self, labels: FloatArray) -> NDArray[np.float64]:
+        return np.maximum(super()._compute_scored_deviations(labels), self.min_deviations)
 
 
 def _mask_markers(labels: FloatArray) -> FloatArray:

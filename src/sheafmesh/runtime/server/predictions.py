@@ -144,9 +144,9 @@ class PredictionService:
             is_retried = isinstance(values, ModelUnavailableError)
             return self._schedule_retry(submission, model) if is_retried else submission.callback(values)
         task, description = request.task, model.description
-        if entry and task in self._feedback.calibrators and task not in entry.predictions and not entry.is_ambiguous:
-            entry.predictions[task] = values.copy()  # A view would keep the whole batch in memory.
         compute_advice = request.advice_request and self._prepare_advice(schema, model, request)
+        if entry:
+            self._feedback.record_prediction(entry, task, values)
         is_in_sync = read_node_seconds() <= description.in_sync_deadline
 
         def encode_reply() -> Reply | BaseException:

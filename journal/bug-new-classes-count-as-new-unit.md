@@ -1,0 +1,30 @@
+# New classes or a second road stop all earlier rows from training
+
+- State: fixed
+- Rank: 1
+- Scripts: `new_classes_discard_earlier_samples`
+- Found by: an independent model that tested learning
+- Tests: `tests/data/test_units.py::test_other_classes_displace_no_reading`, `tests/data/test_units.py::test_second_road_with_other_beams_displaces_no_reading`, `tests/data/test_units.py::test_second_road_in_degrees_with_the_same_beams_displaces_no_reading`, `tests/data/test_units.py::test_dark_8_bit_frames_displace_no_reading`
+
+## How it showed
+
+50 labels of buses and trucks took pedestrians and bicycles from 100 to 0, at a held-out score of 100. So did a second road, and dark frames.
+
+## Cause
+
+The rule for [a change of unit](unit-changes.md) compared only the spread of the two sets of labels, never their overlap.
+
+## Fix
+
+The newest rows must cover the earlier labels, and only those that match them are compared with the earlier readings. The rule also abstains for
+8-bit readings, for world coordinates whose means differ by at most 1%, and for a distant run of under a sixteenth of the rows.
+Both cases of the script keep 100.
+
+## Cost
+
+A new unit is adopted only once its labels cover the earlier ones. A second road in a local frame, over 8 deviations away and with the same beams, gives the same
+data as a new origin. It still counts as one, until the first road has labels again.
+
+## Attempts that failed
+
+Training on both origins, up to a larger offset. With 1,000 earlier rows and 150 new ones, the new origin scored 76, 51 and 15 at 10, 21 and 71 deviations, against 86.

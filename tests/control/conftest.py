@@ -1,6 +1,7 @@
 import pytest
 
 from tests.control.fleet import RunningFleet
+from tests.control.offline_fleet import OfflineFleet
 
 
 @pytest.fixture
@@ -10,3 +11,9 @@ def fleet(tmp_path, monkeypatch, capsys):
     yield running
     for node_id in list(running.processes):
         running.kill_node(node_id)
+
+
+@pytest.fixture
+def offline_fleet(tmp_path, monkeypatch, capsys):
+    monkeypatch.chdir(tmp_path)
+    return OfflineFleet(monkeypatch, capsys)

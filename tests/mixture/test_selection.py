@@ -161,7 +161,7 @@ def test_rollback_withdraws_better_encoders_once_the_earlier_log_has_half_of_its
     observation = observe(200, 2, NEW_RADAR, OLD_RADAR, evidence={"radar": evidence})
     finished = Selection(history=((OLD_RADAR, {"radar": 1000}),))
 
-    selection = change_encoders(finished, OLD_RADAR, observation.slots[1], is_withdrawal=False)
+    selection = change_encoders(finished, OLD_RADAR, observation.slots[1], is_withdrawal=True)
 
     assert select_mixture(selection, observation, MESH).is_rollout_open != expected
 

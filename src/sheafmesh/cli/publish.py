@@ -34,12 +34,15 @@ def run_publish_command(
         list[str] | None, typer.Option("--group", help="Give fleet.toml only to this inventory group. Repeatable.")
     ] = None,
     url: UrlOption = None,
+    allows_split: Annotated[
+        bool, typer.Option("--allow-split", help="Publish links that separate nodes which are connected now.")
+    ] = False,
 ) -> None:
-    """Sign fleet.toml and the nodes' changes since their enrolment, and hand them to one node for the whole fleet."""
+    """Sign fleet.toml and the nodes' keys, and hand them to one node for the whole fleet."""
     from sheafmesh.runtime.fleet.publication import publish_fleet
 
     with report_errors():
-        signed = publish_fleet(directory, _connect_node(config_path, url), groups or ())
+        signed = publish_fleet(directory, _connect_node(config_path, url), groups or (), allows_split)
     manifest = signed.decode_content()
     scope = f" for {len(manifest.canary_ids):,} nodes of {', '.join(manifest.canary_groups)}" if manifest.canary else ""
     print(f"Published manifest {signed.header.version}{scope}: {len(signed.encode_document()):,} bytes.")

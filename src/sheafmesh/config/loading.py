@@ -55,10 +55,15 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
     if isinstance(fleet_table, str):
         fleet_path = directory / fleet_table
         fleet_table = read_toml(fleet_path)
-    if overlay and isinstance(fleet_table, dict) and fleet_table.get("authority_key") == overlay.authority_key:
+    if (
+        overlay
+        and isinstance(fleet_table, dict)
+        and overlay.belongs_to(fleet_table.get("authority_key"), table.get("id"))
+    ):
         fleet_path = get_overlay_path(directory / str(table.get("identity_file", DEFAULT_IDENTITY_FILE)))
         fleet_table = overlay.fleet | {"revoked_keys": fleet_table.get("revoked_keys", ())}
-        table = {key: value for key, value in (table | overlay.node).items() if value is not None}
+        table |= overlay.node | {"encoder_histories": overlay.encoder_histories}
+        table = {key: value for key, value in table.items() if value is not None}
     if fleet_table is not None:
         table["fleet"] = convert_deployed_fleet(fleet_table, fleet_path)
         table = add_fleet_settings(table, table["fleet"])

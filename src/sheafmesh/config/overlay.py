@@ -1,17 +1,20 @@
 """What a node has applied of the published manifests. It is kept beside `identity_file`, and so survives a wipe."""
 
+import json
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from sheafmesh.config.encoder_history import EncoderHistory
 from sheafmesh.config.tables import InputError
 
 
 class Overlay(msgspec.Struct, frozen=True, kw_only=True):
     """A manifest as one node reads it: the table of its fleet, and keys of its `node.toml`, which None removes.
 
-    `manifest_id` distinguishes two manifests with one `version`.
+    `manifest_id` distinguishes two manifests with one `version`. With `is_promoted`, a rollout of `promoted_sensors`
+    ends whatever it scores. An earlier release wrote none of the fields after `is_promoted`.
     """
 
     version: int
@@ -19,20 +22,22 @@ class Overlay(msgspec.Struct, frozen=True, kw_only=True):
     fleet: dict[str, Any]
     node: dict[str, Any]
     is_promoted: bool = False
+    node_id: str | None = None
+    promoted_sensors: tuple[str, ...] | None = None
+    encoder_histories: dict[str, EncoderHistory] | None = None
 
-    @property
-    def authority_key(self) -> object:
-        return self.fleet.get("authority_key")
+    def belongs_to(self, authority_key: object, node_id: object) -> bool:
+        """Return whether the overlay was built for this node, and not for an earlier one on its machine."""
+        return self.fleet.get("authority_key") == authority_key and self.node_id in (None, node_id)
 
 
 class Rejection(msgspec.Struct, frozen=True, kw_only=True):
-    """Why `attempt_count` trials of a manifest were reverted. It is tried again later, unless `is_final`."""
+    """Why `attempt_count` trials of a manifest were reverted. It is tried again later."""
 
     manifest_id: str
     reason: str
     attempt_count: int
     is_cut_off: bool = False
-    is_final: bool = False
 
 
 class Trial(msgspec.Struct, frozen=True, kw_only=True):
@@ -56,12 +61,17 @@ def get_overlay_path(identity_path: Path | str) -> Path:
     return Path(f"{identity_path}.published", "state.json")
 
 
+def encode_overlay_state(state: OverlayState) -> bytes:
+    """Return the file's content. Unlike msgspec, `json` keeps `inf` and `nan`."""
+    return json.dumps(msgspec.to_builtins(state)).encode()
+
+
 def read_overlay_state(identity_path: Path | str) -> OverlayState:
     """Return the node's state, or raise `InputError`."""
     path = get_overlay_path(identity_path)
     try:
-        return msgspec.json.decode(path.read_bytes(), type=OverlayState)
+        return msgspec.convert(json.loads(path.read_bytes()), OverlayState)
     except (FileNotFoundError, NotADirectoryError):
         return OverlayState()
-    except (OSError, msgspec.DecodeError) as error:
+    except (OSError, ValueError) as error:
         raise InputError(f"{path}: {error}; without the file, the node applies the latest manifest again") from error

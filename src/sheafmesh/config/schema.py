@@ -4,6 +4,8 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
 
+from sheafmesh.config.encoder_history import EncoderHistory
+
 FLEET_FORMAT_VERSION = 5
 # As the first size of an `input_shape`: each reading has its own number of points or time steps.
 VARIABLE_LENGTH = -1
@@ -240,6 +242,8 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     settings: Settings = field(default_factory=Settings)
     # Not a key of `node.toml`: the replaced definitions, oldest first, from the files beside it.
     earlier_fleets: tuple[FleetDefinition, ...] = ()
+    # Not a key of `node.toml`: what the applied manifest says about each of the node's sensors.
+    encoder_histories: dict[str, EncoderHistory] | None = None
 
     def get_input_shape(self, sensor: str) -> tuple[int, ...]:
         """Return the shape of one reading of `sensor` on this node."""

@@ -7,13 +7,16 @@
 Manifests are ordered by their headers' bytes, so two with one version have an order too.
 """
 
+import hashlib
 import struct
 import zlib
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import msgspec
 
 from sheafmesh.config import InputError
+from sheafmesh.config.encoder_history import EncoderHistory
 from sheafmesh.config.schema import RelayedLog
 from sheafmesh.mesh.blobs import HASH_BYTES, BlobInfo, encode_blocks
 from sheafmesh.mesh.identity import SIGNATURE_BYTES, Authority, is_manifest_signed
@@ -22,6 +25,8 @@ MAX_CONTENT_BYTES = 256 * 2**10
 MAX_DECOMPRESSED_BYTES = 16 * 2**20
 MAX_FILE_BYTES = 2**30
 MAX_FILE_COUNT = 32
+# Two of 12,000 ids have the same tag in one fleet of 4 million.
+_NODE_TAG_BYTES = 6
 
 _CLAIM = struct.Struct(f"!I{HASH_BYTES}sI")
 HEADER_BYTES = _CLAIM.size + SIGNATURE_BYTES
@@ -39,12 +44,35 @@ class FleetRevision(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
         return {sensor: log for sensor, log in self.logs.items() if log != other.logs.get(sensor)}
 
 
+class NodeGroup(msgspec.Struct, frozen=True, array_like=True):
+    """The keys of `node.toml` that some nodes have in common, and the concatenated tags of their ids."""
+
+    keys: dict[str, Any]
+    tags: bytes
+
+
+def compute_node_tag(node_id: str) -> bytes:
+    """Return the hash that names a node in a `NodeGroup`, where 12,000 long ids would not fit."""
+    return hashlib.blake2b(node_id.encode(), digest_size=_NODE_TAG_BYTES).digest()
+
+
+def group_node_keys(keys_by_tag: Mapping[bytes, dict[str, Any]]) -> tuple[NodeGroup, ...]:
+    """Return one group for each distinct value of `keys_by_tag`."""
+    tags_by_content: dict[bytes, list[bytes]] = {}
+    for tag, keys in keys_by_tag.items():
+        tags_by_content.setdefault(msgspec.msgpack.encode(keys), []).append(tag)
+    return tuple(NodeGroup(keys_by_tag[tags[0]], b"".join(tags)) for _, tags in sorted(tags_by_content.items()))
+
+
 class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """`canary_ids`, the nodes of `canary_groups`, run `canary`, and all others `stable`.
 
-    `nodes` has the keys of `node.toml` that have changed since a node's enrolment. None removes a key.
-    With `is_promoted`, a node ends its rollout to `stable` whatever that scores. `aborted_digests` name the logs of
-    the latest canary, if that was aborted.
+    `node_groups` has all published keys of each node but its links. `nodes` overrides them with the keys that have
+    changed since a node's enrolment, where None removes a key. An abort adds `stable_keys` to those.
+
+    `histories` and `canary_histories` are by sensor, and end with the encoders of their revisions. A rollout to
+    `promoted_digests` ends whatever it scores, except for a node's `expired_promotions`. `aborted_digests` are those of
+    aborted canaries. A manifest without `histories` is from an earlier release, which reads only `is_promoted`.
     """
 
     stable: FleetRevision
@@ -54,6 +82,26 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     nodes: dict[str, dict[str, Any]] = {}
     is_promoted: bool = False
     aborted_digests: tuple[str, ...] = ()
+    node_groups: tuple[NodeGroup, ...] = ()
+    stable_keys: dict[str, dict[str, Any]] = {}
+    histories: dict[str, EncoderHistory] = {}
+    canary_histories: dict[str, EncoderHistory] = {}
+    promoted_digests: tuple[str, ...] = ()
+    expired_promotions: dict[str, tuple[str, ...]] = {}
+
+    def index_node_groups(self) -> dict[bytes, dict[str, Any]]:
+        """Return the keys of `node_groups` by tag."""
+        return {
+            group.tags[start : start + _NODE_TAG_BYTES]: group.keys
+            for group in self.node_groups
+            for start in range(0, len(group.tags), _NODE_TAG_BYTES)
+        }
+
+    def list_promoted_digests(self) -> tuple[str, ...]:
+        """Return `promoted_digests`. An earlier release promoted all of `stable`."""
+        if self.histories or not self.is_promoted:
+            return self.promoted_digests
+        return tuple(log.digest for log in self.stable.logs.values())
 
     def list_revisions(self) -> list[FleetRevision]:
         return [self.stable] if self.canary is None else [self.stable, self.canary]

@@ -272,7 +272,7 @@ def change_encoders(previous: Selection, digests: Digests, replaced: Slot | None
     """Return `previous` for a node that starts with the new encoders `digests`.
 
     `replaced` describes the last current model if this change opens a rollout. It gets the highest slot id.
-    `is_withdrawal` if the configuration shows a return to an earlier definition, which `history` may lack.
+    `is_withdrawal` if the change restores an earlier encoder in place of one of the replaced model.
     """
     slots, history = dict(previous.slots), previous.history[-MAX_HISTORY_LENGTH:]
     if replaced:
@@ -288,8 +288,15 @@ def change_encoders(previous: Selection, digests: Digests, replaced: Slot | None
     for task, subset in sorted({(name, key) for item in others for name in item for key in item[name]}):
         weights.setdefault(task, {})[subset] = 1 - sum(item.get(task, {}).get(subset, 0) for item in others)
     slots[replaced_id] = replace(slots[replaced_id], weights=weights)
-    evidence = history[index][1] if index < len(history) else slots[replaced_id].evidence if is_withdrawal else None
-    return replace(selection, has_current_model=False, history=history[:index], rollback_evidence=evidence)
+    slot = slots[replaced_id]
+    evidence = history[index][1] if index < len(history) else slot.evidence
+    if is_withdrawal or slot.digests == digests:
+        history = history[:index]
+    elif not history or history[-1][0] != slot.digests:  # An undone change has removed it.
+        history += ((slot.digests, slot.evidence),)
+    return replace(
+        selection, has_current_model=False, history=history, rollback_evidence=evidence if is_withdrawal else None
+    )
 
 
 def evaluate_rollout(selection: Selection, observation: Observation, mesh: MeshState) -> RolloutVerdict:

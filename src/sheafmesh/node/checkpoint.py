@@ -22,7 +22,7 @@ from sheafmesh.mixture.records import (
     get_slot_keys,
     store_selection,
 )
-from sheafmesh.mixture.selection import Origin, Selection, Slot, Source, build_mixture, change_encoders
+from sheafmesh.mixture.selection import Digests, Origin, Selection, Slot, Source, build_mixture, change_encoders
 from sheafmesh.model.encoders import create_initial_weights
 from sheafmesh.model.state import ModelState
 from sheafmesh.node.definition import (
@@ -49,6 +49,7 @@ from sheafmesh.node.saved_model import (
     encode_slot_model,
     select_private,
 )
+from sheafmesh.node.withdrawals import Withdrawal, find_withdrawal, is_withdrawn_by_manifest
 from sheafmesh.sheaf.records import SHEAF_RECORD
 from sheafmesh.storage.types import Checkpoint, FloatArray
 from sheafmesh.sync.records import ENGINE_RECORD_PREFIX, get_engine_records
@@ -115,13 +116,8 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
     new_sensors = [sensor for sensor in config.sensors if stored.digests.get(sensor) != digests[sensor]]
     log_manifest_changes(config, records, new_sensors)
     selection = _remove_unusable_slots(config, own_digests, records)
-    if new_sensors:
-        is_compared = config.settings.encoder.rollout == "compared" and list_usable_sensors(config, stored)
-        slot = None
-        if is_compared and not selection.is_rollout_open:
-            slot, slot_records = _freeze_current_model(config, stored, checkpoint.round, selection, records)
-            records |= slot_records
-        selection = change_encoders(selection, own_digests, slot, _is_rollback(config, stored.digests, own_digests))
+    selection, slot_records = _update_rollout(config, own_digests, selection, checkpoint.round, records)
+    records |= slot_records
     replaced_id = selection.replaced_id
     retained = None if replaced_id is None else decode_whole_slot_model(records, replaced_id).definition
     if any(sensor in stored.digests for sensor in new_sensors) or len(new_sensors) == len(config.sensors):
@@ -150,6 +146,10 @@ def list_replaced_definitions(
 ) -> tuple[list[ModelDefinition], list[ModelDefinition]]:
     """Return the earlier definitions that led to `digests`, latest first, and those that a rollback has withdrawn."""
     definitions, chain = list_earlier_definitions(config), list[dict[str, str]]()
+    if config.encoder_histories:
+        withdrawn = [item for item in definitions if is_withdrawn_by_manifest(config, item.digests)]
+        current = {name: digests[name] for name in config.sensors}
+        return [item for item in definitions if item not in withdrawn and item.digests != current], withdrawn
     for item in (
         *(item.digests for item in reversed(definitions)),
         {name: digests.get(name, "") for name in config.sensors},
@@ -303,10 +303,35 @@ def _restore_trained_model(
     return ModelState({**encoders, **{name: item.decode_weights() for name, item in local_encoders.items()}}, private)
 
 
-def _is_rollback(config: NodeConfig, old: Mapping[str, str], new: Mapping[str, str]) -> bool:
-    """Return whether the earlier definitions show that `old` is withdrawn, or that `new` has led to it."""
-    is_withdrawn = any(item.digests == old for item in list_replaced_definitions(config, new)[1])
-    return is_withdrawn or any(item.digests == new for item in list_replaced_definitions(config, old)[0])
+def _update_rollout(
+    config: NodeConfig, digests: Digests, selection: Selection, round_number: int, records: Mapping[str, bytes]
+) -> tuple[Selection, dict[str, bytes]]:
+    """Return the choice of a node that starts with the encoders `digests`, and the records of a model that it freezes.
+
+    A superseded model leaves at once. The last trained one takes its slot, or else one that other holders retain.
+    """
+    stored, slot, slot_records = decode_definition(records), None, dict[str, bytes]()
+    has_changed = not digests.items() <= stored.digests.items()
+    if selection.replaced_id is not None and (has_changed or config.encoder_histories):
+        served = selection.slots[selection.replaced_id].digests
+        withdrawal = find_withdrawal(config, digests, selection, served, stored.digests)
+        if withdrawal is not Withdrawal.SUPERSEDED:
+            is_rollback = withdrawal is Withdrawal.ROLLED_BACK
+            if has_changed or (is_rollback and selection.rollback_evidence is None):
+                selection = change_encoders(selection, digests, None, is_rollback)
+            return selection, {}
+        selection = _remove_all_slots(selection)
+    if not has_changed:
+        return selection, {}
+    withdrawal = find_withdrawal(config, digests, selection, stored.digests, stored.digests)
+    is_compared = config.settings.encoder.rollout == "compared" and list_usable_sensors(config, stored)
+    if is_compared and withdrawal is not Withdrawal.SUPERSEDED:
+        slot, slot_records = _freeze_current_model(config, stored, round_number, selection, records)
+    return change_encoders(selection, digests, slot, withdrawal is Withdrawal.ROLLED_BACK), slot_records
+
+
+def _remove_all_slots(selection: Selection) -> Selection:
+    return replace(selection, slots={}, has_current_model=True, is_promoted=False, rollback_evidence=None)
 
 
 def _remove_unusable_slots(config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes]) -> Selection:
@@ -319,7 +344,7 @@ def _remove_unusable_slots(config: NodeConfig, digests: Mapping[str, str], recor
             slots[key] = replace(slot, digests=usable)
     if slots.keys() == selection.slots.keys():
         return replace(selection, slots=slots)
-    return replace(selection, slots={}, has_current_model=True, is_promoted=False, rollback_evidence=None)
+    return _remove_all_slots(selection)
 
 
 def _freeze_current_model(

@@ -238,6 +238,7 @@ class Selector:
         gain, arrivals = self._durable.verdict.gain, self._durable.fitted.rollout_gains[1]
         return RolloutStatus(
             sensors=tuple(self.rollout_evidence),
+            added_sensors=tuple(sensor for sensor in self.rollout_evidence if sensor not in slot.digests),
             previous_round=slot.round,
             gain=gain.points if gain.row_count else None,
             row_count=round(gain.row_count),

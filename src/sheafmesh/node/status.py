@@ -64,10 +64,11 @@ class RolloutStatus(Struct, frozen=True, kw_only=True):
 
     `gain` is the new model's score minus the replaced one's, pooled over the nodes nearby with the weight `row_count`.
     It is measured on held-out rows, and `arrival_gain` on the node's new samples. `required_action` is set while the
-    rows are too few to end the rollout.
+    rows are too few to end the rollout. The replaced model lacks `added_sensors`.
     """
 
     sensors: tuple[str, ...]
+    added_sensors: tuple[str, ...] = ()
     previous_round: int
     gain: float | None
     row_count: int

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
 from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.config.overlay import Overlay
 from sheafmesh.control.manifest import SignedManifest, verify_document
 from sheafmesh.mesh.blobs import BLOCK_BYTES, Blob
 from sheafmesh.node.core import Node
@@ -34,8 +35,6 @@ class AgentParameters:
     max_stagger_rounds: float = 2.0
     trial_timeout_rounds: float = 12.0
     """A node that had links, and has none this long after its restart, reverts."""
-    relink_rounds: float = 5.0
-    """If a link is up this soon after that revert, the manifest was the cause."""
     retry_interval_rounds: float = 12.0
     """It doubles with each reverted trial."""
 
@@ -147,13 +146,27 @@ class ManifestAgent:
             await self._prepare_manifest(manifest)
         if state.trial:
             await self._judge_trial(state.trial.had_links)
-        elif manifest and self._is_unapplied(manifest) and await self._is_attempt_due(manifest):
+        elif manifest and self._needs_overlay(manifest) and self._is_attempt_due(manifest):
             try:
                 await self._apply_manifest(manifest)
             except ValueError as error:
                 self._record_failure(str(error))
-        elif state.applied and state.applied.is_promoted and self._driver.node.get_status(self._read_seconds()).rollout:
+        elif state.applied and state.applied.is_promoted and self._is_rollout_promoted(state.applied):
             self._driver.update_node(self._driver.node.finish_rollout)
+
+    def _is_rollout_promoted(self, applied: Overlay) -> bool:
+        """A sensor that the rollout adds goes with the promoted ones. One that it replaces must be promoted itself."""
+        node, promoted = self._driver.node, applied.promoted_sensors
+        if (rollout := node.get_status(self._read_seconds()).rollout) is None or promoted is None:
+            return rollout is not None
+        unpromoted = set(rollout.sensors).difference(promoted)
+        return unpromoted != set(rollout.sensors) and unpromoted.issubset(rollout.added_sensors)
+
+    def _needs_overlay(self, manifest: SignedManifest) -> bool:
+        """An earlier release's overlay is built again, since it may be that of the machine's previous node."""
+        applied = self._trials.state.applied
+        is_unowned = applied and applied.node_id is None and applied.manifest_id == manifest.header.encode_id()
+        return bool(is_unowned) or self._is_unapplied(manifest)
 
     def _is_unapplied(self, manifest: SignedManifest) -> bool:
         """The overlay can be ahead if the stored manifest was lost."""
@@ -201,22 +214,16 @@ class ManifestAgent:
             await self._run_blocking(self._trials.revert_trial, reason, True)
             self._needs_restart = True
 
-    async def _is_attempt_due(self, manifest: SignedManifest) -> bool:
+    def _is_attempt_due(self, manifest: SignedManifest) -> bool:
         age_rounds, rejection = self._get_age_rounds(), self._trials.state.rejection
         if rejection and rejection.manifest_id == manifest.header.encode_id():
-            if rejection.is_cut_off and not rejection.is_final and self._is_relinked(rejection.attempt_count):
-                await self._run_blocking(self._trials.finalize_rejection)
-                return False
-            if rejection.is_final or age_rounds < AGENT.retry_interval_rounds * 2 ** (rejection.attempt_count - 1):
+            retry_rounds = AGENT.retry_interval_rounds * 2 ** (rejection.attempt_count - 1)
+            if age_rounds < retry_rounds:
                 return False
         is_handed_over = age_rounds >= self._handover_deadline or not self._control.has_lagging_peers(
             self._read_seconds()
         )
         return age_rounds >= self._apply_rounds and is_handed_over
-
-    def _is_relinked(self, attempt_count: int) -> bool:
-        """A partition may heal just after one revert, so it takes two."""
-        return attempt_count > 1 and self._first_link_rounds <= AGENT.relink_rounds
 
     async def _apply_manifest(self, manifest: SignedManifest) -> None:
         trials, config = self._trials, self._driver.config

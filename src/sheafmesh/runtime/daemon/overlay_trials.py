@@ -26,7 +26,7 @@ MAX_TRIAL_START_COUNT = 3
 
 
 class OverlayTrials:
-    """`state` changes only once it is durable; a failed write raises `OSError`. `path` is that of `node.toml`."""
+    """An overlay applies only once it is durable; a failed write raises `OSError`. `path` is that of `node.toml`."""
 
     def __init__(self, config: NodeConfig, path: Path | None) -> None:
         self.files = PublishedFiles(config)
@@ -70,30 +70,35 @@ class OverlayTrials:
         self._store_state(replace(self.state, applied=overlay, trial=trial))
 
     def count_process_start(self) -> bool:
-        """Return whether this start has ended a trial, so that the configuration must be loaded again."""
+        """Return whether this start has ended a trial, so that the configuration must be loaded again.
+
+        A start that cannot be recorded, as on a full disk, does not count.
+        """
         if (trial := self.state.trial) is None:
             return False
         if trial.start_count >= MAX_TRIAL_START_COUNT:
             self.revert_trial(f"the process ended {trial.start_count + 1} times under it")
             return True
-        self._store_state(replace(self.state, trial=replace(trial, start_count=trial.start_count + 1)))
+        try:
+            self._store_state(replace(self.state, trial=replace(trial, start_count=trial.start_count + 1)))
+        except OSError as error:
+            logger.error("cannot record a start in the trial of a manifest: %s", error)
         return False
 
     def revert_trial(self, reason: str, is_cut_off: bool = False) -> None:
-        """Return to the overlay from before the trial."""
+        """Return to the overlay from before the trial. If that cannot be stored, the next process repeats the trial."""
         applied, trial, earlier = self.state.applied, self.state.trial, self.state.rejection
         assert applied and trial
         count = earlier.attempt_count + 1 if earlier and earlier.manifest_id == applied.manifest_id else 1
         rejection = Rejection(
             manifest_id=applied.manifest_id, reason=reason, attempt_count=count, is_cut_off=is_cut_off
         )
-        self._store_state(OverlayState(applied=trial.previous, rejection=rejection))
+        self.state = OverlayState(applied=trial.previous, rejection=rejection)
         logger.error("manifest %d is reverted: %s", applied.version, reason)
-
-    def finalize_rejection(self) -> None:
-        """Never try the rejected manifest again."""
-        assert self.state.rejection
-        self._store_state(replace(self.state, rejection=replace(self.state.rejection, is_final=True)))
+        try:
+            self.files.write_state(self.state)
+        except OSError as error:
+            logger.error("cannot record the revert of manifest %d: %s", applied.version, error)
 
     def _store_state(self, state: OverlayState) -> None:
         self.files.write_state(state)
@@ -112,4 +117,6 @@ def _describe_behaviour(config: NodeConfig) -> object:
     fleet = config.fleet
     encoders = {sensor: replace(fleet.encoders[sensor], pretrained_weights=None) for sensor in config.sensors}
     plain_fleet = replace(fleet, encoders=encoders, relayed_logs=None, settings=None, revoked_keys=())
-    return replace(config, fleet=plain_fleet, earlier_fleets=()), compute_log_digests(fleet)
+    withdrawn = {sensor: item.withdrawn for sensor, item in (config.encoder_histories or {}).items() if item.withdrawn}
+    plain_config = replace(config, fleet=plain_fleet, earlier_fleets=(), encoder_histories=None)
+    return plain_config, compute_log_digests(fleet), withdrawn

@@ -4,10 +4,8 @@ import logging
 from collections.abc import Iterable
 from pathlib import Path
 
-import msgspec
-
 from sheafmesh.config import InputError, NodeConfig
-from sheafmesh.config.overlay import OverlayState, get_overlay_path, read_overlay_state
+from sheafmesh.config.overlay import OverlayState, encode_overlay_state, get_overlay_path, read_overlay_state
 from sheafmesh.control.manifest import SignedManifest, verify_document
 from sheafmesh.mesh.blobs import BlobInfo, encode_blocks, store_content
 from sheafmesh.runtime.daemon.blob_directory import BlobDirectory
@@ -25,7 +23,7 @@ class PublishedFiles(BlobDirectory):
         self._identity_path = get_identity_path(config)
         super().__init__(get_overlay_path(self._identity_path).parent)
         self._manifest_path = self._directory / "manifest"
-        self._authority_key = config.fleet.authority_key
+        self._authority_key, self._node_id = config.fleet.authority_key, config.id
 
     def sync_blob(self, info: BlobInfo) -> None:
         """Make the stored blocks durable."""
@@ -46,12 +44,13 @@ class PublishedFiles(BlobDirectory):
         self._write_durably(self._manifest_path, manifest.encode_document())
 
     def read_state(self) -> OverlayState:
-        """Return the overlay's state. That of another fleet counts as none."""
+        """Return the overlay's state. That of another fleet or node counts as none."""
         state = read_overlay_state(self._identity_path)
-        return OverlayState() if state.applied and state.applied.authority_key != self._authority_key else state
+        is_foreign = state.applied and not state.applied.belongs_to(self._authority_key, self._node_id)
+        return OverlayState() if is_foreign else state
 
     def write_state(self, state: OverlayState) -> None:
-        self._write_durably(get_overlay_path(self._identity_path), msgspec.json.encode(state))
+        self._write_durably(get_overlay_path(self._identity_path), encode_overlay_state(state))
 
     def import_files(self, infos: Iterable[BlobInfo], paths: Iterable[Path]) -> None:
         """Store the blobs that one of `paths`, or an earlier manifest's weights file, already has."""

@@ -6,10 +6,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from sheafmesh.config import NodeConfig, format_toml
+from sheafmesh.config import FleetDefinition, NodeConfig, format_toml, load_fleet_definition
+from sheafmesh.config.loading import list_earlier_fleet_paths
 from sheafmesh.mixture.records import decode_selection
 from sheafmesh.node import checkpoint
-from sheafmesh.node.definition import ModelDefinition, build_fleet, compute_encoder_digests
+from sheafmesh.node.definition import ModelDefinition, build_fleet, compute_encoder_digests, describe_model
 from sheafmesh.node.saved_model import decode_slot_model
 from sheafmesh.runtime.fleet.changes import find_replaced_sensors
 from sheafmesh.runtime.fleet.earlier_fleets import create_earlier_filename
@@ -26,6 +27,7 @@ def keep_replaced_definition(config: NodeConfig, records: Mapping[str, bytes]) -
     if (slot_id := decode_selection(records).replaced_id) is not None:
         definition = decode_slot_model(records, slot_id).definition
     keep_definition(config, definition)
+    _keep_restored_definition(config)
 
 
 def keep_definition(config: NodeConfig, definition: ModelDefinition) -> None:
@@ -33,14 +35,32 @@ def keep_definition(config: NodeConfig, definition: ModelDefinition) -> None:
     # A removed sensor's name may now be a task's, which `validate_fleet` would refuse.
     kept_encoders = {sensor: item for sensor, item in definition.encoders.items() if sensor not in config.fleet.tasks}
     fleet = build_fleet(config.fleet, definition, kept_encoders)
-    is_known = any(
-        fleet.encoders.keys() <= known.encoders.keys() and not find_replaced_sensors(known, fleet)
-        for known in config.earlier_fleets
-    )
+    is_known = any(_has_same_encoders(known, fleet) for known in config.earlier_fleets)
     digests = compute_encoder_digests(config.fleet)
-    if is_known or all(digests.get(sensor, digest) == digest for sensor, digest in definition.digests.items()):
-        return
-    directory, encoders = (Path(config.data_directory).parent / config.identity_file).parent, dict(fleet.encoders)
+    if not is_known and any(digests.get(sensor, digest) != digest for sensor, digest in definition.digests.items()):
+        _write_definition(config, fleet)
+
+
+def _keep_restored_definition(config: NodeConfig) -> None:
+    """Write the node's own definition if an earlier file has it, so that the files show the later ones as withdrawn."""
+    definition = describe_model(config, compute_encoder_digests(config.fleet))
+    fleet = build_fleet(config.fleet, definition, definition.encoders)
+    if config.encoder_histories is None and any(_has_same_encoders(item, fleet) for item in config.earlier_fleets):
+        paths = list_earlier_fleet_paths(_get_directory(config))
+        if paths and not _has_same_encoders(load_fleet_definition(paths[-1]), fleet):
+            _write_definition(config, fleet)
+
+
+def _has_same_encoders(known: FleetDefinition, fleet: FleetDefinition) -> bool:
+    return fleet.encoders.keys() <= known.encoders.keys() and not find_replaced_sensors(known, fleet)
+
+
+def _get_directory(config: NodeConfig) -> Path:
+    return (Path(config.data_directory).parent / config.identity_file).parent
+
+
+def _write_definition(config: NodeConfig, fleet: FleetDefinition) -> None:
+    directory, encoders = _get_directory(config), dict(fleet.encoders)
     for sensor, encoder in encoders.items():
         if encoder.pretrained_weights and Path(encoder.pretrained_weights).parent == directory:
             encoders[sensor] = replace(encoder, pretrained_weights=Path(encoder.pretrained_weights).name)

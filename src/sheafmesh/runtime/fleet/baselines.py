@@ -1,40 +1,63 @@
-"""`baselines.json`: each node's first `node.toml`. A manifest carries only what has changed since."""
+"""`baselines.json`: each node's first `node.toml`. A manifest has only the links that have changed since."""
 
-from collections.abc import Mapping
+import json
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
-from sheafmesh.config import InputError, read_toml
+from sheafmesh.config import InputError, convert_table, read_toml
 from sheafmesh.config.tables import convert_to_table
+from sheafmesh.runtime.fleet.revisions import LINK_KEYS
 from sheafmesh.storage.files import replace_file
 
 BASELINES_FILENAME = "baselines.json"
+# In a baseline: the `LINK_KEYS` that have had another value, with which the node may have been installed.
+CHANGED_KEYS = "changed_keys"
+# In a baseline: `enroll` has written a lost `node.toml` again, which lacks the operator's edits.
+IS_RECREATED = "is_recreated"
+# In a baseline: no manifest had those edits, so the node's own file may be the only one that has them.
+HAS_UNKNOWN_KEYS = "has_unknown_keys"
 # `enroll` always writes these from the inventory.
-_ENROLLED_KEYS = ("sensors", "tasks", "listen_address", "peers", "candidates")
+_ENROLLED_KEYS = ("sensors", "tasks", *LINK_KEYS)
 
 NodeTables = dict[str, dict[str, Any]]
 
 
-def keep_baselines(directory: Path, tables: Mapping[str, Any], node_filename: str) -> NodeTables:
-    """Return all baselines. A new node's is its table in `tables`.
+def read_baselines(directory: Path) -> NodeTables:
+    """Return the stored baselines by id, or raise `InputError`."""
+    if not (path := directory / BASELINES_FILENAME).exists():
+        return {}
+    try:
+        return convert_table(json.loads(path.read_bytes()), NodeTables, "")
+    except ValueError as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def write_baselines(directory: Path, baselines: NodeTables) -> None:
+    """Replace the file. Unlike msgspec, `json` keeps `inf` and `nan`."""
+    replace_file(directory / BASELINES_FILENAME, json.dumps(baselines).encode())
+
+
+def keep_baselines(
+    directory: Path, tables: Mapping[str, Any], node_filename: str, installed_ids: Collection[str] = ()
+) -> NodeTables:
+    """Record that `tables` replace the nodes' files, and return all baselines. A new node's is its table.
 
     A node that an earlier release enrolled gets its present file, without the keys that may have been edited since.
+    The nodes `installed_ids` may already run from an earlier copy of their files.
     """
-    path = directory / BASELINES_FILENAME
-    try:
-        baselines = msgspec.json.decode(path.read_bytes(), type=NodeTables) if path.exists() else {}
-    except msgspec.DecodeError as error:
-        raise InputError(f"{path}: {error}") from error
-    if new_ids := tables.keys() - baselines.keys():
-        for node_id in sorted(new_ids):
-            node_path = directory / "nodes" / node_id / node_filename
-            if node_path.exists():
-                baselines[node_id] = {
-                    key: value for key, value in read_toml(node_path).items() if key in _ENROLLED_KEYS
-                }
-            else:
-                baselines[node_id] = convert_to_table(tables[node_id])
-        replace_file(path, msgspec.json.encode(baselines))
+    baselines = read_baselines(directory)
+    for node_id, table in convert_to_table(tables).items():
+        path = directory / "nodes" / node_id / node_filename
+        stored = convert_to_table(read_toml(path)) if path.exists() else None
+        first = table if stored is None else {key: stored[key] for key in _ENROLLED_KEYS if key in stored}
+        baseline = baselines.setdefault(node_id, first)
+        changed_keys = {
+            key for key in LINK_KEYS for item in (table, stored or table) if item.get(key) != baseline.get(key)
+        }
+        if changed_keys:
+            baseline[CHANGED_KEYS] = sorted(changed_keys.union(baseline.get(CHANGED_KEYS, ())))
+        if stored is None and node_id in installed_ids:
+            baseline[IS_RECREATED] = True
+    write_baselines(directory, baselines)
     return baselines

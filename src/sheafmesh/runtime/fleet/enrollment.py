@@ -172,13 +172,12 @@ def _enroll_nodes(
         return result
 
     _write_toml(directory / REGISTRY_FILENAME, registry)
-    if revoked_keys := [bytes.fromhex(key) for key in registry.revoked_keys]:
-        revocations = [Revocation(key, authority.sign_revocation(key)) for key in revoked_keys]
-        replace_file(directory / REVOCATIONS_FILENAME, encode_revocations(revocations))
+    if registry.revoked_keys:
+        write_revoked_keys(directory, registry, authority)
     sync_path(directory)
     fleet_table = read_toml(directory / FLEET_FILENAME) | {"revoked_keys": fleet.revoked_keys}
     keep_earlier_fleets([directory / "nodes" / node_id / FLEET_FILENAME for node_id in node_ids], fleet)
-    keep_baselines(directory, {table["id"]: table for table in tables}, NODE_FILENAME)
+    keep_baselines(directory, {table["id"]: table for table in tables}, NODE_FILENAME, set(node_ids) - set(issued_ids))
     for table, config in zip(tables, configs, strict=True):
         node_directory = directory / "nodes" / config.id
         if config.id in reissued_ids:  # Before the key, so that an interrupted run leaves the node revoked.
@@ -210,6 +209,23 @@ def read_registry(directory: Path) -> Registry:
     return convert_table(read_toml(path), Registry, path) if path.exists() else Registry()
 
 
+def read_revoked_keys(directory: Path, fleet: FleetDefinition) -> Registry:
+    """Return the registry, with the keys that `fleet` and the directory's revocations add to it."""
+    registry = read_registry(directory)
+    revoked_keys = {*registry.revoked_keys, *fleet.revoked_keys}
+    if (path := directory / REVOCATIONS_FILENAME).exists():
+        revoked_keys |= {key.hex() for key, _ in decode_revocations(path.read_bytes())}
+    return replace(registry, revoked_keys=sorted(revoked_keys))
+
+
+def write_revoked_keys(directory: Path, registry: Registry, authority: Authority) -> bytes:
+    """Sign the registry's revoked keys, and write and return the content of the directory's revocations."""
+    keys = map(bytes.fromhex, registry.revoked_keys)
+    content = encode_revocations(Revocation(key, authority.sign_revocation(key)) for key in keys)
+    replace_file(directory / REVOCATIONS_FILENAME, content)
+    return content
+
+
 def load_authority(directory: Path, fleet: FleetDefinition) -> Authority:
     """Return the authority of the fleet `directory`, or raise `InputError`."""
     if not (directory / AUTHORITY_FILENAME).exists():
@@ -234,10 +250,8 @@ def _load_registry(
                     f"{registry_path} is missing, so the key of node {path.parent.name!r} is unknown; restore the "
                     "file, or create it empty to issue new keys to the nodes whose keys no other file records"
                 )
-    registry = read_registry(directory)
-    revoked_keys = {*registry.revoked_keys, *fleet.revoked_keys}
-    if (path := directory / REVOCATIONS_FILENAME).exists():
-        revoked_keys |= {key.hex() for key, _ in decode_revocations(path.read_bytes())}
+    registry = read_revoked_keys(directory, fleet)
+    revoked_keys = set(registry.revoked_keys)
     for path in {path.read_bytes(): path for path in nodes_directory.glob(f"*/{FLEET_FILENAME}")}.values():
         revoked_keys |= set(read_toml(path).get("revoked_keys", ()))
     recorded_keys = {node_id: cells.public_key for node_id, cells in read_enrolled_cells(directory).items()}

@@ -1,153 +1,190 @@
-"""The operator's side of a manifest: it is built from a fleet directory, signed, and handed to one node."""
+"""The operator's side of a manifest: it is built from a fleet directory, signed, and handed to one node.
+
+Invariants: no version is signed twice, and a command builds only on a manifest that a node has confirmed.
+"""
 
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
 
 from msgspec.structs import replace
 
-from sheafmesh.config import FleetDefinition, InputError, NodeConfig, convert_table, read_toml, validate_node_config
-from sheafmesh.config.loading import add_fleet_settings, load_fleet_definition
+from sheafmesh.config import InputError, prefix_input_errors
+from sheafmesh.config.loading import load_fleet_definition
 from sheafmesh.control.manifest import FleetManifest, FleetRevision, SignedManifest, sign_manifest, verify_document
 from sheafmesh.migrations.fleets import upgrade_fleet
-from sheafmesh.node.limits import verify_peers
 from sheafmesh.runtime.control_client import ControlClient
-from sheafmesh.runtime.fleet import enrollment
-from sheafmesh.runtime.fleet.baselines import NodeTables, keep_baselines
-from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS, PUBLISHED_NODE_KEYS, describe_revision
-from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME
+from sheafmesh.runtime.fleet import enrollment, transitions
+from sheafmesh.runtime.fleet.node_keys import EnrolledNodes, list_stable_keys, validate_nodes, verify_connected
+from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS, describe_revision
 from sheafmesh.storage.files import lock_directory, replace_file, sync_path
 
+# A signed manifest whose arrival no node has confirmed.
+UNCONFIRMED_FILENAME = "unconfirmed.manifest"
 
-def publish_fleet(directory: Path, client: ControlClient, groups: Sequence[str] = ()) -> SignedManifest:
-    """Publish the directory's `fleet.toml` and its nodes' changes. With `groups`, only they get that `fleet.toml`."""
-    fleet = upgrade_fleet(load_fleet_definition(directory / enrollment.FLEET_FILENAME), {})
-    revision = describe_revision(fleet)
 
-    def build_manifest(previous: FleetManifest) -> FleetManifest:
+def publish_fleet(
+    directory: Path, client: ControlClient, groups: Sequence[str] = (), allows_split: bool = False
+) -> SignedManifest:
+    """Publish the directory's `fleet.toml` and its nodes' keys. With `groups`, only they get that `fleet.toml`."""
+    with _open_publication(directory, client) as publication:
+        fleet = upgrade_fleet(publication.fleet, {})
+        revision, nodes = describe_revision(fleet), publication.nodes
+        previous = _decode_manifest(publication.latest) or FleetManifest(stable=client.get_revision(bool(groups)))
         for key in FIXED_FLEET_KEYS:
             if (value := revision.table[key]) != (running_value := previous.stable.table[key]):
                 raise InputError(f"{key} = {value!r} cannot be published; the fleet runs with {running_value!r}")
-        manifest = (
-            _start_canary(directory, previous, revision, groups) if groups else _replace_stable(previous, revision)
-        )
-        tables = _read_node_tables(directory)
-        _validate_nodes(manifest, tables, client.config.settings.encoder.sync)
-        return replace(manifest, nodes=_list_node_changes(directory, tables, previous.nodes))
-
-    signed = _publish_manifest(directory, client, build_manifest, is_canary=bool(groups))
+        own = publication.get_own_manifest()
+        if own and revision in own.list_revisions() and revision not in previous.list_revisions():
+            raise InputError(
+                f"{directory} is older than the fleet's manifest, whose changes to fleet.toml this would undo; "
+                f"use the current directory, or delete {enrollment.MANIFEST_FILENAME} to publish this one"
+            )
+        if groups:
+            manifest = transitions.start_canary(previous, revision, *_resolve_groups(directory, groups))
+        else:
+            manifest = transitions.replace_stable(previous, revision)
+        nodes.restore_lost_keys(own, previous)
+        manifest = nodes.add_node_keys(manifest, previous)
+        old_tables, tables = nodes.resolve_tables(previous), nodes.resolve_tables(manifest)
+        validate_nodes(manifest, tables | nodes.tables, client.config.settings.encoder.sync)
+        if not allows_split:
+            verify_connected(old_tables, tables, publication.list_removed_ids())
+        gaining_ids = [i for i, table in tables.items() if not set(table["sensors"]) <= set(old_tables[i]["sensors"])]
+        manifest = _add_stable_keys(transitions.expire_promotions(manifest, gaining_ids), previous, nodes)
+        signed = publication.send_manifest(manifest, previous)
     for encoder in fleet.encoders.values():
         if encoder.pretrained_weights is not None:
             client.put_file(Path(encoder.pretrained_weights).read_bytes())
-    if (path := directory / REVOCATIONS_FILENAME).exists():
-        client.post_revocations(path.read_bytes())
     return signed
 
 
 def end_canary(directory: Path, client: ControlClient, is_promoted: bool) -> SignedManifest:
     """Publish the canary's revision for all nodes, or return the canary's nodes to the stable one."""
-
-    def build_manifest(previous: FleetManifest) -> FleetManifest:
-        if previous.canary is None:
-            raise InputError("no rollout to a group is open; `sheafmesh publish --group` starts one")
+    with _open_publication(directory, client) as publication:
+        previous = _decode_manifest(publication.latest)
+        if previous is None or previous.canary is None:
+            return publication.repeat_canary_end(is_promoted)
         if is_promoted:
-            return FleetManifest(stable=previous.canary, nodes=previous.nodes, is_promoted=True)
-        aborted_digests = tuple(log.digest for log in previous.canary.list_new_logs(previous.stable).values())
-        return FleetManifest(stable=previous.stable, nodes=previous.nodes, aborted_digests=aborted_digests)
+            publication.verify_canary_shown(previous.canary)
+            manifest = transitions.promote_canary(previous)
+        else:
+            manifest = transitions.abort_canary(_add_stable_keys(previous, previous, publication.nodes))
+        validate_nodes(manifest, publication.nodes.resolve_tables(manifest), client.config.settings.encoder.sync)
+        publication.nodes.restore_lost_keys(publication.get_own_manifest(), previous)
+        return publication.send_manifest(manifest, previous)
 
-    return _publish_manifest(directory, client, build_manifest)
+
+class _Publication:
+    """One command's view of the manifests. `latest` is the later of the directory's and the node's."""
+
+    def __init__(self, directory: Path, client: ControlClient) -> None:
+        self._directory, self._client = directory, client
+        self.fleet = load_fleet_definition(directory / enrollment.FLEET_FILENAME)
+        self._authority = enrollment.load_authority(directory, self.fleet)
+        self._registry = enrollment.read_revoked_keys(directory, self.fleet)
+        if client.config.id in self._registry.list_retired_ids():
+            raise InputError(f"--via: node {client.config.id} is revoked or has left the inventory; use another node")
+        if self._registry.revoked_keys:  # First, so that no refusal of the manifest leaves a key valid.
+            client.post_revocations(enrollment.write_revoked_keys(directory, self._registry, self._authority))
+        self.nodes = EnrolledNodes(directory, self._registry)
+        self._published, self._unconfirmed = map(self._read_file, (enrollment.MANIFEST_FILENAME, UNCONFIRMED_FILENAME))
+        self._remote = verify_document(item, self.fleet.authority_key) if (item := client.get_document()) else None
+        self.latest = max(filter(None, (self._published, self._remote)), default=None)
+
+    def get_own_manifest(self) -> FleetManifest | None:
+        """Return the last manifest that was built from this directory, and that has reached a node."""
+        return _decode_manifest(self._unconfirmed if self._is_unconfirmed_delivered() else self._published)
+
+    def list_removed_ids(self) -> set[str]:
+        """Return the nodes that have left the inventory, and keep their links until a manifest ends those."""
+        return set(self._registry.removed_ids) - self._registry.list_revoked_ids()
+
+    def verify_canary_shown(self, canary: FleetRevision) -> None:
+        """Raise `InputError` unless `canary` is the one that `rollout status` shows through this node."""
+        assert self.latest is not None
+        if (remote := _decode_manifest(self._remote)) is None or remote.canary != canary:
+            raise InputError(
+                f"--via: node {self._client.config.id} lacks the canary of manifest {self.latest.header.version}; "
+                "use a node that has it, or `publish --group` again"
+            )
+
+    def repeat_canary_end(self, is_promoted: bool) -> SignedManifest:
+        """Finish an abort or a promotion whose command has failed. Raise `InputError` if there is none."""
+        earlier = _decode_manifest(self._published if self._is_unconfirmed_delivered() else self._remote)
+        if self.latest and earlier and earlier.canary:
+            latest = self.latest.decode_content()
+            if latest.stable == (earlier.canary if is_promoted else earlier.stable):
+                return self._deliver_manifest(self.latest)
+        raise InputError("no rollout to a group is open; `sheafmesh publish --group` starts one")
+
+    def send_manifest(self, manifest: FleetManifest, previous: FleetManifest) -> SignedManifest:
+        """Sign and deliver `manifest`, which follows `previous`."""
+        if self._unconfirmed and (self.latest is None or self._unconfirmed > self.latest):
+            manifest = transitions.withdraw_undelivered(manifest, previous, self._unconfirmed.decode_content())
+        version = max((item.header.version for item in (self.latest, self._unconfirmed) if item), default=0) + 1
+        signed = sign_manifest(manifest, version, self._authority)
+        if self._is_unconfirmed_delivered():
+            self._confirm_manifest()
+        return self._deliver_manifest(signed)
+
+    def _deliver_manifest(self, signed: SignedManifest) -> SignedManifest:
+        replace_file(self._directory / UNCONFIRMED_FILENAME, signed.encode_document())
+        sync_path(self._directory)
+        self._client.put_document(signed.encode_document())
+        self._confirm_manifest()
+        return signed
+
+    def _confirm_manifest(self) -> None:
+        (self._directory / UNCONFIRMED_FILENAME).replace(self._directory / enrollment.MANIFEST_FILENAME)
+        sync_path(self._directory)
+
+    def _is_unconfirmed_delivered(self) -> bool:
+        return self._unconfirmed is not None and self._unconfirmed == self._remote
+
+    def _read_file(self, filename: str) -> SignedManifest | None:
+        path = self._directory / filename
+        with prefix_input_errors(path):
+            return verify_document(path.read_bytes(), self.fleet.authority_key) if path.exists() else None
 
 
-def _publish_manifest(
-    directory: Path,
-    client: ControlClient,
-    build_manifest: Callable[[FleetManifest], FleetManifest],
-    is_canary: bool = False,
-) -> SignedManifest:
-    """The previous manifest is the later of the directory's and the node's, since either may be behind."""
-    fleet = load_fleet_definition(directory / enrollment.FLEET_FILENAME)
-    path = directory / enrollment.MANIFEST_FILENAME
-    authority = enrollment.load_authority(directory, fleet)
-    if client.config.id in enrollment.read_registry(directory).list_retired_ids():
-        raise InputError(f"--via: node {client.config.id} is revoked or has left the inventory; use another node")
+@contextmanager
+def _open_publication(directory: Path, client: ControlClient) -> Iterator[_Publication]:
+    load_fleet_definition(directory / enrollment.FLEET_FILENAME)  # Its error names a wrong directory.
     if (descriptor := lock_directory(directory)) is None:
         raise InputError(f"{directory} is in use by another command")
     try:
-        documents = filter(None, (client.get_document(), path.read_bytes() if path.exists() else None))
-        latest = max((verify_document(document, fleet.authority_key) for document in documents), default=None)
-        previous = latest.decode_content() if latest else FleetManifest(stable=client.get_revision(has_files=is_canary))
-        manifest = build_manifest(previous)
-        signed = sign_manifest(manifest, latest.header.version + 1 if latest else 1, authority)
-        replace_file(path, signed.encode_document())  # First, so that no version is signed twice.
-        sync_path(directory)
-        client.put_document(signed.encode_document())
-        return signed
+        yield _Publication(directory, client)
     finally:
         os.close(descriptor)
 
 
-def _start_canary(
-    directory: Path, previous: FleetManifest, revision: FleetRevision, groups: Sequence[str]
-) -> FleetManifest:
+def _decode_manifest(signed: SignedManifest | None) -> FleetManifest | None:
+    return signed.decode_content() if signed else None
+
+
+def _resolve_groups(directory: Path, groups: Sequence[str]) -> tuple[list[str], list[str]]:
+    """Return the enrolled names of `groups`, and their nodes' ids."""
     groups_by_id = {i: cells.group for i, cells in enrollment.read_enrolled_cells(directory).items() if cells.group}
     known_groups = {group.lower(): group for group in groups_by_id.values()}
     for group in groups:
         if group.lower() not in known_groups:
             choices = ", ".join(sorted(known_groups.values())) or "none; add the column `group`, and enroll again"
             raise InputError(f"--group {group!r:.80}: the enrolled groups are {choices:.300}")
-    if revision == previous.stable:
-        raise InputError("--group: fleet.toml is what the fleet already runs")
     names = {group.lower() for group in groups}
-    return FleetManifest(
-        stable=previous.stable,
-        canary=revision,
-        canary_groups=tuple(known_groups[name] for name in sorted(names)),
-        canary_ids=tuple(sorted(node_id for node_id, group in groups_by_id.items() if group.lower() in names)),
-        is_promoted=previous.is_promoted,
-    )
+    node_ids = sorted(node_id for node_id, group in groups_by_id.items() if group.lower() in names)
+    return [known_groups[name] for name in sorted(names)], node_ids
 
 
-def _replace_stable(previous: FleetManifest, revision: FleetRevision) -> FleetManifest:
-    """`fleet.toml` still holds a canary's definition, so an ordinary change must not spread that."""
-    if previous.canary:
-        options = " ".join(f"--group {group}" for group in previous.canary_groups)
-        raise InputError(f"a rollout is open: publish with {options}, or end it with `sheafmesh rollout promote|abort`")
-    previous.check_not_aborted(revision.logs)
-    is_promoted = previous.is_promoted and revision.logs == previous.stable.logs
-    return FleetManifest(stable=revision, is_promoted=is_promoted, aborted_digests=previous.aborted_digests)
-
-
-def _read_node_tables(directory: Path) -> NodeTables:
-    registry = enrollment.read_registry(directory)
-    node_ids = sorted(registry.issued_keys.keys() - registry.list_retired_ids())
-    paths = {node_id: directory / "nodes" / node_id / enrollment.NODE_FILENAME for node_id in node_ids}
-    return {node_id: read_toml(path) for node_id, path in paths.items() if path.exists()}
-
-
-def _validate_nodes(manifest: FleetManifest, tables: NodeTables, sync: str) -> None:
-    """Refuse what a node would reject, as far as the fleet directory shows it."""
-    fleets = {
-        id(revision): replace(convert_table(revision.table, FleetDefinition, "manifest"), relayed_logs=revision.logs)
-        for revision in manifest.list_revisions()
-    }
-    for node_id, table in tables.items():
-        fleet = fleets[id(manifest.get_revision(node_id))]
-        try:
-            config = convert_table(add_fleet_settings(table | {"fleet": fleet}, fleet), NodeConfig, "node.toml")
-            validate_node_config(config)
-            if config.settings.encoder.sync != sync:
-                raise InputError(f"settings.encoder.sync cannot be published; the fleet runs with {sync!r}")
-            verify_peers(config, config.peers)
-        except ValueError as error:
-            raise InputError(f"node {node_id}: {error}") from error
-
-
-def _list_node_changes(directory: Path, tables: NodeTables, published: NodeTables) -> dict[str, dict[str, Any]]:
-    """A key that was published once stays in the manifest, since a node may have been deployed with that value."""
-    baselines, changes = keep_baselines(directory, tables, enrollment.NODE_FILENAME), {}
-    for node_id, table in tables.items():
-        baseline, earlier = baselines[node_id], published.get(node_id, {})
-        if keys := [key for key in PUBLISHED_NODE_KEYS if key in earlier or table.get(key) != baseline.get(key)]:
-            changes[node_id] = {key: table.get(key) for key in keys}
-    return changes
+def _add_stable_keys(manifest: FleetManifest, previous: FleetManifest, nodes: EnrolledNodes) -> FleetManifest:
+    """Return `manifest` with the keys that an abort of its canary gives to the nodes."""
+    tables, earlier_tables, stable_keys = nodes.resolve_tables(manifest), nodes.resolve_tables(previous), {}
+    for node_id in filter(tables.__contains__, manifest.canary_ids):
+        earlier = earlier_tables[node_id] | previous.stable_keys.get(node_id, {})
+        if manifest is previous and node_id not in previous.stable_keys:  # An earlier release has started the canary.
+            earlier = nodes.baselines[node_id]
+        if keys := list_stable_keys(manifest.stable, tables[node_id], earlier):
+            stable_keys[node_id] = keys
+    unknown = {i: keys for i, keys in previous.stable_keys.items() if i in manifest.canary_ids and i not in tables}
+    return replace(manifest, stable_keys=stable_keys | unknown)

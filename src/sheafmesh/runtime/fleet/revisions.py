@@ -1,23 +1,28 @@
 """Converts a fleet definition to a manifest's revision, and a manifest to one node's overlay."""
 
+from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
 from sheafmesh.config import FleetDefinition, InputError, NodeConfig
 from sheafmesh.config.overlay import Overlay
 from sheafmesh.config.tables import convert_to_table
-from sheafmesh.control.manifest import FleetRevision, SignedManifest
+from sheafmesh.control.manifest import FleetManifest, FleetRevision, SignedManifest, compute_node_tag
 from sheafmesh.mesh.blobs import BlobInfo, encode_blocks
 from sheafmesh.node.definition import describe_logs
 
 # Neighbours must agree on the last two, so a node that missed their change could never receive it.
 FIXED_FLEET_KEYS = ("name", "authority_key", "epoch_unix_seconds", "round_seconds")
-# The other keys of `node.toml` describe the node's host.
-PUBLISHED_NODE_KEYS = (
-    *("sensors", "tasks", "beam_count", "adapters", "settings", "uplink_kbps", "listen_address", "is_fleet_large"),
-    *("peers", "candidates", "is_mobile", "max_candidate_links", "max_guest_links", "shared_antenna_peer_ids"),
+# These differ between all nodes, so a manifest has room only for their changes.
+LINK_KEYS = ("listen_address", "peers", "candidates")
+GROUPED_KEYS = (
+    *("sensors", "tasks", "beam_count", "adapters", "settings", "uplink_kbps", "is_fleet_large"),
+    *("is_mobile", "max_candidate_links", "max_guest_links", "shared_antenna_peer_ids"),
 )
+# The other keys of `node.toml` describe the node's host.
+PUBLISHED_NODE_KEYS = (*GROUPED_KEYS, *LINK_KEYS)
 
 
 def describe_revision(fleet: FleetDefinition, has_files: bool = True) -> FleetRevision:
@@ -38,6 +43,19 @@ def get_weights_filename(info: BlobInfo) -> str:
     return f"{info.id.hex()}.safetensors"
 
 
+def list_node_keys(manifest: FleetManifest, node_ids: Iterable[str]) -> dict[str, dict[str, Any]]:
+    """Return, by id, the keys that `manifest` replaces in each node's own `node.toml`. None removes a key.
+
+    A node that was enrolled after the manifest is in none of its groups, and keeps its own keys.
+    """
+    grouped, tables = manifest.index_node_groups(), {}
+    for node_id in node_ids:
+        keys = grouped.get(compute_node_tag(node_id))
+        table = ({} if keys is None else dict.fromkeys(GROUPED_KEYS) | keys) | manifest.nodes.get(node_id, {})
+        tables[node_id] = {key: value for key, value in table.items() if key in PUBLISHED_NODE_KEYS}
+    return tables
+
+
 def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, list[BlobInfo]]:
     """Return what a manifest means for the node whose own files give `base`, and the files that this needs.
 
@@ -45,7 +63,7 @@ def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, li
     """
     manifest = signed.decode_content()
     revision = manifest.get_revision(base.id)
-    node = {key: value for key, value in manifest.nodes.get(base.id, {}).items() if key in PUBLISHED_NODE_KEYS}
+    node = list_node_keys(manifest, [base.id])[base.id]
     sensors = node.get("sensors") or base.sensors
     relayed_logs = {sensor: log for sensor, log in revision.logs.items() if sensor not in sensors}
     for other in manifest.list_revisions():
@@ -55,11 +73,17 @@ def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, li
     for sensor, info in files.items():
         encoders[sensor] = encoders[sensor] | {"pretrained_weights": get_weights_filename(info)}
     fleet = revision.table | {"encoders": encoders, "relayed_logs": convert_to_table(relayed_logs)}
+    histories = manifest.histories if revision is manifest.stable else manifest.canary_histories
+    promoted = set(manifest.list_promoted_digests()).difference(manifest.expired_promotions.get(base.id, ()))
+    promoted_sensors = tuple(name for name, log in revision.logs.items() if name in sensors and log.digest in promoted)
     overlay = Overlay(
         version=signed.header.version,
         manifest_id=signed.header.encode_id(),
         fleet=fleet,
         node=node,
-        is_promoted=manifest.is_promoted and revision is manifest.stable,
+        is_promoted=bool(promoted_sensors),
+        node_id=base.id,
+        promoted_sensors=promoted_sensors,
+        encoder_histories={sensor: history for sensor, history in histories.items() if sensor in sensors} or None,
     )
     return overlay, list(files.values())

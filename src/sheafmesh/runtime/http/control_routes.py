@@ -1,6 +1,7 @@
 """The routes under `/v1/mesh` and `/v1/manifest`, through which one node operates the fleet."""
 
 import asyncio
+import json
 from typing import Annotated, Any
 
 import msgspec
@@ -91,7 +92,9 @@ class _ManifestRoutes:
 
     async def get_revision(self, request: web.Request) -> web.Response:
         has_files = request.query.get("files") != "false"
-        return build_json_response(await asyncio.to_thread(describe_revision, self._driver.config.fleet, has_files))
+        revision = await asyncio.to_thread(describe_revision, self._driver.config.fleet, has_files)
+        # Unlike msgspec, `json` keeps an argument that is `inf` or `nan`.
+        return web.json_response(text=json.dumps(msgspec.to_builtins(revision)))
 
     async def put_blocks(self, request: web.Request) -> web.Response:
         query = convert_table(dict(request.query), _BlockQuery, "query", strict=False)

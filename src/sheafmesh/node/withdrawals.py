@@ -1,0 +1,70 @@
+"""Decides whether the operator has withdrawn an encoder of a model that the node has served.
+
+The applied manifest says so. Without one, the node's own history and its earlier fleet files do.
+"""
+
+from collections.abc import Mapping, Sequence
+from enum import IntEnum
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.config.encoder_history import EncoderHistory
+from sheafmesh.mixture.selection import Digests, Selection
+from sheafmesh.node.definition import list_earlier_definitions
+
+
+class Withdrawal(IntEnum):
+    """The state of a model, which is the highest of its sensors' states."""
+
+    NONE = 0
+    # The configured encoder is the restored one. It replaces the model without a comparison.
+    ROLLED_BACK = 1
+    # The configured encoder is unproven, and the model may not stand in for the one that it must be compared with.
+    SUPERSEDED = 2
+
+
+def find_withdrawal(
+    config: NodeConfig, digests: Digests, selection: Selection, served: Digests, trained: Digests
+) -> Withdrawal:
+    """Return the state of the model with the encoders `served`.
+
+    The node's last commit has trained the encoders `trained`, and it is configured with `digests`.
+    """
+    is_in_rollback = selection.rollback_evidence is not None  # Its restored encoders have left `history`.
+    states = [Withdrawal.NONE]
+    for sensor, digest in served.items():
+        if digests.get(sensor, digest) == digest:
+            continue
+        own_digests = _list_sensor_digests([item for item, _ in selection.history] + [trained] * is_in_rollback, sensor)
+        published = (config.encoder_histories or {}).get(sensor)
+        # A manifest knows nothing of the time before its first encoder.
+        if published and (digest in published.withdrawn or digest in published.digests[1:]):
+            restored = published.withdrawn.get(digest)
+            # The restored encoder never won its rollout here, so other holders may still serve the one before it.
+            is_skipped = restored not in own_digests and not set(own_digests).isdisjoint(published.digests)
+            states.append(Withdrawal.SUPERSEDED if restored and is_skipped else _classify(restored, digests[sensor]))
+            continue
+        sequences = [[*own_digests, digest, *_list_sensor_digests([trained] * is_in_rollback, sensor)]]
+        if published is None:
+            definitions = reversed(list_earlier_definitions(config))
+            file_digests = _list_sensor_digests([item.digests for item in definitions], sensor)
+            sequences.append(file_digests if digest in file_digests else [*file_digests, digest])
+        for sequence in sequences:
+            restored = EncoderHistory().add_digests([*sequence, digests[sensor]]).withdrawn.get(digest)
+            states.append(_classify(restored, digests[sensor]))
+    return max(states)
+
+
+def is_withdrawn_by_manifest(config: NodeConfig, digests: Mapping[str, str]) -> bool:
+    """Return whether the applied manifest withdraws one of `digests`, which are by sensor."""
+    histories = config.encoder_histories or {}
+    return any(digest in histories[sensor].withdrawn for sensor, digest in digests.items() if sensor in histories)
+
+
+def _list_sensor_digests(models: Sequence[Mapping[str, str]], sensor: str) -> list[str]:
+    return [digests[sensor] for digests in models if sensor in digests]
+
+
+def _classify(restored: str | None, configured: str) -> Withdrawal:
+    if restored is None:
+        return Withdrawal.NONE
+    return Withdrawal.ROLLED_BACK if restored == configured else Withdrawal.SUPERSEDED

@@ -1,0 +1,167 @@
+"""Builds the nodes' part of a manifest from the fleet directory, and verifies it.
+
+Invariant: a node's published keys change only if its `node.toml` in the directory says so. A file that is missing, or
+that is older than the latest manifest, changes nothing.
+"""
+
+import logging
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from sheafmesh.config import (
+    FleetDefinition,
+    InputError,
+    NodeConfig,
+    convert_table,
+    format_toml,
+    read_toml,
+    validate_node_config,
+)
+from sheafmesh.config.loading import add_fleet_settings
+from sheafmesh.config.tables import convert_to_table
+from sheafmesh.control.manifest import FleetManifest, FleetRevision, compute_node_tag, group_node_keys
+from sheafmesh.node.limits import verify_peers
+from sheafmesh.runtime.fleet import enrollment
+from sheafmesh.runtime.fleet.baselines import (
+    CHANGED_KEYS,
+    HAS_UNKNOWN_KEYS,
+    IS_RECREATED,
+    NodeTables,
+    keep_baselines,
+    write_baselines,
+)
+from sheafmesh.runtime.fleet.revisions import GROUPED_KEYS, PUBLISHED_NODE_KEYS, list_node_keys
+from sheafmesh.storage.files import replace_file
+
+_logger = logging.getLogger(__name__)
+
+
+class EnrolledNodes:
+    """The nodes of a locked fleet directory that are not retired. `tables` has the files that exist."""
+
+    def __init__(self, directory: Path, registry: enrollment.Registry) -> None:
+        self._directory, self._retired_ids = directory, registry.list_retired_ids()
+        self._ids = sorted(registry.issued_keys.keys() - self._retired_ids)
+        self.tables: NodeTables = {
+            node_id: convert_to_table(read_toml(path))
+            for node_id in self._ids
+            if (path := self._get_path(node_id)).exists()
+        }
+        self.baselines = keep_baselines(directory, self.tables, enrollment.NODE_FILENAME)
+
+    def resolve_tables(self, manifest: FleetManifest) -> NodeTables:
+        """Return the published keys with which each node runs under `manifest`, as far as they are known."""
+        ids = [node_id for node_id in self._ids if node_id in self.baselines]
+        return {
+            node_id: {
+                key: value
+                for key, value in (self.baselines[node_id] | keys).items()
+                if key in PUBLISHED_NODE_KEYS and value is not None
+            }
+            for node_id, keys in list_node_keys(manifest, ids).items()
+        }
+
+    def restore_lost_keys(self, own: FleetManifest | None, latest: FleetManifest) -> None:
+        """Write to the nodes' files what `latest` has published without them. `own` is the directory's manifest."""
+        own_tables, grouped = self.resolve_tables(own) if own else self.baselines, latest.index_node_groups()
+        for node_id, keys in list_node_keys(latest, self.tables).items():
+            table, known, baseline = self.tables[node_id], own_tables[node_id], self.baselines[node_id]
+            lost = {key: value for key, value in keys.items() if table.get(key) == known.get(key) != value}
+            if baseline.pop(IS_RECREATED, False):
+                lost |= {key: value for key, value in keys.items() if key not in table and value is not None}
+                if compute_node_tag(node_id) not in grouped:
+                    baseline[HAS_UNKNOWN_KEYS] = True
+            if lost:
+                self.tables[node_id] = table = convert_to_table(table | lost)
+                replace_file(self._get_path(node_id), format_toml(table).encode())
+                _logger.warning("%s gets the published %s, which it had lost", self._get_path(node_id), ", ".join(lost))
+        write_baselines(self._directory, self.baselines)
+
+    def add_node_keys(self, manifest: FleetManifest, previous: FleetManifest) -> FleetManifest:
+        """Return `manifest` with the keys of the nodes' files, and with those of `previous` for the other nodes.
+
+        A key that was once in `nodes` stays there, since a node may have been installed with that value.
+        """
+        nodes = {node_id: keys for node_id, keys in previous.nodes.items() if node_id not in self._retired_ids}
+        retired_tags = set(map(compute_node_tag, self._retired_ids))
+        grouped = {tag: keys for tag, keys in previous.index_node_groups().items() if tag not in retired_tags}
+        for node_id, table in self.tables.items():
+            baseline = self.baselines[node_id]
+            earlier_keys = {*nodes.get(node_id, ()), *baseline.get(CHANGED_KEYS, ())}
+            if keys := [
+                key for key in PUBLISHED_NODE_KEYS if key in earlier_keys or table.get(key) != baseline.get(key)
+            ]:
+                nodes[node_id] = {key: table.get(key) for key in keys}
+            if not baseline.get(HAS_UNKNOWN_KEYS):
+                grouped[compute_node_tag(node_id)] = {key: table[key] for key in GROUPED_KEYS if key in table}
+        return replace(manifest, nodes=nodes, node_groups=group_node_keys(grouped))
+
+    def _get_path(self, node_id: str) -> Path:
+        return self._directory / "nodes" / node_id / enrollment.NODE_FILENAME
+
+
+def list_stable_keys(stable: FleetRevision, table: Mapping[str, Any], earlier: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the keys that a canary's node must change to run `stable`. `earlier` is its table before the canary."""
+    keys: dict[str, Any] = {}
+    for key, known_names in (("sensors", stable.table["encoders"]), ("tasks", stable.table["tasks"])):
+        names = {name.lower() for name in known_names}
+        if not names.issuperset(map(str.lower, table[key])):
+            keys[key] = [name for name in dict.fromkeys([*earlier.get(key, ()), *table[key]]) if name.lower() in names]
+    if "sensors" in keys:
+        adapters = (earlier.get("adapters") or {}) | table.get("adapters", {})
+        keys["adapters"] = {sensor: item for sensor, item in adapters.items() if sensor in keys["sensors"]} or None
+    return keys
+
+
+def validate_nodes(manifest: FleetManifest, tables: NodeTables, sync: str) -> None:
+    """Raise `InputError` if a node would reject `manifest`, under which it has the keys in `tables`."""
+    fleets = {
+        id(revision): replace(convert_table(revision.table, FleetDefinition, "manifest"), relayed_logs=revision.logs)
+        for revision in manifest.list_revisions()
+    }
+    for node_id, table in tables.items():
+        fleet = fleets[id(manifest.get_revision(node_id))]
+        try:
+            table = add_fleet_settings(table | {"id": node_id, "fleet": fleet}, fleet)
+            config = convert_table(table, NodeConfig, "node.toml")
+            validate_node_config(config)
+            if config.settings.encoder.sync != sync:
+                raise InputError(f"settings.encoder.sync cannot be published; the fleet runs with {sync!r}")
+            verify_peers(config, config.peers)
+        except ValueError as error:
+            raise InputError(f"node {node_id}: {error}") from error
+
+
+def verify_connected(old: NodeTables, new: NodeTables, retired_ids: Collection[str]) -> None:
+    """Raise `InputError` if the links of `new` separate two of its nodes that those of `old` connect."""
+    old_roots, new_roots = _find_components(old, retired_ids), _find_components(new, ())
+    first_ids: dict[str, str] = {}
+    for node_id in sorted(new.keys() & old.keys()):
+        first_id = first_ids.setdefault(old_roots[node_id], node_id)
+        if new_roots[first_id] != new_roots[node_id]:
+            raise InputError(
+                f"the change splits the mesh: no links would connect {first_id} and {node_id}, so that no later "
+                "manifest could reach both; correct `neighbours` and enroll again, or pass --allow-split"
+            )
+
+
+def _find_components(tables: NodeTables, relay_ids: Collection[str]) -> dict[str, str]:
+    """Return one id of each node's component. The nodes `relay_ids` have no table, but connect their neighbours."""
+    neighbours = defaultdict(set)
+    for node_id, table in tables.items():
+        for peer in (*table.get("peers", ()), *table.get("candidates", ())):
+            if peer["id"] in tables or peer["id"] in relay_ids:
+                neighbours[node_id].add(peer["id"])
+                neighbours[peer["id"]].add(node_id)
+    roots: dict[str, str] = {}
+    for root in tables:
+        pending = [root]
+        while pending:
+            if (node_id := pending.pop()) not in roots:
+                roots[node_id] = root
+                pending += neighbours[node_id]
+    return roots

@@ -1,0 +1,210 @@
+"""Which model a node serves after a sequence of changes, against a stack of definitions.
+
+Each node is a real `Node` on a store in memory, whose comparisons the test decides.
+"""
+
+import random
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.config import load_node_config
+from sheafmesh.mixture.acceptance import Comparison
+from sheafmesh.mixture.records import decode_selection
+from sheafmesh.node.checkpoint import decode_definition
+from sheafmesh.node.definition import compute_encoder_digest
+from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
+from tests.node.lone_node import LONE_CONFIG, LoneNode, change_encoder, fix_comparisons
+
+FIRST_SIZE = 16
+
+
+class ServingNode:
+    """Runs the encoder and the histories that a node's configuration has. Encoders are named by their hidden size."""
+
+    def __init__(self, directory):
+        self._sizes = {}
+        self.directory = Path(directory).absolute()
+        self.lone = LoneNode(self.build_config(FIRST_SIZE))
+        self.lone.run_rounds(3)
+
+    def build_config(self, hidden_size, sensors=("position",), **fields):
+        config = change_encoder(LONE_CONFIG, "position", arguments={"hidden_sizes": [hidden_size]})
+        self._sizes[compute_encoder_digest(config.fleet, "position")] = hidden_size
+        return replace(config, sensors=sensors, identity_file=str(self.directory / "identity.key"), **fields)
+
+    def restart_node(self, config, is_rollout_won=False):
+        self.lone.restart_node(config)
+        self.lone.run_rounds(2)
+        if is_rollout_won:
+            self.lone.node.finish_rollout()
+            self.lone.run_rounds(2)
+
+    def wipe_node(self):
+        self.lone = LoneNode(self.lone.config)
+        self.lone.run_rounds(3)
+
+    def get_served_size(self):
+        """Return the encoder that serves once the node has trained long enough, if it loses all comparisons."""
+        records = self.lone.store.load_checkpoint().records
+        selection, digests = decode_selection(records), decode_definition(records).digests
+        if selection.is_rollout_open and selection.rollback_evidence is None:
+            digests = selection.slots[selection.replaced_id].digests
+        return self._sizes[digests["position"]]
+
+
+@pytest.fixture
+def fleet(offline_fleet, monkeypatch):
+    """Its position encoders are those of `LONE_CONFIG`. No rollout ends by itself."""
+    fix_comparisons(monkeypatch, Comparison(-30, 5, 300, -50, 5), 2)
+    offline_fleet.edit_encoder("position", input_shape=list(LONE_CONFIG.fleet.encoders["position"].input_shape))
+    offline_fleet.edit_fleet(embedding_size=LONE_CONFIG.fleet.embedding_size, seed=LONE_CONFIG.fleet.seed)
+    offline_fleet.enroll_nodes()
+    offline_fleet.install_nodes()
+    offline_fleet.client.config = load_node_config("a/node.toml")
+    return offline_fleet
+
+
+def apply_manifest(fleet, node, is_rollout_won=False):
+    """Give `node` the latest configuration of node b."""
+    published = fleet.get_config("b")
+    (hidden_size,) = published.fleet.encoders["position"].arguments["hidden_sizes"]
+    config = node.build_config(hidden_size, encoder_histories=published.encoder_histories)
+    assert compute_encoder_digest(config.fleet, "position") == compute_encoder_digest(published.fleet, "position")
+    node.restart_node(config, is_rollout_won or fleet.get_overlay("b").is_promoted)
+
+
+def run_steps(fleet, steps):
+    """Return the encoder that a node serves in the end.
+
+    A step is a command or a hidden size, which `c` publishes as a canary. The node misses it with `?`, and wins its
+    rollout with `!`.
+    """
+    node = ServingNode("b")
+    for step in steps.split():
+        if (name := step.strip("c?!")) == "wipe":
+            node.wipe_node()
+        elif name.isdigit():
+            fleet.set_hidden_size(int(name))
+            fleet.publish_fleet("--group test" * step.startswith("c"))
+        else:
+            fleet.end_canary(name)
+        if "?" not in step:
+            apply_manifest(fleet, node, "!" in step)
+    return node.get_served_size()
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected_size"),
+    [
+        ("1 2 1", FIRST_SIZE),
+        ("1 c2 abort", FIRST_SIZE),
+        ("1 16 2 1", FIRST_SIZE),
+        ("1! 16", FIRST_SIZE),
+        ("1! 16 2", FIRST_SIZE),
+        ("1! 16 1", 1),
+        ("1! wipe 16", FIRST_SIZE),
+        ("1! 2! 16? 2? 1", 2),
+        ("1! 2 16? 2", 2),
+        ("c1! abort? 2", 2),
+        ("c1! c2 abort", FIRST_SIZE),
+    ],
+)
+def test_rollout_skips_its_comparison_only_for_a_withdrawn_encoder(fleet, steps, expected_size, monkeypatch):
+    monkeypatch.setattr("sheafmesh.mixture.selection._has_evidence", lambda *_: False)  # Rollbacks stay open.
+    assert run_steps(fleet, steps) == expected_size
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected_size"),
+    [("1 2 1", 16), ("1 16 2 1", 16), ("1! 16", 16), ("1! 16 2", 16), ("1! 16! 2! 1", 2), ("1! wipe 16", 16)],
+)
+def test_copied_files_withdraw_the_same_encoders(fleet, steps, expected_size, monkeypatch):
+    monkeypatch.setattr("sheafmesh.mixture.selection._has_evidence", lambda *_: False)
+    shutil.rmtree("b")
+    shutil.copytree("a", "b", ignore=shutil.ignore_patterns("fleet.earlier-*"))
+    node = ServingNode("b")
+    for step in steps.split():
+        if step == "wipe":
+            node.wipe_node()
+            continue
+        config = node.build_config(int(step.strip("!")), earlier_fleets=load_node_config("b/node.toml").earlier_fleets)
+        keep_replaced_definition(config, node.lone.store.load_checkpoint().records)
+        node.restart_node(config, "!" in step)
+
+    assert node.get_served_size() == expected_size
+
+
+def test_added_sensor_is_no_rollback_after_a_change_of_another_encoder(fleet):
+    node = ServingNode("b")
+    config = node.build_config(FIRST_SIZE, ("position", "radar"))
+    earlier_fleet = change_encoder(config, "lidar", arguments={"hidden_sizes": [9]}).fleet
+
+    node.restart_node(replace(config, earlier_fleets=(earlier_fleet,)))
+
+    assert node.lone.run_rounds(3)[-1].sources == ("retained",)
+
+
+class FleetModel:
+    """The stack of definitions that node b has had, and its open canary's first index in that."""
+
+    def __init__(self):
+        self.stack, self.canary_index, self.aborted = [FIRST_SIZE], None, set()
+
+    def change_encoder(self, hidden_size):
+        index = self.stack.index(hidden_size) if hidden_size in self.stack else len(self.stack)
+        self.stack[index:] = [hidden_size]
+
+    def run_random_command(self, fleet, rng):
+        """A command may fail once, and is then repeated. Return whether it promotes."""
+        kind = rng.choice(["canary", "abort", "promote"] if self.canary_index else ["publish", "publish", "canary"])
+        stable = self.stack[: self.canary_index]
+        excluded_sizes = set(stable) if kind == "canary" else self.aborted
+        hidden_size = rng.choice([size for size in (FIRST_SIZE, *range(1, 5)) if size not in excluded_sizes] or [9])
+        fleet.set_hidden_size(hidden_size)
+        for failure in (*rng.choice([(), (), ("request",), ("reply",)]), None):
+            fleet.client.failure = failure
+            if kind in ("abort", "promote"):
+                fleet.end_canary(kind, int(bool(failure)))
+            else:
+                fleet.publish_fleet("--group test" * (kind == "canary"), int(bool(failure)))
+        if kind == "abort":
+            self.aborted.add(self.stack[-1])
+            self.stack = stable
+        elif kind != "promote":
+            self.change_encoder(hidden_size)
+            self.aborted.discard(hidden_size)
+        self.canary_index = len(stable) if kind == "canary" else None
+        return kind == "promote"
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_commands_replace_a_served_encoder_only_if_it_is_withdrawn_or_has_lost(fleet, seed, monkeypatch):
+    """The second node misses manifests and is wiped. Each rollback ends before the next command."""
+    monkeypatch.setattr("sheafmesh.mixture.selection._has_evidence", lambda *_: True)
+    rng, model, nodes = random.Random(seed), FleetModel(), [ServingNode("b") for _ in range(2)]
+    for step_index in range(8):
+        settings = rng.choice([None, {"storage": {"sample_limit_bytes": 2**20 + step_index}}])
+        if is_edited := model.canary_index is None:
+            fleet.edit_node("b", settings=settings)
+            expected_limit = settings["storage"]["sample_limit_bytes"] if settings else 2**28
+        if is_edited and rng.random() < 0.3:
+            fleet.install_nodes("b")
+        is_promoted, is_rollout_won = model.run_random_command(fleet, rng), rng.random() < 0.4
+        config = fleet.get_config("b")
+        assert config.settings.storage.sample_limit_bytes == expected_limit
+        assert config.fleet.encoders["position"].arguments == {"hidden_sizes": model.stack[-1:]}
+        assert fleet.get_overlay("b").is_promoted or not is_promoted
+        if rng.random() < 0.15:
+            nodes[1].wipe_node()
+        for node in nodes[: rng.randint(1, 2)]:
+            earlier_size = node.get_served_size()
+            apply_manifest(fleet, node, is_rollout_won)
+            if is_rollout_won or fleet.get_overlay("b").is_promoted:
+                assert node.get_served_size() == model.stack[-1]
+            elif earlier_size in model.stack:
+                assert node.get_served_size() == earlier_size
+            else:
+                assert node.get_served_size() in model.stack

@@ -1,0 +1,191 @@
+"""A node's published keys depend only on its id and the latest manifest."""
+
+import errno
+import math
+import random
+import shutil
+import uuid
+from pathlib import Path
+
+import pytest
+
+from sheafmesh.config import load_node_config, read_toml
+from sheafmesh.control.manifest import FleetManifest, compute_node_tag, group_node_keys, sign_manifest
+from sheafmesh.mesh.identity import Authority
+from sheafmesh.runtime.daemon.overlay_trials import MAX_TRIAL_START_COUNT, OverlayTrials
+from sheafmesh.runtime.daemon.published_files import PublishedFiles
+from sheafmesh.runtime.fleet.revisions import list_node_keys
+
+EVICTING = {"storage": {"sample_overflow": "evict_oldest", "sample_limit_bytes": 2**20}}
+LARGE = {"storage": {"sample_limit_bytes": 2**30}}
+
+
+def list_peer_ids(config):
+    return [peer.id for peer in config.peers]
+
+
+def create_trials(node_id):
+    path = Path(node_id, "node.toml").absolute()
+    return OverlayTrials(load_node_config(path), path)
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [{"settings": EVICTING}, {"uplink_kbps": 90.0}, {"adapters": {"position": {"input_shape": [4]}}}],
+    ids=lambda keys: next(iter(keys)),
+)
+def test_key_with_which_a_node_was_installed_can_be_removed(offline_fleet, keys):
+    fleet, (key,) = offline_fleet, keys
+    fleet.edit_node("b", **keys)
+    fleet.install_nodes()
+    fleet.edit_node("b", **{key: None})
+
+    fleet.publish_fleet()
+
+    assert getattr(fleet.get_config("b"), key) == getattr(fleet.get_config("a"), key)
+
+
+def test_inventory_can_return_to_its_first_values(offline_fleet):
+    fleet = offline_fleet
+    fleet.set_row("c", "radar", "a+b")
+    fleet.enroll_nodes()
+    fleet.install_nodes()
+    fleet.set_row("c", neighbours="b")
+    fleet.enroll_nodes()
+
+    fleet.publish_fleet()
+
+    assert (fleet.get_config("c").sensors, list_peer_ids(fleet.get_config("c"))) == (("position",), ["b"])
+    assert list_peer_ids(fleet.get_config("a")) == ["b"]
+
+
+def test_node_that_is_newer_than_the_manifest_keeps_its_own_keys(offline_fleet):
+    fleet = offline_fleet
+    fleet.publish_fleet()
+    fleet.set_row("d", neighbours="c")
+    fleet.enroll_nodes()
+    fleet.edit_node("d", settings=LARGE)
+    fleet.install_nodes("d")
+
+    assert fleet.get_config("d").settings.storage.sample_limit_bytes == 2**30
+
+
+@pytest.mark.parametrize("is_enrolled_again", [False, True])
+@pytest.mark.parametrize("is_published", [False, True])
+def test_directory_without_the_nodes_files_changes_no_key(offline_fleet, is_published, is_enrolled_again):
+    fleet = offline_fleet
+    fleet.edit_node("b", settings=EVICTING if is_published else LARGE)
+    fleet.install_nodes()
+    if is_published:
+        fleet.edit_node("b", settings=LARGE)
+        fleet.publish_fleet()
+        Path("fleet/published.manifest").unlink()
+    shutil.rmtree("fleet/nodes")
+    if is_enrolled_again:
+        fleet.enroll_nodes()
+
+    for _ in range(2):
+        fleet.publish_fleet()
+        assert fleet.get_config("b").settings.storage.sample_limit_bytes == 2**30
+
+
+@pytest.mark.parametrize("has_manifest", [False, True])
+def test_older_copy_of_the_directory_undoes_no_key_and_no_added_node(offline_fleet, has_manifest):
+    fleet = offline_fleet
+    fleet.install_nodes()
+    if has_manifest:
+        fleet.publish_fleet()
+    shutil.copytree("fleet", "backup")
+    fleet.set_row("d", neighbours="c")
+    fleet.enroll_nodes()
+    fleet.install_nodes("d")
+    for node_id in "bd":
+        fleet.edit_node(node_id, settings=LARGE)
+    fleet.publish_fleet()
+    shutil.rmtree("fleet")
+    shutil.move("backup", "fleet")
+
+    for _ in range(2):
+        fleet.publish_fleet()
+        assert [fleet.get_config(i).settings.storage.sample_limit_bytes for i in "bd"] == [2**30] * 2
+        assert list_peer_ids(fleet.get_config("c")) == ["b", "d"]
+
+
+def test_older_copy_of_the_directory_does_not_roll_back_an_encoder(offline_fleet):
+    fleet = offline_fleet
+    fleet.publish_fleet()
+    shutil.copytree("fleet", "backup")
+    fleet.set_hidden_size(24)
+    fleet.publish_fleet()
+    shutil.rmtree("fleet")
+    shutil.move("backup", "fleet")
+
+    assert "is older than the fleet's manifest" in fleet.publish_fleet(expected_status=2)
+
+
+def test_keys_of_12000_nodes_with_long_ids_and_different_uplinks_fit(offline_fleet):
+    offline_fleet.publish_fleet()
+    rng, stable = random.Random(0), offline_fleet.get_manifest().decode_content().stable
+    tables = {
+        str(uuid.UUID(int=rng.getrandbits(128))): {
+            "sensors": rng.sample(["camera", "lidar", "radar", "position"], rng.randint(1, 4)),
+            "tasks": rng.sample(["beam", "blockage"], rng.randint(1, 2)),
+            "beam_count": rng.choice([16, 32, 64]),
+            "uplink_kbps": float(rng.randint(200, 2000)),
+            "is_fleet_large": True,
+        }
+        for _ in range(12_000)
+    }
+    groups = group_node_keys({compute_node_tag(node_id): table for node_id, table in tables.items()})
+
+    signed = sign_manifest(FleetManifest(stable=stable, node_groups=groups), 1, Authority.generate())
+
+    keys = list_node_keys(signed.decode_content(), tables)
+    assert all(table.items() <= keys[node_id].items() for node_id, table in tables.items())
+
+
+def test_new_node_on_a_retired_nodes_machine_ignores_that_overlay(offline_fleet):
+    fleet = offline_fleet
+    fleet.install_nodes()
+    fleet.edit_node("c", settings={"encoder": {"privacy": "off"}})
+    fleet.publish_fleet()
+    create_trials("c").accept_overlay(fleet.get_overlay("c"))
+    assert load_node_config("c/node.toml").settings.encoder.privacy == "off"
+    fleet.set_row("d", neighbours="a")
+    fleet.enroll_nodes()
+
+    shutil.copytree("fleet/nodes/d", "c", dirs_exist_ok=True)
+
+    assert load_node_config("c/node.toml").settings.encoder.privacy == "budget"
+    assert create_trials("c").state.applied is None
+
+
+def test_infinite_argument_outlasts_a_restart(offline_fleet):
+    fleet, adapter = offline_fleet, {"input_shape": [4], "arguments": {"limits": [math.inf, -math.inf]}}
+    fleet.install_nodes()
+    fleet.edit_node("b", adapters={"position": adapter})
+    fleet.publish_fleet()
+
+    create_trials("b").accept_overlay(fleet.get_overlay("b"))
+
+    assert load_node_config("b/node.toml").adapters["position"].arguments == adapter["arguments"]
+    assert read_toml(Path("fleet/nodes/b/node.toml"))["adapters"] == {"position": adapter}
+
+
+@pytest.mark.parametrize("start_count", [0, MAX_TRIAL_START_COUNT])
+def test_full_disk_in_a_trial_prevents_no_start(offline_fleet, monkeypatch, start_count):
+    def raise_disk_full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    offline_fleet.install_nodes()
+    offline_fleet.publish_fleet()
+    trials = create_trials("b")
+    trials.begin_trial(offline_fleet.get_overlay("b"), had_links=True)
+    for _ in range(start_count):
+        trials.count_process_start()
+    monkeypatch.setattr(PublishedFiles, "write_state", raise_disk_full)
+    trials = create_trials("b")
+
+    is_reverted = trials.count_process_start()
+
+    assert is_reverted == (trials.state.applied is None) == (start_count == MAX_TRIAL_START_COUNT)

@@ -269,3 +269,19 @@ def test_first_job_is_committed_if_it_ends_during_or_after_the_commit_of_the_sto
     assert status.is_ready
     assert status.counters["commits"] >= 2
     assert status.round_lead == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restored-machine-reports-older-round.md")
+def test_round_does_not_decrease_after_a_restore_of_the_whole_machine_and_its_clock():
+    simulation = create_line(["radar"] * 2)
+    host = simulation.hosts[1]
+    simulation.run_until(4.5)
+    image, external_record = host.store.copy_image(), host.external_record
+    simulation.run_until(25)
+    last_round = host.node.served.round
+    cut_link(simulation, 0, 1)
+    host.replace_disk(image)
+    host.external_record = external_record
+    host.clock_offset_seconds = -20 * simulation.deployment.fleet.round_seconds
+    host.start_process()
+    assert min(served.round for served in list_served_models(simulation, host, 33) if served) >= last_round

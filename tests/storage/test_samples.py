@@ -136,3 +136,19 @@ def test_export_is_limited_by_the_real_size_of_its_samples():
     assert len(store.export_samples(SampleSelection(), offset=3, max_bytes=1000)[0]) == 1
     with pytest.raises(SelectionSizeError, match="limit=2"):
         store.export_samples(SampleSelection(), offset=1, max_bytes=1000)
+
+
+@pytest.mark.parametrize("request_row_count", [3, 100])
+def test_forgotten_rows_of_a_repeated_file_expire_none_of_its_other_rows(store, monkeypatch, request_row_count):
+    def ingest_file(unix_time):
+        parts = [slice(start, start + request_row_count) for start in range(0, 100, request_row_count)]
+        arguments = settings, unix_time, False, True
+        return sum(len(store.add_samples(ids[part], batch.select_rows(part), *arguments).added) for part in parts)
+
+    monkeypatch.setattr(sample_writer, "MAX_EVICTION_TOMBSTONES", 80)
+    settings = StorageSettings(sample_limit_bytes=store.load_manifest().sample_bytes, sample_overflow="evict_oldest")
+    ids, batch = create_samples(100, seed=2)
+    assert ingest_file(1e9) == 100
+    for hour in (1, 2):
+        store.add_samples(*create_samples(4, seed=2 + hour), settings, 1e9 + 3600 * hour)
+    assert 0 < ingest_file(1e9 + 3600 * 3) <= 20

@@ -194,3 +194,10 @@ def test_stream_of_files_leaves_bounded_tables(monkeypatch):
 def test_invalid_options_are_named(fields, message):
     with pytest.raises(InputError, match=message):
         Source(**fields)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-recording-repeats-earlier-file.md")
+def test_new_recording_that_starts_with_the_whole_earlier_file_keeps_its_first_rows():
+    store = MemoryStore()
+    store.add_samples(Source("drive"), build_file([0] * 40))
+    assert store.add_samples(Source("drive"), build_file([0] * 40 + list(range(1, 101)))).sample_count == 180

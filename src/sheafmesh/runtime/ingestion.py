@@ -5,7 +5,7 @@ import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -16,9 +16,11 @@ import numpy as np
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
 from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime.client import NodeClient, NodeRequestError
+from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.node_location import connect_verified, find_remote_node
 from sheafmesh.runtime.samples.batches import summarize_receipt, validate_labels, validate_samples
 from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
+from sheafmesh.storage.correction_file import CORRECTIONS_EXTENSION
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import DatabaseGrowthError, DirectoryLockedError, StorageError
 from sheafmesh.storage.ragged import is_ragged
@@ -175,6 +177,10 @@ def open_node(
             time.sleep(LOCK_POLL_SECONDS)
         else:
             with store:
+                store.attach_corrections(get_external_path(config, CORRECTIONS_EXTENSION))
                 yield StoppedNode(config, store)
+                with suppress(StorageError):  # The changes are stored, and the node's start continues this.
+                    while store.save_corrections():
+                        pass
             return
     yield client

@@ -20,10 +20,13 @@ import sqlite3
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
+from itertools import islice
 from pathlib import Path
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
+from sheafmesh.storage.correction_file import CorrectionFile
+from sheafmesh.storage.correction_writer import CorrectionWriter
 from sheafmesh.storage.errors import (
     ActiveReaderError,
     CorruptStorageError,
@@ -65,6 +68,7 @@ WAL_BYTES_PER_SAMPLE_BYTE = 2  # With the index, the manifest and partly filled 
 MAX_WAL_CHECKPOINT_PAGES = 2**14
 # A write that fails for lack of space is retried at most this often, each time with more of the reserve in the log.
 RESERVED_RETRY_COUNT = 16
+CORRECTION_STEP_ROW_COUNT = 4096
 _PAGE_COUNT_OFFSET = 28  # In the database's header (sqlite.org/fileformat2.html).
 MIN_STEP_FRACTION = 1 / 64  # Of a deletion's step. It fits the smallest reserve.
 
@@ -79,6 +83,7 @@ class DiskStore(Store):
         self, config: NodeConfig, migrate: schema.Migration = refuse_migration, lock_descriptor: int | None = None
     ) -> None:
         self._path = Path(config.data_directory).resolve() / schema.DATABASE_FILENAME
+        self._corrections: CorrectionFile | None = None
         self._has_committed = self._has_failed_commit = self._uses_reserve = self._is_writable = False
         with ExitStack() as cleanup:
             with schema.translate_errors(str(self._path)):
@@ -175,15 +180,90 @@ class DiskStore(Store):
 
     def continue_deletion(self, step_fraction: float = 1.0) -> bool:
         """Also erase the copies of deleted samples and of replaced labels, once no row remains to be removed."""
-        if self._write_step(super().continue_deletion, step_fraction):
+        if self._write_step(super().continue_deletion, step_fraction) or self.save_corrections():
             return True
         if self.manifest.erased_sample_count < (withdrawn_count := self.manifest.withdrawn_sample_count):
+            self._erase_corrected_labels()
             with schema.translate_errors(self._location):
                 self._empty_log("RESTART")
                 scrub_table(self._connection, self._descriptor, "samples")
                 self._erase_log()
             self._write_with_reserve(partial(self._update_manifest, erased_sample_count=withdrawn_count))
         return False
+
+    @property
+    def needs_erasure(self) -> bool:
+        """Whether `continue_deletion` or `erase_sketches` has work left."""
+        return self.manifest.needs_erasure or bool(self._corrections and self.manifest.unsaved_corrections)
+
+    def attach_corrections(self, path: Path) -> None:
+        """Apply what an old copy of the store lacks of the `CorrectionFile` at `path`, and keep that file current."""
+        file, initial = CorrectionFile(path, self.manifest.owner, self._path), self.manifest
+        if file.version > initial.correction_version:
+            self._import_corrections(file)
+        self._corrections = file
+        is_file_old = file.version < initial.correction_version and not initial.unsaved_corrections
+        if is_file_old or (initial.withdrawn_sample_count and not (file.version and initial.correction_version)):
+            with suppress(StorageError), self._begin_write() as manifest:  # The next start tries again.
+                manifest.record_correction(1, manifest.last_sequence)
+
+    def _import_corrections(self, file: CorrectionFile) -> None:
+        with self._begin_transaction() as manifest:
+            sequences = CorrectionWriter(self._connection, manifest).map_id_hashes()
+
+        def apply_step() -> None:
+            with self._begin_write() as manifest:
+                CorrectionWriter(self._connection, manifest).apply_corrections(step, sequences, self._class_names)
+
+        corrections = file.iterate_corrections(self.manifest.correction_version)
+        while step := list(islice(corrections, CORRECTION_STEP_ROW_COUNT)):
+            self._write_with_reserve(apply_step)
+        self._write_with_reserve(partial(self._update_manifest, correction_version=file.version))
+
+    def _correct_added_samples(self, manifest: schema.Manifest, after_sequence: int) -> bool:
+        if self._corrections is None or not manifest.has_absent_corrections:
+            return False
+        writer = CorrectionWriter(self._connection, manifest)
+        sequences = writer.map_id_hashes(after_sequence)
+        corrections = self._corrections.load_corrections(sequences).items()
+        return (
+            sum(writer.correct_added_sample(sequences[key], item, self._class_names) for key, item in corrections) > 0
+        )
+
+    def save_corrections(self) -> bool:
+        """Copy some corrections to their file. Return False if none is left, or if a full disk postpones them."""
+        if self._corrections is None or not self.manifest.unsaved_corrections:
+            return False
+        (first, last), *ranges = self.manifest.unsaved_corrections
+        stop = min(first + CORRECTION_STEP_ROW_COUNT, last + 1)
+        with self._begin_transaction() as manifest:
+            corrections = list(CorrectionWriter(self._connection, manifest).iterate_corrections(first, stop - 1))
+        write = partial(self._corrections.write_corrections, corrections, manifest.correction_version)
+        try:  # The file keeps the space that it takes, and a start needs the reserve.
+            self._reserve.retry_write(write, kept_bytes=self._reserve.size_bytes * 3 // 4)
+        except StorageFullError as error:  # A deletion must work on a full disk.
+            logger.warning("until the disk has space, a restore would undo the latest corrections: %s", error)
+            return False
+        finally:
+            self._reserve.allocate_space()
+        ranges = [(stop, last), *ranges] if stop <= last else ranges
+        self._write_with_reserve(partial(self._update_manifest, unsaved_corrections=ranges))
+        return True
+
+    def _erase_corrected_labels(self) -> None:
+        """Replace at least the records that hold withdrawn labels, if a full disk has postponed the others."""
+        if (file := self._corrections) is None or not file.version:
+            return
+        with self._begin_transaction() as manifest:
+            writer = CorrectionWriter(self._connection, manifest)
+            ranges = manifest.unsaved_corrections
+            unsaved = {item.id_hash: item for bounds in ranges for item in writer.iterate_corrections(*bounds)}
+        if outdated := [unsaved[key] for key, item in file.load_corrections(unsaved).items() if item.labels]:
+            try:
+                self._reserve.retry_write(partial(file.write_corrections, outdated, manifest.correction_version))
+            finally:
+                self._reserve.allocate_space()
+        file.erase_old_copies()
 
     def check_readers(self) -> None:
         """Raise `ActiveReaderError` if a reader would block an erasure. That shows only after a write."""

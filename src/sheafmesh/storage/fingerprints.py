@@ -61,6 +61,16 @@ def hash_values(*values: object) -> int:
     return hash_bytes(msgspec.msgpack.encode(values))
 
 
+def hash_rounded_readings(sample: StoredSample) -> dict[str, int]:
+    """Return the hash of each float reading in float32, which a copy with fewer digits shares."""
+    return {name: _hash_in_float32(name, array) for name, array in sample.inputs.items() if array.dtype.kind == "f"}
+
+
+def _hash_in_float32(name: str, array: StoredArray) -> int:
+    with np.errstate(over="ignore"):
+        return hash_values(name, (array.shape, array.decode_values().astype("<f4").tobytes()))
+
+
 @lru_cache(256)
 def hash_label(label: StoredArray | None, classes: tuple[str, ...] | None) -> LabelHash:
     """Return the hashes of `label`. `classes` are the keys of `class_changes.py`, or empty if they are the indices."""
@@ -106,7 +116,6 @@ class Layout:
         """Hash a row of the batch. With `is_rounded`, its readings count in float32, as in format version 1."""
         inputs = dict.fromkeys(self.sensors, MISSING_READING)
         for name, array in sample.inputs.items():
-            content = (array.shape, array.decode_values().astype("<f4").tobytes()) if is_rounded else array
-            inputs[name] = hash_values(name, content)
+            inputs[name] = _hash_in_float32(name, array) if is_rounded else hash_values(name, array)
         labels = {name: hash_label(sample.labels.get(name), self.class_names.get(name)) for name in self.label_sizes}
         return Fingerprint(inputs, labels)

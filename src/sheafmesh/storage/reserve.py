@@ -47,19 +47,19 @@ class Reserve:
                     for offset in offsets[::STEP_BYTES]:
                         os.posix_fallocate(reserve.fileno(), offset, STEP_BYTES)
 
-    def retry_write(self, write: Callable[[], ResultT], step_bytes: int = STEP_BYTES) -> ResultT:
-        """Call `write` until it does not raise `StorageFullError`, and release more space before each retry."""
+    def retry_write(self, write: Callable[[], ResultT], step_bytes: int = STEP_BYTES, kept_bytes: int = 0) -> ResultT:
+        """Call `write` until it does not raise `StorageFullError`. Each retry releases more, except `kept_bytes`."""
         while True:
             try:
                 return write()
             except StorageFullError:
-                if not self._release_space(step_bytes):
+                if not self._release_space(step_bytes, kept_bytes):
                     raise
                 step_bytes *= 2
 
-    def _release_space(self, size_bytes: int) -> bool:
+    def _release_space(self, size_bytes: int, kept_bytes: int) -> bool:
         with suppress(OSError):
-            if allocated_bytes := self.get_allocated_bytes():
-                os.truncate(self._path, max(allocated_bytes - size_bytes, 0))
+            if (allocated_bytes := self.get_allocated_bytes()) > kept_bytes:
+                os.truncate(self._path, max(allocated_bytes - size_bytes, kept_bytes))
                 return True
         return False

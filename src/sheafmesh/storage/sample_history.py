@@ -18,6 +18,9 @@ from sheafmesh.storage.fingerprints import (
 )
 from sheafmesh.storage.sample_ids import NO_SOURCE, list_spellings
 
+_ANCHOR_INTERVAL = 4
+_ANCHOR_SALT = hash_values("anchor")
+
 
 class SampleHistory(msgspec.Struct, array_like=True):
     """`sequence` is the sample's rowid, which no other sample ever gets."""
@@ -36,6 +39,8 @@ class SampleHistory(msgspec.Struct, array_like=True):
     is_alias: bool = False  # The key's row was skipped as a copy, and never stored.
     original_sequence: int | None = None  # Of the sample that an alias is paired with.
     paired_source_id: int = NO_SOURCE  # The latest source with an alias of this sample.
+    is_restored: bool = False  # It was stored again after a deletion.
+    rounded_inputs: dict[str, int] = {}  # For `rounded_copies.py`: the float readings of a source's row, in float32.
 
     @property
     def is_deleted(self) -> bool:
@@ -109,6 +114,15 @@ def _compute_index_keys(sensors: tuple[str, ...], inputs: Mapping[str, int]) -> 
     return [sensors_hash ^ inputs[name] for name in sensors if inputs.get(name)]
 
 
+def is_anchor(rounded_hash: int) -> bool:
+    """Return whether the table `readings` has this value of `rounded_inputs`."""
+    return rounded_hash % _ANCHOR_INTERVAL == 0
+
+
+def _list_anchor_keys(history: SampleHistory) -> list[int]:
+    return [value ^ _ANCHOR_SALT for value in history.rounded_inputs.values() if is_anchor(value)]
+
+
 class HistoryTable:
     """The histories in a database, inside one transaction."""
 
@@ -176,17 +190,22 @@ class HistoryTable:
                     yield found[1]
                     position, match_count = (found[0], found[1] + 1), 0
 
+    def find_anchors(self, rounded_hash: int, max_count: int) -> list[int]:
+        """Return the sequences of samples that have `rounded_hash`, which must be an anchor."""
+        query = "SELECT sequence FROM readings WHERE key = ? LIMIT ?"
+        return [row[0] for row in self._execute(query, (rounded_hash ^ _ANCHOR_SALT, max_count))]
+
     def index_readings(self, history: SampleHistory, sensor_sets: list[tuple[str, ...]]) -> None:
         """Let `find_equal_samples` find the sample, and add its set of sensors to `sensor_sets`."""
         if (sensors := _list_sensors(history.inputs)) not in sensor_sets:
             sensor_sets.append(sensors)
-        for key in _compute_index_keys(sensors, history.inputs):
+        for key in _compute_index_keys(sensors, history.inputs) + _list_anchor_keys(history):
             self._execute("INSERT INTO readings VALUES (?, ?, ?)", (key, history.source_id, history.sequence))
 
     def unindex_readings(self, history: SampleHistory, inputs: Mapping[str, int]) -> None:
         """Undo the `index_readings` of a sample that had `inputs` then."""
         query = "DELETE FROM readings WHERE key = ? AND source_id = ? AND sequence = ?"
-        for key in _compute_index_keys(_list_sensors(inputs), inputs):
+        for key in _compute_index_keys(_list_sensors(inputs), inputs) + _list_anchor_keys(history):
             self._execute(query, (key, history.source_id, history.sequence))
 
     def save_history(self, history: SampleHistory) -> None:
@@ -197,10 +216,10 @@ class HistoryTable:
             (sequence, history.id_hash, history.eviction_index, schema.compute_checksum(str(sequence), value), value),
         )
 
-    def delete_evicted(self, last_eviction_index: int) -> None:
-        """Delete all that remains of the samples that were evicted up to `last_eviction_index`."""
-        query = "SELECT rowid FROM histories WHERE eviction_index <= ?"
-        for (sequence,) in self._execute(query, (last_eviction_index,)).fetchall():
+    def delete_evicted(self, last_eviction_index: int, max_count: int) -> None:
+        """Delete all that remains of the first `max_count` samples that were evicted up to `last_eviction_index`."""
+        query = "SELECT rowid FROM histories WHERE eviction_index <= ? ORDER BY eviction_index LIMIT ?"
+        for (sequence,) in self._execute(query, (last_eviction_index, max_count)).fetchall():
             history = self.load_history(sequence)
             self.unindex_readings(history, history.inputs)
             self._execute("DELETE FROM histories WHERE rowid = ?", (sequence,))

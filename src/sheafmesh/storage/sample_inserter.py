@@ -13,7 +13,15 @@ import numpy as np
 from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import resize_label
 from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
-from sheafmesh.storage.fingerprints import MISSING_LABEL, NO_CLASSES, ClassNames, Fingerprint, Layout, hash_bytes
+from sheafmesh.storage.fingerprints import (
+    MISSING_LABEL,
+    NO_CLASSES,
+    ClassNames,
+    Fingerprint,
+    Layout,
+    hash_bytes,
+    hash_rounded_readings,
+)
 from sheafmesh.storage.row_digests import find_digested_samples
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample, encode_samples
 from sheafmesh.storage.sample_history import SampleHistory
@@ -199,6 +207,8 @@ class SampleInserter(SampleWriter):
         # A client of 0.1.0 rounds to float32, and a later client sends the same file in its own precision.
         history.is_rounded = is_digest_id(sample_id) and all(item.dtype != "<f8" for item in row.sample.inputs.values())
         history.add_row(row.fingerprints[history.is_rounded])
+        if history.source_id:
+            history.rounded_inputs = hash_rounded_readings(row.sample)
         self._insert_row(history, sample_id, row.value)
         self.inserted_sequences.append(history.sequence)
         return Outcome.ADDED
@@ -226,6 +236,7 @@ class SampleInserter(SampleWriter):
         for task in labels.keys() & history.corrections.keys():
             history.corrections[task].append(row.labels[task])
             self._histories.save_history(history)
+            self._manifest.record_correction(history.sequence, history.sequence)
         self._replace_row(
             history.sequence,
             sample_id,
@@ -249,7 +260,9 @@ class SampleInserter(SampleWriter):
         for task in {*history.list_changed_tasks(row), *(history.corrections.keys() & row.labels.keys())}:
             history.corrections.setdefault(task, []).append(row.labels[task])
         self._remember_row(history, row)
+        history.is_restored = True
         self._insert_row(history, sample_id, value)
+        self._manifest.record_correction(history.sequence, history.sequence)
         self.inserted_sequences.append(history.sequence)
         return Outcome.RESTORED
 

@@ -20,6 +20,7 @@ from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
 
 # Only the histories of the newest evicted samples are kept. Those of deleted samples are kept for ever.
 MAX_EVICTION_TOMBSTONES = 2**20
+EXPIRY_DELAY_SECONDS = 3600.0
 # One transaction of a deletion or a reordering of classes ends at either limit, after about 0.1 s.
 DELETION_STEP_ROW_COUNT = 4096
 DELETION_STEP_BYTES = 4 * 2**20
@@ -34,6 +35,7 @@ class SampleWriter:
         self._manifest = manifest
         self._histories = HistoryTable(connection)
         self.min_sequence = 0  # No stored sample is older.
+        self.replaced_sequences: list[int] = []
 
     def remove_pending_samples(self, step_fraction: float) -> None:
         """Remove the oldest rows of `pending_deletions`, up to `step_fraction` of the limits of one transaction."""
@@ -50,7 +52,13 @@ class SampleWriter:
             self._histories.index_readings(history, manifest.sensor_sets)
         manifest.indexed_sequence = min(last_sequence, manifest.last_sequence)
 
-    def relabel_sample(self, sample_id: str, labels: Mapping[str, StoredArray | None], class_names: ClassNames) -> bool:
+    def relabel_sample(
+        self,
+        sample_id: str,
+        labels: Mapping[str, StoredArray | None],
+        class_names: ClassNames,
+        is_withdrawal: bool = True,
+    ) -> bool:
         """Replace the labels of the tasks in `labels`, where None removes one, and return whether any changed."""
         sample_id = self._histories.resolve_id(sample_id)
         history = self._histories.find_stored(sample_id)
@@ -66,7 +74,9 @@ class SampleWriter:
         self._histories.save_history(history)
         new_labels = {name: array for name, array in sorted({**sample.labels, **labels}.items()) if array}
         self._replace_row(history.sequence, sample_id, old_value, sample._replace(labels=new_labels))
-        self._manifest.count_withdrawals(not sample.labels.keys().isdisjoint(changed_tasks), history.sequence)
+        if is_withdrawal:  # Otherwise nothing has used the replaced labels.
+            self._manifest.count_withdrawals(not sample.labels.keys().isdisjoint(changed_tasks), history.sequence)
+        self._manifest.record_correction(history.sequence, history.sequence)
         return True
 
     def permute_stored_labels(self, step_fraction: float) -> None:
@@ -102,9 +112,20 @@ class SampleWriter:
             manifest.evicted_sample_count += 1
             self._count_sample(history, self._remove_row(history, manifest.evicted_sample_count), sign=-1)
             evicted_count += 1
-        if evicted_count and manifest.evicted_sample_count > MAX_EVICTION_TOMBSTONES:
-            self._histories.delete_evicted(manifest.evicted_sample_count - MAX_EVICTION_TOMBSTONES)
         return evicted_count
+
+    def expire_histories(self, unix_time: float, max_count: int) -> None:
+        """Forget up to `max_count` samples that were not among the newest evicted ones `EXPIRY_DELAY_SECONDS` ago.
+
+        A repeated file begins with its forgotten rows. Without the delay, storing those would expire the rows that
+        follow them, and so on to the end of the file. A `unix_time` of 0 is unknown, and gives no delay.
+        """
+        manifest = self._manifest
+        checkpoint_time, checkpoint_count = manifest.eviction_checkpoint
+        if not unix_time or abs(unix_time - checkpoint_time) >= EXPIRY_DELAY_SECONDS:
+            manifest.settled_eviction_count = checkpoint_count if unix_time else manifest.evicted_sample_count
+            manifest.eviction_checkpoint = float(unix_time), manifest.evicted_sample_count
+        self._histories.delete_evicted(manifest.settled_eviction_count - MAX_EVICTION_TOMBSTONES, max_count)
 
     def _insert_row(self, history: SampleHistory, sample_id: str, value: bytes) -> None:
         names, checksum = schema.encode_array_names(decode_sample(value)), schema.compute_checksum(sample_id, value)
@@ -121,11 +142,15 @@ class SampleWriter:
             (schema.encode_array_names(sample), schema.compute_checksum(sample_id, value), value, sequence),
         )
         self._manifest.sample_bytes += len(value) - len(old_value)
+        self.replaced_sequences.append(sequence)
 
     def _remove_if_pending(self, history: SampleHistory) -> int:
         """Remove the row of a deleted sample, and return its size. Return 0 for any other sample."""
         is_pending = self._execute("DELETE FROM pending_deletions WHERE rowid = ?", (history.sequence,)).rowcount
-        return self._remove_row(history) if is_pending else 0
+        if not is_pending:
+            return 0
+        self._manifest.record_correction(history.sequence, history.sequence)
+        return self._remove_row(history)
 
     def _remove_row(self, history: SampleHistory, eviction_index: int | None = None) -> int:
         sample_id, value = schema.load_sample_row(self._connection, history.sequence)

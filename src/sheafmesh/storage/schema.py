@@ -16,6 +16,7 @@ FORMAT_VERSION = 5
 APPLICATION_ID = 0x53484D31
 # Each transaction rewrites a few partly changed pages; this size writes 15% less than 4096 (journal/storage.md).
 PAGE_BYTES = 2048
+MAX_CORRECTION_RANGE_COUNT = 64
 
 # Queries say `rowid`, which `sequence` names, because a damaged schema could silently make the two differ.
 # The large column of a table is its last, so that a query of the others reads no overflow pages.
@@ -92,17 +93,41 @@ class Manifest(msgspec.Struct):
     # Only rows without ids need it, so only they extend it.
     indexed_sequence: int = 0
     arrival_checksum_sum: int = 0
+    # For `correction_file.py`: a counter of the corrections, and the ranges of sequences that the file may still lack.
+    correction_version: int = 0
+    unsaved_corrections: list[tuple[int, int]] = []
+    has_absent_corrections: bool = False  # The file has labels of samples that were missing after a restore.
+    # For `expire_histories`: a time with its `evicted_sample_count`, and the count of the checkpoint before it.
+    eviction_checkpoint: tuple[float, int] = (0.0, 0)
+    settled_eviction_count: int = 0
 
     @property
     def needs_erasure(self) -> bool:
         """Whether the data directory may hold copies of withdrawn samples."""
         return self.erased_sample_count < self.withdrawn_sample_count or self.has_stale_sketches is not False
 
+    @property
+    def sample_totals(self) -> tuple[int, ...]:
+        """Values of which one differs after any change of the samples."""
+        return self.last_sequence, self.sample_bytes, self.withdrawn_sample_count, self.correction_version
+
     def add_totals(self, sample_count: int, sample_bytes: int, arrival_checksum_sum: int) -> None:
         """Add the values of `SELECT_TOTALS`, which are negative for removed samples."""
         self.sample_count += sample_count
         self.sample_bytes += sample_bytes
         self.arrival_checksum_sum += arrival_checksum_sum
+
+    def record_correction(self, first_sequence: int, last_sequence: int) -> None:
+        """Note that samples in this range were removed by a deletion, relabelled or restored."""
+        self.correction_version += 1
+        ranges = self.unsaved_corrections
+        if ranges and ranges[-1][0] <= first_sequence <= ranges[-1][1] + 1:
+            ranges[-1] = ranges[-1][0], max(ranges[-1][1], last_sequence)
+        elif len(ranges) < MAX_CORRECTION_RANGE_COUNT:
+            ranges.append((first_sequence, last_sequence))
+        else:
+            firsts, lasts = zip(*ranges, (first_sequence, last_sequence), strict=True)
+            ranges[:] = [(min(firsts), max(lasts))]
 
     def count_withdrawals(self, sample_count: int, min_sequence: int) -> None:
         """Record that `sample_count` samples from `min_sequence` on were deleted, or lost or changed a label."""

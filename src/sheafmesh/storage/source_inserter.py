@@ -1,5 +1,6 @@
 """Compares and stores rows without ids, by the rules of `sources.py`."""
 
+import math
 from collections.abc import Iterator
 from functools import cached_property
 from itertools import chain
@@ -8,7 +9,8 @@ import msgspec
 
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
-from sheafmesh.storage.fingerprints import hash_bytes, hash_values
+from sheafmesh.storage.fingerprints import hash_bytes, hash_rounded_readings, hash_values
+from sheafmesh.storage.rounded_copies import ROUNDED_COPY_REASON, RowHashes, find_rounded_copy
 from sheafmesh.storage.row_digests import find_digested_samples
 from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.sample_ids import format_row_id
@@ -29,10 +31,16 @@ class SourceInserter(SampleInserter):
         source_id, known_row_count = self._load_source(name)
         new_source_id = _compute_source_id(name, self._manifest.last_sequence)
         different_row = appended_equal_row = equal_row = None
+        new_rows: list[RowHashes | None] = [None] * len(self._batch)
         for row in self.iterate_rows():
             histories = self._histories.find_all(format_row_id(source_id, (source.first_row_index or 0) + row.number))
             if not any(map(row.is_repeat_of, histories)):
                 self._check_comparable(source, row)
+                if source.equal_rows != "store":
+                    sizes = {name: math.prod(array.shape) for name, array in row.sample.inputs.items()}
+                    new_rows[row.number] = RowHashes(
+                        row.fingerprints[False].inputs, hash_rounded_readings(row.sample), sizes
+                    )
                 if histories and different_row is None:
                     different_row = row.number
             if source.equal_rows == "refuse" and equal_row is None and self._has_equal_sample(row, new_source_id):
@@ -40,6 +48,8 @@ class SourceInserter(SampleInserter):
             is_candidate = not histories and equal_row is not None and appended_equal_row is None
             if is_candidate and self._has_equal_sample(row, source_id):
                 appended_equal_row = row.number
+        if (row_index := find_rounded_copy(self._histories, new_rows)) is not None:
+            raise AmbiguousSampleError(row_index, ROUNDED_COPY_REASON)
         return RowComparison(
             name, source_id, known_row_count, new_source_id, different_row, appended_equal_row, equal_row
         )

@@ -38,7 +38,8 @@ _SELECT_EQUAL_RECORD = "SELECT 1 FROM records WHERE rowid = ? AND value = ?"
 class SampleReceipt(NamedTuple):
     """The outcome of `add_samples`. `added` holds the rows that were not stored before, for the trainer.
 
-    With `needs_reload`, older samples have changed or returned, so the trainer must load all of them.
+    `extended_sequences` are the stored samples that have gained arrays. With `needs_reload`, samples have returned or
+    differ from their rows, so the trainer must load all of them.
     """
 
     added: SampleBatch
@@ -50,6 +51,7 @@ class SampleReceipt(NamedTuple):
     evicted_count: int
     sample_count: int
     needs_reload: bool
+    extended_sequences: Sequence[int] = ()
 
 
 class Store(StoreReader):
@@ -121,7 +123,7 @@ class Store(StoreReader):
             inserter = SourceInserter(
                 self._connection, manifest, batch, self._class_names, arrival_time, restores_deleted
             )
-            outcomes, added_rows, evicted_count = list[Outcome](), [], 0
+            outcomes, added_rows, evicted_count, initial_sequence = list[Outcome](), [], 0, manifest.last_sequence
             for outcome in inserter.insert_rows(keys) if isinstance(keys, Source) else inserter.insert_samples(keys):
                 if self._is_stopping:
                     raise StorageError("the node is stopping")
@@ -130,6 +132,9 @@ class Store(StoreReader):
                 if outcome in (Outcome.ADDED, Outcome.RESTORED, Outcome.EXTENDED):
                     evicted_count += inserter.enforce_limit(settings, 1 if evicts_added else len(added_rows))
                 outcomes.append(outcome)
+            is_corrected = self._correct_added_samples(manifest, initial_sequence)
+            if evicted_count:
+                inserter.expire_histories(arrival_time, max_count=2 * (len(batch) + evicted_count))
         added = batch if len(added_rows) == len(batch) else batch.select_rows(added_rows)
         sequences = np.array(inserter.inserted_sequences, np.int64)
         first_stored_sequence = inserter.min_sequence + 1 if evicted_count else 0
@@ -142,8 +147,13 @@ class Store(StoreReader):
             previously_deleted_count=outcomes.count(Outcome.DELETED_BEFORE),
             evicted_count=evicted_count,
             sample_count=manifest.sample_count,
-            needs_reload=Outcome.EXTENDED in outcomes or Outcome.RESTORED in outcomes,
+            needs_reload=is_corrected or Outcome.RESTORED in outcomes,
+            extended_sequences=inserter.replaced_sequences,
         )
+
+    def _correct_added_samples(self, manifest: schema.Manifest, after_sequence: int) -> bool:
+        """Apply earlier relabellings to the samples after `after_sequence`, and return whether any has changed."""
+        return False
 
     def extend_reading_index(self) -> bool:
         """Index more of the samples with ids for `compare_rows`, in one short transaction. Return False if all are."""

@@ -41,7 +41,7 @@ from sheafmesh.runtime.daemon.erasure import Erasure, build_erasure_error
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.node_clock import read_host_boot_id, read_node_seconds
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
-from sheafmesh.runtime.daemon.record_file import RecordFile
+from sheafmesh.runtime.daemon.record_file import RecordFile, get_external_path
 from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
 from sheafmesh.runtime.daemon.reverts import RevertRequest, add_revert_order, list_restore_points
 from sheafmesh.runtime.daemon.slot_file import SlotFile
@@ -51,6 +51,7 @@ from sheafmesh.runtime.errors import NodeStoppingError, OverloadError
 from sheafmesh.runtime.evaluation import load_validation_samples
 from sheafmesh.runtime.fleet.revocations import read_revocations, write_revocations
 from sheafmesh.serving.outliers import Matrix
+from sheafmesh.storage.correction_file import CORRECTIONS_EXTENSION
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import CorruptStorageError, StorageError
 from sheafmesh.storage.schema import Manifest
@@ -112,6 +113,8 @@ class NodeDriver:
         # Requests enter the storage thread one at a time, so that a commit waits for at most one.
         self._request_lock = asyncio.Lock()
         self._erasure_task: asyncio.Task[None] | None = None
+        self._is_buffer_outdated = False  # The store has changed in a way that the node has not been given.
+        self._reload_task: asyncio.Task[None] | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
@@ -120,6 +123,7 @@ class NodeDriver:
         self._slot_file = SlotFile(config)
         self._commits_ended: asyncio.Future[None] = self._loop.create_future()
         self._request_outcome: asyncio.Future[StorageError | None] | None = None
+        store.attach_corrections(get_external_path(config, CORRECTIONS_EXTENSION))
         stored = store.load_checkpoint()
         samples = load_training_samples(config, store)
         try:
@@ -204,20 +208,30 @@ class NodeDriver:
         self._scheduler.stop_steps()
 
     async def add_samples(self, write: Callable[[Store], tuple[ResultT, SampleBatch | None]]) -> ResultT:
-        """Call `write`, which stores samples durably. It returns a result and those to train on, or None for all."""
+        """Call `write`, which stores samples durably. It returns a result and those to train on, or None for all.
+
+        Once it has returned, no fault of the disk fails the request: a reload is repeated until it succeeds.
+        """
         async with self._request_lock:
-            result, batch = await self._read_running_store(write)
+            initial_totals = self.manifest.sample_totals
+            try:
+                result, batch = await self._read_running_store(write)
+            except BaseException as error:  # The write of a cancelled request may still be running.
+                is_cancelled = isinstance(error, asyncio.CancelledError)
+                self._is_buffer_outdated |= is_cancelled or self.manifest.sample_totals != initial_totals
+                raise
             if batch is None:
+                self._is_buffer_outdated = True
                 self.on_serving_change()
-                batch = await self._reload_samples()
-            sample_count = self._store.manifest.sample_count
-        if len(batch) or batch.is_replacement:
-            self._withdrawn_count = max(self._withdrawn_count, batch.withdrawn_count)
-            self.example_readings = ({} if batch.is_replacement else self.example_readings) | select_example_readings(
-                batch
-            )
-            self.update_node(lambda: self.node.add_samples(batch, sample_count))
+            elif len(batch):
+                self._pass_samples(batch)
+            await self._reload_outdated_samples()
         return result
+
+    def _pass_samples(self, batch: SampleBatch) -> None:
+        self._withdrawn_count = max(self._withdrawn_count, batch.withdrawn_count)
+        self.example_readings = ({} if batch.is_replacement else self.example_readings) | select_example_readings(batch)
+        self.update_node(lambda: self.node.add_samples(batch, self.manifest.sample_count))
 
     async def add_new_samples(self, write: Callable[[Store], tuple[ResultT, SampleBatch | None]]) -> ResultT:
         """Like `add_samples`, but wait while too many are pending. A timeout raises `OverloadError` before `write`."""
@@ -251,16 +265,31 @@ class NodeDriver:
 
         return await self.add_samples(write_samples)
 
-    async def _reload_samples(self) -> SampleBatch:
-        """Only each read takes the storage thread, so commits continue. A node that stops meanwhile loads nothing."""
+    async def _reload_outdated_samples(self) -> None:
+        """The caller holds `_request_lock`. Only each read takes the storage thread, so commits continue."""
 
         def read_store(read: Callable[[Store], ResultT]) -> ResultT:
             return asyncio.run_coroutine_threadsafe(self._read_running_store(read), self._loop).result()
 
+        if not self._is_buffer_outdated:
+            return
         try:
-            return await asyncio.to_thread(load_samples_in_steps, self.config, read_store)
-        except NodeStoppingError:
-            return SampleBatch({}, {})
+            batch = await asyncio.to_thread(load_samples_in_steps, self.config, read_store)
+        except StorageError as error:
+            if not self.stopped.done():
+                logger.warning("cannot reload the samples: %s; the next commit or request tries again", error)
+        else:
+            self._is_buffer_outdated = False
+            self._pass_samples(batch)
+
+    def _resume_reload(self) -> None:
+        async def reload_samples() -> None:
+            async with self._request_lock:
+                await self._reload_outdated_samples()
+
+        is_idle = self._reload_task is None or self._reload_task.done()
+        if self._is_buffer_outdated and is_idle and not self.stopped.done():
+            self._reload_task = self._start_task(reload_samples())
 
     async def erase_old_copies(self, timeout_seconds: float | None = None, waits_for_readers: bool = False) -> None:
         """Return once the data directory holds no copy of a withdrawn sample, or raise `StorageError`."""
@@ -465,7 +494,7 @@ class NodeDriver:
                 logger.warning("%s; the next commit or start tries again", error)
 
         is_idle = self._erasure_task is None or self._erasure_task.done()
-        if self.manifest.needs_erasure and is_idle and not self.stopped.done():
+        if self._store.needs_erasure and is_idle and not self.stopped.done():
             self._erasure_task = self._start_task(erase_or_log())
 
     def _stop_with_error(self, error: BaseException) -> None:
@@ -584,6 +613,7 @@ class NodeDriver:
             self._request_outcome.set_result(failure)
             self._request_outcome = None
         self._drain_node()
+        self._resume_reload()
         if failure is None:
             self._resume_erasure()
             await self._archive_model(withdrawn_count)

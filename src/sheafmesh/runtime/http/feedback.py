@@ -10,6 +10,7 @@ from aiohttp import web
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.data.changes import load_changed_samples
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.arrays import convert_column
@@ -49,7 +50,7 @@ class FeedbackRoutes:
                     f"to replace that, relabel the sample {sample_ids[error.row_index]}"
                 ) from error
             answer = {**batches.summarize_receipt(self._config, labelled, receipt), "sample_ids": sample_ids}
-            return (answer, batch), None if receipt.needs_reload else receipt.added
+            return (answer, batch), load_changed_samples(self._config, store, receipt)
 
         async with self._get_write_slot():
             answer, batch = await self._driver.run_on_node_loop(self._driver.add_samples(store_samples))

@@ -11,6 +11,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from sheafmesh.config import InputError, Section, convert_table
+from sheafmesh.data.changes import load_changed_samples
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.keep_alive import wait_with_keep_alive
@@ -97,7 +98,7 @@ class SampleRoutes:
         def store_samples(store: Store) -> tuple[dict[str, int], Any]:
             keys, batch = batches.decode_samples(self._config, body, source if has_source else None)
             receipt = store.add_samples(keys, batch, self._config.settings.storage, time.time(), query.restore_deleted)
-            samples = None if receipt.needs_reload else receipt.added
+            samples = load_changed_samples(self._config, store, receipt)
             return batches.summarize_receipt(self._config, batch, receipt), samples
 
         async with self._get_write_slot():

@@ -114,7 +114,7 @@ def _decode_body(config: NodeConfig, body: bytes) -> dict[str, NDArray[Any]]:
 def summarize_receipt(config: NodeConfig, batch: SampleBatch, receipt: SampleReceipt) -> dict[str, int]:
     """Return the body of the answer to a `POST /v1/samples` request that held `batch`."""
     counts = receipt._asdict()
-    del counts["needs_reload"]
+    del counts["needs_reload"], counts["extended_sequences"]
     labels = dict(batch.labels)
     for task in list_beam_tasks(config).keys() & labels.keys():
         labels[task] = np.where(find_flat_rows(labels[task])[:, None], np.nan, labels[task])

@@ -1,0 +1,67 @@
+"""Recognises a file without ids that was saved again with fewer digits, so that its rows have other exact hashes.
+
+One row that equals a sample in float32 proves nothing: positions a few decimetres apart do. A run of different rows
+that equal consecutive samples does. The index has only the anchors among the readings, which are a pseudo-random part.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from sheafmesh.storage.sample_history import HistoryTable, is_anchor
+
+MIN_RUN_ROW_COUNT = 4
+MIN_RUN_VALUE_COUNT = 24
+MAX_RUN_LENGTH = 64  # In each direction, with the repeats of a reading.
+MAX_CANDIDATE_COUNT = 4
+ROUNDED_COPY_REASON = (
+    "it and the adjacent rows equal stored, evicted or deleted samples except in the last digits, so the file may be a "
+    "copy in another precision; ingest the original file, or a file of only the new rows, or pass --equal-rows=store "
+    "with --source NAME if the rows are new measurements"
+)
+
+
+class RowHashes(NamedTuple):
+    """The hashes of a row's readings by sensor, exact and in float32, and the number of values of each."""
+
+    exact: Mapping[str, int]
+    rounded: Mapping[str, int]
+    value_counts: Mapping[str, int]
+
+
+def find_rounded_copy(histories: HistoryTable, rows: Sequence[RowHashes | None]) -> int | None:
+    """Return the index of a row in a run that repeats known samples only in float32. None stands for a known row."""
+    visited: set[int] = set()
+    for index, row in enumerate(rows):
+        for sensor, rounded_hash in row.rounded.items() if row else ():
+            if is_anchor(rounded_hash) and rounded_hash not in visited:
+                visited.add(rounded_hash)
+                for sequence in histories.find_anchors(rounded_hash, MAX_CANDIDATE_COUNT):
+                    if _is_rounded_run(histories, rows, sensor, index, sequence):
+                        return index
+    return None
+
+
+def _is_rounded_run(
+    histories: HistoryTable, rows: Sequence[RowHashes | None], sensor: str, index: int, sequence: int
+) -> bool:
+    def iterate_matches(offsets: range) -> Iterator[tuple[RowHashes, bool]]:
+        for offset in offsets:
+            if not 0 <= index + offset < len(rows) or not histories.has_history(sequence + offset):
+                return
+            if (row := rows[index + offset]) is None:  # Some values keep all their digits.
+                continue
+            history = histories.load_history(sequence + offset)
+            is_exact = all(history.inputs.get(name) in (None, 0, value) for name, value in row.exact.items() if value)
+            if not is_exact and any(
+                history.rounded_inputs.get(name, value) != value for name, value in row.rounded.items()
+            ):
+                return
+            if sensor in row.rounded:
+                if history.rounded_inputs.get(sensor) != row.rounded[sensor]:
+                    return
+                yield row, is_exact
+
+    run = [*iterate_matches(range(MAX_RUN_LENGTH)), *iterate_matches(range(-1, -MAX_RUN_LENGTH, -1))]
+    value_counts = {row.rounded[sensor]: row.value_counts[sensor] for row, _ in run}
+    is_long = len(value_counts) >= MIN_RUN_ROW_COUNT and sum(value_counts.values()) >= MIN_RUN_VALUE_COUNT
+    return is_long and not all(is_exact for _, is_exact in run)

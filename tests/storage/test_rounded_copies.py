@@ -1,0 +1,42 @@
+"""A file that is saved again with fewer digits brings back no deleted row, and new recordings are not taken for one."""
+
+import numpy as np
+import pytest
+
+from sheafmesh.storage.errors import AmbiguousSampleError
+from sheafmesh.storage.memory import MemoryStore
+from sheafmesh.storage.sources import Source
+from sheafmesh.storage.types import SampleBatch, SampleSelection
+
+POSITIONS = np.random.default_rng(0).uniform(-1, 1, (100, 2))
+CONVERSIONS = {
+    "15 digits": np.vectorize(lambda value: float(f"{value:.15g}")),
+    "float32": np.float32,
+    "float32 as text": np.vectorize(lambda value: float(str(np.float32(value)))),
+}
+
+
+def build_file(positions):
+    return SampleBatch({"position": positions}, {"beam": np.ones((len(positions), 4), np.float32)})
+
+
+@pytest.mark.parametrize("convert_values", CONVERSIONS.values(), ids=CONVERSIONS)
+@pytest.mark.parametrize("rows", [np.r_[:100], np.r_[7:40, 45:90]], ids=["whole", "edited"])
+def test_copy_in_another_precision_is_refused(convert_values, rows):
+    store = MemoryStore()
+    store.add_samples(Source("drive"), build_file(POSITIONS))
+    store.delete_samples(SampleSelection())
+    copy = build_file(convert_values(POSITIONS[rows]))
+    for source in (Source("drive"), Source("copy"), Source("drive", equal_rows="skip")):
+        with pytest.raises(AmbiguousSampleError, match="another precision"):
+            store.add_samples(source, copy)
+    assert store.add_samples(Source("exact", equal_rows="skip"), build_file(POSITIONS)).sample_count == 0
+    assert store.add_samples(Source("new", True, equal_rows="store"), copy).sample_count == len(rows)
+
+
+def test_repeated_route_and_parking_are_new_although_float32_cannot_tell_their_rows_apart():
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    for day in range(20):
+        route = np.r_[np.zeros(100), rng.uniform(0, 8e-6, 300).cumsum()]  # Steps of up to 0.9 m.
+        positions = np.c_[52.52 + route, np.full(400, 13.4)] + rng.normal(0, 1e-8, (400, 2))
+        assert len(store.add_samples(Source(f"day {day}"), build_file(positions)).added) == 400

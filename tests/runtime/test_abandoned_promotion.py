@@ -11,7 +11,11 @@ from sheafmesh.runtime.http.model_routes import ModelRoutes
 
 
 def create_routes(**methods):
-    return ModelRoutes(Mock(run_on_node_loop=lambda coroutine: coroutine, **methods), asyncio.Semaphore)
+    return ModelRoutes(
+        Mock(run_on_node_loop=lambda coroutine: coroutine, **methods),
+        asyncio.Semaphore,
+        AsyncMock(end_overlap=Mock()),
+    )
 
 
 def create_request(headers=None):

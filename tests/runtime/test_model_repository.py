@@ -1,14 +1,19 @@
 """Which model a server answers from, after each sequence of publications."""
 
 import asyncio
-from contextlib import closing
+import json
+import os
+from contextlib import closing, nullcontext
+from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.runtime.daemon.publisher import publish_with_previous_model
 from sheafmesh.runtime.server import models
 from sheafmesh.runtime.server.channels import Mailbox
 from sheafmesh.runtime.server.publication import ModelDescription, Publication
+from sheafmesh.runtime.server.status import get_status
 from sheafmesh.serving.advice import describe_tasks
 from tests.support import CONFIG
 
@@ -16,6 +21,7 @@ READY = Publication(CONFIG, describe_tasks(CONFIG), ModelDescription(7, 0, {}, {
 DELETED = READY._replace(withdrawn_count=1)
 REFITTED = DELETED._replace(model=READY.model._replace(round=8, withdrawn_count=1))
 STARTING = READY._replace(model=None, overlap_deadline=50)
+PINNED = READY._replace(model=READY.model._replace(pinned_round=3))
 EXIT = None
 TIMES = (0, models.WITHDRAWAL_TIMEOUT_ROUNDS * CONFIG.fleet.round_seconds, STARTING.overlap_deadline)
 
@@ -31,6 +37,10 @@ TIMES = (0, models.WITHDRAWAL_TIMEOUT_ROUNDS * CONFIG.fleet.round_seconds, START
         pytest.param([READY, DELETED, EXIT], [7, None, None], id="deletion before the exit"),
         pytest.param([READY, EXIT, STARTING._replace(withdrawn_count=1)], [7, None, None], id="unannounced deletion"),
         pytest.param([READY, DELETED, REFITTED, EXIT], [8, 8, 8], id="refit before the exit"),
+        pytest.param([READY, EXIT, STARTING._replace(pinned_round=3)], [None] * 3, id="pin of another model"),
+        pytest.param([READY, EXIT, STARTING._replace(pinned_round=7)], [7, 7, None], id="pin of this model"),
+        pytest.param([PINNED, EXIT, STARTING._replace(pinned_round=3)], [7, 7, None], id="same pin"),
+        pytest.param([PINNED, EXIT, STARTING], [None] * 3, id="unpin"),
     ],
 )
 def test_orphaned_model_answers_only_while_the_store_and_the_trainer_allow(events, expected_rounds, monkeypatch):
@@ -59,6 +69,7 @@ def test_orphaned_model_answers_only_while_the_store_and_the_trainer_allow(event
         pytest.param([STARTING, STARTING._replace(overlap_deadline=99)], 50, None, id="expired overlap"),
         pytest.param([STARTING._replace(stored_round=6), STARTING], 0, None, id="restored disk"),
         pytest.param([STARTING._replace(withdrawn_count=1)], 0, None, id="deletion"),
+        pytest.param([STARTING._replace(pinned_round=3)], 0, None, id="pin"),
     ],
 )
 def test_new_server_takes_the_orphaned_model_unless_it_may_have_ended(publications, now, expected_round, monkeypatch):
@@ -73,3 +84,102 @@ def test_new_server_takes_the_orphaned_model_unless_it_may_have_ended(publicatio
         for publication in publications:
             publish_with_previous_model(mailbox, publication)
         assert asyncio.run(get_round(mailbox)) == expected_round
+
+
+class TimedRepository:
+    """A repository whose clock, in rounds of 10 s, the test sets."""
+
+    CONFIG = replace(CONFIG, fleet=replace(CONFIG.fleet, round_seconds=10))
+
+    def __init__(self, mailbox, monkeypatch):
+        self.round, self._mailbox = 0, mailbox
+        monkeypatch.setattr(models, "read_node_seconds", lambda: 10 * self.round)
+        self.models = models.ModelRepository(mailbox)
+
+    def publish(self, round_number, publication):
+        self.round = round_number
+        self._mailbox.replace_message(publication._replace(config=self.CONFIG).encode_message(), [])
+        self.models.load_publication()
+
+    def has_model(self, round_number):
+        self.round = round_number
+        return self.models.get_model() is not None
+
+
+@pytest.fixture
+def mailbox():
+    with closing(Mailbox()) as mailbox:
+        yield mailbox
+
+
+def test_withdrawal_deadline_follows_the_oldest_correction_that_the_model_lacks(mailbox, monkeypatch):
+    async def correct_steadily():
+        repository = TimedRepository(mailbox, monkeypatch)
+        for count in range(1, 6):
+            model = READY.model._replace(withdrawn_count=count - 1)
+            repository.publish(count, READY._replace(model=model, withdrawn_count=count))
+        repository.publish(5.5, READY._replace(model=model, withdrawn_count=6))
+        repository.models.handle_trainer_exit()
+        assert [repository.has_model(6.9), repository.has_model(7)] == [True, False]
+
+    asyncio.run(correct_steadily())
+
+
+def test_model_with_withdrawn_samples_outlasts_its_deadline_only_while_the_trainer_responds(mailbox, monkeypatch):
+    async def pause_trainer():
+        repository = TimedRepository(mailbox, monkeypatch)
+        repository.publish(0, DELETED)
+        assert [repository.has_model(1.9), repository.has_model(2)] == [True, False]
+        repository.models.record_trainer_response()
+        assert [repository.has_model(2.9), repository.has_model(3)] == [True, False]
+        repository.publish(4, REFITTED)
+        assert repository.has_model(99)
+        assert not repository.models.has_withdrawal.is_set()
+
+    asyncio.run(pause_trainer())
+
+
+ANSWERING = READY._replace(model=READY.model._replace(sensors_by_task=dict.fromkeys(CONFIG.tasks, frozenset())))
+
+
+@pytest.mark.parametrize(
+    ("publications", "trainer_status", "expected_status"),
+    [
+        pytest.param([STARTING], (66, False), (66, False), id="first trainer"),
+        pytest.param([STARTING], (7, True), (None, False), id="first compilation"),
+        pytest.param([ANSWERING], (8, True), (7, True), id="later compilation"),
+        pytest.param([ANSWERING, STARTING], (66, False), (7, True), id="overlap"),
+        pytest.param([ANSWERING, STARTING], (None, False), (7, True), id="overlap before a commit"),
+        pytest.param([ANSWERING, STARTING._replace(overlap_deadline=1)], (66, False), (66, False), id="ended overlap"),
+        pytest.param([ANSWERING, STARTING._replace(withdrawn_count=1)], (66, False), (66, False), id="deletion"),
+    ],
+)
+def test_status_describes_the_model_that_answers(mailbox, monkeypatch, publications, trainer_status, expected_status):
+    body = json.dumps(dict(zip(("round", "is_ready"), trainer_status, strict=True)))
+    proxy = Mock(send_request=lambda *_: nullcontext(Mock(status=200, read_body=AsyncMock(return_value=body))))
+
+    async def read_status():
+        repository = TimedRepository(mailbox, monkeypatch)
+        for publication in publications:
+            repository.publish(0, publication)
+        repository.round = 3
+        return json.loads((await get_status(proxy, repository.models, Mock())).body)
+
+    status = asyncio.run(read_status())
+
+    assert (status["round"], status["is_ready"]) == expected_status
+    assert status["unavailable_tasks"] == ([] if status["is_ready"] else list(CONFIG.tasks))
+
+
+@pytest.mark.parametrize("size_bytes", [1, 2**16, 2**16 + 1, 2**22])
+@pytest.mark.parametrize("has_descriptor", [False, True])
+def test_mailbox_holds_a_message_of_any_size(mailbox, size_bytes, has_descriptor):
+    for data in os.urandom(size_bytes), os.urandom(size_bytes):
+        mailbox.replace_message(data, [mailbox.event_descriptor] * has_descriptor)
+        for _ in range(2):
+            _, received_data, descriptor = mailbox.read_message()
+            assert received_data == data
+            assert (descriptor is not None) == has_descriptor
+            if has_descriptor:
+                assert os.path.sameopenfile(descriptor, mailbox.event_descriptor)
+                os.close(descriptor)

@@ -1,4 +1,4 @@
-"""When the trainer compiles a model, and which round its status may report."""
+"""When the trainer compiles a model, and what it publishes without one."""
 
 import asyncio
 import io
@@ -7,7 +7,6 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
-from msgspec import Struct
 
 from sheafmesh.model.state import Member, ModelState
 from sheafmesh.node.status import ServedModel
@@ -21,11 +20,6 @@ WEIGHTS, HEAD = np.zeros((2, 3), np.float32)
 def create_model(weights=WEIGHTS, head=HEAD, member_head=HEAD, member_weight=0.5):
     member = Member(ModelState({"radar": WEIGHTS}, {"beam": member_head}), {"beam": {"": member_weight}})
     return ModelState({"radar": weights}, {"beam": head}, members=(member,))
-
-
-class Status(Struct):
-    round: int | None
-    is_ready: bool
 
 
 @pytest.fixture
@@ -58,39 +52,32 @@ def test_model_is_compiled_again_only_if_a_part_has_changed(driver):
     asyncio.run(publish_models())
 
 
-@pytest.mark.parametrize(("message_id", "expected_round"), [(b"", 66), (b"previous", None)])
-def test_status_has_no_round_while_the_previous_trainers_model_may_answer(
-    driver, monkeypatch, message_id, expected_round
-):
-    channels = Mock(mailbox=Mock(read_message_id=lambda: message_id))
-
-    async def check_statuses():
-        model_publisher = publisher.ModelPublisher(channels, driver, True)
-        assert (await model_publisher.limit_status(Status(66, False))).round == expected_round
-        overlap_deadline = publisher.Publication.call_args.args[5]
-        monkeypatch.setattr(publisher, "read_node_seconds", lambda: overlap_deadline)
-        assert (await model_publisher.limit_status(Status(66, False))).round == 66
+def test_pin_of_a_driver_that_does_not_serve_is_published_before_its_answer(driver):
+    async def pin_model():
+        driver.node.get_status.return_value.pinned_round = None
+        model_publisher = publisher.ModelPublisher(Mock(), driver, True)
+        driver.node.get_status.return_value.pinned_round = 3
+        await model_publisher.wait_until_published()
         model_publisher.close()
 
-    asyncio.run(check_statuses())
+    asyncio.run(pin_model())
+
+    assert [call.kwargs["pinned_round"] for call in publisher.Publication.call_args_list[-2:]] == [None, 3]
 
 
-def test_status_is_not_ahead_of_the_published_model_during_a_compilation_or_a_reload(driver, monkeypatch):
-    monkeypatch.setattr(publisher, "STATUS_TIMEOUT_SECONDS", 0)
-
-    async def check_statuses():
-        model_publisher = publisher.ModelPublisher(Mock(mailbox=Mock(read_message_id=bytes)), driver, True)
-        for round_number, expected in [(7, Status(None, False)), (8, Status(7, True))]:
-            await model_publisher.wait_until_published()
-            driver.node.served = ServedModel(round_number, create_model(head=HEAD + round_number), True)
-            assert await model_publisher.limit_status(Status(round_number, True)) == expected
-            driver.on_serving_change()
-        driver.node.served = None
-        model_publisher.set_driver(driver)
-        assert await model_publisher.limit_status(Status(9, False)) == Status(7, False)
+def test_overlap_of_a_restarted_trainer_lasts_until_it_serves_or_ends_it(driver):
+    async def wait_for_overlaps():
+        model_publisher = publisher.ModelPublisher(Mock(), driver, True)
+        overlap = asyncio.create_task(model_publisher.wait_for_overlap())
+        await asyncio.sleep(0)
+        assert not overlap.done()
+        assert publisher.Publication.call_args.args[5] > publisher.read_node_seconds()
+        model_publisher.end_overlap()
+        assert publisher.Publication.call_args.args[5] == 0
+        await overlap
         model_publisher.close()
 
-    asyncio.run(check_statuses())
+    asyncio.run(wait_for_overlaps())
 
 
 def test_first_model_is_published_before_its_programs_are_compiled(driver):

@@ -3,6 +3,8 @@
 import os
 import pickle
 import signal
+import socket
+import struct
 import subprocess
 import sys
 import threading
@@ -17,7 +19,7 @@ from torch import nn
 
 from sheafmesh.config import EncoderDefinition
 from sheafmesh.migrations.database import open_store
-from sheafmesh.runtime.client import NodeRequestError, SampleSelection
+from sheafmesh.runtime.client import NodeRequestError, SampleSelection, create_client
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.keys import write_private_file
 from sheafmesh.storage.errors import DirectoryLockedError
@@ -154,6 +156,70 @@ def test_model_that_learned_deleted_samples_ends_without_a_trainer(node):
     wait_until(lambda: not node.is_ready())
     with pytest.raises(NodeRequestError, match="503"):
         node.client.predict("beam", INPUTS)
+
+
+def test_model_that_learned_deleted_samples_ends_while_the_trainer_is_paused(node):
+    node.client.delete_samples(SampleSelection())
+    node.find_child("trainer").suspend()
+
+    wait_until(lambda: not node.is_ready())
+
+
+def test_status_and_pin_after_a_restart_of_the_trainer_agree_with_the_predictions(node):
+    node.kill_trainer_without_restart()
+    with ThreadPoolExecutor(1) as thread:
+        pin = thread.submit(create_client(node.config).pin_model)
+        psutil.Process(node.process.pid).resume()
+        status = node.client.get_status()
+        assert (status["is_ready"], status["unavailable_tasks"]) == (True, [])
+        assert node.client.predict("beam", INPUTS)[0] >= status["round"]
+        assert pin.result() == node.client.get_status()["pinned_round"]
+
+
+def test_watchdog_is_fed_by_the_main_process_until_a_child_hangs(tmp_path):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        name = f"sheafmesh-test-supervisor-{os.getpid()}"
+        manager.bind(f"\0{name}")
+        manager.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+        node = SupervisedNode(tmp_path)
+        node.process = node.create_process(env=os.environ | {"NOTIFY_SOCKET": f"@{name}", "WATCHDOG_USEC": "400000"})
+        try:
+            wait_until(node.client.get_status)
+            for role in ("trainer", "server"):
+                manager.settimeout(TIMEOUT_SECONDS)
+                for _ in range(3):
+                    message, [(*_, credentials)], *_ = manager.recvmsg(100, socket.CMSG_SPACE(12))
+                    assert (message, struct.unpack("3i", credentials)[0]) == (b"WATCHDOG=1", node.process.pid)
+                node.find_child(role).suspend()
+                manager.settimeout(2)
+                with pytest.raises(TimeoutError):
+                    for _ in range(200):
+                        manager.recv(100)
+                node.find_child(role).resume()
+        finally:
+            node.kill_process()
+
+
+def test_watchdog_is_fed_during_a_long_first_start(tmp_path):
+    fleet = build_config(tmp_path).fleet
+    position = replace(fleet.encoders["position"], factory=f"{__name__}:block_process", arguments={})
+    node = SupervisedNode(tmp_path, fleet=replace(fleet, encoders=fleet.encoders | {"position": position}))
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        name = f"sheafmesh-test-first-start-{os.getpid()}"
+        manager.bind(f"\0{name}")
+        manager.settimeout(TIMEOUT_SECONDS)
+        node.process = node.create_process(env=os.environ | {"NOTIFY_SOCKET": f"@{name}", "WATCHDOG_USEC": "400000"})
+        try:
+            assert [manager.recv(100) for _ in range(3)] == [b"WATCHDOG=1"] * 3
+        finally:
+            node.kill_process()
+
+
+def test_unit_leaves_the_children_and_the_devices_to_the_node():
+    lines = (Path(__file__).parents[2] / "deploy/sheafmesh.service").read_text().splitlines()
+
+    assert {"NotifyAccess=main", "KillMode=mixed", "OOMPolicy=continue"} <= set(lines)
+    assert not any(line.startswith(("PrivateDevices", "DevicePolicy")) for line in lines)
 
 
 def test_request_that_needs_pytorch_waits_for_the_next_trainer_and_no_child_outlives_the_supervisor(tmp_path):

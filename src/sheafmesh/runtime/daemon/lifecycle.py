@@ -22,11 +22,9 @@ from sheafmesh.migrations.database import open_store
 from sheafmesh.migrations.fleets import upgrade_config
 from sheafmesh.model.encoders import verify_encoders
 from sheafmesh.node.core import Node
-from sheafmesh.runtime.daemon.driver import POLL_INTERVAL_SECONDS, NodeDriver
+from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
-from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
-from sheafmesh.runtime.daemon.publisher import MAX_OVERLAP_ROUNDS
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.http.server import TrainerApi, serve_http
 from sheafmesh.runtime.server.channels import Channels
@@ -62,7 +60,6 @@ class NodeLifecycle:
         self._http_resources = AsyncExitStack()
         self._api: TrainerApi | None = None
         self._driver: NodeDriver | None = None
-        self._answering_driver: NodeDriver | None = None
         self._nodes = weakref.WeakSet[Node]()
         self._is_terminating = False
 
@@ -103,7 +100,9 @@ class NodeLifecycle:
                 *(config.id, driver.manifest.round, driver.manifest.sample_count),
                 *(config.listen_address, config.http_address),
             )
-            tasks = [asyncio.create_task(item) for item in (agent.run_until_stopped(), self._hand_over(driver, agent))]
+            tasks = [
+                asyncio.create_task(item) for item in (agent.run_until_stopped(), self._collect_stopped_nodes(driver))
+            ]
             for task in tasks:
                 task.add_done_callback(partial(_stop_on_error, driver))
             try:
@@ -117,28 +116,13 @@ class NodeLifecycle:
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, self._request_termination)
         self._api = await self._http_resources.enter_async_context(serve_http(driver, self._channels, agent))
-        self._answering_driver = driver
         os.nice(BACKGROUND_NICENESS)  # Linux applies it to this thread and to those that it starts later.
         # A full collection that traverses PyTorch's import-time objects would stop the event loop for about 100 ms.
         gc.freeze()
 
-    async def _hand_over(self, driver: NodeDriver, agent: ManifestAgent) -> None:
-        """Report the status of `driver` once it serves, or at once if its predecessor did not."""
-        assert self._api and self._answering_driver
-        if self._answering_driver is driver:
-            return
-        deadline = read_node_seconds() + MAX_OVERLAP_ROUNDS * driver.config.fleet.round_seconds
-        while self._answering_driver.node.served and not driver.node.served and read_node_seconds() < deadline:
-            await asyncio.wait([driver.stopped], timeout=POLL_INTERVAL_SECONDS)
-            if driver.stopped.done():
-                return
-        self._api.finish_overlap()
-        self._answering_driver = driver
-        await self._collect_stopped_nodes(driver)
-
     async def _collect_stopped_nodes(self, driver: NodeDriver) -> None:
         """Their cycles are frozen, and a request or an abandoned job may still use one. The attempts back off."""
-        interval_seconds = 1.0
+        interval_seconds = driver.config.fleet.round_seconds
         while len(self._nodes) > 1 and not driver.stopped.done():
             gc.unfreeze()
             gc.collect()

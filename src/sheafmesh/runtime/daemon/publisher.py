@@ -11,7 +11,6 @@ import math
 import os
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -23,8 +22,8 @@ from sheafmesh.model.compiler import Inputs, ModelCompiler
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.subset_heads import list_trained_sensors
-from sheafmesh.node.status import NodeStatus, ServedModel
-from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.node.status import ServedModel
+from sheafmesh.runtime.daemon.driver import POLL_INTERVAL_SECONDS, NodeDriver
 from sheafmesh.runtime.daemon.link_service import LinkService
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.server.channels import Channels, Mailbox
@@ -46,7 +45,6 @@ MAX_OVERLAP_ROUNDS = 10
 # A model whose compilation takes longer is published without programs. The short timeout applies after a deletion, and
 # to a client that waits unless the server outlives the trainer, and would lose that independence.
 SHORT_TIMEOUT_SECONDS, COMPILATION_TIMEOUT_SECONDS = 2.0, 20.0
-STATUS_TIMEOUT_SECONDS = 3.0  # After this wait for a compilation, a status has the round of the published model.
 # The least time between two batches of a server thread, for each round that the latest job has waited for a core.
 # A machine with many nodes thus delays requests before it delays the log.
 BATCH_INTERVAL_SECONDS = 0.05
@@ -82,7 +80,6 @@ class ModelPublisher:
         self._compiling: ServedModel | None = None
         self._awaits_programs = False
         self._description: ModelDescription | None = None
-        self._last_published_round: int | None = None
         # Until then, the server may answer from a model that was published before the current driver's start.
         self._overlap_deadline = math.inf if self._mailbox.read_message_id() else 0.0
         self.set_driver(driver)
@@ -110,6 +107,8 @@ class ModelPublisher:
     async def wait_until_published(self) -> None:
         """Return once the mailbox has the model that the node serves now, or a later state."""
         if (target := self._driver.node.served) is None:
+            if self._get_pinned_round() != self._sent_pinned_round:
+                self._send_publication()
             return
         try:
             async with asyncio.timeout(None if self._outlives_trainer else SHORT_TIMEOUT_SECONDS):
@@ -119,18 +118,20 @@ class ModelPublisher:
         except TimeoutError:
             self._publish_model(self._driver.node.served)
 
-    async def limit_status(self, status: NodeStatus) -> NodeStatus:
-        """Return `status` without a round or a readiness that a later prediction could contradict."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
-                await self.wait_until_published()
-        may_answer = self._may_server_answer()
-        if status.round is None or not (may_answer or self._driver.node.served):
-            return status
-        round_number = self._last_published_round if may_answer else None
-        return replace(
-            status, round=round_number and min(round_number, status.round), is_ready=status.is_ready and may_answer
-        )
+    async def wait_for_overlap(self) -> None:
+        """Return once the node serves or the previous model has ended. Raise `NodeStoppingError` if it stops first."""
+        while not self._driver.node.served and read_node_seconds() < self._overlap_deadline:
+            self._driver.verify_running()
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    def end_overlap(self) -> None:
+        """End the model from before the current driver's start, if that still answers."""
+        if read_node_seconds() < self._overlap_deadline:
+            self._overlap_deadline = 0.0
+            self._send_publication()
+
+    def _get_pinned_round(self) -> int | None:
+        return self._driver.node.get_status(read_node_seconds()).pinned_round
 
     def _may_server_answer(self) -> bool:
         return self._served is not None or read_node_seconds() < self._overlap_deadline
@@ -203,7 +204,7 @@ class ModelPublisher:
             self._description = describe_served_model(
                 self._driver.config, self._predictor, served, withdrawn_count, self._awaits_programs
             )
-            self._overlap_deadline, self._last_published_round = 0.0, served.round
+            self._overlap_deadline = 0.0
         self._link.published = (self._predictor, served) if served else None
         self._send_publication()
         self._has_published.set()
@@ -218,8 +219,10 @@ class ModelPublisher:
     def _send_publication(self) -> None:
         driver, manifest = self._driver, self._driver.manifest
         self._sent_withdrawn_count: int = manifest.withdrawn_sample_count
+        self._sent_pinned_round: int | None = None if self._description else self._get_pinned_round()
+        fleet = replace(driver.config.fleet, revoked_keys=())
         publication = Publication(
-            replace(driver.config, earlier_fleets=(), peers=(), candidates=()),
+            replace(driver.config, fleet=fleet, earlier_fleets=(), peers=(), candidates=()),
             self._tasks,
             self._description,
             -1 if manifest.round is None else manifest.round,
@@ -228,6 +231,7 @@ class ModelPublisher:
             0 if self._outlives_trainer else BATCH_INTERVAL_SECONDS * driver.core_wait_rounds,
             self._demand,
             frozenset(driver.node.reservoir_sensors),
+            pinned_round=self._sent_pinned_round,
         )
         if self._outlives_trainer and read_node_seconds() < self._overlap_deadline:
             publish_with_previous_model(self._mailbox, publication)
@@ -242,7 +246,7 @@ def publish_with_previous_model(mailbox: Mailbox, publication: Publication) -> N
     try:
         if (
             (model := previous.model or previous.previous_model)
-            and model.round <= publication.stored_round
+            and publication.allows_orphan(model)
             and model.withdrawn_count >= max(previous.withdrawn_count, publication.withdrawn_count)
             and (previous.config, previous.tasks) == (publication.config, publication.tasks)
         ):
@@ -274,6 +278,7 @@ def describe_served_model(
         predictor.list_user_code_names(),
         withdrawn_count,
         awaits_programs,
+        served.pinned_round,
     )
 
 

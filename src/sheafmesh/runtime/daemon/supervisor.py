@@ -17,6 +17,7 @@ import traceback
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import uvloop
@@ -28,6 +29,7 @@ from sheafmesh.runtime.daemon.log_handler import log_to_stderr
 from sheafmesh.runtime.errors import INPUT_ERRORS
 from sheafmesh.runtime.server.application import Server
 from sheafmesh.runtime.server.listener import MAX_CONNECTIONS
+from sheafmesh.runtime.server.watchdog import get_notification_interval, notify_watchdog
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.files import lock_data_directory
 
@@ -41,7 +43,8 @@ STOP_TIMEOUTS_SECONDS = {"trainer": 3.75, "server": 4.5}
 EXIT_FAILURE, EXIT_BAD_INPUT = 1, 2
 _PR_SET_PDEATHSIG, _PR_SET_NAME = 1, 15  # Of prctl(2).
 _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
-_SIGNALS = {*_STOP_SIGNALS, signal.SIGCHLD}
+_WATCHDOG_SIGNAL = signal.SIGUSR1  # From the server, while its loop and the trainer's run.
+_SIGNALS = {*_STOP_SIGNALS, signal.SIGCHLD, _WATCHDOG_SIGNAL}
 
 
 @dataclass
@@ -92,6 +95,7 @@ class _Child:
         if os.getppid() != parent_id:
             return EXIT_FAILURE
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to all, but the trainer must stop first.
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, _SIGNALS)
         try:
             reserve_descriptors(MAX_CONNECTIONS)
@@ -124,9 +128,12 @@ def supervise_node(config: NodeConfig, config_path: Path | None) -> int:
         run_node(current_config, config_path=config_path, channels=server.channels, lock_descriptor=lock_descriptor)
 
     def run_server() -> None:
-        # The ports stay closed until the first trainer has accepted the configuration and the store.
-        select.select([server.channels.mailbox.receiver], [], [])
-        uvloop.run(server.run_until_stopped(_wait_for_termination))
+        notify = partial(os.kill, os.getppid(), _WATCHDOG_SIGNAL)
+        # The ports stay closed until the first trainer has accepted the configuration and the store. A migration may
+        # take longer than the watchdog's timeout, and would begin anew after each kill.
+        while not select.select([server.channels.mailbox.receiver], [], [], get_notification_interval())[0]:
+            notify()
+        uvloop.run(server.run_until_stopped(_wait_for_termination, notify))
 
     trainer = _Child("trainer", run_trainer)
     children = [trainer, _Child("server", run_server)]
@@ -145,13 +152,15 @@ def supervise_node(config: NodeConfig, config_path: Path | None) -> int:
             for child in children:
                 if child.process_id is None:
                     child.start_process()
-            if signal.sigwait(_SIGNALS) in _STOP_SIGNALS:
+            if (signal_number := signal.sigwait(_SIGNALS)) in _STOP_SIGNALS:
                 break
+            if signal_number == _WATCHDOG_SIGNAL:
+                notify_watchdog()
         stop_time = time.monotonic()
         for child in children:
             child.stop_process(stop_time + STOP_TIMEOUTS_SECONDS[child.name])
-        while signal.sigpending() & _STOP_SIGNALS:  # A repeated one would replace the exit status.
-            signal.sigwait(_STOP_SIGNALS)
+        while signal.sigpending() & _SIGNALS:  # A repeated one would replace the exit status.
+            signal.sigwait(_SIGNALS)
     return max(0, *(child.exit_code or 0 for child in children))
 
 

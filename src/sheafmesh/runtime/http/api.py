@@ -1,7 +1,7 @@
 """The management routes of a node, which its trainer answers. docs/api.md is their reference."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from aiohttp import web
 
@@ -9,6 +9,7 @@ from sheafmesh.config import Peer, Section, convert_table
 from sheafmesh.node.status import NodeStatus
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
+from sheafmesh.runtime.daemon.publisher import ModelPublisher
 from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.fleet.revocations import decode_revocations, encode_revocations
 from sheafmesh.runtime.http import tensors
@@ -23,8 +24,7 @@ from sheafmesh.runtime.http.sample_routes import SampleRoutes
 from sheafmesh.runtime.server.metrics import CONTENT_TYPE
 
 MAX_PENDING_WRITES = 64
-
-StatusFilter = Callable[[NodeStatus], Awaitable[NodeStatus]]
+STATUS_TIMEOUT_SECONDS = 3.0  # After this wait for a compilation, a status has the round of the published model.
 
 
 class PeerList(Section, frozen=True, kw_only=True):
@@ -33,12 +33,12 @@ class PeerList(Section, frozen=True, kw_only=True):
     peers: tuple[Peer, ...]
 
 
-def list_management_routes(driver: NodeDriver, limit_status: StatusFilter) -> list[web.RouteDef]:
+def list_management_routes(driver: NodeDriver, publisher: ModelPublisher) -> list[web.RouteDef]:
     """Return the routes that `driver` answers. Each has a unique name."""
-    management = ManagementRoutes(driver, NodeMetrics(driver), limit_status)
+    management = ManagementRoutes(driver, NodeMetrics(driver), publisher)
     samples = SampleRoutes(driver, management.get_write_slot)
     feedback = FeedbackRoutes(driver, management.get_write_slot)
-    models = ModelRoutes(driver, management.get_write_slot)
+    models = ModelRoutes(driver, management.get_write_slot, publisher)
     return [
         web.get("/v1/status", management.get_status, name="status"),
         web.post("/v1/samples", samples.add_samples, name="samples"),
@@ -65,10 +65,10 @@ def list_management_routes(driver: NodeDriver, limit_status: StatusFilter) -> li
 class ManagementRoutes:
     """Status, metrics, peers and revocations. What touches the node runs on the node's event loop."""
 
-    def __init__(self, driver: NodeDriver, metrics: NodeMetrics, limit_status: StatusFilter) -> None:
+    def __init__(self, driver: NodeDriver, metrics: NodeMetrics, publisher: ModelPublisher) -> None:
         self._driver = driver
         self._metrics = metrics
-        self._limit_status = limit_status
+        self._publisher = publisher
         self._write_slots = asyncio.Semaphore(MAX_PENDING_WRITES)
 
     async def get_status(self, request: web.Request) -> web.Response:
@@ -76,7 +76,10 @@ class ManagementRoutes:
 
     async def get_metrics(self, request: web.Request) -> web.Response:
         status = await self._driver.run_on_node_loop(self._read_status())
-        return web.Response(body=self._metrics.render_metrics(status), headers={"Content-Type": CONTENT_TYPE})
+        headers = {"Content-Type": CONTENT_TYPE}
+        if not status.is_ready and status.round is not None:
+            headers[tensors.ROUND_HEADER] = str(status.round)
+        return web.Response(body=self._metrics.render_metrics(status), headers=headers)
 
     async def get_peers(self, request: web.Request) -> web.Response:
         return build_json_response(PeerList(peers=self._driver.peers))
@@ -104,7 +107,12 @@ class ManagementRoutes:
         return encode_revocations(self._driver.node.revocations.list_revocations())
 
     async def _read_status(self) -> NodeStatus:
-        return await self._limit_status(self._driver.node.get_status(read_node_seconds()))
+        """The server replaces its round and its readiness by those of the model that answers."""
+        status = self._driver.node.get_status(read_node_seconds())
+        with suppress(TimeoutError):
+            async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                await self._publisher.wait_until_published()
+        return status
 
     def get_write_slot(self) -> asyncio.Semaphore:
         """Return the semaphore that bounds the requests that wait for the storage thread."""

@@ -17,6 +17,8 @@ BODY_TIMEOUT_SECONDS = 30.0
 SMALL_BODY_BYTES = 256 * 2**10
 # Counts the request among those with over `SMALL_BODY_BYTES`, or raises `OverloadError`. It is idempotent.
 RESERVE_LARGE_BODY: web.RequestKey[Callable[[], None]] = web.RequestKey("reserve_large_body")
+# Ends that, once a queue with limits of its own has the request.
+RELEASE_LARGE_BODY: web.RequestKey[Callable[[], None]] = web.RequestKey("release_large_body")
 
 
 def check_body_size(request: web.Request, size_bytes: int) -> None:

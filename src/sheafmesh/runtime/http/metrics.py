@@ -66,9 +66,7 @@ class NodeMetrics(Collector):
         config, manifest = self._driver.config, self._driver.manifest
         storage, gain, rollout = config.settings.storage, status.mesh_gain, status.rollout
         return [
-            ("round", "The durable round.", status.round),
             ("round_seconds", "Length of a round.", config.fleet.round_seconds),
-            ("ready", "1 if the node answers predictions for every task.", not status.unavailable_tasks),
             ("clock_confirmed", "1 if neighbours corroborate the round clock.", status.is_clock_confirmed),
             ("live_score", "The served model's score on recent new labels.", status.live_score),
             ("live_score_margin", "Its 95% margin of error.", status.live_score_margin),

@@ -20,7 +20,7 @@ from sheafmesh.runtime.errors import (
     PredictionError,
     SizeLimitError,
 )
-from sheafmesh.runtime.http.bodies import RESERVE_LARGE_BODY, check_body_size
+from sheafmesh.runtime.http.bodies import RELEASE_LARGE_BODY, RESERVE_LARGE_BODY, check_body_size
 from sheafmesh.runtime.http.tensors import JSON_HEADERS, NODE_HEADER, Headers
 from sheafmesh.storage.errors import (
     AmbiguousSampleError,
@@ -34,7 +34,7 @@ from sheafmesh.storage.errors import (
 logger = logging.getLogger(__name__)
 
 PUBLIC_ROUTES = frozenset({"live", "ready"})
-MAX_LARGE_BODIES = 8
+MAX_LARGE_BODIES = 8  # For predictions, and separately for the other routes, which wait for the trainer.
 LOG_INTERVAL_SECONDS = 10.0
 # Most HTTP clients accept several encodings by default. A response is compressed only if exactly one is accepted.
 RESPONSE_ENCODINGS = ("gzip", "deflate")
@@ -97,7 +97,8 @@ class RequestGuard:
         self.record_request = record_request
         # Of the admitted requests that await their response, by `id`.
         self.active_requests: dict[int, web.Request] = {}
-        self._large_request_ids: set[int] = set()
+        self._large_prediction_ids: set[int] = set()
+        self._other_large_ids: set[int] = set()
         self._next_log_times: dict[tuple[str, int], float] = {}
 
     def build_middleware(self) -> Middleware:
@@ -111,7 +112,7 @@ class RequestGuard:
             try:
                 if route not in PUBLIC_ROUTES:
                     self.check_access(request.headers)
-                response = await self._call_handler(request, handler)
+                response = await self._call_handler(request, route, handler)
             except Exception as error:
                 response = convert_reply(self.build_error_reply(route, error))
             self.record_request(route, response.status, time.perf_counter() - start_time)
@@ -142,20 +143,22 @@ class RequestGuard:
                 + " of another fleet" * (node_id == expected_id)
             )
 
-    async def _call_handler(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        request[RESERVE_LARGE_BODY] = lambda: self._reserve_large_body(id(request))
+    async def _call_handler(self, request: web.Request, route: str, handler: Handler) -> web.StreamResponse:
+        large_ids = self._large_prediction_ids if route == "infer" else self._other_large_ids
+        request[RESERVE_LARGE_BODY] = lambda: self._reserve_large_body(large_ids, id(request))
+        request[RELEASE_LARGE_BODY] = lambda: large_ids.discard(id(request))
         self.active_requests[id(request)] = request
         try:
             check_body_size(request, request.content_length or 0)
             return await handler(request)
         finally:
             del self.active_requests[id(request)]
-            self._large_request_ids.discard(id(request))
+            large_ids.discard(id(request))
 
-    def _reserve_large_body(self, request_id: int) -> None:
-        if len(self._large_request_ids - {request_id}) >= MAX_LARGE_BODIES:
+    def _reserve_large_body(self, large_ids: set[int], request_id: int) -> None:
+        if len(large_ids - {request_id}) >= MAX_LARGE_BODIES:
             raise OverloadError(f"{MAX_LARGE_BODIES} requests with large bodies are in progress")
-        self._large_request_ids.add(request_id)
+        large_ids.add(request_id)
 
     def filter_server_log(self, record: logging.LogRecord) -> bool:
         """Replace aiohttp's traceback for malformed HTTP, which quotes the request and so may hold the token."""

@@ -10,6 +10,7 @@ from msgspec import Meta
 
 from sheafmesh.config import Section, convert_table
 from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.daemon.publisher import ModelPublisher
 from sheafmesh.runtime.daemon.reverts import RevertRequest
 from sheafmesh.runtime.http import tensors
 from sheafmesh.runtime.http.bodies import read_body
@@ -25,7 +26,10 @@ class _PinRequest(Section, frozen=True, kw_only=True):
 class ModelRoutes:
     """A change is answered after the next commit, which makes it durable. It takes no write slot while it waits."""
 
-    def __init__(self, driver: NodeDriver, get_write_slot: Callable[[], asyncio.Semaphore]) -> None:
+    def __init__(
+        self, driver: NodeDriver, get_write_slot: Callable[[], asyncio.Semaphore], publisher: ModelPublisher
+    ) -> None:
+        self._publisher = publisher
         self._driver = driver
         self._get_write_slot = get_write_slot
         self._change_lock = asyncio.Lock()
@@ -37,6 +41,8 @@ class ModelRoutes:
     async def pin_model(self, request: web.Request) -> web.Response:
         body = await read_body(request)
         query = convert_table(tensors.parse_json(body) if body else {}, _PinRequest, "request")
+        if query.round is None:
+            await _wait_for_change(request, self._publisher.wait_for_overlap())
         pinned_round = await self._apply_change(request, partial(self._driver.pin_model, query.round))
         return build_json_response({"pinned_round": pinned_round})
 
@@ -52,6 +58,8 @@ class ModelRoutes:
             raise web.HTTPConflict(text="the node was not promoted: the client has disconnected")
         if refusal := await self._apply_change(request, driver.finish_rollout):
             raise web.HTTPConflict(text=refusal)
+        await self._publisher.wait_until_published()
+        self._publisher.end_overlap()  # After a reload, the model from before the promotion would answer.
         return build_json_response({})
 
     async def list_restore_points(self, request: web.Request) -> web.Response:

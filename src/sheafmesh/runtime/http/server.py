@@ -20,7 +20,7 @@ from sheafmesh.runtime.server.application import Server
 from sheafmesh.runtime.server.channels import Channels
 
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
-# These describe the model that answers, which after a reload is at first the previous driver's.
+# A stopping driver answers these too.
 _STATUS_ROUTES = ("status", "metrics")
 
 
@@ -58,7 +58,6 @@ class TrainerApi:
         self._queue, self._publisher = channels.management, publisher
         self._loop = asyncio.get_running_loop()
         self._handlers: dict[str, Handler] = {}
-        self._status_handlers: dict[str, Handler] = {}
         self._driver_change, self._is_closed = asyncio.Event(), False
         self._opening_tasks: set[asyncio.Task[object]] = set()
         publisher.task.add_done_callback(self._check_publisher)
@@ -68,21 +67,16 @@ class TrainerApi:
         application = web.Application(middlewares=[RequestGuard(None, lambda *_: None).build_middleware()])
         for route in self._replace_handlers(driver, agent):
             application.add_routes([web.route(route.method, route.path, self._handle_request, **route.kwargs)])
-        self.finish_overlap()
         await (runner := web.AppRunner(application, access_log=None)).setup()  # `close` ends its connections.
         assert runner.server is not None
         self._server = runner.server
         self._loop.add_reader(self._queue.receiver, self._accept_connections)
 
     def set_driver(self, driver: NodeDriver, agent: ManifestAgent | None) -> None:
-        """Answer all later requests from `driver`, except those that wait for `finish_overlap`."""
+        """Answer all later requests from `driver`."""
         self._replace_handlers(driver, agent)
         self._publisher.set_driver(driver)
         self._driver_change.set()
-
-    def finish_overlap(self) -> None:
-        """Let the current driver answer for the status and the metrics too."""
-        self._status_handlers = self._handlers
 
     async def close(self) -> None:
         """Finish the requests in progress."""
@@ -92,7 +86,7 @@ class TrainerApi:
         await self._server.shutdown(SHUTDOWN_TIMEOUT_SECONDS)
 
     def _replace_handlers(self, driver: NodeDriver, agent: ManifestAgent | None) -> list[web.RouteDef]:
-        routes = list_management_routes(driver, self._publisher.limit_status) + list_control_routes(driver, agent)
+        routes = list_management_routes(driver, self._publisher) + list_control_routes(driver, agent)
         self._handlers = {route.kwargs["name"]: cast(Handler, route.handler) for route in routes}
         self.driver, driver.wait_for_successor = driver, self._wait_for_running_driver
         return routes
@@ -119,7 +113,7 @@ class TrainerApi:
     async def _handle_request(self, request: web.Request) -> web.StreamResponse:
         """Only a `NodeStoppingError` makes the server repeat a request. Any other error may follow a write."""
         if (route_name := str(request.match_info.route.name)) in _STATUS_ROUTES:
-            return await self._status_handlers[route_name](request)
+            return await self._handlers[route_name](request)
         if await self._wait_for_running_driver() is None:
             raise NodeStoppingError
         try:

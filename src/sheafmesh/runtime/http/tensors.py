@@ -29,7 +29,8 @@ from sheafmesh.storage.types import FloatArray, Readings
 JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
 NODE_HEADER = "Sheafmesh-Node"
 KEEP_ALIVE_HEADER = "Sheafmesh-Keep-Alive"
-RETRY_HEADER = "Sheafmesh-Retry"  # From the trainer to the server: a reload has interrupted the request.
+RETRY_HEADER = "Sheafmesh-Retry"  # From the trainer to the server: a reload has refused the request.
+ROUND_HEADER = "Sheafmesh-Round"  # With the metrics of a trainer that is not ready: its durable round, if any.
 MAX_JSON_BYTES = 2**20
 MAX_BATCH_ROWS = 4096
 MAX_CACHED_HEADERS = 64

@@ -4,7 +4,8 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import AbstractAsyncContextManager, ExitStack, closing, contextmanager, nullcontext
+from contextlib import AbstractAsyncContextManager, ExitStack, closing, contextmanager, nullcontext, suppress
+from functools import partial
 
 import uvloop
 from aiohttp import web
@@ -13,23 +14,25 @@ from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.runtime.http.middleware import RequestGuard
 from sheafmesh.runtime.http.tensors import format_node_header
 from sheafmesh.runtime.keys import load_node_token
-from sheafmesh.runtime.server.channels import Channels
+from sheafmesh.runtime.server.channels import Channels, ConnectionQueue
 from sheafmesh.runtime.server.connection import PredictionEndpoint
 from sheafmesh.runtime.server.demand import EXPIRY_INTERVAL_SECONDS, DemandTracker
 from sheafmesh.runtime.server.feedback import FeedbackRoutes
 from sheafmesh.runtime.server.inference_routes import InferenceRoutes
-from sheafmesh.runtime.server.link import TrainerLink
+from sheafmesh.runtime.server.link import TrainerLink, probe_trainer
 from sheafmesh.runtime.server.listener import ConnectionLimits, HttpListener, bind_socket
 from sheafmesh.runtime.server.metrics import ServerMetrics
 from sheafmesh.runtime.server.models import ModelRepository
 from sheafmesh.runtime.server.predictions import PredictionService
 from sheafmesh.runtime.server.proxy import ManagementProxy
-from sheafmesh.runtime.server.watchdog import feed_watchdog
+from sheafmesh.runtime.server.status import get_status
+from sheafmesh.runtime.server.watchdog import feed_watchdog, notify_watchdog
 from sheafmesh.runtime.tls import ServerCertificate
 
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT_SECONDS = 0.5
+PROBE_INTERVAL_SECONDS = 0.25
 # The first part of a path under /v1, which is also its label in the metrics.
 MANAGEMENT_RESOURCES = ("status", "models", "peers", "revocations", "mesh", "manifest")
 
@@ -67,15 +70,17 @@ class Server:
                 stop_request.set_result(None)
                 result.result()
 
-    async def run_until_stopped(self, wait_for_stop: Callable[[], Awaitable[object]]) -> None:
-        """Accept connections until `wait_for_stop` returns."""
+    async def run_until_stopped(
+        self, wait_for_stop: Callable[[], Awaitable[object]], notify: Callable[[], None] = notify_watchdog
+    ) -> None:
+        """Accept connections until `wait_for_stop` returns. `notify` must make the main process feed the watchdog."""
         models = ModelRepository(self.channels.mailbox)
         link = TrainerLink(self.channels.links, models.handle_trainer_exit)
         demand = DemandTracker(link.request_programs, models.list_demanded_signatures())
         link.request_programs(models.list_demanded_signatures())
         service = PredictionService(models, link, demand)
         proxy = ManagementProxy(self.channels.management, models.load_publication)
-        metrics = ServerMetrics(proxy)
+        metrics = ServerMetrics(proxy, models)
         guard = RequestGuard(self._token, metrics.record_request, format_node_header(self._config))
         application = web.Application(middlewares=[guard.build_middleware()])
         application.add_routes(
@@ -83,6 +88,7 @@ class Server:
                 *InferenceRoutes(models, service).list_routes(),
                 web.post("/v1/feedback", FeedbackRoutes(models.feedback, proxy).add_feedback, name="feedback"),
                 web.get("/metrics", metrics.get_metrics, name="metrics"),
+                web.get("/v1/status", partial(get_status, proxy, models), name="status.get", allow_head=False),
                 *_list_management_routes(proxy),
             ]
         )
@@ -110,7 +116,12 @@ class Server:
                     self._grpc_socket, self._config, self._certificate, guard, models, service
                 )
                 async with grpc_service, asyncio.TaskGroup() as group:
-                    loops = link.run_until_cancelled(), feed_watchdog(self.channels.management), _expire_demand(demand)
+                    loops = (
+                        link.run_until_cancelled(),
+                        feed_watchdog(self.channels.management, notify),
+                        _expire_demand(demand),
+                        _probe_during_withdrawals(self.channels.management, models),
+                    )
                     tasks = list(map(group.create_task, loops))
                     await wait_for_stop()
                     for task in tasks:
@@ -141,6 +152,15 @@ def _list_management_routes(proxy: ManagementProxy) -> list[web.RouteDef]:
         *(web.route("*", f"/v1/{{path:{name}.*}}", forward, name=name) for name in MANAGEMENT_RESOURCES),
         web.route("*", "/v1/{path:.*}", forward, name="unknown"),
     ]
+
+
+async def _probe_during_withdrawals(queue: ConnectionQueue, models: ModelRepository) -> None:
+    """A paused or hung trainer keeps its link open, so only a probe tells it from a slow one."""
+    while await models.has_withdrawal.wait():
+        with suppress(OSError, EOFError):
+            await probe_trainer(queue)
+            models.record_trainer_response()
+        await asyncio.sleep(PROBE_INTERVAL_SECONDS)
 
 
 async def _expire_demand(demand: DemandTracker) -> None:

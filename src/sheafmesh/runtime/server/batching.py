@@ -8,7 +8,8 @@ A request that passes through a user's adapter, encoder or task has a pass of it
 keeps rows apart for all readings: `if x.max() > 1: x = x / 255` does so for most.
 
 A request waits in the kernel for at most one iteration, which reads all requests and then runs their batch. So the
-limits on a batch bound the latency of answers and of refusals alike.
+limits on a batch bound the latency of answers and of refusals alike. A request that waits only for the trainer counts
+against the limits of `TrainerLink` instead, so it delays and displaces no other.
 """
 
 import asyncio
@@ -22,10 +23,10 @@ from typing import NamedTuple
 import numpy as np
 
 from sheafmesh.executor.program import Program, Signature
-from sheafmesh.runtime.errors import OverloadError
+from sheafmesh.runtime.errors import OverloadError, PredictionError
 from sheafmesh.runtime.http.tensors import InferenceRequest
 from sheafmesh.runtime.server.demand import DemandTracker
-from sheafmesh.runtime.server.link import ModelUnavailableError, PredictionCallback, TrainerLink
+from sheafmesh.runtime.server.link import PredictionCallback, TrainerLink
 from sheafmesh.runtime.server.publication import BATCH_CAPACITY, LoadedModel
 from sheafmesh.storage.types import FloatArray, Readings
 
@@ -70,10 +71,7 @@ class PredictionBatcher:
         """Call `callback` later with the (row_count, outputs) values, or with the forward pass's error."""
         flops = model.description.count_flops(request.inputs)
         if request.row_count > MAX_INLINE_ROWS or flops > MAX_INLINE_FLOPS:
-            if len(self._large_tasks) >= MAX_PENDING_LARGE_REQUESTS:
-                raise OverloadError(f"{MAX_PENDING_LARGE_REQUESTS} large prediction requests are already waiting")
-            self._large_tasks.add(task := self._loop.create_task(self._run_large_request(model, request, callback)))
-            task.add_done_callback(self._large_tasks.remove)
+            self._submit_large_request(model, request, callback)
             return
         is_shared = model.description.can_share_pass(request.task, request.inputs)
         key = (model, request.input_format, request.task, request.is_complete) if is_shared else len(self._pending)
@@ -110,23 +108,37 @@ class PredictionBatcher:
             count_pass(signature._replace(capacity=1))  # Several rows may be too large for a program.
         return program or model.find_substitute(request.task, signature)
 
-    async def _run_large_request(
+    def _submit_large_request(
         self, model: LoadedModel, request: InferenceRequest, callback: PredictionCallback
     ) -> None:
+        call_trainer = partial(
+            self._link.request_prediction, model.description.round, request.task, request.inputs, True, 1, 0.0
+        )
+        signature = Signature(request.input_format, request.is_complete, BATCH_CAPACITY)
+        if (program := model.find_substitute(request.task, signature)) is None:
+            call_trainer(callback)
+            return
+        if len(self._large_tasks) >= MAX_PENDING_LARGE_REQUESTS:
+            raise OverloadError(f"{MAX_PENDING_LARGE_REQUESTS} large prediction requests are already waiting")
         result: asyncio.Future[FloatArray | BaseException] = self._loop.create_future()
-        if self._link.count_large_calls() < MAX_PENDING_LARGE_REQUESTS:
-            self._link.request_prediction(
-                model.description.round, request.task, request.inputs, True, result.set_result
-            )
-        else:  # A paused trainer would accumulate the calls that programs have answered.
-            result.set_result(ModelUnavailableError())
+        call_trainer(result.set_result)
+        self._large_tasks.add(task := self._loop.create_task(self._hedge_call(program, request, result, callback)))
+        task.add_done_callback(self._large_tasks.remove)
+
+    async def _hedge_call(
+        self,
+        program: Program,
+        request: InferenceRequest,
+        result: asyncio.Future[FloatArray | BaseException],
+        callback: PredictionCallback,
+    ) -> None:
+        """Answer from `program`, unless the trainer's `result` is first or the program fails."""
 
         def is_answered() -> bool:
-            return result.done() and not isinstance(result.result(), ModelUnavailableError)
+            return result.done() and isinstance(result.result(), np.ndarray | PredictionError | RuntimeError)
 
         await asyncio.wait([result], timeout=HEDGE_DELAY_SECONDS)
-        signature = Signature(request.input_format, request.is_complete, BATCH_CAPACITY)
-        if not is_answered() and (program := model.find_substitute(request.task, signature)):
+        if not is_answered():
             async with self._large_request_lock:
                 chunks = []
                 for start in range(0, request.row_count, program.capacity):
@@ -138,13 +150,15 @@ class PredictionBatcher:
                 else:
                     callback(np.concatenate(chunks))
                     return
-        callback(await result)
+        result.add_done_callback(lambda _: callback(result.result()))
 
     def _run_pending_requests(self) -> None:
         groups, self._pending = self._pending, defaultdict(list)
         self._next_batch_time, self._is_scheduled = time.monotonic() + self.interval_seconds, False
         self._on_batch()
         for group in groups.values():
+            for item in group:
+                self.release_requests(1, item.flops)
             self._run_group(group)
 
     def _run_group(self, group: list[_PendingRequest]) -> None:
@@ -156,17 +170,18 @@ class PredictionBatcher:
         if (values := self.run_rows(model, request, inputs)) is not None:
             self._finish_group(group, values)
         else:
-            finish_group = partial(self._finish_group, group)
-            self._link.request_prediction(model.description.round, request.task, inputs, False, finish_group)
+            finish_group, flops = partial(self._finish_group, group), sum(item.flops for item in group)
+            self._link.request_prediction(
+                model.description.round, request.task, inputs, False, len(group), flops, finish_group
+            )
 
     def _finish_group(self, group: list[_PendingRequest], result: FloatArray | BaseException) -> None:
-        if isinstance(result, BaseException) and len(group) > 1 and not isinstance(result, ModelUnavailableError):
+        if isinstance(result, PredictionError | RuntimeError) and len(group) > 1:
             for item in group:  # An encoder may fail on only one of the requests.
                 self._run_group([item])
             return
         offset = 0
-        for _, request, callback, flops in group:
-            self.release_requests(1, flops)
+        for _, request, callback, _ in group:
             start, offset = offset, offset + request.row_count
             callback(result if isinstance(result, BaseException) else result[start:offset])
 

@@ -3,6 +3,7 @@
 They have no address, so only the node's own processes can use them. They outlive both, so either can be restarted.
 """
 
+import errno
 import os
 import pickle
 import secrets
@@ -13,7 +14,8 @@ from typing import Any
 
 FRAME_HEADER = struct.Struct("<Q")
 MESSAGE_ID_BYTES = 8
-MAX_MESSAGE_BYTES = 200_000  # Within Linux's default send buffer.
+# Two datagrams of this size fit Linux's default send buffer. Larger data goes in a file in memory.
+MAX_INLINE_BYTES = 2**16
 
 
 def encode_frame(message: Any) -> bytes:
@@ -69,7 +71,13 @@ class Mailbox(_MessageQueue):
     def replace_message(self, data: bytes, descriptors: Sequence[int]) -> None:
         """The mailbox is never empty in between, even if the caller is killed."""
         message_id = secrets.token_bytes(MESSAGE_ID_BYTES)
-        socket.send_fds(self.sender, [message_id, data], descriptors)
+        if len(data) <= MAX_INLINE_BYTES:
+            socket.send_fds(self.sender, [message_id, data], descriptors)
+        else:
+            with os.fdopen(os.memfd_create("sheafmesh-message"), "wb") as file:
+                file.write(data)
+                file.flush()
+                socket.send_fds(self.sender, [message_id], [file.fileno(), *descriptors])
         while self.read_message_id() != message_id:
             self.receiver.recv(1)
         os.eventfd_write(self.event_descriptor, 1)
@@ -83,9 +91,15 @@ class Mailbox(_MessageQueue):
 
     def read_message(self) -> tuple[bytes, bytes, int | None]:
         """Return the id, the data and any descriptor of the current message. The caller closes the descriptor."""
-        data, ancillary, *_ = self.receiver.recvmsg(MAX_MESSAGE_BYTES, socket.CMSG_SPACE(4), socket.MSG_PEEK)
-        descriptor = struct.unpack("i", ancillary[0][2])[0] if ancillary else None
-        return data[:MESSAGE_ID_BYTES], data[MESSAGE_ID_BYTES:], descriptor
+        size_bytes = MESSAGE_ID_BYTES + MAX_INLINE_BYTES
+        message, ancillary, *_ = self.receiver.recvmsg(size_bytes, socket.CMSG_SPACE(8), socket.MSG_PEEK)
+        descriptors: list[int] = [item for (item,) in struct.iter_unpack("i", ancillary[0][2])] if ancillary else []
+        if not (data := message[MESSAGE_ID_BYTES:]):
+            if not descriptors:
+                raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+            with os.fdopen(descriptors.pop(0), "rb") as file:
+                data = os.pread(file.fileno(), os.fstat(file.fileno()).st_size, 0)
+        return message[:MESSAGE_ID_BYTES], data, descriptors[0] if descriptors else None
 
     def close(self) -> None:
         super().close()

@@ -15,6 +15,8 @@ from prometheus_client.registry import Collector
 from prometheus_client.utils import floatToGoString
 
 from sheafmesh.runtime.errors import OverloadError
+from sheafmesh.runtime.http.tensors import ROUND_HEADER
+from sheafmesh.runtime.server.models import ModelRepository
 from sheafmesh.runtime.server.proxy import ManagementProxy
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -25,7 +27,9 @@ LATENCY_BUCKETS_SECONDS = (0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 1.0, 
 class ServerMetrics(Collector):
     """It belongs to the server's event loop, so its counters need no lock."""
 
-    def __init__(self, proxy: ManagementProxy) -> None:
+    def __init__(self, proxy: ManagementProxy, models: ModelRepository) -> None:
+        self._models = models
+        self._round: int | None = None
         self._proxy, self._is_trainer_up = proxy, False
         self._registry = CollectorRegistry()
         # increase() misses the first event of a series that did not exist before it.
@@ -44,11 +48,12 @@ class ServerMetrics(Collector):
 
     async def get_metrics(self, request: web.Request) -> web.Response:
         """Answer `GET /metrics`, without the trainer's metrics if they do not arrive in time."""
-        body = b""
+        body, trainer_round = b"", None
         with suppress(TimeoutError, OverloadError, web.HTTPServiceUnavailable):
             async with asyncio.timeout(TRAINER_TIMEOUT_SECONDS), self._proxy.send_request(request, b"") as response:
                 body = await response.read_body() if response.status == 200 else b""
-        self._is_trainer_up = bool(body)
+                trainer_round = int(response.headers[ROUND_HEADER]) if ROUND_HEADER in response.headers else None
+        self._is_trainer_up, self._round = bool(body), self._models.get_round(trainer_round) if body else None
         return web.Response(body=body + generate_latest(self._registry), headers={"Content-Type": CONTENT_TYPE})
 
     def collect(self) -> Iterator[Metric]:
@@ -61,3 +66,7 @@ class ServerMetrics(Collector):
         buckets = zip(map(floatToGoString, LATENCY_BUCKETS_SECONDS), accumulate(self._latency_counts), strict=True)
         yield HistogramMetricFamily("sheafmesh_prediction_seconds", description, list(buckets), self._latency_seconds)
         yield GaugeMetricFamily("sheafmesh_trainer_up", "1 if the trainer answered this scrape.", self._is_trainer_up)
+        description = "1 if the node answers predictions for every task."
+        yield GaugeMetricFamily("sheafmesh_ready", description, self._models.are_all_ready())
+        if self._round is not None:
+            yield GaugeMetricFamily("sheafmesh_round", "The durable round.", self._round)

@@ -1,7 +1,8 @@
 """Follows the trainer's publications, and decides which model answers.
 
 The latest publication's model answers. It goes on while no trainer runs, and during a new trainer's overlap. It is then
-*orphaned*, and ends early if the store has lost its round, or if samples that it learned have been withdrawn.
+*orphaned*, and ends early if the store has lost its round or has another pin, or if samples that it learned have been
+withdrawn. The status and the metrics take their round and their readiness from here.
 """
 
 import asyncio
@@ -23,6 +24,9 @@ from sheafmesh.serving.outliers import ReferenceCache, SensorReference
 
 # A running trainer replaces a model within this time after a deletion or relabelling.
 WITHDRAWAL_TIMEOUT_ROUNDS = 2
+# After that time, the model answers only while the trainer has responded within this time or within a round.
+MIN_SILENCE_SECONDS = 2.0
+RETRY_INTERVAL_SECONDS = 0.1
 
 
 class ServedSchema:
@@ -42,6 +46,10 @@ class ModelRepository:
         self._latest: Publication | None = None
         self._model: LoadedModel | None = None
         self._expiry_time = self._withdrawal_deadline = math.inf
+        # The deadline of each `withdrawn_count` that the model lacks. `has_withdrawal` is set while there is one.
+        self._withdrawal_deadlines: dict[int, float] = {}
+        self.has_withdrawal = asyncio.Event()
+        self._silence_deadline = -math.inf
         self.schema: ServedSchema | None = None
         self.feedback = FeedbackState()
         self._references = ReferenceCache(lambda: model.load_sketches() if (model := self._model) else {})
@@ -58,9 +66,10 @@ class ModelRepository:
         """Apply the mailbox's publication if it is new. Call it before passing on what the trainer has said."""
         if self._mailbox.read_message_id() == self._message_id:
             return
-        self._message_id, data, descriptor = self._mailbox.read_message()
+        message_id, data, descriptor = self._mailbox.read_message()
         try:
             self._apply_publication(decode_publication(data), descriptor)
+            self._message_id = message_id
         finally:
             if descriptor is not None:
                 os.close(descriptor)
@@ -70,11 +79,21 @@ class ModelRepository:
         self.load_publication()
         self._expiry_time = min(self._expiry_time, self._withdrawal_deadline)
 
+    def record_trainer_response(self) -> None:
+        """Note that the trainer's event loop runs."""
+        assert self._latest is not None
+        self._silence_deadline = read_node_seconds() + max(self._latest.config.fleet.round_seconds, MIN_SILENCE_SECONDS)
+
     def get_model(self) -> LoadedModel | None:
         """Return the model that may answer now."""
         if self._expiry_time < math.inf and read_node_seconds() >= self._expiry_time:
             self._set_model(None)
-        return self._model
+        deadline = max(self._withdrawal_deadline, self._silence_deadline)
+        return None if deadline < math.inf and read_node_seconds() >= deadline else self._model
+
+    def get_round(self, trainer_round: int | None) -> int | None:
+        """Return the round to report. `trainer_round` is the durable one of a trainer that is not ready."""
+        return model.description.round if (model := self.get_model()) else trainer_round
 
     def get_schema(self, task: str) -> ServedSchema:
         """Return the current schema, or raise an HTTP error if it lacks `task`."""
@@ -113,7 +132,7 @@ class ModelRepository:
 
     def build_metadata(self, task: str) -> dict[str, Any]:
         """Return the protocol's metadata of a model."""
-        schema, model = self.get_schema(task), self._model
+        schema, model = self.get_schema(task), self.get_model()
         shapes = {sensor: schema.config.get_input_shape(sensor) for sensor in schema.config.sensors}
         inputs, outputs = (
             [{"name": name, "datatype": "FP32", "shape": [-1, *shape]} for name, shape in items.items()]
@@ -133,7 +152,10 @@ class ModelRepository:
     def _handle_event(self) -> None:
         with suppress(BlockingIOError):
             os.eventfd_read(self._mailbox.event_descriptor)
-        self.load_publication()
+        try:
+            self.load_publication()
+        except OSError:  # The process is out of descriptors.
+            asyncio.get_running_loop().call_later(RETRY_INTERVAL_SECONDS, self._handle_event)
 
     def _apply_publication(self, publication: Publication, descriptor: int | None) -> None:
         is_first_publication = self._latest is None
@@ -145,16 +167,26 @@ class ModelRepository:
             self._set_model(LoadedModel(publication.model, descriptor))
             if self._references.is_used:
                 asyncio.get_running_loop().run_in_executor(None, self._references.refresh_references)
-        elif self._model and self._model.description.round <= publication.stored_round:
+        elif self._model and publication.allows_orphan(self._model.description):
             self._expiry_time = min(self._expiry_time, publication.overlap_deadline)
         else:
             self._set_model(None)
-        if not self._model or self._model.description.withdrawn_count >= publication.withdrawn_count:
-            self._withdrawal_deadline = math.inf
-        elif self._withdrawal_deadline == math.inf:
-            self._withdrawal_deadline = now + WITHDRAWAL_TIMEOUT_ROUNDS * publication.config.fleet.round_seconds
+        self.record_trainer_response()
+        self._update_withdrawal_deadline(publication, now)
         if not publication.model:
             self._expiry_time = min(self._expiry_time, self._withdrawal_deadline)
+
+    def _update_withdrawal_deadline(self, publication: Publication, now: float) -> None:
+        """It is that of the oldest withdrawal that the model lacks."""
+        fitted_count = self._model.description.withdrawn_count if self._model else math.inf
+        timeout_seconds = WITHDRAWAL_TIMEOUT_ROUNDS * publication.config.fleet.round_seconds
+        deadlines = {publication.withdrawn_count: now + timeout_seconds} | self._withdrawal_deadlines
+        self._withdrawal_deadlines = {count: deadline for count, deadline in deadlines.items() if count > fitted_count}
+        self._withdrawal_deadline = min(self._withdrawal_deadlines.values(), default=math.inf)
+        if self._withdrawal_deadlines:
+            self.has_withdrawal.set()
+        else:
+            self.has_withdrawal.clear()
 
     def _set_model(self, model: LoadedModel | None) -> None:
         latest = self._latest

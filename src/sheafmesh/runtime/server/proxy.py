@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, suppress
 from typing import NamedTuple
 
 from aiohttp import HttpVersion11, web
@@ -12,11 +12,13 @@ from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.keep_alive import get_open_transport
 from sheafmesh.runtime.http.tensors import KEEP_ALIVE_HEADER, RETRY_HEADER
 from sheafmesh.runtime.server.channels import ConnectionQueue
-from sheafmesh.runtime.server.link import TRAINER_TIMEOUT_SECONDS, open_trainer_stream
+from sheafmesh.runtime.server.link import TRAINER_TIMEOUT_SECONDS, open_trainer_stream, probe_trainer
 
 MAX_PENDING_REQUESTS = 128
 DISCONNECT_POLL_SECONDS = 0.1
+PROBE_INTERVAL_SECONDS = 1.0
 CHUNK_BYTES = 2**16
+CLIENT_TIMEOUT_SECONDS = 75.0  # For a client that does not read its response, as for an idle connection.
 _CONNECTION_HEADERS = frozenset({"Connection", "Date", "Server", "Transfer-Encoding"})
 
 
@@ -50,7 +52,8 @@ class TrainerResponse(NamedTuple):
         try:
             await response.prepare(request)
             async for chunk in self.iterate_chunks():
-                await response.write(chunk)
+                async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
+                    await response.write(chunk)
         except (OSError, EOFError):
             if request.transport:
                 request.transport.abort()  # The client must not take a part for the whole.
@@ -73,7 +76,7 @@ class ManagementProxy:
     async def send_request(
         self, request: web.Request, body: bytes, timeout_seconds: float = TRAINER_TIMEOUT_SECONDS
     ) -> AsyncIterator[TrainerResponse]:
-        """Yield the trainer's response to `request` with `body`. One that a reload has interrupted is sent again."""
+        """Yield the trainer's response to `request` with `body`. One that a reload has refused is sent again."""
         if self._slots.locked():
             raise OverloadError(f"{MAX_PENDING_REQUESTS} requests are already waiting for the trainer")
         lines = [f"{request.method} {request.rel_url.raw_path_qs} HTTP/1.1", "Host: trainer", "Connection: close"]
@@ -86,36 +89,53 @@ class ManagementProxy:
                 except (OSError, EOFError) as error:
                     raise web.HTTPServiceUnavailable(text="the node's trainer is starting or has stopped") from error
                 with closing(writer):
-                    if get_open_transport(request) is None:
-                        raise web.HTTPServiceUnavailable(text="the client has disconnected")
+                    _verify_client(request)
+                    watchers = _close_after_client(request, writer), self._close_after_silence(writer)
+                    tasks = list(map(asyncio.create_task, watchers))
                     try:
                         writer.writelines(["\r\n".join([*lines, "", ""]).encode(errors="surrogateescape"), body])
-                        response = await _read_final_head(request, reader, writer)
+                        response = await _read_final_head(request, reader)
+                        tasks[0].cancel()
                         if RETRY_HEADER not in response.headers:
                             self._on_response()
                             yield response
                             return
                     except (ConnectionError, EOFError) as error:
+                        _verify_client(request)
                         text = "the node's trainer has stopped during the request, which may have taken effect"
                         raise web.HTTPServiceUnavailable(text=text) from error
+                    finally:
+                        for task in tasks:
+                            task.cancel()
+
+    async def _close_after_silence(self, writer: asyncio.StreamWriter) -> None:
+        """A request may take any time while the trainer's event loop runs, but not while it is paused or hangs."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(TRAINER_TIMEOUT_SECONDS) as timeout:
+                while True:
+                    await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+                    with suppress(OSError, EOFError):
+                        await probe_trainer(self._queue)
+                        timeout.reschedule(asyncio.get_running_loop().time() + TRAINER_TIMEOUT_SECONDS)
+        writer.transport.abort()
 
 
-async def _read_final_head(
-    request: web.Request, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-) -> TrainerResponse:
-    """Pass interim responses to the client, and the client's disconnection to the trainer."""
+def _verify_client(request: web.Request) -> None:
+    if get_open_transport(request) is None:
+        raise web.HTTPRequestTimeout(text="the client has disconnected before the response")
 
-    async def close_after_client() -> None:
-        while get_open_transport(request):
-            await asyncio.sleep(DISCONNECT_POLL_SECONDS)
-        writer.close()
 
-    watcher = asyncio.create_task(close_after_client())
-    try:
-        while (head := await reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 100"):
-            if request.version >= HttpVersion11 and (transport := get_open_transport(request)):
-                transport.write(head)
-    finally:
-        watcher.cancel()
+async def _close_after_client(request: web.Request, writer: asyncio.StreamWriter) -> None:
+    """Pass the client's disconnection to the trainer."""
+    while get_open_transport(request):
+        await asyncio.sleep(DISCONNECT_POLL_SECONDS)
+    writer.transport.abort()
+
+
+async def _read_final_head(request: web.Request, reader: asyncio.StreamReader) -> TrainerResponse:
+    """Pass interim responses to the client."""
+    while (head := await reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 100"):
+        if request.version >= HttpVersion11 and (transport := get_open_transport(request)):
+            transport.write(head)
     status_line, *lines = head.decode().strip().split("\r\n")
     return TrainerResponse(int(status_line.split()[1]), dict(line.split(": ", 1) for line in lines), reader)

@@ -31,6 +31,7 @@ class ModelDescription(NamedTuple):
     user_code_names: frozenset[str]  # The sensors and tasks that pass through a user's code.
     withdrawn_count: int
     awaits_programs: bool = False  # A first model is published while the trainer compiles them.
+    pinned_round: int | None = None
 
     def count_flops(self, inputs: Mapping[str, Readings]) -> float:
         """Return the cost of a forward pass."""
@@ -57,6 +58,11 @@ class Publication(NamedTuple):
     demanded_signatures: frozenset[Signature] = frozenset()
     reservoir_sensors: frozenset[str] = frozenset()  # If any, the trainer learns from requests that have all of them.
     previous_model: ModelDescription | None = None  # The model of the overlap, for a server that starts during it.
+    pinned_round: int | None = None  # The store's pin, if `model` is None.
+
+    def allows_orphan(self, model: ModelDescription) -> bool:
+        """Return whether the store has the round of an earlier `model`, and would still select that model."""
+        return model.round <= self.stored_round and self.pinned_round in (model.pinned_round, model.round)
 
     def encode_message(self) -> bytes:
         """Return the data for the mailbox."""

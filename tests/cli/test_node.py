@@ -24,7 +24,8 @@ main()
 @pytest.fixture
 def config_path(run_command):
     run_command("init node-fleet --sensor position=2 --task beam --round-seconds 0.5")
-    Path("inventory.csv").write_text(f"id,address,sensors,tasks,beam_count\na,{find_free_address()},position,beam,4")
+    row = f"a,{find_free_address()},position,beam,"
+    Path("inventory.csv").write_text(f"id,address,sensors,tasks,neighbours\n{row}")
     run_command("enroll node-fleet inventory.csv")
     return Path("node-fleet/nodes/a/node.toml")
 

@@ -189,3 +189,16 @@ def test_full_disk_in_a_trial_prevents_no_start(offline_fleet, monkeypatch, star
     is_reverted = trials.count_process_start()
 
     assert is_reverted == (trials.state.applied is None) == (start_count == MAX_TRIAL_START_COUNT)
+
+
+def test_node_that_has_left_the_inventory_keeps_its_published_keys(offline_fleet):
+    fleet = offline_fleet
+    fleet.install_nodes()
+    fleet.edit_node("c", settings=LARGE)
+    fleet.publish_fleet()
+    del fleet.rows["c"]
+    fleet.enroll_nodes()
+
+    fleet.publish_fleet()
+
+    assert fleet.get_config("c").settings.storage.sample_limit_bytes == 2**30

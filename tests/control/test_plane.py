@@ -6,10 +6,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.config.tables import convert_to_table
 from sheafmesh.control.manifest import FleetManifest, FleetRevision, sign_manifest
 from sheafmesh.mesh import wire
 from sheafmesh.mesh.blobs import store_content
-from tests.mesh.network import FLEET, STEP_SECONDS, Network
+from tests.mesh.network import FLEET, STEP_SECONDS, Network, list_peers
 from tests.mesh.support import AUTHORITY
 
 
@@ -46,3 +47,54 @@ def test_node_that_has_just_booted_reports_no_fleet_of_one():
             node_counts.add(result[0].node_count)
         network.run_rounds(0.5)
     assert node_counts == {2}
+
+
+def sign_links(peer_ids_by_node):
+    nodes = {i: {"peers": convert_to_table(list_peers(peer_ids))} for i, peer_ids in peer_ids_by_node.items()}
+    return sign_manifest(FleetManifest(stable=FleetRevision(table={}, logs={}), nodes=nodes), 1, AUTHORITY)
+
+
+@pytest.mark.parametrize("was_linked", [False, True])
+def test_manifest_reaches_a_peer_that_only_the_manifest_links_to_the_node(was_linked):
+    network, manifest = Network(), sign_links({"leaf": ["roof"]})
+    network.start_node("roof", ["leaf"])
+    if was_linked:  # The peer is then installed again from its first files.
+        network.start_node("leaf", ["roof"])
+        network.run_rounds(3)
+    network.start_node("leaf", ["relay"])
+    network.nodes["roof"].control.add_manifest(manifest, network.now)
+
+    network.run_rounds(10)
+
+    assert network.nodes["leaf"].control.distributor.manifest == manifest
+
+
+def test_peer_that_the_manifest_does_not_link_to_the_node_stays_unlinked():
+    network = Network()
+    network.start_node("retired", ["roof"])
+    network.start_node("roof", ["relay"])
+    network.nodes["retired"].control.add_manifest(sign_links({"roof": ["relay"]}), network.now)
+
+    network.run_rounds(10)
+
+    assert not network.get_live_links("roof")
+
+
+def test_node_that_restarts_during_a_survey_counts_once():
+    network, peer_ids = Network(), {"a": "bc", "b": "ac", "c": "ab"}
+    for node_id in peer_ids:
+        network.start_node(node_id, peer_ids[node_id])
+    network.run_rounds(6)
+    network.nodes["a"].control.request_summary(network.now)  # The next survey waits for as many nodes.
+    network.run_rounds(5.6)
+    network.blocked_pairs = {frozenset("ac"), frozenset("bc")}
+    network.nodes["a"].control.request_summary(network.now)
+    network.run_rounds(0.6)
+    network.start_node("b", peer_ids["b"])
+    network.blocked_pairs = {frozenset("ac")}
+    network.run_rounds(1.2)
+    network.blocked_pairs = set()
+
+    network.run_rounds(6)
+
+    assert network.nodes["a"].control.request_summary(network.now)[0].node_count == 3

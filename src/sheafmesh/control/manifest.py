@@ -97,6 +97,11 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
             for start in range(0, len(group.tags), _NODE_TAG_BYTES)
         }
 
+    def list_relinked_ids(self, node_id: str) -> set[str]:
+        """Return the nodes whose `peers` have changed since their enrolment, and have `node_id`."""
+        peer_lists = {other_id: keys.get("peers") or () for other_id, keys in self.nodes.items()}
+        return {other_id for other_id, peers in peer_lists.items() if any(peer["id"] == node_id for peer in peers)}
+
     def list_promoted_digests(self) -> tuple[str, ...]:
         """Return `promoted_digests`. An earlier release promoted all of `stable`."""
         if self.histories or not self.is_promoted:

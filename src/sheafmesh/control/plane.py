@@ -1,9 +1,10 @@
 """Connects the manifest's distribution and the survey to a node's transport."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from math import inf
 
-from sheafmesh.config import NodeConfig
+from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.control.distribution import ManifestDistributor
 from sheafmesh.control.manifest import SignedManifest
 from sheafmesh.control.port import Lane
@@ -39,10 +40,18 @@ class ControlPlane:
         urgent_bytes = max(int(_URGENT_BUDGET_FRACTION * config.fleet.budget_bytes), 2 * MAX_DATAGRAM_BYTES)
         self._urgent_window = BudgetWindow(urgent_bytes, self._round_seconds)
         self._now = -inf
+        self._node_id = config.id
+        self._linked_manifest: SignedManifest | None = None
         self.distributor = ManifestDistributor(
             config.fleet.authority_key, self, store, config.fleet.file_budget_bytes or config.fleet.budget_bytes
         )
-        self._survey = Survey(config.id, self, lambda: summarize_node(self._now), lambda: clock.get_time(self._now))
+        self._survey = Survey(
+            config.id,
+            self,
+            lambda: summarize_node(self._now),
+            lambda: clock.get_time(self._now),
+            transport.silent_until / self._round_seconds,
+        )
 
     def get_timer(self) -> float:
         """Return when `handle_timer` next has work."""
@@ -66,6 +75,7 @@ class ControlPlane:
             FrameType.SURVEY: self._survey.receive_payload,
         }[frame[0]]
         handler(peer_id, frame[1], self._advance_time(now))
+        self._update_relinked_peers()
 
     def get_hello_payloads(self) -> dict[FrameType, bytes]:
         """Return what each hello carries. The payloads are empty without a manifest."""
@@ -73,7 +83,9 @@ class ControlPlane:
 
     def add_manifest(self, manifest: SignedManifest, now: float) -> bool:
         """Adopt and announce `manifest` if it is the latest. Return whether it was."""
-        return self.distributor.add_manifest(manifest, self._advance_time(now))
+        is_latest = self.distributor.add_manifest(manifest, self._advance_time(now))
+        self._update_relinked_peers()
+        return is_latest
 
     def has_live_peers(self, now: float) -> bool:
         return bool(self._transport.get_live_peers(now))
@@ -113,6 +125,13 @@ class ControlPlane:
                 self._transport.outbox.get_send_time(Priority.CONTROL, payload_bytes, self._now),
             )
         return seconds / self._round_seconds
+
+    def _update_relinked_peers(self) -> None:
+        """A peer that only the manifest links to this node refuses all but link requests until it has that."""
+        if (manifest := self.distributor.manifest) is not None and manifest is not self._linked_manifest:
+            self._linked_manifest = manifest
+            with suppress(InputError):  # The node reports that it cannot apply the manifest.
+                self._transport.discovery.relinked_ids = manifest.decode_content().list_relinked_ids(self._node_id)
 
     def _advance_time(self, now: float) -> float:
         self._now = now

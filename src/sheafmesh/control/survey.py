@@ -116,7 +116,10 @@ class _Wave:
 
 
 class Survey:
-    """`summarize_node` returns this node's own summary. `get_mesh_time` dates the waves, of which the latest wins."""
+    """`summarize_node` returns this node's own summary. `get_mesh_time` dates the waves, of which the latest wins.
+
+    The node joins no wave from before `first_time`, since its previous incarnation may have reported in that.
+    """
 
     def __init__(
         self,
@@ -124,7 +127,9 @@ class Survey:
         port: ControlPort,
         summarize_node: Callable[[], FleetSummary],
         get_mesh_time: Callable[[], float],
+        first_time: float = -inf,
     ) -> None:
+        self._first_time = first_time
         self._node_id = node_id
         self._tag = compute_sender_tag(node_id)
         self._port = port
@@ -159,7 +164,8 @@ class Survey:
         kind, start_tick, root_tag, number = _HEADER.unpack_from(payload)
         age_rounds = self._compute_age(start_tick)
         is_latest = all((-age_rounds, root_tag) > (-self._compute_age(w.start_tick), w.root_tag) for w in self._waves)
-        if kind in (_Kind.WAVE, _Kind.REPEATED_WAVE) and is_latest and -1 < age_rounds < SURVEY.deadline_rounds:
+        max_age_rounds = min(SURVEY.deadline_rounds, time - self._first_time)
+        if kind in (_Kind.WAVE, _Kind.REPEATED_WAVE) and is_latest and -1 < age_rounds < max_age_rounds:
             self._add_wave(_Wave(start_tick, root_tag, time - age_rounds))
         for wave in self._waves:
             if (start_tick, root_tag) == (wave.start_tick, wave.root_tag):

@@ -1,6 +1,5 @@
 """Makes a user's factory build the same module in every process. Its constants are neither stored nor sent."""
 
-import pkgutil
 import random
 import threading
 import zlib
@@ -14,6 +13,7 @@ from torch import Tensor, nn
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.module_copy import copy_module
+from sheafmesh.tasks.factory_names import resolve_factory
 from sheafmesh.tasks.isolation import USER_ERRORS
 
 _generator_lock = threading.RLock()
@@ -40,7 +40,7 @@ def seed_global_generators(seed_text: str) -> Iterator[None]:
 def import_factory(name: str) -> Any:
     """Return the factory `name`. Its module draws from seeded generators."""
     with seed_global_generators("import"):
-        factory = pkgutil.resolve_name(name)
+        factory = resolve_factory(name)
         states = torch.get_rng_state(), np.random.get_state(), random.getstate()
         _import_states.setdefault(name.partition(":")[0], states)
     return factory

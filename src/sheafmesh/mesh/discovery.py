@@ -41,6 +41,7 @@ class Discovery:
 
     `search_end_seconds` is when a first pass over the candidates that took several rounds ended, and inf during it.
     While `needs_all_answers` is set, a node without a free slot still asks the candidates that have never answered.
+    `relinked_ids` may not list this node yet, so a silent peer among them gets link requests too.
     """
 
     def __init__(self, config: NodeConfig, link_table: LinkTable, max_link_count: int) -> None:
@@ -57,6 +58,7 @@ class Discovery:
         self._outgoing_ids: set[str] = set()
         self._offer_seconds: dict[str, float] = {}
         self.needs_all_answers = False
+        self.relinked_ids: set[str] = set()
         self.roots = RootTable(config, link_table)
 
     def record_offer(self, link: Link, now: float) -> None:
@@ -118,6 +120,16 @@ class Discovery:
                 if link.role is LinkRole.CANDIDATE and peer_id not in self._lost_ids:
                     self._lost_ids.appendleft(peer_id)
         self._outgoing_ids &= self._activation_seconds.keys()
+
+    def select_silent_peers(self, now: float, start_seconds: float) -> list[tuple[str, str]]:
+        """Return the ids and addresses of the relinked peers that have timed out. Sending began at `start_seconds`."""
+        timeout_seconds = LINK_TIMEOUT_ROUNDS * self._config.fleet.round_seconds
+        return [
+            (peer_id, link.path.address)
+            for peer_id, link in self._table.links.items()
+            if link.role is LinkRole.PEER and peer_id in self.relinked_ids
+            if now - max(link.heard_at, start_seconds) >= timeout_seconds
+        ]
 
     def select_candidates(self, now: float) -> list[tuple[str, str]]:
         """Return the ids and addresses that get a link request now. Successive rounds cycle through the list.

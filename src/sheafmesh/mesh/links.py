@@ -222,15 +222,16 @@ class LinkTable:
         has_introduction: bool,
         now: float,
         is_file: bool = False,
+        is_link_request: bool = False,
     ) -> bytes:
         """Return a datagram for `link`: a bare introduction, without the frames, if the peer's key is unknown.
 
-        A hello on a link that is on standby is a link request.
+        A hello without frames is a link request on a link that is on standby, and with `is_link_request`.
         """
         self._counter += 1
         introduction = self._introduction if has_introduction else None
         header = wire.Header(self._sender_tag, self.boot_id, self._counter, clock_state, introduction)
-        if has_introduction and not frames and link.peer.id in self._standby_links:
+        if has_introduction and not frames and (is_link_request or link.peer.id in self._standby_links):
             header = header._replace(sender_id=self._identity.node_id)
         if header.sender_id or link.keys is None:
             return wire.encode_bare_introduction(header, time, self._identity, link.peer.id)

@@ -169,6 +169,7 @@ class Transport:
             self.revocations.start_round()
             self.discovery.release_links(now)
             link_requests = self.discovery.select_candidates(now)
+            link_requests += self.discovery.select_silent_peers(now, self.silent_until)
             hellos = [(peer_id, False) for peer_id in self.link_table.links] + hellos
             for peer_id, active in self.link_table.links.items():
                 mtu_reports[peer_id] = active.mtu.take_report()
@@ -213,7 +214,16 @@ class Transport:
             if link is None or (link.keys is None and not has_introduction):
                 return None
             time, clock_state = self._clock.get_time(now), self._clock.get_announced_state(now)
-            datagram = self.link_table.seal_datagram(link, frames, time, clock_state, has_introduction, now, is_file)
+            datagram = self.link_table.seal_datagram(
+                link,
+                frames,
+                time,
+                clock_state,
+                has_introduction,
+                now,
+                is_file,
+                is_link_request=bool(address) and not frames,
+            )
             link.mtu.record_sent_datagram(len(datagram))
             return datagram, address or link.path.address
 

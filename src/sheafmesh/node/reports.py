@@ -18,6 +18,7 @@ Each hello carries a `Report` with three things:
 - Whether the sender's identity has never served, and of which neighbours it confirms that (joining.py).
 """
 
+import random
 from collections.abc import Iterable, Mapping
 from enum import IntEnum
 from math import floor, inf
@@ -27,6 +28,7 @@ import msgspec
 from msgspec.structs import replace
 
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
+from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES
 from sheafmesh.mixture.pool import decode_gain, encode_gain
 from sheafmesh.mixture.stacking import Gain
 
@@ -36,6 +38,8 @@ _DOWN_RADIUS_HOPS = -1
 _MAX_AGE_ROUNDS = 64
 # An attestation's round is sent modulo this, which takes one byte.
 _ROUND_MODULUS = 128
+# A report that exceeds a datagram omits gains down to this number, and then attestations.
+_MIN_GAIN_COUNT = 8
 
 _Count = Annotated[int, msgspec.Meta(ge=0)]
 
@@ -184,7 +188,10 @@ class ReportTable:
         search_hops: int = 0,
         joining: tuple[bool, tuple[int, ...]] = (False, ()),
     ) -> bytes:
-        """Return this node's report. `own_values` has what it attests itself, and `joining` the last two fields."""
+        """Return this node's report. `own_values` has what it attests itself, and `joining` the last two fields.
+
+        It fits in a datagram: the last of `gains` are omitted, and then other attestations in each round.
+        """
         own = {subject: Attestation(floor(time), value) for subject, value in own_values.items()}
         latest = self._attestations | own
         items = [
@@ -195,4 +202,12 @@ class ReportTable:
         claims = zip(items[::4], items[1::4], items[2::4], items[3::4], strict=True)
         attestations = dict(zip(log_ids, claims, strict=True))
         encoded_gains = {key: encode_gain(gain) for key, gain in gains.items()}
-        return msgspec.msgpack.encode(_EncodedReport(radius_hops, attestations, encoded_gains, search_hops, *joining))
+        report = _EncodedReport(radius_hops, attestations, encoded_gains, search_hops, *joining)
+        omitted_ids = None
+        while len(payload := msgspec.msgpack.encode(report)) > MAX_PAYLOAD_BYTES:
+            if len(encoded_gains) > _MIN_GAIN_COUNT:
+                encoded_gains.popitem()
+            else:
+                omitted_ids = omitted_ids or random.Random(floor(time)).sample(list(attestations), len(attestations))
+                del attestations[omitted_ids.pop()]
+        return payload

@@ -1,7 +1,6 @@
 """Creates tasks from the `[tasks]` table of a fleet."""
 
 import dataclasses
-import pkgutil
 from typing import Any
 
 import msgspec
@@ -11,6 +10,7 @@ from sheafmesh.tasks.base import Task
 from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.blockage import BlockageTask
 from sheafmesh.tasks.classification import ClassificationTask
+from sheafmesh.tasks.factory_names import resolve_factory
 from sheafmesh.tasks.guard import GuardedTask
 from sheafmesh.tasks.regression import RegressionTask
 
@@ -57,7 +57,7 @@ def create_task(name: str, definition: TaskDefinition) -> Task:
             f"{field_name}.factory = {factory_name!r}: expected one of {', '.join(BUILT_IN_TASKS)}, or module:function"
         )
     try:
-        task = pkgutil.resolve_name(factory_name)(**definition.arguments)
+        task = resolve_factory(factory_name)(**definition.arguments)
     except Exception as error:  # The factory is the user's code.
         raise InputError(f"{field_name}.factory {factory_name!r} failed: {error}") from error
     if not isinstance(task, Task) or not hasattr(task, "output_size"):

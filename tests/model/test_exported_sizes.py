@@ -40,6 +40,27 @@ class PaddedMaxPooling(Convolution):
         return nn.functional.max_pool1d(hidden, (3,), 2, padding=1).mean(2)
 
 
+class GlobalAveragePooling(Convolution):
+    def reduce_points(self, hidden):
+        return nn.functional.avg_pool1d(hidden, kernel_size=hidden.shape[-1])[..., 0]
+
+
+class GlobalMaxPooling(Convolution):
+    def reduce_points(self, hidden):
+        return nn.functional.max_pool1d(input=hidden, kernel_size=(hidden.shape[-1],))[..., 0]
+
+
+class PooledRecurrence(Convolution):
+    kernel_size = 1
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.recurrence = nn.GRU(8, 8, batch_first=True)
+
+    def reduce_points(self, hidden):
+        return self.recurrence(nn.functional.avg_pool1d(hidden, 2).transpose(1, 2))[1][0]
+
+
 class Distances(Convolution):
     def reduce_points(self, hidden):
         return torch.cdist(hidden.transpose(1, 2), torch.eye(8)[None]).mean(1)
@@ -71,10 +92,10 @@ class IndexTask(Task):
         return {"score": 100 * float(np.mean(predictions == labels))}
 
 
-def assert_export_matches_node(config, directory):
+def assert_export_matches_node(config, directory, sizes=((1, 20), (30, 41), (3, 200))):
     model = train_model(config, draw_samples(config, 40, length=30), 1)
     run_exported, predictor = load_exported_model(config, model, directory), Predictor(config)
-    for row_count, length in [(1, 20), (30, 41), (3, 200)]:
+    for row_count, length in sizes:
         inputs = draw_samples(config, row_count, seed=1, length=length).inputs
         expected = predictor.predict(model, "beam", inputs)
         np.testing.assert_allclose(run_exported(inputs["sensor"]), expected, atol=TOLERANCE)
@@ -83,6 +104,16 @@ def assert_export_matches_node(config, directory):
 @pytest.mark.parametrize("encoder", [MaxPooling, PaddedMaxPooling, Distances, LongKernel])
 def test_export_accepts_any_length(encoder, tmp_path):
     assert_export_matches_node(build_config(encoder, shape=VARIABLE_SHAPE), tmp_path)
+
+
+@pytest.mark.parametrize("encoder", [GlobalAveragePooling, GlobalMaxPooling])
+def test_pooling_over_the_whole_length_is_exported_with_keyword_arguments(encoder, tmp_path):
+    assert_export_matches_node(build_config(encoder, shape=VARIABLE_SHAPE), tmp_path)
+
+
+@pytest.mark.filterwarnings("ignore:The tensor attributes")
+def test_export_accepts_a_length_that_a_pooling_reduces_to_one(tmp_path):
+    assert_export_matches_node(build_config(PooledRecurrence, shape=VARIABLE_SHAPE), tmp_path, ((1, 2), (3, 3), (2, 9)))
 
 
 def test_task_that_returns_integer_indices_is_exported(tmp_path):

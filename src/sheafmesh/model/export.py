@@ -3,6 +3,7 @@
 import builtins
 import io
 import math
+import re
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 from contextlib import ExitStack, contextmanager, suppress
@@ -30,6 +31,7 @@ from sheafmesh.tasks.guard import GuardedTask
 from sheafmesh.tasks.isolation import USER_ERRORS
 
 _POOLING_REDUCTIONS: dict[str, Callable[..., Tensor]] = {"max_pool1d": torch.amax, "avg_pool1d": torch.mean}
+_STRIDE_GUARD = re.compile(r"max\(1, .*\) != 1")  # On a derived length, such as that after a pooling.
 
 
 def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> None:
@@ -165,14 +167,18 @@ class _TraceableCalls(TorchFunctionMode):
         if func is torch.sparse.mm:  # Its matrix has been made dense.
             return torch.mm(*args)
         reduce_axis = _POOLING_REDUCTIONS.get(getattr(func, "__name__", ""))
-        if (
-            reduce_axis
-            and args[1:]
-            and isinstance(args[1], torch.SymInt)
-            and statically_known_true(args[1] == args[0].shape[-1])
-        ):
-            return reduce_axis(args[0], -1, keepdim=True)
+        if reduce_axis and (values := _find_globally_pooled(*args, **(kwargs or {}))) is not None:
+            return reduce_axis(values, -1, keepdim=True)
         return _SYMBOLIC_REPLACEMENTS.get(getattr(func, "__name__", ""), func)(*args, **(kwargs or {}))
+
+
+def _find_globally_pooled(
+    input: Tensor, kernel_size: Any, stride: Any = None, padding: Any = 0, *_: Any, **__: Any
+) -> Tensor | None:
+    """Return the `input` of a pooling whose one window is its variable length."""
+    size, padding = (item[0] if isinstance(item, Sequence) else item for item in (kernel_size, padding))
+    is_global = isinstance(size, torch.SymInt) and statically_known_true(size == input.shape[-1])
+    return input if is_global and not padding else None
 
 
 def _pool_maxima(input: Tensor, *sizes: Any, **options: Any) -> Tensor:
@@ -291,7 +297,8 @@ def _remove_size_one_guards(program: torch.export.ExportedProgram, shapes: Mappi
         }
         return _evaluate_guard(guard, inputs)
 
-    program._guards_code = [code for code in program._guards_code if is_satisfied(code, 1) or not is_satisfied(code, 2)]
+    guards = (code for code in program._guards_code if not _STRIDE_GUARD.fullmatch(code))
+    program._guards_code = [code for code in guards if is_satisfied(code, 1) or not is_satisfied(code, 2)]
 
 
 def _remove_dtype_assertions(program: torch.export.ExportedProgram) -> None:

@@ -92,3 +92,21 @@ def test_growing_log_that_had_no_source_keeps_its_new_rows_under_skip(config, tm
     assert "--equal-rows=resume" in ingest_log(15)
     assert "Stored 5 " in ingest_log(15, "--equal-rows=skip")
     assert "Stored 6 " in ingest_log(21)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_further_npy_file_extends_the_samples_whatever_its_name(tmp_path, monkeypatch, is_running):
+    def ingest_files(*names):
+        return CliRunner().invoke(app, ["ingest", "node.toml", *(f"{tmp_path}/{name}.npy" for name in names)]).output
+
+    config = build_config(tmp_path, sensors=("position",))
+    monkeypatch.setattr(ingest, "load_node_config", lambda _: config)
+    for name, array in (create_rows(range(10)) | {"blockage": np.ones((10, 8))}).items():
+        np.save(tmp_path / f"{name}.npy", array)
+
+    with NodeProcess(config) if is_running else nullcontext():
+        assert "Stored 10 " in ingest_files("position", "blockage")
+        assert "10 stored samples gained" in ingest_files("position", "blockage", "beam")
+        assert "10 were already there" in ingest_files("position", "blockage", "beam")
+        np.save(tmp_path / "position.npy", create_rows(range(10))["position"][::-1])
+        assert "its readings equal" in ingest_files("position", "blockage", "beam")

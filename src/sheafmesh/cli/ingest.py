@@ -56,7 +56,7 @@ def run_ingest_command(
     All files are validated first. Samples that the node already has are skipped, so repeating the command is safe.
     """
     from sheafmesh.runtime.client import NodeRequestError
-    from sheafmesh.runtime.ingestion import open_node, read_sample_files
+    from sheafmesh.runtime.ingestion import add_file, open_node, read_sample_files
     from sheafmesh.runtime.samples.conflicts import check_repeated_ids
     from sheafmesh.storage.errors import StorageError
     from sheafmesh.storage.sources import EqualRows, Source
@@ -72,9 +72,9 @@ def run_ingest_command(
     prefix = ""
     try:
         with open_node(config, url) as node:
-            for name, keys, batch in files:
-                prefix = f"{name}: "
-                totals.update(node.add_samples(keys, batch, restore_deleted))
+            for file in files:
+                prefix = f"{file.name}: "
+                totals.update(add_file(node, file, restore_deleted))
     except (NodeRequestError, StorageError) as error:
         stored = f" ({totals['added_count']} samples of the files before it are stored)" * bool(totals["added_count"])
         exit_with_error(f"{prefix}{error}{stored}", get_exit_status(error, is_conflict_bad_input=True))

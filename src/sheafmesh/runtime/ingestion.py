@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
+from http import HTTPStatus
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -22,7 +23,7 @@ from sheafmesh.runtime.samples.batches import summarize_receipt, validate_labels
 from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
 from sheafmesh.storage.correction_file import CORRECTIONS_EXTENSION
 from sheafmesh.storage.disk import DiskStore
-from sheafmesh.storage.errors import DatabaseGrowthError, DirectoryLockedError, StorageError
+from sheafmesh.storage.errors import AmbiguousSampleError, DatabaseGrowthError, DirectoryLockedError, StorageError
 from sheafmesh.storage.ragged import is_ragged
 from sheafmesh.storage.sample_encoding import decode_sample, encode_samples
 from sheafmesh.storage.schema import DATABASE_FILENAME
@@ -62,8 +63,8 @@ def read_sample_files(
             raise InputError(f"--source and --first-row-index describe one file, but got {files[0].name} and {name}")
         # `name` is one path, or lists all `.npy` files.
         file_paths = [path for path in paths if str(path) == name] or [p for p in paths if p.suffix.lower() == ".npy"]
-        path_name = min(file_paths).resolve().as_uri()
-        file_source = source if source.is_declared else replace(source, name=path_name)
+        path_name, *other_names = (path.resolve().as_uri() for path in sorted(file_paths))
+        file_source = source if source.is_declared else replace(source, name=path_name, other_names=tuple(other_names))
         with prefix_input_errors(name):
             files.append(SampleFile(name, *validate_samples(config, arrays, file_source)))
         _log_incomplete_values(name, arrays, files[-1].batch)
@@ -148,6 +149,20 @@ class StoppedNode:
         from sheafmesh.runtime.daemon.model_archive import ModelArchive
 
         return Erasure(self._store, ModelArchive(self._config))
+
+
+def add_file(node: StoppedNode | NodeClient, file: SampleFile, restore_deleted: bool) -> Any:
+    """Return `node.add_samples` for `file`. A refused group of files may continue the source of another of them."""
+    keys, refusals = file.sample_ids, []
+    others = [replace(keys, name=name) for name in dict.fromkeys(keys.other_names)] if isinstance(keys, Source) else []
+    for candidate in (keys, *others):
+        try:
+            return node.add_samples(candidate, file.batch, restore_deleted)
+        except (AmbiguousSampleError, NodeRequestError) as error:
+            if isinstance(error, NodeRequestError) and error.status != HTTPStatus.CONFLICT:
+                raise
+            refusals.append(error)
+    raise refusals[0]
 
 
 def _run_steps(run_step: Callable[[], float | None]) -> None:

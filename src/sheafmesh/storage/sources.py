@@ -10,7 +10,7 @@ part is stored. journal/sample-keys.md has the alternatives.
 """
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple, get_args
 
 from sheafmesh.config import InputError
@@ -34,6 +34,8 @@ class Source:
     first_row_index: int | None = None
     equal_rows: EqualRows = "refuse"
     source_id: int | None = None  # Set by `resolve_source`.
+    # The paths of the other files that hold the rows' arrays. An earlier ingest of fewer files may have used one.
+    other_names: tuple[str, ...] = field(default=(), compare=False)
 
     def __post_init__(self) -> None:
         if self.equal_rows not in get_args(EqualRows):
@@ -71,8 +73,8 @@ def resolve_source(source: Source, row_count: int, comparisons: Mapping[int, Row
     `comparisons` cover a file of `row_count` rows, by the index of each part's first row.
     """
 
-    def find_first_row(field: str) -> int | None:
-        rows = (start + row for start, part in comparisons.items() if (row := getattr(part, field)) is not None)
+    def find_first_row(name: str) -> int | None:
+        rows = (start + row for start, part in comparisons.items() if (row := getattr(part, name)) is not None)
         return min(rows, default=None)
 
     first, different_row = comparisons[0], find_first_row("different_row")

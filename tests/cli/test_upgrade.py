@@ -8,18 +8,22 @@ import pytest
 import safetensors.numpy
 import tomli_w
 from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from sheafmesh.config import InputError, load_fleet_definition, load_node_config
 from sheafmesh.data.stage import Frame, encode_scale
+from sheafmesh.migrations import database
 from sheafmesh.migrations.database import open_store
 from sheafmesh.migrations.fleets import upgrade_config, upgrade_fleet
 from sheafmesh.node.definition import compute_encoder_digests, describe_model
 from sheafmesh.storage.types import Commit, SampleBatch
+from tests.storage.old_formats import downgrade_database
 
 FRAME = Frame(np.full((1, 1), 5.0), np.full((1, 1), 3.0)).encode_state()
 FIRST_STEP = {"factory": "tests.model.test_required_declarations:FirstStep"}
 LOGARITHM, SCALE = (FIRST_STEP | {"arguments": {"kind": kind}} for kind in ("logarithm", "scale"))
 PLAIN = {"factory": "tests.model.idioms:Plain"}
+UNEVEN_SCALES = np.array([1.5, 1e-3, 1e-3])  # Together the columns have unit range.
 
 
 def enroll_fleet(run_command, radar, **fields):
@@ -31,17 +35,27 @@ def enroll_fleet(run_command, radar, **fields):
     return Path("fleet/nodes/roof/node.toml")
 
 
-def store_earlier_model(node_path, state, reading_scale=1000):
-    """Write the records from which an upgrade reads the scaling, as release 0.4.0 did. Return the logs' digests."""
+def store_earlier_model(node_path, state, reading_scale=1000, converted_scaling=None, version=5):
+    """Write the records from which an upgrade reads the scaling, and return the logs' digests.
+
+    The definition is that of release 0.4.0, or that which 0.5.0 stored with `converted_scaling`.
+    """
     config = load_node_config(node_path)
-    digests = compute_encoder_digests(upgrade_fleet(config.fleet, {"radar": {}}))
+    converted = replace(config, fleet=upgrade_fleet(config.fleet, {"radar": converted_scaling or {}}))
+    definition = describe_model(converted, digests := compute_encoder_digests(converted.fleet))
+    if not converted_scaling:
+        encoders = {sensor: config.fleet.encoders[sensor] for sensor in config.sensors}
+        definition = replace(definition, encoders=encoders, format_version=4)
     private = {"beam": np.zeros(1, np.float32)} | ({} if state is None else {"input/radar": state})
-    records = {"definition": encode(describe_model(config, digests)), "private": safetensors.numpy.save(private)}
+    records = {"definition": encode(definition), "private": safetensors.numpy.save(private)}
     readings = reading_scale * np.random.default_rng(0).normal(size=(64, 2, 3))
     labels = np.eye(config.beam_count, dtype=np.float32)[np.arange(64) % config.beam_count]
+    inputs = {"radar": readings, "position": np.ones((64, 2))}
     with open_store(config) as store:
-        store.add_samples(list(map(str, range(64))), SampleBatch({"radar": readings}, {"beam": labels}))
+        store.add_samples(list(map(str, range(64))), SampleBatch(inputs, {"beam": labels}))
         store.write_commit(Commit(1, records, ()))
+        if version < 5:
+            downgrade_database(store, version)
     return digests
 
 
@@ -58,7 +72,9 @@ def read_files():
         (SCALE, None, 1000, ("none", None)),
         (SCALE, np.concatenate([FRAME, np.full_like(FRAME[:1], 256)]), 1000, ("auto", 256)),
         (PLAIN, FRAME, 1000, ("auto", None)),
-        pytest.param(PLAIN, None, 1000, ("none", None), id="raw readings were chosen"),
+        pytest.param(PLAIN, None, UNEVEN_SCALES, ("none", None), id="raw readings were chosen"),
+        pytest.param(PLAIN, None, 1000, ("auto", None), id="the readings arrived after the last fit"),
+        pytest.param(PLAIN, None, np.nan, ("auto", None), id="the sensor has no reading"),
         pytest.param(PLAIN, None, 1, ("auto", None), id="the readings needed no change"),
     ],
 )
@@ -94,6 +110,95 @@ def test_unit_of_a_logarithm_must_be_given_if_no_node_has_stored_it(run_command)
 
     encoder = upgrade_config(load_node_config(node_path)).fleet.encoders["radar"]
     assert (encoder.normalization, encoder.input_scale) == ("none", 1024)
+
+
+def get_scaling(node_path):
+    encoder = upgrade_config(load_node_config(node_path)).fleet.encoders["radar"]
+    return encoder.normalization, encoder.input_scale
+
+
+@pytest.mark.parametrize("converted_scaling", [None, {"normalization": "none"}], ids=["0.4.0", "0.5.0"])
+def test_sensor_without_readings_has_no_choice_and_follows_the_declaration(run_command, converted_scaling):
+    node_path = enroll_fleet(run_command, SCALE, format_version=4)
+    store_earlier_model(node_path, None, np.nan, converted_scaling)
+    assert "only a trained node" in run_command("upgrade fleet", 2)
+
+    run_command("upgrade fleet --normalization radar=auto --input-scale radar=4")
+
+    assert get_scaling(node_path) == ("auto", 4)
+
+
+def test_raw_readings_that_release_0_5_0_gave_a_plain_encoder_are_normalised_again(run_command):
+    node_path = enroll_fleet(run_command, PLAIN, format_version=4)
+    store_earlier_model(node_path, None, 1000, {"normalization": "none"})
+
+    assert get_scaling(node_path) == ("auto", None)
+
+
+def test_options_correct_a_converted_fleet_and_replace_a_stored_choice_only_on_request(run_command):
+    node_path = enroll_fleet(run_command, SCALE, format_version=4)
+    digests = store_earlier_model(node_path, None, 1000, {"normalization": "none"})
+    run_command("upgrade fleet")
+
+    for options, expected in (("", "none"), ("--replace-stored", "auto")):
+        run_command(f"upgrade fleet --normalization radar=auto {options}")
+        assert load_node_config(node_path).fleet.encoders["radar"].normalization == "auto"
+        assert get_scaling(node_path) == (expected, None)
+        assert compute_encoder_digests(upgrade_config(load_node_config(node_path)).fleet) == digests
+    assert "needs --normalization" in run_command("upgrade fleet --replace-stored", 2)
+
+
+@pytest.mark.parametrize(("state", "expected"), [(FRAME, "auto"), (None, "none")])
+def test_scaling_is_read_without_a_migration(run_command, monkeypatch, state, expected):
+    node_path = enroll_fleet(run_command, SCALE, format_version=4)
+    store_earlier_model(node_path, state, version=3)
+    monkeypatch.setattr(database, "migrate_database", lambda *_: pytest.fail("a copy of the database was migrated"))
+
+    assert get_scaling(node_path) == (expected, None)
+
+
+def test_unreadable_database_is_not_taken_for_an_empty_one(run_command):
+    node_path = enroll_fleet(run_command, PLAIN, format_version=4)
+    store_earlier_model(node_path, FRAME)
+    (node_path.parent / "data" / "node.sqlite").write_bytes(b"x" * 4096)
+
+    with pytest.raises(InputError, match="is corrupt"):
+        get_scaling(node_path)
+
+
+@pytest.mark.parametrize("is_converted_twice", [False, True])
+def test_edit_that_restores_a_replaced_definition_resumes_its_log(run_command, is_converted_twice):
+    def enroll_sizes(hidden_sizes, **fields):
+        node_path = enroll_fleet(run_command, {"arguments": {"hidden_sizes": hidden_sizes}}, **fields)
+        return compute_encoder_digests(upgrade_config(load_node_config(node_path)).fleet)
+
+    expected = [enroll_sizes(sizes, format_version=4) for sizes in ([8], [1])]
+    for _ in range(1 + is_converted_twice):
+        run_command("upgrade fleet")
+
+    assert [enroll_sizes(sizes) for sizes in ([8], [1])] == expected
+
+
+def test_replaced_definition_without_its_factory_or_its_scaling_does_not_block_the_conversion(run_command):
+    node_path = enroll_fleet(run_command, SCALE, format_version=4)
+    enroll_fleet(run_command, LOGARITHM)
+    (earlier_path,) = node_path.parent.glob("fleet.earlier-*.toml")
+    content = earlier_path.read_text()
+    earlier_path.with_name("fleet.earlier-0.toml").write_text(content.replace("FirstStep", "Removed"))
+
+    run_command("upgrade fleet --normalization radar=none --input-scale radar=1024")
+
+    assert (get_scaling(node_path), earlier_path.read_text()) == (("none", 1024), content)
+
+
+def test_enroll_refuses_an_encoder_of_angles_until_it_declares_its_readings(run_command):
+    table = tomllib.loads((path := Path("fleet/fleet.toml")).read_text())
+    factory = "tests.model.test_required_declarations:FeatureEncoder"
+    table["encoders"]["radar"] |= {"factory": factory, "arguments": {"kind": "sine"}}
+    path.write_text(tomli_w.dumps(table))
+
+    assert "takes its readings for angles" in run_command("enroll fleet inventory.csv", 2)
+    assert enroll_fleet(run_command, {"normalization": "none"}).exists()
 
 
 def test_new_fleet_is_refused_until_it_has_its_declarations(run_command):

@@ -1,17 +1,22 @@
 import itertools
 import os
+import re
+import shutil
 import sqlite3
 from contextlib import closing
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.migrations.database import migrate_database, open_store, open_store_reader
+from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage import schema
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.types import SampleSelection
+from tests.compatibility import samples
 
 KILLED_STATUS = 9
 
@@ -57,6 +62,30 @@ def test_crash_at_any_statement_leaves_a_whole_database_of_either_version(nodes,
     assert statement_count > 20
     with DiskStore(config) as store:
         assert store.delete_samples(SampleSelection(since=0)) == 120
+
+
+@pytest.mark.parametrize("release", [f"0.{version}.0" for version in range(1, 5)])
+def test_migration_without_room_for_a_copy_leaves_the_samples_in_place(nodes, monkeypatch):
+    (config, expected), statements = nodes["roof"], []
+    usage = shutil.disk_usage(".")._replace(free=2**18)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+
+    def migrate(connection, manifest):
+        connection.set_trace_callback(statements.append)
+        migrate_database(config, connection, manifest)
+
+    DiskStore(config, migrate).close()
+
+    assert not [item for item in statements if re.match(r"(INSERT INTO|UPDATE|DELETE FROM) (old_)?samples", item)]
+    arrays = samples.create_arrays(samples.TEST_SEED, 10) | {"id": np.arange(120, 130)}
+    with DiskStore(config) as store:
+        assert store.load_sample_ids() == expected["sample_ids"]
+        store.add_samples(*validate_samples(config, arrays))
+        store.relabel_samples(["20"], {"blockage": np.ones((1, 8), np.float32)})
+        assert store.delete_samples(SampleSelection(ids=["0"])) == 1
+    with DiskStore(config) as store:
+        store.check_contents()
+        assert store.list_labelled_sequences("blockage") == [*range(2, 22), *range(41, 131)]
 
 
 def test_only_the_owner_migrates(nodes):

@@ -15,7 +15,7 @@ from sheafmesh.model.encoders import Encoder, get_encoder_layout, get_prototype
 from sheafmesh.model.prototype import EncoderSource
 from sheafmesh.node.saved_model import save_model
 from sheafmesh.storage.types import Commit
-from tests.model.idioms import ZeroOutputLayer, build_config
+from tests.model.idioms import Plain, ZeroOutputLayer, build_config
 from tests.model.test_manifest import Preprocessing
 from tests.model.test_required_declarations import FeatureEncoder, FirstStep
 from tests.node.lone_node import INPUT_SIZE, LONE_CONFIG, LoneNode, change_fleet
@@ -82,24 +82,42 @@ def test_stored_model_serves_until_a_rollout_replaces_its_layout():
 
 @pytest.mark.parametrize("version", [2, 3, 4])
 @pytest.mark.parametrize(
-    ("kind", "expected"), [("scale", "none"), ("tokens", "none"), ("logarithm", "none"), ("threshold", "auto")]
+    ("encoder", "kind"),
+    [
+        *((FirstStep, kind) for kind in ("scale", "logarithm", "threshold")),
+        *((FeatureEncoder, kind) for kind in ("division by 10", "division of one column", "Fourier features")),
+        *((FeatureEncoder, kind) for kind in ("unit vector", "unit interval", "column mask", "mean")),
+    ],
 )
-def test_node_without_a_stored_model_gets_the_documented_readings(kind, expected, version):
-    fields = {"version": version, "normalization": None, "arguments": {"kind": kind}}
-    if (kind, version) == ("logarithm", 4):  # Each node chose a unit from its readings.
-        with pytest.raises(InputError, match="upgrade --normalization sensor="):
-            build_config(FirstStep, **fields)
-    else:
-        fleet = build_config(FirstStep, **fields).fleet
-        assert fleet.encoders["sensor"].normalization == expected
-        assert get_prototype(fleet, "sensor").is_inherited
+def test_node_without_a_stored_model_guesses_no_scaling(encoder, kind, version):
+    with pytest.raises(InputError, match="upgrade --normalization sensor="):
+        build_config(encoder, version=version, normalization=None, arguments={"kind": kind})
 
 
-@pytest.mark.parametrize("kind", ["division by 10", "Fourier features"])
-def test_node_without_a_stored_model_gets_raw_readings_for_any_division(kind):
-    fleet = build_config(FeatureEncoder, version=4, normalization=None, arguments={"kind": kind}).fleet
+class TokenEncoder(nn.Embedding):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(8, embedding_size)
 
-    assert fleet.encoders["sensor"].normalization == "none"
+    def forward(self, readings):
+        return super().forward(readings.long()).mean(dim=(1, 2))
+
+
+class PaddedEncoder(Plain):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.offset = nn.Parameter(torch.zeros(4))
+
+    def forward(self, readings):
+        return super().forward(readings.flip(1).masked_fill(readings.isnan(), 0) + self.offset)
+
+
+@pytest.mark.parametrize("version", [2, 3, 4])
+@pytest.mark.parametrize(("encoder", "expected"), [(Plain, "auto"), (PaddedEncoder, "auto"), (TokenEncoder, "none")])
+def test_node_without_a_stored_model_gets_the_scaling_that_follows_from_the_module(encoder, expected, version):
+    fleet = build_config(encoder, version=version, normalization=None).fleet
+
+    assert fleet.encoders["sensor"].normalization == expected
+    assert get_prototype(fleet, "sensor").is_inherited
 
 
 def test_tokens_after_the_first_layer_stay_normalised_in_an_earlier_fleet():

@@ -1,5 +1,6 @@
 """An encoder table that lacks a declaration is refused with the line to add. No probe supplies one."""
 
+from contextlib import nullcontext
 from functools import reduce
 
 import numpy as np
@@ -9,7 +10,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
-from sheafmesh.model.encoders import Encoder, get_prototype
+from sheafmesh.model.encoders import Encoder, get_prototype, verify_declarations
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.definition import compute_encoder_digest
 from tests.model.idioms import Plain, ZeroOutputLayer, build_config, draw_samples
@@ -84,11 +85,21 @@ UNIT_FREE_FUNCTIONS = {
     "unit Fourier features": lambda x: compute_fourier_features(torch.pi * x[..., None] * 2 ** torch.arange(10)),
 }
 
+ANGLE_AND_DIFFERENCE_FUNCTIONS = {
+    "sine": compute_fourier_features,
+    "sine of a sum": lambda x: (x[..., 0] + x[..., 1]).nan_to_num().sin(),
+    "phasor": lambda x: torch.view_as_real(torch.exp(1j * x)),
+    "polar": lambda x: torch.view_as_real(torch.polar(x[..., 0].abs(), x[..., 1])),
+    "wrapped angle": lambda x: x % (2 * torch.pi),
+    "offset from the last point": lambda x: x - x[:, -1:],
+    "steps": lambda x: x.nan_to_num().diff(dim=1),
+}
+
 
 class FeatureEncoder(nn.Module):
     def __init__(self, input_shape, embedding_size, kind):
         super().__init__()
-        self.compute_features = (UNIT_DEPENDENT_FUNCTIONS | UNIT_FREE_FUNCTIONS)[kind]
+        self.compute_features = (UNIT_DEPENDENT_FUNCTIONS | UNIT_FREE_FUNCTIONS | ANGLE_AND_DIFFERENCE_FUNCTIONS)[kind]
         self.output = nn.Linear(self.compute_features(torch.ones(1, *input_shape)).numel(), embedding_size)
 
     def forward(self, readings):
@@ -104,6 +115,18 @@ def test_constant_in_a_physical_unit_is_refused_until_normalization_is_declared(
     for normalization in ("none", "auto"):
         prototype = get_prototype(build_config(FeatureEncoder, normalization=normalization, **fields).fleet, "sensor")
         assert prototype.manifest.scaling.is_normalized == (normalization == "auto")
+
+
+@pytest.mark.parametrize("kind", [*ANGLE_AND_DIFFERENCE_FUNCTIONS, *UNIT_FREE_FUNCTIONS])
+def test_angles_and_differences_need_a_declaration_but_stop_no_running_node(kind):
+    fields = {"shape": (16, 4), "arguments": {"kind": kind}}
+    fleet = build_config(FeatureEncoder, normalization=None, **fields).fleet
+    declared = build_config(FeatureEncoder, normalization="auto", **fields).fleet
+
+    assert compute_encoder_digest(fleet, "sensor") == compute_encoder_digest(declared, "sensor")
+    verify_declarations(declared)
+    with nullcontext() if kind in UNIT_FREE_FUNCTIONS else pytest.raises(ValueError, match="declare normalization"):
+        verify_declarations(fleet)
 
 
 @pytest.mark.parametrize("kind", UNIT_FREE_FUNCTIONS)

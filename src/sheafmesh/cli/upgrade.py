@@ -18,6 +18,9 @@ def run_upgrade_command(
         list[str] | None,
         typer.Option("--input-scale", metavar="SENSOR=FACTOR", help="The factor of those readings. Repeatable."),
     ] = None,
+    replaces_stored: Annotated[
+        bool, typer.Option("--replace-stored", help="Apply those also on the nodes that have stored other values.")
+    ] = False,
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Convert, and write nothing.")] = False,
 ) -> None:
     """Convert the fleet.toml files of an earlier release. The encoders keep their logs."""
@@ -31,8 +34,10 @@ def run_upgrade_command(
             if key == "input_scale" and sensor not in scalings:
                 raise InputError(f"{option}: it needs --normalization for that sensor")
             definition = convert_table({"input_shape": [1], key: value}, EncoderDefinition, option, strict=False)
-            scalings.setdefault(sensor, {})[key] = getattr(definition, key)
-    paths = upgrade_directory(directory, scalings, is_dry_run)
+            scalings.setdefault(sensor, {"input_scale": None})[key] = getattr(definition, key)
+    if replaces_stored and not scalings:
+        raise InputError("--replace-stored needs --normalization")
+    paths = upgrade_directory(directory, scalings, is_dry_run, replaces_stored)
     print(f"{'Would convert' if is_dry_run else 'Converted'} {len(paths)} files in {directory}.")
     if paths:
         print("Copy them to the nodes. If beam labels are positive powers, declare the task's power_unit first.")

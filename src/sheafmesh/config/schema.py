@@ -48,6 +48,8 @@ class InheritedEncoder(Section, frozen=True, kw_only=True, omit_defaults=True):
     log_digest: Digest
     manifest_digest: Digest
     rules: EncodingRules = EncodingRules()
+    replaces_stored_scaling: bool = False  # The declared scaling also applies on a node that has chosen another.
+    earlier_logs: tuple["InheritedEncoder", ...] = ()  # Of replaced definitions, which an edit may restore.
 
 
 class InputScaling(Section, frozen=True, kw_only=True):
@@ -76,6 +78,10 @@ class EncoderDefinition(Section, frozen=True, kw_only=True):
     buffers: dict[str, BufferStorage] | None = None
     example_length: ExampleLength | None = None
     inherited: InheritedEncoder | None = None  # Only `sheafmesh upgrade` writes it.
+
+    def list_inherited_logs(self) -> tuple[InheritedEncoder, ...]:
+        """Return the logs of earlier releases, of which the encoder continues the one with its manifest, if any."""
+        return (self.inherited, *self.inherited.earlier_logs) if self.inherited else ()
 
     def has_default_normalization(self) -> bool:
         """Return whether the readings are normalised although no key says so."""

@@ -6,18 +6,24 @@
 | 4 | 0.4.0 | A history with the hash of each array. Earlier tombstones remain beside the histories. |
 
 Every sample keeps its id and its sequence. None belongs to a source, since no version recorded the names of files.
+
+Moving the samples to the current table writes them all to the write-ahead log. Without room for that, the earlier table
+gains the missing columns, and its rows lack `array_names`. Those columns follow the value, so queries read more pages.
 """
 
 import re
+import shutil
 import sqlite3
 import zlib
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from sheafmesh.config import NodeConfig, TaskDefinition
+from sheafmesh.data.readings import matches_input_shape
 from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import update_class_lists
 from sheafmesh.storage.disk import DiskStore
@@ -30,15 +36,18 @@ from sheafmesh.storage.fingerprints import (
     hash_bytes,
     list_class_names,
 )
-from sheafmesh.storage.reader import StoreReader, open_reader
-from sheafmesh.storage.sample_encoding import StoredSample, decode_sample
+from sheafmesh.storage.reader import StoreReader, connect_reader, open_reader, read_format_version
+from sheafmesh.storage.sample_encoding import StoredSample, decode_sample, stack_samples
 from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
+from sheafmesh.storage.types import Readings
 
 # Up to release 0.3.0, an id kept the text of its CSV cell. A tombstone's id may have had any of these formats.
 _COMMON_ID_FORMATS = ("{:.18e}", "{:.1f}", "{} ")
 _DECIMAL_ID = re.compile(r"-?[0-9]+\.(?:(0+)|([0-9]+)e\+[0-9]{2})")
 _PADDED_ID = re.compile(r"( *).*?( *)")
 _DERIVED_ID = re.compile(r"[0-9a-f]{32}-[1-9][0-9]*")  # Up to 0.3.0, also for ids in the pandas index of a file.
+_MOVE_SPACE_FACTOR = 3  # Of the database's size: for its growth, and for a log that holds all of it.
+_MAX_READING_COUNT, _MAX_READING_BYTES = 8192, 2**24
 _FIRST_VERSIONS = {"samples": 1, "tombstones": 2, "pending_deletions": 3, "histories": 4}
 
 
@@ -76,10 +85,43 @@ def open_store(config: NodeConfig, lock_descriptor: int | None = None) -> DiskSt
 
 def open_store_reader(config: NodeConfig) -> StoreReader:
     """Open the node's store read-only, whichever release wrote it."""
-    return open_reader(config.data_directory, config, partial(migrate_database, config))
+    return open_reader(config.data_directory, config, partial(migrate_database, config, may_move_samples=False))
 
 
-def migrate_database(config: NodeConfig, connection: sqlite3.Connection, manifest: schema.Manifest) -> None:
+def read_records(config: NodeConfig, patterns: Sequence[str]) -> dict[str, bytes]:
+    """Return the last commit's records whose keys match the GLOB `patterns`, in a database of any format."""
+    query = f"SELECT key, checksum, value FROM records WHERE {' OR '.join(['key GLOB ?'] * len(patterns))}"
+    with _connect_unmigrated(config) as connection:
+        return {row[0]: schema.verify_row("records", *row) for row in connection.execute(query, patterns)}
+
+
+def read_newest_readings(config: NodeConfig, sensor: str) -> Readings | None:
+    """Return the sensor's newest readings of the configured shape, in a database of any format, or None if none is."""
+    query = "SELECT id, checksum, value FROM samples WHERE instr(value, ?) ORDER BY rowid DESC"
+    samples, size_bytes = list[StoredSample](), 0
+    with _connect_unmigrated(config) as connection:
+        for row in connection.execute(query, (msgspec.msgpack.encode(sensor),)):
+            array = decode_sample(schema.verify_row("samples", *row)).inputs.get(sensor)
+            if array and matches_input_shape(array.shape, config.get_input_shape(sensor)):
+                samples.append(StoredSample({sensor: array}, {}))
+                size_bytes += len(array.data)
+            if len(samples) == _MAX_READING_COUNT or size_bytes > _MAX_READING_BYTES:
+                break
+    return stack_samples(samples[::-1]).inputs.get(sensor)
+
+
+@contextmanager
+def _connect_unmigrated(config: NodeConfig) -> Iterator[sqlite3.Connection]:
+    path = Path(config.data_directory).resolve() / schema.DATABASE_FILENAME
+    connection, read_guard = connect_reader(path)
+    with closing(connection), read_guard(), schema.translate_errors(str(path)):
+        read_format_version(connection, str(path))
+        yield connection
+
+
+def migrate_database(
+    config: NodeConfig, connection: sqlite3.Connection, manifest: schema.Manifest, may_move_samples: bool = True
+) -> None:
     """Convert the tables and `manifest`, inside the caller's transaction."""
     (version,) = connection.execute("PRAGMA user_version").fetchone()
     old_tables = [table for table, first_version in _FIRST_VERSIONS.items() if version >= first_version]
@@ -89,7 +131,17 @@ def migrate_database(config: NodeConfig, connection: sqlite3.Connection, manifes
         connection.execute(f"DROP INDEX IF EXISTS {index}")
     for statement in ("DROP TABLE IF EXISTS reading_hashes", *schema.CREATE_SAMPLE_TABLES.split(";")):
         connection.execute(statement)
-    _SampleMigration(config, connection, manifest, version).convert_tables()
+    (size_bytes,) = connection.execute(
+        "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
+    ).fetchone()
+    moves_samples = may_move_samples and shutil.disk_usage(config.data_directory).free > _MOVE_SPACE_FACTOR * size_bytes
+    if not moves_samples:
+        connection.execute("DROP TABLE samples")
+        connection.execute("ALTER TABLE old_samples RENAME TO samples")
+        for column in ("arrival_time REAL NOT NULL DEFAULT 0", "array_names BLOB")[version > 1 :]:
+            connection.execute(f"ALTER TABLE samples ADD COLUMN {column}")
+        old_tables.remove("samples")
+    _SampleMigration(config, connection, manifest, version).convert_tables(moves_samples)
     for table in old_tables:
         connection.execute(f"DROP TABLE old_{table}")
     connection.execute(f"PRAGMA user_version = {schema.FORMAT_VERSION}")
@@ -124,12 +176,15 @@ class _SampleMigration:
         query = "SELECT id_hash, eviction_index FROM old_tombstones ORDER BY eviction_index IS NULL, eviction_index"
         self._tombstones: dict[int, int | None] = dict(self._execute(query)) if version > 1 else {}
 
-    def convert_tables(self) -> None:
+    def convert_tables(self, moves_samples: bool) -> None:
         if self._version > 2:
             self._execute("INSERT INTO pending_deletions SELECT rowid FROM old_pending_deletions")
         if self._version > 3:
             self._convert_histories()
-        self._move_samples({} if self._version > 3 else self._record_classes())
+        if moves_samples:
+            self._move_samples()
+        if self._version < 4:
+            self._create_histories(self._record_classes())
         self._convert_tombstones()
         self._manifest.indexed_sequence = self._manifest.last_sequence
         if self._version < 4:
@@ -178,7 +233,7 @@ class _SampleMigration:
                         class_keys[task] = changed_lists[-1].keys
         return class_keys
 
-    def _move_samples(self, class_keys: dict[str, tuple[str, ...]]) -> None:
+    def _move_samples(self) -> None:
         """Move one row at a time, so that the new table reuses the pages of the old one."""
         time_column = "arrival_time" if self._version > 1 else "0.0"
         query = f"SELECT rowid, {time_column}, id, checksum, value FROM old_samples ORDER BY rowid LIMIT 1"
@@ -188,11 +243,15 @@ class _SampleMigration:
             self._execute("DELETE FROM old_samples WHERE rowid = ?", (sequence,))
             names = schema.encode_array_names(sample)
             self._execute(schema.INSERT_SAMPLE, (sequence, sample_id, arrival_time, names, checksum, value))
-            if self._version < 4:
-                self._id_formats.add(_find_id_format(sample_id))
-                history = SampleHistory(sequence, arrival_time, has_unknown_id=bool(_DERIVED_ID.fullmatch(sample_id)))
-                self._manifest.has_unknown_ids |= history.has_unknown_id
-                self._create_history(history, sample, class_keys)
+
+    def _create_histories(self, class_keys: dict[str, tuple[str, ...]]) -> None:
+        query = "SELECT rowid, arrival_time, id, checksum, value FROM samples ORDER BY rowid"
+        for sequence, arrival_time, sample_id, checksum, value in self._execute(query):
+            self._id_formats.add(_find_id_format(sample_id))
+            history = SampleHistory(sequence, arrival_time, has_unknown_id=bool(_DERIVED_ID.fullmatch(sample_id)))
+            self._manifest.has_unknown_ids |= history.has_unknown_id
+            sample = decode_sample(schema.verify_row("samples", sample_id, checksum, value))
+            self._create_history(history, sample, class_keys)
 
     def _create_history(
         self, history: SampleHistory, sample: StoredSample, class_keys: dict[str, tuple[str, ...]]

@@ -77,7 +77,9 @@ def _upgrade_stored_encoder(
     if upgraded.log_digest != digest:
         upgraded = upgrade_encoder(source, definition.format_version, has_empty_slots=True)
     arrays = safetensors.numpy.load(private) if private and upgraded.has_chosen_scaling else {}
-    return upgraded.declare_scaling(**describe_state(arrays.get(get_state_key(sensor))) if arrays else {})
+    if (state := arrays.get(get_state_key(sensor))) is not None:
+        return upgraded.declare_scaling(**describe_state(state))
+    return upgraded.declare_scaling(**upgraded.describe_neutral_scaling() if arrays else {})
 
 
 def declare_mixed_columns(

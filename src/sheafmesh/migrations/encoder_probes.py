@@ -1,16 +1,24 @@
-"""The probes with which releases up to 0.4.0 chose an encoder's pretrained layers and shared buffers."""
+"""The probes with which releases up to 0.4.0 chose an encoder's pretrained layers, shared buffers and readings."""
 
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
+from typing import Any, Literal
 
 import torch
 from torch import Tensor, nn
+from torch.utils._python_dispatch import TorchDispatchMode
 
 from sheafmesh.config.schema import BufferStorage
+from sheafmesh.data.module_copy import copy_module
+from sheafmesh.data.tensors import get_address, index_tensors, list_dense_tensors, list_read_tensors
 from sheafmesh.model.declarations import has_other_distribution, has_trained_spectrum, sample_values
 from sheafmesh.model.manifest import STATISTICS_STORAGE, get_state_tensors, is_within
 from sheafmesh.model.prototype import copy_for_training, separate_frozen_parameters
 from sheafmesh.tasks.isolation import USER_ERRORS
+
+# Release 0.4.0 took a trainable offset or factor of this mean magnitude for a constant, and not for a layer.
+_MIN_CONSTANT_MAGNITUDE = 8.0
+_PROBE_MAGNITUDES = (1.0, 1e-9, 1e9)
 
 
 def sample_matrices(module: nn.Module) -> dict[Tensor, Tensor]:
@@ -101,3 +109,58 @@ def _find_changing_parameters(module: nn.Module, frozen_layers: tuple[str, ...],
 
     first, second = run_passes(example), run_passes(example / 2, example, 1000 * (example - 0.5))
     return [name for name in names if not first[name].allclose(second[name], equal_nan=True)]
+
+
+@torch.no_grad()
+def find_evident_normalization(module: nn.Module, example: Tensor) -> Literal["auto", "none"] | None:
+    """Return the choice of the earlier releases if it follows from the module, and None if it took the readings too.
+
+    They normalised the readings for a first layer that gets all of them unchanged, and never for one that gets tokens.
+    """
+    generator = torch.Generator().manual_seed(0)
+    for magnitude in _PROBE_MAGNITUDES:
+        inputs = magnitude * (2 * torch.rand(example.shape, generator=generator) - 1)
+        finder = _OperandFinder(copy := copy_module(module), tracked := inputs.clone())
+        outputs = None
+        with torch.random.fork_rng(devices=[]), suppress(*USER_ERRORS), finder:
+            outputs = copy(tracked)
+        if (operand := finder.operand) is not None and not (operand.is_floating_point() or operand.is_complex()):
+            return "none"
+        if operand is None or operand.is_complex() or (magnitude == 1 and (outputs is None or outputs.isnan().any())):
+            return None
+        if set(operand.flatten().tolist()) - {0} != set(inputs.flatten().tolist()) - {0}:
+            return None
+    return "auto"
+
+
+class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
+    """Finds the first values from the readings that meet a parameter, other than a constant offset or factor."""
+
+    def __init__(self, module: nn.Module, inputs: Tensor) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self.operand: Tensor | None = None
+        parameters = list_dense_tensors(list(module.parameters()))
+        self._readings, self._weights = index_tensors(inputs), index_tensors(parameters)
+        self._learned = index_tensors(
+            [item for item in parameters if item.requires_grad and item.abs().mean() < _MIN_CONSTANT_MAGNITUDE]
+        )
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if self.operand is not None:
+            return func(*args, **(kwargs or {}))
+        tensors = list_read_tensors(func, args)
+        readings = [item for item in tensors if get_address(item) in self._readings]
+        addresses = set(map(get_address, tensors))
+        is_arithmetic = func.overloadpacket.__name__.rstrip("_") in ("add", "sub", "mul", "div")
+        weights = (self._learned if is_arithmetic else self._weights).keys() - self._readings.keys()
+        if readings and not addresses.isdisjoint(weights):
+            self.operand = max(readings, key=Tensor.numel).clone()
+        result = func(*args, **(kwargs or {}))
+        for table in (self._readings, self._weights, self._learned):
+            if not addresses.isdisjoint(table):  # A mask holds no values, and neither do the lengths that it gives.
+                table |= index_tensors([item for item in list_dense_tensors(result) if item.dtype != torch.bool])
+        return result

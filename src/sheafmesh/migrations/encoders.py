@@ -17,7 +17,7 @@ from sheafmesh.data.stage import decode_scale
 from sheafmesh.migrations import encoder_probes
 from sheafmesh.model import prototype as prototypes
 from sheafmesh.model.cnn import select_factory
-from sheafmesh.model.declarations import Dependence, find_unit_dependences, find_zero_weight
+from sheafmesh.model.declarations import find_zero_weight
 from sheafmesh.model.manifest import DIGEST_BYTES, EncoderManifest, hash_weights_file, resolve_buffers
 from sheafmesh.model.prototype import EncoderSource
 from sheafmesh.storage.types import FloatArray
@@ -28,7 +28,7 @@ _VERSION_2_FINE_TUNING_SCALE = 1 / 256
 
 
 class UpgradedEncoder(msgspec.Struct, frozen=True):
-    """If `has_chosen_scaling`, each node chose from its readings, and `dependences` are why that may have been raw.
+    """If `has_chosen_scaling`, each node chose from its readings. Only `evident_normalization` needs none.
 
     `zero_weight` has kept the encoder from training.
     """
@@ -37,13 +37,12 @@ class UpgradedEncoder(msgspec.Struct, frozen=True):
     manifest: EncoderManifest
     log_digest: str
     has_chosen_scaling: bool
-    dependences: dict[Dependence, str] = {}
-    has_chosen_factor: bool = False  # The nodes may also have multiplied the readings.
+    evident_normalization: str | None = None
     zero_weight: str | None = None
 
-    def infer_scaling(self) -> dict[str, object]:
-        """Return the scaling that the earlier releases documented. They normalised the readings for a threshold."""
-        return {"normalization": "none" if self.dependences.keys() - {Dependence.THRESHOLD} else "auto"}
+    def describe_neutral_scaling(self) -> dict[str, object]:
+        """Return a scaling for a node whose readings, if it has any, reach the encoder unchanged."""
+        return {"normalization": self.evident_normalization or "none", "input_scale": None}
 
     def declare_scaling(self, **declarations: object) -> EncoderDefinition:
         """Return the definition of version 5, which continues the earlier log."""
@@ -58,6 +57,13 @@ def describe_state(state: FloatArray | None) -> dict[str, object]:
     scale = 1.0 if state is None else decode_scale(state)
     is_normalized = state is not None and state.ndim > 1
     return {"normalization": "auto" if is_normalized else "none", "input_scale": None if scale == 1 else scale}
+
+
+def has_unchanged_input(source: EncoderSource) -> bool:
+    """Return whether the encoder's first layer gets its readings unchanged. Raise `ValueError` on failure."""
+    with source.guard_build():
+        module, _, example = prototypes.create_module(source)
+        return encoder_probes.find_evident_normalization(module, example) == "auto"
 
 
 def upgrade_encoder(source: EncoderSource, version: int, has_empty_slots: bool = False) -> UpgradedEncoder:
@@ -112,12 +118,8 @@ def _upgrade_encoder(cache_key: bytes, version: int, has_empty_slots: bool, _: s
     with source.guard_build():
         # State that the probes missed was never stored.
         buffers |= dict.fromkeys(prototypes.list_undeclared_state(definition, prototype, example), "reset")
-        # The earlier releases examined only the first layer.
-        dependences = find_unit_dependences(prototype.module, example, 1) if is_user_code and is_normalized else {}
-    keeps_unit = prototype.is_fine_tuned or any(
-        item.ndim > 1 and not item.requires_grad for item in module.parameters()
-    )
-    has_factor = not keeps_unit if Dependence.LOGARITHM in dependences else Dependence.GAIN in dependences
+        has_choice = is_user_code and is_normalized
+        normalization = encoder_probes.find_evident_normalization(prototype.module, example) if has_choice else None
     fields = (source.sensor, old.factory, old.input_shape, old.arguments, prototype.manifest.layout, is_normalized)
     content = msgspec.msgpack.encode((*fields, source.seed, source.embedding_size, version), order="sorted")
     content += Path(old.pretrained_weights).read_bytes() if old.pretrained_weights else b""
@@ -125,8 +127,7 @@ def _upgrade_encoder(cache_key: bytes, version: int, has_empty_slots: bool, _: s
         replace(definition, buffers=buffers or None),
         prototype.manifest,
         hashlib.blake2b(content, digest_size=DIGEST_BYTES).hexdigest(),
-        is_user_code and is_normalized,
-        dependences,
-        version > 3 and has_factor,
+        has_choice,
+        normalization,
         zero_weight,
     )

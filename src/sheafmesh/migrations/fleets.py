@@ -4,31 +4,18 @@ import logging
 from collections.abc import Mapping
 from pathlib import Path
 
-import msgspec
-import safetensors.numpy
 from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition, InputError, NodeConfig
 from sheafmesh.config.schema import FLEET_FORMAT_VERSION
 from sheafmesh.data.factories import import_user_modules
-from sheafmesh.data.loading import load_training_samples
-from sheafmesh.data.normalization import fit_input_state
-from sheafmesh.data.stage import get_state_key
-from sheafmesh.migrations.database import open_store_reader
 from sheafmesh.migrations.definitions import declare_mixed_columns
-from sheafmesh.migrations.encoders import UpgradedEncoder, describe_state, upgrade_encoder
-from sheafmesh.model.declarations import describe_dependences
+from sheafmesh.migrations.encoders import UpgradedEncoder, upgrade_encoder
+from sheafmesh.migrations.scalings import Scalings, read_stored_scalings
 from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.prototype import EncoderSource
-from sheafmesh.node.definition import ModelDefinition, compute_encoder_digest
-from sheafmesh.storage.errors import StorageError
+from sheafmesh.node.definition import compute_encoder_digest
 from sheafmesh.storage.files import ensure_temporary_directory
-from sheafmesh.storage.schema import DATABASE_FILENAME
-from sheafmesh.tasks.isolation import is_user_factory
-
-# The keys `normalization` and `input_scale` of each encoder. They are empty if any scaling suits the node, because it
-# lacks the sensor or its readings needed no change.
-Scalings = Mapping[str, Mapping[str, object]]
 
 _NEW_KEYS = (
     "raw_columns",
@@ -64,15 +51,14 @@ def _upgrade_fleet_encoder(fleet: FleetDefinition, sensor: str, scalings: Scalin
             raise ValueError(f"encoders.{sensor}.{key} needs format_version = 5; add it after `sheafmesh upgrade`")
     upgraded = upgrade_encoder(source, fleet.format_version)
     scaling = scalings.get(sensor, scalings.get(upgraded.log_digest))
-    if scaling is None and upgraded.has_chosen_factor:
+    if upgraded.has_chosen_scaling and scaling is None and upgraded.evident_normalization is None:
         raise ValueError(
-            f"encoders.{sensor}: the encoder {describe_dependences(upgraded.dependences)}, and only a trained node "
+            f"encoders.{sensor}: the encoder changes its readings before its first layer, and only a trained node "
             "records which readings it got; run `sheafmesh upgrade` on the directory of one and copy its fleet.toml, "
             f"or run `sheafmesh upgrade --normalization {sensor}=auto|none --input-scale {sensor}=FACTOR`"
         )
-    definition = upgraded.declare_scaling(
-        **(scaling or upgraded.infer_scaling()) if upgraded.has_chosen_scaling else {}
-    )
+    scaling = (scaling or upgraded.describe_neutral_scaling()) if upgraded.has_chosen_scaling else {}
+    definition = upgraded.declare_scaling(**scaling)
     if upgraded.zero_weight:  # Its log has never had a gradient.
         return replace(definition, reinitialized_weights=(upgraded.zero_weight,), inherited=None)
     return definition
@@ -101,7 +87,7 @@ def upgrade_config(config: NodeConfig) -> NodeConfig:
         if stored and stored.adapters.get(sensor) in (adapter, adapters[sensor]):
             adapters[sensor] = adapter
     try:
-        encoders = {sensor: _keep_scaling(fleet, sensor, scalings) for sensor in fleet.encoders}
+        encoders = {sensor: _keep_scaling(config, fleet, sensor, scalings) for sensor in fleet.encoders}
     except (OSError, ValueError) as error:
         raise InputError(f"node {config.id}: {error}") from error
     return replace(
@@ -109,52 +95,23 @@ def upgrade_config(config: NodeConfig) -> NodeConfig:
     )
 
 
-def _keep_scaling(fleet: FleetDefinition, sensor: str, scalings: Scalings) -> EncoderDefinition:
+def declare_inherited_scaling(fleet: FleetDefinition, sensor: str, scaling: Mapping[str, object]) -> EncoderDefinition:
+    """Return the sensor's encoder with `scaling` and the same log, which it must have inherited."""
+    encoder, digest = fleet.encoders[sensor], compute_encoder_digest(fleet, sensor)
+    declared = UpgradedEncoder(encoder, get_prototype(fleet, sensor).manifest, digest, True).declare_scaling(**scaling)
+    assert encoder.inherited and declared.inherited
+    if encoder.inherited.log_digest != digest:
+        return declared
+    return replace(declared, inherited=replace(encoder.inherited, manifest_digest=declared.inherited.manifest_digest))
+
+
+def _keep_scaling(config: NodeConfig, fleet: FleetDefinition, sensor: str, scalings: Scalings) -> EncoderDefinition:
     encoder = fleet.encoders[sensor]
-    if not encoder.inherited or not scalings.get(digest := compute_encoder_digest(fleet, sensor)):
+    if sensor not in config.sensors or not encoder.inherited or encoder.inherited.replaces_stored_scaling:
         return encoder
-    _logger.info(
-        "the stored model of %s has %s", sensor, ", ".join(f"{k} {v or 1}" for k, v in scalings[digest].items())
-    )
-    upgraded = UpgradedEncoder(encoder, get_prototype(fleet, sensor).manifest, digest, True)
-    return upgraded.declare_scaling(**scalings[digest])
-
-
-def read_stored_scalings(config: NodeConfig) -> tuple[ModelDefinition | None, Scalings]:
-    """Return the node's stored definition, if it has one, and the scalings that an earlier release chose, by digest."""
-    if not Path(config.data_directory, DATABASE_FILENAME).exists():
-        return None, {}
-    try:
-        with open_store_reader(config) as reader:
-            checkpoint = reader.load_checkpoint()
-    except StorageError:  # The caller reports it when it opens the store.
-        return None, {}
-    if checkpoint is None or "definition" not in checkpoint.records:
-        return None, {}
-    stored, scalings = msgspec.msgpack.decode(checkpoint.records["definition"], type=ModelDefinition), {}
-    for sensor, encoder in stored.encoders.items():
-        digest = stored.digests[sensor]
-        if not is_user_factory(encoder.factory):
-            continue
-        if stored.format_version < FLEET_FORMAT_VERSION:
-            if arrays := safetensors.numpy.load(checkpoint.records.get("private") or safetensors.numpy.save({})):
-                state = arrays.get(get_state_key(sensor))
-                is_unchanged = state is None and _has_well_scaled_readings(config, sensor, stored.format_version)
-                scalings[digest] = {} if is_unchanged else describe_state(state)
-        elif encoder.inherited and encoder.inherited.log_digest == digest:
-            scalings[digest] = {"normalization": encoder.normalization, "input_scale": encoder.input_scale}
-    return stored, scalings
-
-
-def _has_well_scaled_readings(config: NodeConfig, sensor: str, version: int) -> bool:
-    """Return whether a normalisation leaves the stored readings unchanged. The lack of a state then shows no choice."""
-    if sensor not in config.sensors:
-        return False
-    encoder = replace(config.fleet.encoders[sensor], normalization="auto", input_scale=None, raw_columns=None)
-    config = replace(config, fleet=replace(config.fleet, encoders=config.fleet.encoders | {sensor: encoder}))
-    try:
-        with open_store_reader(config) as reader:
-            samples = load_training_samples(config, reader)
-        return sensor in samples.inputs and fit_input_state(config, sensor, samples, is_rounded=version < 3) is None
-    except (StorageError, ValueError):  # The node reports it.
-        return False
+    if not scalings or (scaling := scalings.get(compute_encoder_digest(fleet, sensor))) is None:
+        return encoder
+    if scaling:
+        values = ", ".join(f"{key} {value or 1}" for key, value in scaling.items())
+        _logger.info("the stored model of %s has %s", sensor, values)
+    return declare_inherited_scaling(fleet, sensor, scaling or {"input_scale": None})

@@ -16,6 +16,8 @@ from sheafmesh.migrations.first_logs import upgrade_first_logs
 from sheafmesh.migrations.held_out import derive_held_out_record, remove_markers, remove_pinned_markers
 from sheafmesh.migrations.logs import upgrade_logs
 from sheafmesh.migrations.mixtures import convert_members, move_members, upgrade_mixture
+from sheafmesh.node.checkpoint import decode_definition
+from sheafmesh.node.definition import compute_encoder_digest, verify_constants
 from sheafmesh.node.slot_backup import SavedSlot, decode_backup, verify_backup
 from sheafmesh.storage.types import Checkpoint, SampleBatch
 
@@ -30,7 +32,7 @@ CHECKPOINT_STEPS: tuple[Callable[[NodeConfig, Mapping[str, bytes]], dict[str, by
 
 
 def upgrade_checkpoint(config: NodeConfig, checkpoint: Checkpoint, samples: SampleBatch | None = None) -> Checkpoint:
-    """Return `checkpoint` in the current format. Raise `ValueError` if it cannot be converted.
+    """Return `checkpoint` in the current format. Raise `ValueError` if it cannot be converted or built again.
 
     A caller that trains or commits must pass the `samples` of `load_training_samples`.
     """
@@ -39,6 +41,10 @@ def upgrade_checkpoint(config: NodeConfig, checkpoint: Checkpoint, samples: Samp
         records = {**records, **derive_held_out_record(config, records, samples)}
     for upgrade_records in CHECKPOINT_STEPS:
         records = upgrade_records(config, records)
+    definition = decode_definition(records)
+    for sensor in config.sensors:
+        if definition.digests.get(sensor) == compute_encoder_digest(config.fleet, sensor):
+            verify_constants(config.fleet, definition, sensor)
     return Checkpoint(checkpoint.round, records)
 
 

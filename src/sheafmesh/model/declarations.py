@@ -39,6 +39,8 @@ _MAX_UNIFORM_PEAK_RATIO = 1.9
 _ARITHMETIC_NAMES = ("add", "sub", "mul", "div")
 _LINEAR_NAMES = ("mm", "bmm", "mv", "deg2rad")
 _POWER_NAMES = ("sqrt", "rsqrt", "pow", "exp")
+_PERIODIC_NAMES = ("sin", "cos", "tan", "polar", "remainder", "fmod")
+_UNIT_KEEPING_NAMES = ("add", "sub", "neg", "clone", "nan_to_num", "where", "masked_fill")
 _CLAMP_NAMES = ("clamp", "clamp_min", "clamp_max", "hardtanh", "minimum", "maximum")
 _COMPARISON_NAMES = ("lt", "le", "gt", "ge", "eq", "ne", "bucketize", "searchsorted")
 
@@ -53,12 +55,17 @@ class Dependence(Enum):
     SHIFT_OR_DIVISION = "shifts or shrinks normalised readings"
     GAIN = "amplifies normalised readings"
     FAILURE = "fails on normalised readings"
+    ANGLE = "takes its readings for angles"
+    DIFFERENCE = "subtracts its readings from each other"
 
 
-def verify_normalization(module: nn.Module, example: Tensor) -> None:
+def verify_normalization(module: nn.Module, example: Tensor, is_strict: bool = False) -> None:
     """Raise `DeclarationError` if the encoder seems written for readings in a particular unit."""
-    if dependences := find_unit_dependences(module, example):
+    if dependences := find_unit_dependences(module, example, is_strict):
         advice = ", and an input_scale that brings them near 1" * (Dependence.LOGARITHM in dependences)
+        advice = advice or ", and an input_scale that brings the differences near 1" * (
+            Dependence.DIFFERENCE in dependences
+        )
         raise DeclarationError(
             f'normalization: the encoder {describe_dependences(dependences)}; declare normalization = "none" if it '
             f'expects raw readings{advice}, or normalization = "auto" if it expects normalised ones, with raw_columns '
@@ -71,18 +78,16 @@ def describe_dependences(dependences: Mapping[Dependence, str]) -> str:
     return " and ".join(kind.value + detail for kind, detail in list(dependences.items())[:2])
 
 
-def find_unit_dependences(
-    module: nn.Module, example: Tensor, max_layer_count: float = math.inf
-) -> dict[Dependence, str]:
+def find_unit_dependences(module: nn.Module, example: Tensor, is_strict: bool = False) -> dict[Dependence, str]:
     """Return each dependence that normalised readings show, in the order of the operators, with its details.
 
-    The operators after `max_layer_count` layers that take readings count only if they fail.
+    Angles and differences count only if `is_strict`. Release 0.5.0 ran such encoders, so a node still starts with one.
     """
     generator, shape = torch.Generator().manual_seed(0), (2, *example.shape[1:])
     # The offsets keep the deviation of a mean over a row, and the noise that of a difference within it.
     offsets = torch.tensor([-0.5, 0.5]).reshape(-1, *[1] * (len(shape) - 1))
     inputs = offsets + 3 * (torch.rand(shape, generator=generator) - 0.5)
-    tracker = _UnitTracker(module := copy_module(module), inputs, max_layer_count)
+    tracker = _UnitTracker(module := copy_module(module), inputs, is_strict)
     try:
         with torch.no_grad(), torch.random.fork_rng(devices=[]), tracker:
             outputs = module(inputs)
@@ -94,10 +99,10 @@ def find_unit_dependences(
 class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
     """Follows the readings by address up to the layers, which are the operators with weights, other than arithmetic."""
 
-    def __init__(self, module: nn.Module, inputs: Tensor, max_layer_count: float) -> None:
+    def __init__(self, module: nn.Module, inputs: Tensor, is_strict: bool) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self.dependences: dict[Dependence, str] = {}
-        self._remaining_layer_count = max_layer_count
+        self._is_strict = is_strict
         self._masks: dict[int, Tensor] = {}  # Results of thresholds. One that only an `if` reads checks the input.
         self._weights, self._readings = index_tensors(list_dense_tensors([*module.parameters()])), index_tensors(inputs)
         self._features: dict[int, Tensor] = {}  # Results of layers, masks and indices, which have no unit.
@@ -105,6 +110,7 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         # The factor by which constants have shrunk each of `_readings`, in its smallest column. A bounded function
         # or another column would hide that from `_check_scale`.
         self._gains = dict.fromkeys(self._readings, 1.0)
+        self._unscaled = dict(self._readings)  # Selections, sums and differences of the readings, in their unit.
         self._powers: dict[int, Tensor] = {}  # Functions of `_POWER_NAMES`, which need centring in any unit.
 
     @classmethod
@@ -112,8 +118,6 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         return False
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if not self._remaining_layer_count:
-            return func(*args, **(kwargs or {}))
         name, tensors = func.overloadpacket.__name__.rstrip("_"), list_read_tensors(func, args)
         readings, weights, features = (
             [tensor for tensor in tensors if get_address(tensor) in table]
@@ -124,10 +128,10 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         is_power = name in _POWER_NAMES or any(get_address(tensor) in self._powers for tensor in readings)
         if is_layer:
             self.dependences |= _check_scale(max(readings, key=Tensor.numel))
-            self._remaining_layer_count -= 1
         elif readings and not features:
             constants = [item for item in args if not any(item is tensor for tensor in readings)]
             kind = _classify_operator(name, constants, (kwargs or {}).get("dtype"))
+            kind = kind or (self._classify_unscaled(name, readings) if self._is_strict else None)
             if _has_large_constant(name, args, readings) and (name in ("mul", "div") or not is_power):
                 kind = Dependence.CONSTANT
         results = list_dense_tensors(result := func(*args, **(kwargs or {})))
@@ -144,15 +148,35 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
             kind = Dependence.THRESHOLD if any(item.dtype != torch.bool for item in results) else None
         if kind:
             self.dependences[kind] = ""
+        is_unscaled = all(get_address(tensor) in self._unscaled for tensor in readings) and _keeps_unit(
+            func, name, args
+        )
         has_unit = readings and not is_layer and not any(item.is_floating_point() for item in features if name != "mul")
         for tensor in results:
             self._readings.pop(address := get_address(tensor), None)
+            self._unscaled.pop(address, None)
             if has_unit and (tensor.is_floating_point() or tensor.is_complex()):
                 self._readings[address], self._gains[address] = tensor, gain
+                self._unscaled |= {address: tensor} if is_unscaled else {}
                 self._powers |= {address: tensor} if is_power else {}
             elif readings or features or weights:
                 (self._features if readings or features else self._weights)[address] = tensor
         return result
+
+    def _classify_unscaled(self, name: str, readings: list[Tensor]) -> Dependence | None:
+        """A factor before a periodic function, as in Fourier features, may have been chosen for normalised readings."""
+        addresses = [get_address(tensor) for tensor in (readings[-1:] if name == "polar" else readings)]
+        if not all(address in self._unscaled for address in addresses):
+            return None
+        if name in _PERIODIC_NAMES or (name == "exp" and readings[0].is_complex()):
+            return Dependence.ANGLE
+        return Dependence.DIFFERENCE if name == "sub" and len(addresses) == 2 and len(set(addresses)) == 1 else None
+
+
+def _keeps_unit(func: Any, name: str, args: Any) -> bool:
+    if name == "mul":
+        return any(isinstance(item, complex) and abs(item) == 1 for item in args)
+    return name in _UNIT_KEEPING_NAMES or (torch.Tag.pointwise not in func.tags and name not in _LINEAR_NAMES)
 
 
 def _classify_operator(name: str, constants: list[Any], dtype: torch.dtype | None) -> Dependence | None:

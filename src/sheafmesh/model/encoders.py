@@ -16,12 +16,12 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from sheafmesh.config import FleetDefinition, NodeConfig
+from sheafmesh.config import FleetDefinition, InputError, NodeConfig
 from sheafmesh.config.schema import FLEET_FORMAT_VERSION
 from sheafmesh.data.module_copy import copy_module, get_layer
 from sheafmesh.data.stage import copy_tensor
 from sheafmesh.model.cnn import build_image_encoder
-from sheafmesh.model.declarations import has_changed
+from sheafmesh.model.declarations import has_changed, verify_normalization
 from sheafmesh.model.dense import is_plain_mlp
 from sheafmesh.model.device import Vector, download_vector, move_prototype
 from sheafmesh.model.layout import split_complex_tensor
@@ -47,6 +47,7 @@ __all__ = [
     "get_encoder",
     "get_encoder_layout",
     "get_prototype",
+    "verify_declarations",
     "verify_encoders",
 ]
 
@@ -206,6 +207,18 @@ def verify_encoders(config: NodeConfig) -> None:
             get_prototype(config.fleet, sensor, device)
 
 
+def verify_declarations(fleet: FleetDefinition) -> None:
+    """Raise `InputError` if an encoder lacks a declaration, also one without which a running node still starts."""
+    try:
+        for sensor, definition in fleet.encoders.items():
+            prototype = get_prototype(fleet, sensor)
+            if prototype.is_user_code and not prototype.is_inherited and definition.has_default_normalization():
+                with (source := EncoderSource(sensor, definition, fleet.embedding_size, fleet.seed)).guard_build():
+                    verify_normalization(prototype.module, source.create_example(), is_strict=True)
+    except ValueError as error:
+        raise InputError(str(error)) from error
+
+
 def get_encoder_layout(fleet: FleetDefinition, sensor: str) -> EncoderLayout:
     """Return the shapes of the matrices in the sensor's flat weight vector."""
     return get_prototype(fleet, sensor).weight_map.layout
@@ -235,7 +248,7 @@ def _build_prototype(cache_key: bytes, device: str) -> Prototype:
     if device != "cpu":
         with torch.random.fork_rng(devices=()):
             return move_prototype(_build_prototype(cache_key, "cpu"), device, source.create_example())
-    if inherited := source.definition.inherited:
+    for inherited in source.definition.list_inherited_logs():
         with suppress(ValueError):  # An edited definition is a new encoder, which inherits nothing.
             prototype = build_prototype(msgspec.structs.replace(source, rules=inherited.rules))
             if prototype.manifest.compute_digest() == inherited.manifest_digest:

@@ -20,6 +20,7 @@ from sheafmesh.data.module_copy import copy_module, get_layer
 from sheafmesh.data.readings import describe_example_length
 from sheafmesh.model import declarations
 from sheafmesh.model.cnn import select_factory
+from sheafmesh.model.constants import ConstantsFingerprint, compute_fingerprint
 from sheafmesh.model.cost import Cost, measure_cost
 from sheafmesh.model.factorization import find_factorization
 from sheafmesh.model.frozen import FrozenSplit, find_split, has_fixed_shapes, record_calls, verify_split
@@ -40,6 +41,17 @@ from sheafmesh.tasks.isolation import USER_ERRORS, is_user_factory
 
 DEFAULT_EXAMPLE_LENGTH = 64
 _EXAMPLE_ROW_COUNT = 2
+
+
+@contextmanager
+def _use_one_thread() -> Iterator[None]:
+    """The rounding of a parallel operator, such as the QR decomposition of `orthogonal_`, depends on the count."""
+    thread_count = torch.get_num_threads()
+    torch.set_num_threads(1)
+    try:
+        yield
+    finally:
+        torch.set_num_threads(thread_count)
 
 
 class EncoderSource(msgspec.Struct, frozen=True, array_like=True):
@@ -66,7 +78,7 @@ class EncoderSource(msgspec.Struct, frozen=True, array_like=True):
         field_name, definition = f"encoders.{self.sensor}", self.definition
         try:
             import_factory(definition.factory)  # An import runs only once, so it must not draw within a build.
-            with seed_global_generators(f"{self.seed}/{self.sensor}"), torch.inference_mode(False):
+            with seed_global_generators(f"{self.seed}/{self.sensor}"), torch.inference_mode(False), _use_one_thread():
                 if self.rules.uses_import_seed:
                     restore_import_seeds(definition.factory)
                 yield
@@ -102,6 +114,7 @@ class Prototype:
     last_layer: str | None = None
     is_user_code: bool = True
     needs_second_row: bool = False
+    fingerprint: ConstantsFingerprint | None = None
     is_inherited: bool = False  # It has the rules of an earlier release.
     device: str = "cpu"  # Of `module`, `initial_state` and the anchors.
 
@@ -129,7 +142,13 @@ def build_prototype(source: EncoderSource) -> Prototype:
             last_layer = find_last_layer(copy_module(module), example)
             is_user_code = is_user_factory(source.definition.factory)
             needs_second_row = is_user_code and not _accepts_single_row(copy_module(module), example)
-        return replace(prototype, last_layer=last_layer, is_user_code=is_user_code, needs_second_row=needs_second_row)
+        return replace(
+            prototype,
+            last_layer=last_layer,
+            is_user_code=is_user_code,
+            needs_second_row=needs_second_row,
+            fingerprint=compute_fingerprint(module, prototype.buffers, example) if is_user_code else None,
+        )
 
 
 def verify_prototype(source: EncoderSource, prototype: Prototype) -> None:

@@ -229,7 +229,7 @@ class Node:
         self._suspended_phase = _Phase.IDLE  # That which follows the commit of `_resumed_model`.
         self._is_job_early = False
         # The disk may be an old copy, so its round is reported only if no later one can exist yet.
-        is_unchanged = had_model and records.decode_definition(stored) == describe_model(config, digests)
+        is_unchanged = had_model and records.decode_definition(stored).is_equivalent(describe_model(config, digests))
         is_unchanged = is_unchanged and records.decode_sensors(stored) == config.sensors
         was_serving = records.decode_serving_state(stored) is records.ServingState.SERVING
         # What serves if the first job is late, or if commits fail from the start.

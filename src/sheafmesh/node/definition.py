@@ -4,6 +4,7 @@ import hashlib
 import logging
 import os
 from collections.abc import Mapping
+from importlib.metadata import version
 from pathlib import Path
 
 import msgspec
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from sheafmesh.config import AdapterDefinition, EncoderDefinition, FleetDefinition, NodeConfig, TaskDefinition
 from sheafmesh.config.schema import RelayedLog
 from sheafmesh.data.adapters import get_adapter
+from sheafmesh.model.constants import ConstantsFingerprint
 from sheafmesh.model.encoders import get_encoder_layout, get_prototype
 from sheafmesh.model.manifest import hash_weights_file
 from sheafmesh.model.state import EncoderLayout
@@ -22,7 +24,7 @@ _LOG_ID_BYTES = 4
 _logger = logging.getLogger(__name__)
 
 
-class ModelDefinition(msgspec.Struct, frozen=True, kw_only=True):
+class ModelDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The part of a node's configuration that a stored model depends on. `digests` follows the node's sensors."""
 
     digests: dict[str, str]
@@ -32,6 +34,11 @@ class ModelDefinition(msgspec.Struct, frozen=True, kw_only=True):
     embedding_size: int
     seed: int
     format_version: int
+    fingerprints: dict[str, ConstantsFingerprint] = {}  # By sensor. Releases up to 0.5.0 stored none.
+
+    def is_equivalent(self, other: "ModelDefinition") -> bool:
+        """Return whether the two are equal but for their fingerprints, which `verify_constants` compares."""
+        return replace(self, fingerprints={}) == replace(other, fingerprints={})
 
 
 def get_layouts(fleet: FleetDefinition) -> dict[str, EncoderLayout]:
@@ -48,8 +55,7 @@ def compute_encoder_digest(fleet: FleetDefinition, sensor: str) -> str:
     encoder = fleet.encoders[sensor]
     weights_digest = hash_weights_file(encoder.pretrained_weights)  # The file may have changed since the build.
     digest = replace(get_prototype(fleet, sensor).manifest, weights_digest=weights_digest).compute_digest()
-    inherited = encoder.inherited
-    return inherited.log_digest if inherited and inherited.manifest_digest == digest else digest
+    return next((log.log_digest for log in encoder.list_inherited_logs() if log.manifest_digest == digest), digest)
 
 
 def compute_encoder_digests(fleet: FleetDefinition) -> dict[str, str]:
@@ -91,7 +97,18 @@ def describe_model(config: NodeConfig, digests: Mapping[str, str]) -> ModelDefin
         embedding_size=fleet.embedding_size,
         seed=fleet.seed,
         format_version=fleet.format_version,
+        fingerprints={sensor: item for sensor in config.sensors if (item := get_prototype(fleet, sensor).fingerprint)},
     )
+
+
+def verify_constants(fleet: FleetDefinition, definition: ModelDefinition, sensor: str) -> None:
+    """Raise `ValueError` if the sensor's encoder in `fleet` has other constants than a model of `definition` had."""
+    stored, built = definition.fingerprints.get(sensor), get_prototype(fleet, sensor).fingerprint
+    if stored and built and stored.contradicts(built):
+        raise ValueError(
+            f"encoders.{sensor}: {fleet.encoders[sensor].factory} builds other frozen weights or constants than the "
+            f"stored model had, under PyTorch {version('torch')}; restore the earlier factory and version of PyTorch"
+        )
 
 
 def has_same_input(config: NodeConfig, definition: ModelDefinition, sensor: str) -> bool:
@@ -162,6 +179,7 @@ def apply_definition(config: NodeConfig, definition: ModelDefinition) -> NodeCon
             get_adapter(applied, sensor)
             if compute_encoder_digest(fleet, sensor) != definition.digests[sensor]:
                 raise ValueError("its factory or its pretrained weights have changed")
+            verify_constants(fleet, definition, sensor)
         except (OSError, ValueError) as error:
             raise ValueError(
                 f"cannot build the earlier {sensor} encoder: {error}; "

@@ -225,7 +225,15 @@ class StoreReader:
             self._check_sample_count(manifest)
             query = f"SELECT rowid, array_names FROM samples WHERE {schema.IS_STORED} ORDER BY rowid"
             decode_names = cache(schema.decode_array_names)
-            return [sequence for sequence, names in self._connection.execute(query) if task in decode_names(names)]
+
+            def has_task(sequence: int, names: bytes | None) -> bool:
+                if names is None:  # A migration has left the row in place.
+                    return any(
+                        task in item for item in decode_sample(schema.load_sample_row(self._connection, sequence)[1])
+                    )
+                return task in decode_names(names)
+
+            return [row[0] for row in self._connection.execute(query) if has_task(*row)]
 
     def load_stored_samples(self, sequences: Iterable[int]) -> list[StoredSample]:
         """Return the samples of `sequences`, which must be stored, in that order."""
@@ -365,7 +373,7 @@ def open_reader(
         with schema.translate_errors(str(path)):
             ensure_temporary_directory(path.parent)
             watermark = read_watermark(path.parent)
-        connection, read_guard = _connect_reader(path)
+        connection, read_guard = connect_reader(path)
         cleanup.callback(connection.close)
         with read_guard(), schema.translate_errors(str(path)):
             if read_format_version(connection, str(path)) != schema.FORMAT_VERSION:
@@ -384,7 +392,7 @@ def open_reader(
     return reader
 
 
-def _connect_reader(path: Path) -> tuple[sqlite3.Connection, ReadGuard]:
+def connect_reader(path: Path) -> tuple[sqlite3.Connection, ReadGuard]:
     """SQLite's locks are in the index of the log, which cannot be created without write access or free space."""
     with schema.translate_errors(str(path)):
         try:

@@ -375,9 +375,13 @@ def _write_node_files(
 
 def _describe_logs(fleet: FleetDefinition) -> dict[str, RelayedLog]:
     """An earlier format is converted by building its encoders, so its nodes need them all."""
-    from sheafmesh.node.definition import describe_logs  # Imports PyTorch.
+    from sheafmesh.model.encoders import verify_declarations  # Imports PyTorch.
+    from sheafmesh.node.definition import describe_logs
 
-    return describe_logs(fleet) if fleet.format_version == FLEET_FORMAT_VERSION else {}
+    if fleet.format_version != FLEET_FORMAT_VERSION:
+        return {}
+    verify_declarations(fleet)
+    return describe_logs(fleet)
 
 
 def _copy_weights(path: Path, node_directory: Path, sensor: str) -> str:

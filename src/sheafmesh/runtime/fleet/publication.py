@@ -14,6 +14,7 @@ from sheafmesh.config import InputError, prefix_input_errors
 from sheafmesh.config.loading import load_fleet_definition
 from sheafmesh.control.manifest import FleetManifest, FleetRevision, SignedManifest, sign_manifest, verify_document
 from sheafmesh.migrations.fleets import upgrade_fleet
+from sheafmesh.model.encoders import verify_declarations
 from sheafmesh.runtime.control_client import ControlClient
 from sheafmesh.runtime.fleet import enrollment, transitions
 from sheafmesh.runtime.fleet.node_keys import EnrolledNodes, list_stable_keys, validate_nodes, verify_connected
@@ -31,6 +32,7 @@ def publish_fleet(
     with _open_publication(directory, client) as publication:
         fleet = upgrade_fleet(publication.fleet, {})
         revision, nodes = describe_revision(fleet), publication.nodes
+        verify_declarations(fleet)
         previous = _decode_manifest(publication.latest) or FleetManifest(stable=client.get_revision(bool(groups)))
         for key in FIXED_FLEET_KEYS:
             if (value := revision.table[key]) != (running_value := previous.stable.table[key]):

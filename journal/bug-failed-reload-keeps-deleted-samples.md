@@ -4,7 +4,7 @@
 - Rank: 2
 - Scripts: `disk_fault_after_deletion_keeps_deleted_samples`
 - Found by: an independent model that tested storage
-- Tests: `tests/runtime/test_sample_reload.py::test_reload_that_the_disk_has_failed_is_repeated_without_a_request`
+- Tests: `tests/runtime/test_sample_reload.py::test_reload_that_the_disk_has_failed_is_repeated_without_a_request`, `tests/runtime/test_sample_model.py`
 
 ## How it showed
 

@@ -236,3 +236,14 @@ def test_shift_of_an_intermittent_sensor_is_found(offset):
     sketches[::2] = np.nan
 
     assert has_input_shift(sketches) == bool(offset)
+
+
+def test_record_keeps_no_prediction_for_a_deleted_row(node):
+    def count_predictions():
+        scorer = node._node._learner._live_scorer
+        return len(scorer._windows["beam"].predictions)
+
+    assert count_predictions() == 52
+    node._node.add_samples(replace(concatenate_batches(node._batches[:2]), is_replacement=True))
+    node.run_rounds(1)
+    assert count_predictions() == 32

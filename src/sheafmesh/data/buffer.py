@@ -101,6 +101,7 @@ class SampleBuffer:
         self._reading_digests, self._label_digests = Column((), np.uint64), Column((), np.uint64)
         self._occurrences = Column((), np.uint64)  # Numbers the rows that have equal readings.
         self._rows: TrainingRows | None = None
+        self._first_pending_sequence = 0  # No result of `get_rows` has had a later row.
         self._fingerprints = IdentityCache()
         self._scenes = np.zeros(0, np.intp)  # Of all buffered rows, while `_rows` is set.
 
@@ -114,19 +115,21 @@ class SampleBuffer:
         if self._rows is None:
             self._evict_rows()
             self._mark_outdated_readings()
-            self._rows = self._select_training_rows()
+            self._rows, self._first_pending_sequence = self._select_training_rows(), self._next_sequence
         return self._rows
 
     def add_samples(self, batch: SampleBatch) -> None:
         """Append the trainable rows of `batch`. Raise `ValueError` for a wrong shape.
 
-        A batch without `sequences` continues the numbering, which a replacement starts at 0.
+        A batch without `sequences` continues the numbering, which a replacement starts at 0. A row with an earlier
+        sequence is a sample that has gained arrays, and replaces its previous row.
         """
         rows, samples = retention.select_trainable_samples(self._config, batch)
         first_sequence = 0 if batch.is_replacement else self._next_sequence
         sequences = first_sequence + np.arange(len(batch)) if batch.sequences is None else batch.sequences
         self._next_sequence = int(sequences.max(initial=first_sequence - 1)) + 1
-        self._first_stored_sequence = max(self._first_stored_sequence, batch.first_stored_sequence)
+        if batch.first_stored_sequence > self._first_stored_sequence:
+            self._first_stored_sequence, self._rows = batch.first_stored_sequence, None
         if batch.is_replacement:
             self._first_stored_sequence = 0
             self.withdrawn_row_count, self._rows = batch.withdrawn_count, None
@@ -178,12 +181,8 @@ class SampleBuffer:
 
     def _append_rows(self, batch: SampleBatch) -> None:
         summary, buffered_count = retention.summarize_readings(batch.inputs), len(self._reading_digests.values)
-        first_rows = find_first_rows(np.concatenate([self._reading_digests.values, summary.row_digests]))
-        counts = np.zeros(len(first_rows), np.uint64)
-        np.maximum.at(counts, first_rows[:buffered_count], self._occurrences.values + 1)
-        ranks = rank_rows(summary.row_digests, np.arange(len(batch))).astype(np.uint64)
-        self._occurrences.append_rows(counts[first_rows[buffered_count:]] + ranks)
         self._reading_digests.append_rows(summary.row_digests)
+        self._number_occurrences()
         self._label_digests.append_rows(compute_row_digests(batch.labels.values()))
         for name, values in {**batch.inputs, **batch.labels}.items():
             self._columns[name].append_rows(values)
@@ -193,13 +192,40 @@ class SampleBuffer:
             index.uncounted_row_count += int(index.find_present_rows()[buffered_count:].sum())
         self.added_row_count, self._rows = self.added_row_count + len(batch), None
 
-    def _keep_rows(self, rows: Indices) -> None:
+    def _number_occurrences(self) -> None:
+        """Extend `_occurrences` to all rows of `_reading_digests`."""
+        digests, numbered_count = self._reading_digests.values, len(self._occurrences.values)
+        first_rows, counts = find_first_rows(digests), np.zeros(len(digests), np.uint64)
+        np.maximum.at(counts, first_rows[:numbered_count], self._occurrences.values + 1)
+        ranks = rank_rows(digests[numbered_count:], np.arange(len(digests) - numbered_count)).astype(np.uint64)
+        self._occurrences.append_rows(counts[first_rows[numbered_count:]] + ranks)
+
+    def _list_columns(self) -> list[Column]:
         columns = [self._reading_digests, self._label_digests, self._occurrences, self._sequences]
+        columns += [column for index in self._indexes.values() for column in (index.sketches, index.digests)]
+        return [*columns, *self._columns.values()]
+
+    def _keep_rows(self, rows: Indices) -> None:
         for index in self._indexes.values():
             index.removed_row_count += int(np.delete(index.find_present_rows(), rows).sum())
-            columns += [index.sketches, index.digests]
-        for column in (*columns, *self._columns.values()):
+        for column in self._list_columns():
             column.keep_rows(rows)
+
+    def _merge_extended_rows(self) -> None:
+        """Keep the latest row of each sequence, in their order. If one has trained, that counts as a replacement."""
+        sequences = self._sequences.values
+        if (is_ordered := sequences[1:] > np.maximum.accumulate(sequences)[:-1]).all():
+            return
+        first_sequence = sequences[1:][~is_ordered].min()
+        rows = len(sequences) - 1 - np.unique(sequences[::-1], return_index=True)[1]
+        for column in self._list_columns():
+            column.reorder_rows(rows)
+        self._occurrences.keep_rows(np.flatnonzero(sequences[rows] < first_sequence))
+        self._number_occurrences()
+        self.added_row_count -= len(sequences) - len(rows)
+        if first_sequence < self._first_pending_sequence:
+            self._replaced_row_count = self.added_row_count
+            self.added_row_count += len(rows)
 
     def _list_labels(self) -> list[FloatArray]:
         return [self._columns[task].values for task in self._config.tasks]
@@ -212,6 +238,10 @@ class SampleBuffer:
 
     def _evict_rows(self) -> None:
         """Keep the rows of the largest limit for each task under which all fit, and at least one row for each."""
+        self._merge_extended_rows()
+        # Neither a restart nor a deletion would find a row that the store has evicted.
+        if not (is_stored := self._sequences.values >= self._first_stored_sequence).all():
+            self._keep_rows(np.flatnonzero(is_stored))
         sketches = [index.sketches.values for index in self._indexes.values()]
         scenes = find_scenes(self._reading_digests.values, sketches, self._compute_label_sketches())
         masks, sequences = [index.find_present_rows() for index in self._indexes.values()], self._sequences.values
@@ -225,16 +255,12 @@ class SampleBuffer:
             for rows in retention.list_sensor_rows(values, masks):
                 runs = retention.number_label_runs(values[rows])
                 groups.append((rows, rank_rows(scenes[rows]), runs, retention.MIN_SENSOR_FRACTION, 1.0))
-        # Neither a restart nor a deletion would find a row that the store has evicted.
-        is_stored = sequences >= self._first_stored_sequence
         row_bytes = np.sum([column.compute_row_bytes() for column in self._columns.values()], axis=0)
 
         def select_rows(limit: int) -> Indices:
             is_kept = np.zeros(len(scenes), np.bool_)
             for rows, ranks, runs, fraction, recent in groups:
-                kept_rows = retention.select_rows(
-                    ranks, runs, sequences[rows], int(fraction * limit), recent, is_stored[rows]
-                )
+                kept_rows = retention.select_rows(ranks, runs, sequences[rows], int(fraction * limit), recent)
                 is_kept[rows[kept_rows]] = True
             return np.flatnonzero(is_kept)
 

@@ -55,6 +55,10 @@ class Column:
             part.astype(dtype, copy=False).take(rows[first:last] - start, axis=0, out=array[first:last], mode="clip")
         self._array, self._start, self._stop, self._appended = array, 0, len(rows), []
 
+    def reorder_rows(self, rows: NDArray[np.intp]) -> None:
+        """Keep only `rows`, in that order."""
+        self._array, self._start, self._stop = self.values[rows], 0, len(rows)
+
     def _list_parts(self) -> list[Readings]:
         """Return the arrays that have rows, or one without any."""
         old = self._array[self._start : self._stop]

@@ -69,6 +69,13 @@ def load_samples_in_steps(config: NodeConfig, read_store: StoreAccess) -> Sample
     )
 
 
+def load_extended_samples(config: NodeConfig, store: StoreReader, sequences: list[int]) -> SampleBatch:
+    """Return the stored samples of the ascending `sequences`, with their arrays that fit the configuration."""
+    loader = _Loader(config, lambda read: read(store))
+    samples = list(map(loader.select_matching_arrays, sequences, store.load_stored_samples(sequences)))
+    return replace(stack_samples(samples, loader.dense_sensors), sequences=np.array(sequences, np.int64))
+
+
 def _compute_probe_stride(row_count: int, fitting_count: int) -> int:
     return -(-row_count // min(4 * fitting_count, MAX_BUFFERED_ROWS))
 
@@ -166,12 +173,14 @@ class _Loader:
             stored = self._read_store(lambda store: store.load_stored_samples(chunk))
             size_bytes = sum(len(array.data) for sample in stored for array in sample.inputs.values())
             row_count = min(MAX_CHUNK_BYTES * len(chunk) // max(size_bytes, 1) + 1, 4 * len(chunk), MAX_CHUNK_ROWS)
-            samples = list(map(self._select_matching_arrays, chunk, stored))
+            samples = list(map(self.select_matching_arrays, chunk, stored))
             rows, batch = retention.select_trainable_samples(self._config, stack_samples(samples, self.dense_sensors))
             if len(labelled := np.flatnonzero(find_labelled_rows(batch.labels[task]))):
                 yield {chunk[row]: samples[row] for row in rows[labelled].tolist()}, batch.select_rows(labelled)
 
-    def _select_matching_arrays(self, sequence: int, sample: StoredSample) -> StoredSample:
+    def select_matching_arrays(self, sequence: int, sample: StoredSample) -> StoredSample:
+        """Return `sample` without the arrays that do not fit the configuration."""
+
         def select_arrays(
             arrays: Mapping[str, StoredArray], shapes: Mapping[str, tuple[int, ...]]
         ) -> dict[str, StoredArray]:

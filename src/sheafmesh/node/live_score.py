@@ -112,10 +112,12 @@ class LiveScorer:
                 window = replace(window, first_round=round_number)
             lifetime = int(np.clip(round_number - (window.first_round or 0), *LIFETIME_ROUND_RANGE))
             new_predictions = self._predict_new_rows(name, rows, model, round_number + lifetime, outputs_by_rows)
+            labelled_keys = set(rows.buffered.keys[find_labelled_rows(rows.buffered.samples.labels[name])].tolist())
             predictions = {
                 item.key: item
                 for item in (*window.predictions, *new_predictions)
                 if 0 <= item.last_round - round_number <= LIFETIME_ROUND_RANGE[1]
+                if item.key in labelled_keys  # A prediction would reveal the label of a deleted row.
             }
             window = replace(window, predictions=tuple(predictions.values())[-MAX_WINDOW_ROW_COUNT:])
             if rows is not self._rows or window != previous:

@@ -155,6 +155,12 @@ class Store(StoreReader):
         """Apply earlier relabellings to the samples after `after_sequence`, and return whether any has changed."""
         return False
 
+    def measure_samples(self, sequences: Sequence[int]) -> int:
+        """Return the bytes of the stored samples of `sequences`."""
+        with self._begin_transaction():
+            query = "SELECT length(value) FROM samples WHERE rowid = ?"
+            return sum(row[0] for sequence in sequences for row in self._connection.execute(query, (sequence,)))
+
     def extend_reading_index(self) -> bool:
         """Index more of the samples with ids for `compare_rows`, in one short transaction. Return False if all are."""
         if is_incomplete := self.manifest.indexed_sequence < self.manifest.last_sequence:

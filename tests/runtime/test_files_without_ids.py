@@ -110,3 +110,11 @@ def test_further_npy_file_extends_the_samples_whatever_its_name(tmp_path, monkey
         assert "10 were already there" in ingest_files("position", "blockage", "beam")
         np.save(tmp_path / "position.npy", create_rows(range(10))["position"][::-1])
         assert "its readings equal" in ingest_files("position", "blockage", "beam")
+
+
+def test_client_of_release_0_4_0_is_refused_before_it_sends_rows(config):
+    with NodeProcess(config) as node:
+        status, body = node.send_request("GET", "/v1/samples/hashes", b"{}")
+
+    assert status == 410
+    assert b"upgrade the client" in body

@@ -46,6 +46,7 @@ def list_management_routes(driver: NodeDriver, publisher: ModelPublisher) -> lis
         web.get("/v1/samples", samples.list_samples, name="samples_read.list"),
         web.get("/v1/samples/export", samples.export_samples, name="samples_read.export"),
         web.post("/v1/samples/compare", samples.compare_rows, name="samples_read.compare"),
+        web.get("/v1/samples/hashes", _refuse_earlier_client, name="samples_read.hashes"),
         web.delete("/v1/samples", samples.delete_samples, name="samples_edit.delete"),
         web.patch("/v1/samples", samples.relabel_samples, name="samples_edit.relabel"),
         web.get("/v1/models", models.list_models, name="models.list"),
@@ -60,6 +61,11 @@ def list_management_routes(driver: NodeDriver, publisher: ModelPublisher) -> lis
         web.post("/v1/revocations", management.add_revocations, name="revocations.post"),
         web.get("/metrics", management.get_metrics, name="metrics"),
     ]
+
+
+async def _refuse_earlier_client(_: web.Request) -> web.Response:
+    """A client of 0.4.0 asks this before it sends rows without ids. After a 404, it derives ids that lose rows."""
+    raise web.HTTPGone(text="a client of release 0.4.0 cannot send rows without ids to this node; upgrade the client")
 
 
 class ManagementRoutes:

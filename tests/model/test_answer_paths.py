@@ -88,8 +88,6 @@ NAMES_WITHOUT_PROGRAM = {
     "ComplexFilter",
     "SparseAdjacency",
     "WeightConstraints",
-    "squeezing task",
-    "tensor task",
     "recurrent",
     "TorchScriptBackbone",
     "build_scripted_encoder",

@@ -81,7 +81,7 @@ class SupervisedNode(NodeProcess):
     def wait_for_programs(self):
         """Only the first model is published before its programs."""
         first_round = wait_until(lambda: self.client.get_status()["round"])
-        wait_until(lambda: self.client.get_status()["round"] > first_round)
+        wait_until(lambda: (self.client.get_status()["round"] or 0) > first_round)
 
     def is_ready(self):
         return self.send_request("GET", "/v2/health/ready")[0] == 200
@@ -165,9 +165,13 @@ def test_model_that_learned_deleted_samples_ends_while_the_trainer_is_paused(nod
     wait_until(lambda: not node.is_ready())
 
 
-def test_status_and_pin_after_a_restart_of_the_trainer_agree_with_the_predictions(node):
-    node.kill_trainer_without_restart()
-    with ThreadPoolExecutor(1) as thread:
+def test_status_and_pin_after_a_restart_of_the_trainer_agree_with_the_predictions(tmp_path):
+    fleet = replace(build_config(tmp_path).fleet, round_seconds=3)  # The previous model answers for 10 rounds.
+    with ThreadPoolExecutor(1) as thread, SupervisedNode(tmp_path, fleet=fleet) as node:
+        node.train_model()
+        wait_until(node.is_ready)
+        node.wait_for_programs()
+        node.kill_trainer_without_restart()
         pin = thread.submit(create_client(node.config).pin_model)
         psutil.Process(node.process.pid).resume()
         status = node.client.get_status()

@@ -29,7 +29,12 @@ class Operation(Struct, frozen=True):
 
     def __call__(self) -> None:
         with np.errstate(all="ignore"):
-            values = NUMPY_OPERATORS[self.name](*self.arguments, **self.options)
+            try:
+                values = NUMPY_OPERATORS[self.name](*self.arguments, **self.options)
+            except (TypeError, ValueError) as error:
+                raise ValueError(
+                    f"the operator {self.name} has no implementation for these arguments: {error}"
+                ) from error
             for result, array in zip(self.results, values if isinstance(values, tuple) else [values], strict=False):
                 np.copyto(result, array, "unsafe")
 
@@ -71,8 +76,22 @@ def _compute_log_softmax(values: Array, axis: int, _half_to_float: bool = False)
     return values - np.log(np.exp(values).sum(axis, keepdims=True))
 
 
-def _compute_attention(query: Array, key: Array, value: Array, attn_mask: Any = None, scale: Any = None) -> Any:
+def _compute_attention(
+    query: Array,
+    key: Array,
+    value: Array,
+    dropout_p: float = 0,
+    is_causal: bool = False,
+    attn_mask: Any = None,
+    scale: Any = None,
+) -> Any:
+    if dropout_p:
+        raise ValueError(f"dropout_p = {dropout_p} is not implemented")
+    if (group_size := query.shape[-3] // key.shape[-3]) > 1:
+        key, value = key.repeat(group_size, -3), value.repeat(group_size, -3)
     logits = query @ key.mT * (scale or query.shape[-1] ** -0.5) + (0 if attn_mask is None else attn_mask)
+    if is_causal:
+        logits = np.where(np.tri(*logits.shape[-2:], dtype=np.bool_), logits, -np.inf)
     return np.exp(_compute_log_softmax(logits, -1)) @ value
 
 
@@ -129,7 +148,7 @@ def _pool_adaptively(function: Any, images: Array, sizes: Sequence[int]) -> Arra
 _EQUAL_NAMES = """
     abs bitwise_and bitwise_not bitwise_or ceil copysign cos cumsum dot exp expm1 floor isinf isnan log log10 log1p log2
     logical_and logical_not logical_or maximum minimum reciprocal remainder round sign sin sqrt stack tan tanh where
-    acos asin atan atan2 pow roll flip
+    acos asin atan atan2 pow roll flip rad2deg deg2rad
 """
 _OTHER_NAMES = """
     eq:equal ne:not_equal lt:less le:less_equal gt:greater ge:greater_equal mul:multiply neg:negative cat:concatenate
@@ -174,7 +193,7 @@ NUMPY_OPERATORS: dict[str, Callable[..., Any]] = {
     "gelu": _compute_gelu,
     "_log_softmax": _compute_log_softmax,
     "_softmax": lambda *arguments: np.exp(_compute_log_softmax(*arguments)),
-    "_scaled_dot_product_flash_attention_for_cpu": lambda q, k, v, **options: _compute_attention(q, k, v, **options),
+    "_scaled_dot_product_flash_attention_for_cpu": _compute_attention,
     "index_select": lambda x, axis, indices: x.take(indices, axis),
     "index_copy": lambda x, axis, indices, source: np.insert(
         np.delete(x, indices, axis), indices - np.arange(len(indices)), source, axis

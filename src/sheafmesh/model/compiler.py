@@ -3,6 +3,9 @@
 A model with the structure of the previous one keeps its recordings, which get the new weights. A program is used only
 if, run from its final memory, it gives the module's features, head outputs and predictions for variations of example
 readings, in consecutive runs. A softmax or a small unit could hide an error in the predictions alone.
+
+A kernel head sums terms that are hundreds of times its result, so float32 leaves errors near the check's tolerance.
+The check computes those heads in float64. So does a second, slower program, which serves only if the first one fails.
 """
 
 import logging
@@ -11,6 +14,7 @@ import os
 from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -19,11 +23,13 @@ from torch import Tensor, nn
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE
 from sheafmesh.executor.native import LIBRARY, Array
 from sheafmesh.executor.program import MemoryLayout, Program, ProgramCode, Recording, Signature
+from sheafmesh.model.kernel_head import KernelHead, set_kernel_dtype
 from sheafmesh.model.network import NodeModel
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.recording import WeightStore, record_pass
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray, Readings
+from sheafmesh.tasks.guard import GuardedTask
 from sheafmesh.tasks.isolation import USER_ERRORS, describe_error
 
 # A program keeps all its activations, in the trainer and in the server. Several rows must fit a core's cache.
@@ -41,38 +47,97 @@ _logger = logging.getLogger(__name__)
 Inputs = Mapping[str, Readings]
 
 
+class _Variant(NamedTuple):
+    signature: Signature
+    kernel_dtype: torch.dtype
+
+
+class _RecordedTask:
+    """Stands for a user's task during a recording. Its failure costs no other task its program."""
+
+    def __init__(self, task: GuardedTask) -> None:
+        self._task, self.failure = task, ""
+
+    def convert_outputs(self, outputs: Tensor) -> Tensor:
+        try:
+            return self._task.convert_tensor(outputs.clone())
+        except USER_ERRORS as error:
+            self.failure = describe_error(error)
+            return outputs
+
+
 @dataclass
 class _Family:
-    """The recordings for one set of sensors and one structure of module. A signature that has none maps to None.
+    """The recordings for one set of sensors and one structure of module. A variant that has none maps to None.
 
-    Each of `codes` lists the code for each task, and then that for all results.
+    Each of `codes` lists the code for each task, and then that for the intermediate results.
     """
 
     structure: Hashable
     store: WeightStore
     has_recurred: bool
-    recordings: dict[Signature, Recording | None] = field(default_factory=dict)
-    codes: dict[Signature, list[bytes]] = field(default_factory=dict)
-    passed_signatures: set[Signature] = field(default_factory=set)
+    recordings: dict[_Variant, Recording | None] = field(default_factory=dict)
+    codes: dict[_Variant, list[bytes]] = field(default_factory=dict)
+    unrecorded_tasks: set[tuple[str, Signature]] = field(default_factory=set)
+    passed_programs: set[tuple[str, Signature]] = field(default_factory=set)
     layout: MemoryLayout = field(default_factory=lambda: MemoryLayout([]))
 
-    def add_recordings(self, module: NodeModel, tensors: list[Tensor], signatures: Iterable[Signature]) -> None:
-        """Record on random values, so that the check also shows whether a program reads its inputs."""
-        if not (new_signatures := [signature for signature in signatures if signature not in self.recordings]):
-            return
-        for signature in new_signatures:
-            examples = _draw_rows(signature, signature.capacity)
-            function = partial(_list_results, module, signature.is_complete)
-            try:
-                self.recordings[signature] = record_pass(function, examples, tensors, self.store)
-            except USER_ERRORS as error:  # The layers are the user's choice.
-                self.recordings[signature] = None
-                _log_refusal(tuple(module.sensors), describe_error(error))
-        self.layout = MemoryLayout(filter(None, self.recordings.values()))
-        for signature, recording in self.recordings.items():
+    def add_recordings(self, module: NodeModel, tensors: list[Tensor], variants: Iterable[_Variant]) -> bool:
+        """Return whether any of `variants` is new."""
+        if not (new_variants := [variant for variant in variants if variant not in self.recordings]):
+            return False
+        for variant in new_variants:
+            self.recordings[variant] = self._record_variant(module, tensors, variant)
+        self.layout, task_count = MemoryLayout(filter(None, self.recordings.values())), len(module.tasks)
+        for variant, recording in self.recordings.items():
             if recording:
-                selections = [*([values] for values in recording.outputs[: len(module.tasks)]), recording.outputs]
-                self.codes[signature] = [self.layout.encode_program(recording, outputs) for outputs in selections]
+                selections = [*([values] for values in recording.outputs[:task_count]), recording.outputs[task_count:]]
+                self.codes[variant] = [self.layout.encode_program(recording, outputs) for outputs in selections]
+        return True
+
+    def _record_variant(self, module: NodeModel, tensors: list[Tensor], variant: _Variant) -> Recording | None:
+        """Record on random values, so that the check also shows whether a program reads its inputs."""
+        signature, tasks = variant.signature, module.tasks
+        user_tasks: dict[str, Any] = {
+            name: _RecordedTask(task) for name, task in tasks.items() if isinstance(task, GuardedTask)
+        }
+        function = partial(_list_results, module, signature.is_complete)
+        set_kernel_dtype(module, variant.kernel_dtype)
+        module.tasks = tasks | user_tasks
+        try:
+            recording = record_pass(function, _draw_rows(signature, signature.capacity), tensors, self.store)
+        except USER_ERRORS as error:  # The layers are the user's choice.
+            _log_refusal(tuple(module.sensors), describe_error(error))
+            return None
+        finally:
+            module.tasks = tasks
+        for name, task in user_tasks.items():
+            if task.failure:
+                self.unrecorded_tasks.add((name, signature))
+                _log_refusal(tuple(module.sensors), f"task {name}: {task.failure}")
+        return recording
+
+    def write_programs(
+        self, module: NodeModel, rows: Mapping[Signature, Inputs], descriptor: int, offset: int
+    ) -> tuple[dict[tuple[str, Signature], ProgramCode], dict[tuple[str, Signature], str]]:
+        """Write the memory from `offset` on. Return the first program of each task that passes, or its failure."""
+        os.ftruncate(descriptor, offset)
+        self.layout.write_memory(descriptor, offset)
+        memory = np.frombuffer(mmap.mmap(descriptor, 0, offset=offset), np.uint8)
+        programs: dict[tuple[str, Signature], ProgramCode] = {}
+        failures: dict[tuple[str, Signature], str] = {}
+        set_kernel_dtype(module, torch.float64)
+        for (signature, _), codes in self.codes.items():
+            keys = [(task, signature) for task in module.tasks]
+            if not (missing_keys := set(keys) - programs.keys() - self.unrecorded_tasks):
+                continue
+            results = _check_programs(module, codes, memory, rows[signature], signature.is_complete)
+            for key, code, failure in zip(keys, codes, results, strict=False):
+                if key in missing_keys and failure:
+                    failures[key] = failure
+                elif key in missing_keys:
+                    programs[key] = ProgramCode(code, offset)
+        return programs, {key: failure for key, failure in failures.items() if key not in programs}
 
 
 class ModelCompiler:
@@ -118,8 +183,12 @@ class ModelCompiler:
     ) -> dict[tuple[str, Signature], ProgramCode]:
         rows = {}
         for signature in group:
-            predictor, inputs = self._predictor.select_predictor(model, _create_check_rows(signature, examples))
-            cost = predictor.get_row_cost(inputs)
+            try:
+                predictor, inputs = self._predictor.select_predictor(model, _create_check_rows(signature, examples))
+                module, cost = predictor.load_module(model, inputs), predictor.get_row_cost(inputs)
+            except USER_ERRORS as error:  # Such as a format from before a change of `input_shape`.
+                _log_refusal(sensors, describe_error(error))
+                continue
             limit_bytes = _MAX_ROW_ACTIVATION_BYTES if signature.capacity == 1 else _MAX_BATCH_ACTIVATION_BYTES
             if cost.activation_bytes * signature.capacity <= limit_bytes:
                 rows[signature] = inputs
@@ -127,33 +196,33 @@ class ModelCompiler:
                 _log_refusal(sensors, f"the activations of one row exceed {limit_bytes} bytes")
         if not rows:
             return {}
-        structure, tensors = _describe_module(module := predictor.load_module(model, inputs))
+        structure, tensors = _describe_module(module)
         family = self._families.pop(sensors, None)
         has_recurred = structure in self._idle_families
         if family and family.structure != structure:
             family = self._exchange_family(family, structure)
-        if family and family.recordings.keys() <= rows.keys():
+        if family and all(variant.signature in rows for variant in family.recordings):
             family.store.load_tensors(tensors)
         else:
             del family  # Its memory is free before the next is allocated.
             family = _Family(structure, WeightStore(tensors), has_recurred)
         self._families[sensors] = family
-        family.add_recordings(module, tensors, rows)
+        family.add_recordings(module, tensors, [_Variant(signature, torch.float32) for signature in rows])
         if not family.codes:
             return {}
         offset = -(-os.fstat(descriptor).st_size // mmap.PAGESIZE) * mmap.PAGESIZE
-        family.layout.write_memory(descriptor, offset)
-        memory, programs = np.frombuffer(mmap.mmap(descriptor, 0, offset=offset), np.uint8), {}
-        for signature, codes in family.codes.items():
-            if failure := _check_programs(module, codes, memory, rows[signature], signature.is_complete):
-                if signature in family.passed_signatures:  # The pass may depend on more than `structure`.
-                    del self._families[sensors]
-                    return self._compile_family(model, sensors, group, examples, descriptor)
-                _log_refusal(sensors, failure)
-                continue
-            family.passed_signatures.add(signature)
-            for task, code in zip(module.tasks, codes, strict=False):
-                programs[task, signature] = ProgramCode(code, offset)
+        programs, failures = family.write_programs(module, rows, descriptor, offset)
+        precise_variants = {_Variant(signature, torch.float64) for _, signature in failures}
+        if any(isinstance(layer, KernelHead) for layer in module.modules()) and family.add_recordings(
+            module, tensors, precise_variants
+        ):
+            programs, failures = family.write_programs(module, rows, descriptor, offset)
+        if not family.passed_programs.isdisjoint(failures):  # The pass may depend on more than `structure`.
+            del self._families[sensors]
+            return self._compile_family(model, sensors, group, examples, descriptor)
+        for (task, _), failure in failures.items():
+            _log_refusal(sensors, f"task {task}: {failure}")
+        family.passed_programs.update(programs)
         return programs
 
 
@@ -169,16 +238,24 @@ def _list_results(module: NodeModel, is_complete: bool, inputs: dict[str, Tensor
     return [*(predictions[task] for task in module.tasks), *intermediates]
 
 
-def _check_programs(module: NodeModel, codes: list[bytes], memory: Array, rows: Inputs, is_complete: bool) -> str:
-    """Return why the programs of a `_Family.codes` entry are unusable, or an empty string."""
+def _check_programs(module: NodeModel, codes: list[bytes], memory: Array, rows: Inputs, is_complete: bool) -> list[str]:
+    """Return for each task why its program in a `_Family.codes` entry is unusable, or an empty string."""
+    task_count = len(module.tasks)
     try:
         with torch.no_grad():
             tensors = _list_results(module, is_complete, {name: torch.tensor(item) for name, item in rows.items()})
-        actual = [values for code in codes for values in Program(code, memory).run_steps(rows)]
-        expected = [tensor.numpy() for tensor in (*tensors[: len(module.tasks)], *tensors)]
     except USER_ERRORS as error:
-        return describe_error(error)
-    return "" if all(map(_is_close, actual, expected)) else "a program's results differ from the module's"
+        return [describe_error(error)] * task_count
+
+    def check_code(code: bytes, expected: list[Tensor]) -> str:
+        try:
+            is_equal = all(map(_is_close, Program(code, memory).run_steps(rows), map(Tensor.numpy, expected)))
+        except USER_ERRORS as error:
+            return describe_error(error)
+        return "" if is_equal else "a program's results differ from the module's"
+
+    shared_failure = check_code(codes[-1], tensors[task_count:])
+    return [shared_failure or check_code(codes[index], [tensors[index]]) for index in range(task_count)]
 
 
 def _draw_rows(signature: Signature, row_count: int) -> dict[str, Readings]:

@@ -147,6 +147,7 @@ class KernelHead(nn.Module):
     scales: Tensor
     doubled_centres: Tensor
     biases: Tensor
+    sum_dtype = torch.float32
 
     def __init__(
         self, task: Task, name: str, source: str, sensors: Sequence[str], private: Mapping[str, FloatArray]
@@ -178,15 +179,25 @@ class KernelHead(nn.Module):
     def forward(self, features: Tensor, layers: Tensor, is_present: Tensor | None) -> Tensor:
         """Take the fused features, and the layers and the presence of the model's `sensors`."""
         rows = (self._select_sensors(layers[:, :, self.layer_indices]) - self.offsets) * self.scales
-        rows = rows.permute(2, 0, 1, 3).flatten(2)
-        values = sum_gaussians(rows, self.doubled_centres, self.biases)
-        outputs = features @ self.head + values @ self.coefficients
+        operands = rows.permute(2, 0, 1, 3).flatten(2), self.doubled_centres, self.biases, self.coefficients
+        *arguments, coefficients = (
+            item if item.dtype == self.sum_dtype else item.to(self.sum_dtype) for item in operands
+        )
+        sums = sum_gaussians(*arguments) @ coefficients
+        outputs = features @ self.head + (sums if sums.dtype == features.dtype else sums.to(features.dtype))
         return outputs if is_present is None else outputs.where(self._select_sensors(is_present).all(1, True), 0)
 
     def _select_sensors(self, values: Tensor) -> Tensor:
         """A recorded program cannot index with a list."""
         indices = self.sensor_indices
         return values if indices is None else torch.cat([values[:, index : index + 1] for index in indices], 1)
+
+
+def set_kernel_dtype(module: nn.Module, dtype: torch.dtype) -> None:
+    """Make each `KernelHead` in `module` compute its Gaussian part in `dtype`."""
+    for layer in module.modules():
+        if isinstance(layer, KernelHead):
+            layer.sum_dtype = dtype
 
 
 def _pad_centres(array: FloatArray) -> FloatArray:

@@ -15,6 +15,7 @@ from sheafmesh.data.readings import are_readings_complete, find_usable_readings,
 from sheafmesh.model.cost import Cost, add_costs
 from sheafmesh.model.encoders import Encoder, get_encoder
 from sheafmesh.model.failures import EncoderError
+from sheafmesh.model.kernel_head import set_kernel_dtype
 from sheafmesh.model.network import ModuleCache, NodeModel
 from sheafmesh.model.rows import get_row_cost
 from sheafmesh.model.state import ModelState, RowIndices
@@ -39,10 +40,11 @@ class Predictor:
     """Predicts from any non-empty subset of a node's sensors. An unusable reading counts as missing.
 
     The methods raise `ValueError` for bad inputs, and `EncoderError` if an encoder fails on usable readings.
+    With float64 as `kernel_dtype`, the results are those against which `compiler.py` checks its programs.
     """
 
-    def __init__(self, config: NodeConfig) -> None:
-        self._config = config
+    def __init__(self, config: NodeConfig, kernel_dtype: torch.dtype = torch.float32) -> None:
+        self._config, self._kernel_dtype = config, kernel_dtype
         self._get_cost = lru_cache(partial(get_row_cost, config))
         self._thread = _ThreadState()
         self._delegate: Predictor | None = None
@@ -54,7 +56,7 @@ class Predictor:
         if model.config is None or model.config is self._config:
             return self, inputs
         if (delegate := self._delegate) is None or delegate._config is not model.config:
-            delegate = self._delegate = Predictor(model.config)
+            delegate = self._delegate = Predictor(model.config, self._kernel_dtype)
         self._validate_inputs(inputs)
         return delegate, {sensor: readings for sensor, readings in inputs.items() if sensor in model.encoders}
 
@@ -132,6 +134,7 @@ class Predictor:
             thread.modules[sensors, tasks] = NodeModel(
                 self._config, encoders, model.private, tasks, model.members, thread.cache
             )
+            set_kernel_dtype(thread.modules[sensors, tasks], self._kernel_dtype)
         return thread.modules[sensors, tasks]
 
     def _run_model(

@@ -16,6 +16,7 @@ from sheafmesh.mixture.records import decode_selection
 from sheafmesh.model.kernel_head import has_kernel_head
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
+from sheafmesh.model.subset_heads import list_trained_sensors
 from sheafmesh.node.checkpoint import ServingState, decode_serving_state, restore_model
 from sheafmesh.node.refit import refit_mixture
 from sheafmesh.runtime.ingestion import read_sample_files
@@ -145,6 +146,8 @@ def evaluate_model(config: NodeConfig, model: ModelState, batches: Sequence[Samp
             if (is_labelled := find_labelled_rows(labels)).any():
                 if name not in predictions:
                     raise ValueError(f"task {name!r} has no trained head; ingest its labels, or omit that array")
+                if batch.inputs.keys().isdisjoint(list_trained_sensors(model.private, name, model.encoders)):
+                    predictions[name][:] = np.nan  # The server refuses such a request.
                 pairs.setdefault(name, []).append((predictions[name][is_labelled], labels[is_labelled]))
     if not pairs:
         raise ValueError(f"no row has a label for {' or '.join(config.tasks)}")
@@ -156,6 +159,10 @@ def evaluate_model(config: NodeConfig, model: ModelState, batches: Sequence[Samp
             if not (row_count := int(is_answered.sum())):
                 for batch in batches:
                     predictor.predict(model, name, batch.inputs)  # Raises the cause.
+                sensors = ", ".join(list_trained_sensors(model.private, name, model.encoders))
+                raise ValueError(
+                    f"task {name!r} takes only {sensors}, on which it has trained; no labelled row has one"
+                )
             metrics = task.compute_metrics(task_predictions[is_answered], labels[is_answered])
             evaluations[name] = TaskEvaluation(
                 metrics={key: float(value) for key, value in metrics.items()},

@@ -98,11 +98,15 @@ class GuardedTask(Task):
         targets[rows] = values
         return targets
 
+    def convert_tensor(self, outputs: "Tensor") -> "Tensor":
+        """Return the user's `convert_outputs` without the isolation of rows, which cannot be traced or recorded."""
+        return self._task.convert_outputs(outputs).float().reshape(outputs.shape[0], self.output_size)
+
     def convert_outputs(self, outputs: "Tensor") -> "Tensor":
         import torch
 
         if torch.compiler.is_compiling() or torch.jit.is_tracing():  # type: ignore[attr-defined,no-untyped-call]
-            return self._task.convert_outputs(outputs).float().reshape(outputs.shape[0], self.output_size)
+            return self.convert_tensor(outputs)
 
         def convert_rows(rows: FloatArray) -> Any:
             return self._task.convert_outputs(torch.from_numpy(rows))

@@ -13,6 +13,7 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
+import torch
 from msgspec.structs import replace
 
 from sheafmesh.config import NodeConfig
@@ -88,7 +89,7 @@ class ModelPublisher:
     def set_driver(self, driver: NodeDriver) -> None:
         """Publish the models of `driver` from now on."""
         self._driver, driver.on_serving_change = driver, self._follow_driver
-        self._predictor = Predictor(driver.config)
+        self._predictor = Predictor(driver.config, torch.float64)
         self._compiler, self._tasks = ModelCompiler(self._predictor), describe_tasks(driver.config)
         if self._description or read_node_seconds() < self._overlap_deadline:
             self._overlap_deadline = read_node_seconds() + MAX_OVERLAP_ROUNDS * driver.config.fleet.round_seconds

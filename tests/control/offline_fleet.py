@@ -18,6 +18,9 @@ class MemoryControlClient:
     def __init__(self, config):
         self.config, self.document, self.failure, self.revoked_keys = config, None, None, set()
 
+    def is_cut_off(self):
+        return False
+
     def get_document(self):
         return self.document
 

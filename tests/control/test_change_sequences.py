@@ -10,12 +10,13 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.config import load_node_config
+from sheafmesh.config import load_fleet_definition, load_node_config
 from sheafmesh.mixture.acceptance import Comparison
-from sheafmesh.mixture.records import decode_selection
-from sheafmesh.node.checkpoint import decode_definition
+from sheafmesh.mixture.records import SLOT_RECORD_PREFIX, decode_selection
+from sheafmesh.node.checkpoint import DEFINITION_RECORD, decode_definition
 from sheafmesh.node.definition import compute_encoder_digest
 from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
+from sheafmesh.storage.types import Commit
 from tests.node.lone_node import LONE_CONFIG, LoneNode, change_encoder, fix_comparisons
 
 FIRST_SIZE = 16
@@ -135,6 +136,51 @@ def test_copied_files_withdraw_the_same_encoders(fleet, steps, expected_size, mo
         node.restart_node(config, "!" in step)
 
     assert node.get_served_size() == expected_size
+
+
+def test_encoder_from_before_the_first_manifest_is_not_withdrawn_by_a_change_to_a_later_one(fleet):
+    node = ServingNode("b")
+    earlier_fleets = tuple(node.build_config(hidden_size).fleet for hidden_size in (FIRST_SIZE, 1))
+    node.restart_node(node.build_config(1))
+    fleet.set_hidden_size(1)
+    fleet.client.config = replace(fleet.client.config, fleet=load_fleet_definition(Path("fleet/fleet.toml")))
+
+    for hidden_size in (FIRST_SIZE, 1):
+        fleet.set_hidden_size(hidden_size)
+        fleet.publish_fleet()
+        histories = fleet.get_config("b").encoder_histories
+        node.restart_node(node.build_config(hidden_size, encoder_histories=histories, earlier_fleets=earlier_fleets))
+
+    assert node.get_served_size() == FIRST_SIZE
+
+
+@pytest.mark.parametrize("is_rollout_open", [False, True])
+def test_node_starts_without_the_factory_of_an_encoder_that_a_manifest_has_replaced(fleet, is_rollout_open):
+    """The disk is a backup from before the change. One from during it needs the setting in the node's own file."""
+    node = ServingNode("b")
+    fleet.set_hidden_size(1)
+    fleet.publish_fleet()
+    if is_rollout_open:
+        apply_manifest(fleet, node)
+    checkpoint, factory = node.lone.store.load_checkpoint(), b"sheafmesh.model.encoders:build_mlp_encoder"
+    prefix = SLOT_RECORD_PREFIX if is_rollout_open else DEFINITION_RECORD
+    records = {
+        key: value.replace(factory, factory[:-1] + b"x")
+        for key, value in checkpoint.records.items()
+        if key.startswith(prefix)
+    }
+    node.lone.store.write_commit(Commit(checkpoint.round + 1, records, ()))
+    config = node.build_config(1, encoder_histories=fleet.get_config("b").encoder_histories)
+    if is_rollout_open:
+        with pytest.raises(ValueError, match="cannot build the earlier position encoder"):
+            node.restart_node(config)
+        path = Path("b/node.toml")
+        path.write_text(path.read_text() + '\n[settings.encoder]\nrollout = "immediate"\n')
+        config = replace(config, replaced_settings=fleet.get_config("b").replaced_settings)
+
+    node.restart_node(config)
+
+    assert node.get_served_size() == 1
 
 
 def test_added_sensor_is_no_rollback_after_a_change_of_another_encoder(fleet):

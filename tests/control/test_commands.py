@@ -144,6 +144,20 @@ def test_promotion_covers_no_sensor_that_a_node_gains_later(fleet, is_earlier_re
         assert [fleet.get_overlay(node_id).promoted_sensors for node_id in "ac"] == [("position",), ()]
 
 
+@pytest.mark.parametrize("changes_encoder", [False, True])
+def test_promotion_covers_only_the_encoders_of_its_canary(fleet, changes_encoder):
+    fleet.set_row("c", "position+radar", "b")
+    fleet.enroll_nodes()
+    fleet.set_hidden_size(1, "radar")
+    fleet.publish_fleet()
+    fleet.edit_fleet(budget_bytes=40_000)
+    start_canary(fleet, 24 if changes_encoder else 16)
+
+    fleet.end_canary("promote")
+
+    assert fleet.get_overlay("c").promoted_sensors == ("position",) * changes_encoder
+
+
 def test_promotion_outlasts_other_changes_until_its_encoder_is_withdrawn(fleet):
     start_canary(fleet)
     fleet.end_canary("promote")
@@ -190,3 +204,12 @@ def test_moved_link_and_retired_leaf_split_nothing(fleet):
     fleet.publish_fleet()
 
     assert [peer.id for peer in fleet.get_config("c").peers] == ["a"]
+
+
+def test_directory_without_its_manifest_signs_nothing_through_a_cut_off_node(fleet):
+    fleet.publish_fleet()
+    fleet.client.is_cut_off = lambda: True
+    fleet.publish_fleet()
+    Path("fleet/published.manifest").unlink()
+
+    assert "latest manifest is unknown" in fleet.publish_fleet(expected_status=2)

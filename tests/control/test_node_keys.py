@@ -7,11 +7,17 @@ import shutil
 import uuid
 from pathlib import Path
 
+import msgspec
 import pytest
+import safetensors.torch
+from msgspec.structs import replace
 
 from sheafmesh.config import load_node_config, read_toml
+from sheafmesh.config.overlay import OverlayState, get_overlay_path
 from sheafmesh.control.manifest import FleetManifest, compute_node_tag, group_node_keys, sign_manifest
+from sheafmesh.mesh.blobs import store_content
 from sheafmesh.mesh.identity import Authority
+from sheafmesh.model.encoders import build_mlp_encoder
 from sheafmesh.runtime.daemon.overlay_trials import MAX_TRIAL_START_COUNT, OverlayTrials
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.fleet.revisions import list_node_keys
@@ -191,14 +197,67 @@ def test_full_disk_in_a_trial_prevents_no_start(offline_fleet, monkeypatch, star
     assert is_reverted == (trials.state.applied is None) == (start_count == MAX_TRIAL_START_COUNT)
 
 
-def test_node_that_has_left_the_inventory_keeps_its_published_keys(offline_fleet):
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_retired_node_keeps_its_published_keys(offline_fleet, is_revoked):
     fleet = offline_fleet
     fleet.install_nodes()
     fleet.edit_node("c", settings=LARGE)
     fleet.publish_fleet()
     del fleet.rows["c"]
     fleet.enroll_nodes()
+    fleet.run_command("enroll fleet inventory.csv" + " --revoke c" * is_revoked)
 
     fleet.publish_fleet()
 
     assert fleet.get_config("c").settings.storage.sample_limit_bytes == 2**30
+
+
+def store_earlier_overlay(fleet, node_id):
+    """Write the manifest and its overlay as an earlier release did."""
+    trials = create_trials(node_id)
+    trials.files.write_manifest(fleet.get_manifest())
+    state = OverlayState(applied=replace(fleet.get_overlay(node_id), node_id=None))
+    get_overlay_path(f"{node_id}/identity.key").write_bytes(msgspec.json.encode(state))
+
+
+def test_start_restores_an_infinite_argument_that_an_earlier_release_has_lost(offline_fleet):
+    fleet, arguments = offline_fleet, {"limit": math.inf}
+    fleet.install_nodes()
+    fleet.edit_node("b", adapters={"position": {"input_shape": [4], "arguments": arguments}})
+    fleet.publish_fleet()
+    store_earlier_overlay(fleet, "b")
+
+    assert create_trials("b").count_process_start()
+
+    assert load_node_config("b/node.toml").adapters["position"].arguments == arguments
+
+
+def test_start_replaces_an_earlier_releases_overlay_of_another_node(offline_fleet):
+    fleet = offline_fleet
+    fleet.install_nodes()
+    fleet.edit_node("c", settings={"encoder": {"privacy": "off"}})
+    fleet.publish_fleet()
+    store_earlier_overlay(fleet, "c")
+    shutil.copytree("fleet/nodes/a", "c", dirs_exist_ok=True)
+
+    assert create_trials("c").count_process_start()
+
+    assert load_node_config("c/node.toml").settings.encoder.privacy == "budget"
+
+
+def test_start_writes_a_damaged_weights_file_again(offline_fleet):
+    fleet, content = offline_fleet, safetensors.torch.save(build_mlp_encoder((2,), 48, hidden_sizes=[16]).state_dict())
+    fleet.install_nodes()
+    Path("fleet/weights.safetensors").write_bytes(content)
+    fleet.edit_encoder("position", pretrained_weights="weights.safetensors")
+    trials = create_trials("b")
+    fleet.client.put_file = lambda content: store_content(content, trials.files)
+    fleet.publish_fleet()
+    trials.files.write_manifest(fleet.get_manifest())
+    trials.accept_overlay(fleet.get_overlay("b"))
+    path = Path(load_node_config("b/node.toml").fleet.encoders["position"].pretrained_weights)
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+
+    create_trials("b").count_process_start()
+
+    assert path.read_bytes() == content

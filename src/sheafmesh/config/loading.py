@@ -62,7 +62,11 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
     ):
         fleet_path = get_overlay_path(directory / str(table.get("identity_file", DEFAULT_IDENTITY_FILE)))
         fleet_table = overlay.fleet | {"revoked_keys": fleet_table.get("revoked_keys", ())}
-        table |= overlay.node | {"encoder_histories": overlay.encoder_histories}
+        table["replaced_settings"] = table.get("settings") if "settings" in overlay.node else None
+        table |= overlay.node | {
+            "encoder_histories": overlay.encoder_histories,
+            "class_histories": overlay.class_histories,
+        }
         table = {key: value for key, value in table.items() if value is not None}
     if fleet_table is not None:
         table["fleet"] = convert_deployed_fleet(fleet_table, fleet_path)

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from sheafmesh.config.encoder_history import EncoderHistory
+from sheafmesh.config.schema import ClassHistory
 from sheafmesh.config.tables import InputError
 
 
@@ -25,6 +26,7 @@ class Overlay(msgspec.Struct, frozen=True, kw_only=True):
     node_id: str | None = None
     promoted_sensors: tuple[str, ...] | None = None
     encoder_histories: dict[str, EncoderHistory] | None = None
+    class_histories: dict[str, ClassHistory] | None = None
 
     def belongs_to(self, authority_key: object, node_id: object) -> bool:
         """Return whether the overlay was built for this node, and not for an earlier one on its machine."""

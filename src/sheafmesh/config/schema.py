@@ -22,6 +22,8 @@ ExampleLength = Annotated[int, Meta(gt=0, le=2**20)]
 BufferStorage = Literal["shared", "shared_logarithm", "reset", "cache", "constant"]
 Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{16}\Z")]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,47}\Z")]
+# The lists of case-folded class names that a task has had, oldest first.
+ClassHistory = tuple[tuple[str, ...], ...]
 
 
 class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -248,8 +250,11 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     settings: Settings = field(default_factory=Settings)
     # Not a key of `node.toml`: the replaced definitions, oldest first, from the files beside it.
     earlier_fleets: tuple[FleetDefinition, ...] = ()
-    # Not a key of `node.toml`: what the applied manifest says about each of the node's sensors.
+    # Not a key of `node.toml`: what the applied manifest says about each of the node's sensors, and each task.
     encoder_histories: dict[str, EncoderHistory] | None = None
+    class_histories: dict[str, ClassHistory] | None = None
+    # Not a key of `node.toml`: the `settings` of the node's own file, if a manifest replaces them.
+    replaced_settings: dict[str, Any] | None = None
 
     def get_input_shape(self, sensor: str) -> tuple[int, ...]:
         """Return the shape of one reading of `sensor` on this node."""

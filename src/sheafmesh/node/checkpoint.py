@@ -3,6 +3,7 @@
 An engine's record and a LOCAL encoder are stored under the digest of their definition, so two versions never mix.
 """
 
+import logging
 from collections.abc import Mapping
 from contextlib import suppress
 from enum import Enum
@@ -63,6 +64,8 @@ LOCAL_STATE_RECORD = "local_state"
 SERVING_RECORD = "serving"
 _LOCAL_RECORD_PREFIX = "local/"
 
+_logger = logging.getLogger(__name__)
+
 
 class ServingState(Enum):
     """Whether a commit's model is served, and otherwise whether any on this disk has been."""
@@ -115,6 +118,9 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
     own_digests = {sensor: digests[sensor] for sensor in config.sensors}
     new_sensors = [sensor for sensor in config.sensors if stored.digests.get(sensor) != digests[sensor]]
     log_manifest_changes(config, records, new_sensors)
+    if _must_discard_models(config, own_digests, records):
+        encoder_settings = replace(config.settings.encoder, rollout="immediate")
+        config = replace(config, settings=replace(config.settings, encoder=encoder_settings))
     selection = _remove_unusable_slots(config, own_digests, records)
     selection, slot_records = _update_rollout(config, own_digests, selection, checkpoint.round, records)
     records |= slot_records
@@ -301,6 +307,30 @@ def _restore_trained_model(
         return ModelState(encoders, decode_private(config, records))
     local_encoders, private = decode_local_model(config, digests, records)
     return ModelState({**encoders, **{name: item.decode_weights() for name, item in local_encoders.items()}}, private)
+
+
+def _must_discard_models(config: NodeConfig, digests: Digests, records: Mapping[str, bytes]) -> bool:
+    """Return whether the node gives up a stored model that it cannot build, since no manifest reaches it unstarted.
+
+    It does if a manifest has replaced that model since the checkpoint, as after a restore, or if its own file says so.
+    """
+    stored, histories = decode_definition(records), config.encoder_histories or {}
+    changed = [sensor for sensor, digest in digests.items() if stored.digests.get(sensor, digest) != digest]
+    is_replaced = changed and all(
+        name in histories and histories[name].digests[-1] == digests[name] for name in changed
+    )
+    own_settings = (config.replaced_settings or {}).get("encoder")
+    if not (is_replaced or (isinstance(own_settings, dict) and own_settings.get("rollout") == "immediate")):
+        return False
+    slots = [decode_whole_slot_model(records, key).definition for key in decode_selection(records).slots]
+    try:
+        for definition in (stored, *slots):
+            if list_usable_sensors(config, definition):
+                apply_definition(config, definition)
+    except ValueError as error:
+        _logger.error("node %s discards its stored model: %s", config.id, error)
+        return True
+    return False
 
 
 def _update_rollout(

@@ -36,8 +36,7 @@ def find_withdrawal(
             continue
         own_digests = _list_sensor_digests([item for item, _ in selection.history] + [trained] * is_in_rollback, sensor)
         published = (config.encoder_histories or {}).get(sensor)
-        # A manifest knows nothing of the time before its first encoder.
-        if published and (digest in published.withdrawn or digest in published.digests[1:]):
+        if published and _is_ordered_by_manifest(config, sensor, published, digest):
             restored = published.withdrawn.get(digest)
             # The restored encoder never won its rollout here, so other holders may still serve the one before it.
             is_skipped = restored not in own_digests and not set(own_digests).isdisjoint(published.digests)
@@ -45,8 +44,7 @@ def find_withdrawal(
             continue
         sequences = [[*own_digests, digest, *_list_sensor_digests([trained] * is_in_rollback, sensor)]]
         if published is None:
-            definitions = reversed(list_earlier_definitions(config))
-            file_digests = _list_sensor_digests([item.digests for item in definitions], sensor)
+            file_digests = _list_file_digests(config, sensor)
             sequences.append(file_digests if digest in file_digests else [*file_digests, digest])
         for sequence in sequences:
             restored = EncoderHistory().add_digests([*sequence, digests[sensor]]).withdrawn.get(digest)
@@ -58,6 +56,18 @@ def is_withdrawn_by_manifest(config: NodeConfig, digests: Mapping[str, str]) -> 
     """Return whether the applied manifest withdraws one of `digests`, which are by sensor."""
     histories = config.encoder_histories or {}
     return any(digest in histories[sensor].withdrawn for sensor, digest in digests.items() if sensor in histories)
+
+
+def _is_ordered_by_manifest(config: NodeConfig, sensor: str, published: EncoderHistory, digest: str) -> bool:
+    """A manifest knows nothing of the time before its first encoder, and takes a return to that time for a change."""
+    if digest not in published.withdrawn:
+        return digest in published.digests[1:]
+    file_digests, first_digest = _list_file_digests(config, sensor), published.digests[0]
+    return first_digest not in file_digests or digest not in file_digests[: file_digests.index(first_digest)]
+
+
+def _list_file_digests(config: NodeConfig, sensor: str) -> list[str]:
+    return _list_sensor_digests([item.digests for item in reversed(list_earlier_definitions(config))], sensor)
 
 
 def _list_sensor_digests(models: Sequence[Mapping[str, str]], sensor: str) -> list[str]:

@@ -29,6 +29,11 @@ class ControlClient:
         """Return the parsed body of `GET /v1/mesh`."""
         return self._client.request_json("GET", "/v1/mesh")
 
+    def is_cut_off(self) -> bool:
+        """Return whether the node has links, of which none is up."""
+        links = self._client.get_status()["links"]
+        return bool(links) and not any(link["is_up"] for link in links)
+
     def get_document(self) -> bytes | None:
         """Return the node's latest manifest, which is not verified."""
         document = self._client.request_json("GET", "/v1/manifest")["document"]

@@ -8,6 +8,7 @@ from itertools import count
 
 import numpy as np
 
+from sheafmesh.config.schema import ClassHistory
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample
 from sheafmesh.storage.types import ClassList
 
@@ -15,11 +16,34 @@ from sheafmesh.storage.types import ClassList
 Permutations = Mapping[str, list[int]]
 
 
-def update_class_lists(class_lists: list[ClassList], names: tuple[str, ...]) -> list[int]:
+def update_class_lists(class_lists: list[ClassList], names: tuple[str, ...], history: ClassHistory = ()) -> list[int]:
     """Make `names` the last of a task's lists, and return the permutation of its stored labels of that size.
 
-    A new name renames a class of the last list: one that has left the list of the same size, or else that of its index.
+    `history` has the task's published lists, up to `names`. The classes get the keys of a node that had each of them.
     """
+    replayed = list(class_lists)
+    if class_lists and class_lists[-1].names != names and class_lists[-1].names in history[:-1]:
+        missed_count = history[-2::-1].index(class_lists[-1].names)
+        for missed_names in history[-1 - missed_count : -1]:
+            update_class_lists(replayed, missed_names)
+    keys = _assign_keys(replayed, names)
+    known_keys = {name: key for item in class_lists for name, key in zip(item.names, item.keys, strict=True)}
+    previous = next((item for item in class_lists if len(item.names) == len(names)), None)
+    class_lists[:] = [item for item in class_lists if item is not previous]
+    class_lists.append(ClassList(names, tuple(keys), previous.first_keys if previous else tuple(keys)))
+    if previous and set(previous.keys) != set(keys):
+        # Labels of a removed class must not become another's. In a larger list's size they are kept, and do not train.
+        larger = next((item for item in class_lists if set(previous.keys) < set(item.keys)), None)
+        if larger is None:
+            all_names = {key: name for name, key in known_keys.items()} | dict(zip(keys, names, strict=True))
+            larger = ClassList(tuple(all_names.values()), tuple(all_names), tuple(all_names))
+            class_lists.insert(0, larger)
+        return [previous.keys.index(key) if key in previous.keys else -1 for key in larger.keys]
+    return compute_permutation(previous.keys if previous else keys, keys)
+
+
+def _assign_keys(class_lists: list[ClassList], names: tuple[str, ...]) -> list[str]:
+    """A new name renames a class of the last list: one that left the list of the same size, or that at its index."""
     known_keys = {name: key for item in class_lists for name, key in zip(item.names, item.keys, strict=True)}
     previous = next((item for item in class_lists if len(item.names) == len(names)), None)
     last_keys = dict(enumerate(class_lists[-1].keys)) if class_lists else {}
@@ -34,17 +58,7 @@ def update_class_lists(class_lists: list[ClassList], names: tuple[str, ...]) -> 
         elif key is None and last_keys.get(index) not in map(known_keys.get, names):
             key = last_keys.get(index)
         keys.append(next(new_keys) if key is None or key in keys else key)
-    class_lists[:] = [item for item in class_lists if item is not previous]
-    class_lists.append(ClassList(names, tuple(keys), previous.first_keys if previous else tuple(keys)))
-    if previous and set(previous.keys) != set(keys):
-        # Labels of a removed class must not become another's. In a larger list's size they are kept, and do not train.
-        larger = next((item for item in class_lists if set(previous.keys) < set(item.keys)), None)
-        if larger is None:
-            all_names = {key: name for name, key in known_keys.items()} | dict(zip(keys, names, strict=True))
-            larger = ClassList(tuple(all_names.values()), tuple(all_names), tuple(all_names))
-            class_lists.insert(0, larger)
-        return [previous.keys.index(key) if key in previous.keys else -1 for key in larger.keys]
-    return compute_permutation(previous.keys if previous else keys, keys)
+    return keys
 
 
 def compute_permutation(old_keys: Sequence[str], new_keys: Sequence[str]) -> list[int]:

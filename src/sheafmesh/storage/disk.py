@@ -115,7 +115,7 @@ class DiskStore(Store):
             with self._begin_transaction() as manifest:
                 self._check_totals()
                 self._check_sample_count(manifest)
-            self._write_with_reserve(partial(self._apply_class_names, get_class_names(config)))
+            self._write_with_reserve(partial(self._apply_class_names, get_class_names(config), config.class_histories))
             if self.manifest.needs_vacuum:
                 self._vacuum_database()
             self._cleanup = cleanup.pop_all()

@@ -108,7 +108,7 @@ class StoreReader:
         """List and export labels in the order of the configured classes, which the store adopts at its next start."""
         class_lists = self.load_manifest().class_lists
         self._permutations = {
-            task: update_class_lists(class_lists.get(task, []), names)
+            task: update_class_lists(class_lists.get(task, []), names, (config.class_histories or {}).get(task, ()))
             for task, names in get_class_names(config).items()
         }
 

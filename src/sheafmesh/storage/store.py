@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 
 from sheafmesh.config import Peer, StorageSettings
+from sheafmesh.config.schema import ClassHistory
 from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import update_class_lists
 from sheafmesh.storage.errors import StorageError
@@ -240,14 +241,16 @@ class Store(StoreReader):
         with self._begin_write() as manifest:
             manifest.peer_override = msgspec.msgpack.encode((configured_peers, peers))
 
-    def _apply_class_names(self, class_names: ClassNames) -> None:
+    def _apply_class_names(self, class_names: ClassNames, histories: Mapping[str, ClassHistory] | None = None) -> None:
         """Record the configured classes, convert the stored labels to their order, and hash labels by their keys."""
         self._finish_permutations()
         stored_names = {task: class_lists[-1].names for task, class_lists in self.manifest.class_lists.items()}
         if changes := {task: names for task, names in class_names.items() if names and names != stored_names.get(task)}:
             with self._begin_write() as manifest:
                 permutations = {
-                    task: update_class_lists(manifest.class_lists.setdefault(task, []), names)
+                    task: update_class_lists(
+                        manifest.class_lists.setdefault(task, []), names, (histories or {}).get(task, ())
+                    )
                     for task, names in changes.items()
                 }
                 manifest.pending_permutations = {task: indices for task, indices in permutations.items() if indices}

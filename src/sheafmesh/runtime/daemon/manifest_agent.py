@@ -146,7 +146,7 @@ class ManifestAgent:
             await self._prepare_manifest(manifest)
         if state.trial:
             await self._judge_trial(state.trial.had_links)
-        elif manifest and self._needs_overlay(manifest) and self._is_attempt_due(manifest):
+        elif manifest and self._is_unapplied(manifest) and self._is_attempt_due(manifest):
             try:
                 await self._apply_manifest(manifest)
             except ValueError as error:
@@ -161,12 +161,6 @@ class ManifestAgent:
             return rollout is not None
         unpromoted = set(rollout.sensors).difference(promoted)
         return unpromoted != set(rollout.sensors) and unpromoted.issubset(rollout.added_sensors)
-
-    def _needs_overlay(self, manifest: SignedManifest) -> bool:
-        """An earlier release's overlay is built again, since it may be that of the machine's previous node."""
-        applied = self._trials.state.applied
-        is_unowned = applied and applied.node_id is None and applied.manifest_id == manifest.header.encode_id()
-        return bool(is_unowned) or self._is_unapplied(manifest)
 
     def _is_unapplied(self, manifest: SignedManifest) -> bool:
         """The overlay can be ahead if the stored manifest was lost."""
@@ -237,7 +231,7 @@ class ManifestAgent:
             self._apply_rounds = self._get_age_rounds() + self._rng.uniform(0, AGENT.max_stagger_rounds)
             return
         for blob in blobs:
-            await self._run_blocking(trials.files.write_weights_file, blob.info, blob.iterate_content())
+            await self._run_blocking(trials.files.write_weights_file, blob)
         importlib.invalidate_caches()  # A missing factory may have been installed since the last attempt.
         revision = manifest.decode_content().get_revision(config.id)
         if not await self._run_blocking(trials.verify_overlay, overlay, revision, config):

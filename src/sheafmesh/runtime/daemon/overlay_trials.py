@@ -10,13 +10,20 @@ from sheafmesh.config.loading import load_with_overlay
 from sheafmesh.config.overlay import Overlay, OverlayState, Rejection, Trial
 from sheafmesh.control.manifest import FleetRevision
 from sheafmesh.data.adapters import get_adapter
+from sheafmesh.mesh.blobs import Blob
 from sheafmesh.migrations.fleets import upgrade_config
 from sheafmesh.model.encoders import verify_encoders
-from sheafmesh.node.definition import compute_encoder_digests, compute_log_digests, describe_model
+from sheafmesh.node.definition import (
+    apply_definition,
+    compute_encoder_digests,
+    compute_log_digests,
+    describe_model,
+    list_usable_sensors,
+)
 from sheafmesh.node.limits import verify_peers
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.daemon.replaced_definition import keep_definition
-from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS
+from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS, build_overlay
 from sheafmesh.tasks import get_tasks
 
 logger = logging.getLogger(__name__)
@@ -55,6 +62,9 @@ class OverlayTrials:
             if digests[sensor] != revision.logs[sensor].digest and not config.fleet.encoders[sensor].inherited:
                 factory = config.fleet.encoders[sensor].factory
                 raise InputError(f"encoders.{sensor}: {factory} builds another encoder here than for the operator")
+        served = describe_model(running, compute_encoder_digests(running.fleet))
+        if config.settings.encoder.rollout == "compared" and list_usable_sensors(config, served):
+            apply_definition(config, served)  # The rollout retains this model.
         return _describe_behaviour(config) != _describe_behaviour(running)
 
     def accept_overlay(self, overlay: Overlay) -> None:
@@ -70,12 +80,13 @@ class OverlayTrials:
         self._store_state(replace(self.state, applied=overlay, trial=trial))
 
     def count_process_start(self) -> bool:
-        """Return whether this start has ended a trial, so that the configuration must be loaded again.
+        """Return whether this start has changed the overlay, so that the configuration must be loaded again.
 
         A start that cannot be recorded, as on a full disk, does not count.
         """
+        is_repaired = self._repair_overlay()
         if (trial := self.state.trial) is None:
-            return False
+            return is_repaired
         if trial.start_count >= MAX_TRIAL_START_COUNT:
             self.revert_trial(f"the process ended {trial.start_count + 1} times under it")
             return True
@@ -83,7 +94,7 @@ class OverlayTrials:
             self._store_state(replace(self.state, trial=replace(trial, start_count=trial.start_count + 1)))
         except OSError as error:
             logger.error("cannot record a start in the trial of a manifest: %s", error)
-        return False
+        return is_repaired
 
     def revert_trial(self, reason: str, is_cut_off: bool = False) -> None:
         """Return to the overlay from before the trial. If that cannot be stored, the next process repeats the trial."""
@@ -93,12 +104,38 @@ class OverlayTrials:
         rejection = Rejection(
             manifest_id=applied.manifest_id, reason=reason, attempt_count=count, is_cut_off=is_cut_off
         )
-        self.state = OverlayState(applied=trial.previous, rejection=rejection)
+        self._adopt_state(OverlayState(applied=trial.previous, rejection=rejection))
         logger.error("manifest %d is reverted: %s", applied.version, reason)
+
+    def _repair_overlay(self) -> bool:
+        """Write damaged weights files again from the stored manifest's blobs. Return whether the overlay has changed.
+
+        That of an earlier release is built again: it has null for `inf`, and may be the machine's previous node's.
+        """
+        applied = self.state.applied
+        manifest = self.files.read_manifest() if applied else None
+        if not (applied and manifest and applied.manifest_id == manifest.header.encode_id()):
+            return False
         try:
-            self.files.write_state(self.state)
+            overlay, infos = build_overlay(manifest, self.load_config(None))
+            for blob in (Blob(info, self.files) for info in infos):
+                if blob.is_complete:
+                    self.files.write_weights_file(blob)
+        except (OSError, InputError) as error:
+            logger.error("cannot verify the files of manifest %d: %s", applied.version, error)
+            return False
+        if applied.node_id is None:
+            is_usable = all(map(self.files.has_weights_file, infos))
+            self._adopt_state(replace(self.state, applied=overlay) if is_usable else OverlayState())
+        return applied.node_id is None
+
+    def _adopt_state(self, state: OverlayState) -> None:
+        """Use `state` even if it cannot be stored."""
+        try:
+            self._store_state(state)
         except OSError as error:
-            logger.error("cannot record the revert of manifest %d: %s", applied.version, error)
+            logger.error("cannot store the state of the published manifests: %s", error)
+            self.state = state
 
     def _store_state(self, state: OverlayState) -> None:
         self.files.write_state(state)
@@ -118,5 +155,12 @@ def _describe_behaviour(config: NodeConfig) -> object:
     encoders = {sensor: replace(fleet.encoders[sensor], pretrained_weights=None) for sensor in config.sensors}
     plain_fleet = replace(fleet, encoders=encoders, relayed_logs=None, settings=None, revoked_keys=())
     withdrawn = {sensor: item.withdrawn for sensor, item in (config.encoder_histories or {}).items() if item.withdrawn}
-    plain_config = replace(config, fleet=plain_fleet, earlier_fleets=(), encoder_histories=None)
+    plain_config = replace(
+        config,
+        fleet=plain_fleet,
+        earlier_fleets=(),
+        encoder_histories=None,
+        class_histories=None,
+        replaced_settings=None,
+    )
     return plain_config, compute_log_digests(fleet), withdrawn

@@ -7,7 +7,7 @@ from pathlib import Path
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.config.overlay import OverlayState, encode_overlay_state, get_overlay_path, read_overlay_state
 from sheafmesh.control.manifest import SignedManifest, verify_document
-from sheafmesh.mesh.blobs import BlobInfo, encode_blocks, store_content
+from sheafmesh.mesh.blobs import Blob, BlobInfo, encode_blocks, store_content
 from sheafmesh.runtime.daemon.blob_directory import BlobDirectory
 from sheafmesh.runtime.daemon.record_file import get_identity_path
 from sheafmesh.runtime.fleet.revisions import get_weights_filename
@@ -61,10 +61,14 @@ class PublishedFiles(BlobDirectory):
                     store_content(content, self)
                     break
 
-    def write_weights_file(self, info: BlobInfo, content: Iterable[bytes]) -> None:
-        """Write the content of a complete blob where an overlay expects it."""
-        if not (path := self._directory / get_weights_filename(info)).exists():
-            self._write_durably(path, b"".join(content))
+    def write_weights_file(self, blob: Blob) -> None:
+        """Write the content of a complete blob where an overlay expects it, unless that file is intact."""
+        path, content = self._directory / get_weights_filename(blob.info), b"".join(blob.iterate_content())
+        if not path.exists() or path.read_bytes() != content:
+            self._write_durably(path, content)
+
+    def has_weights_file(self, info: BlobInfo) -> bool:
+        return (self._directory / get_weights_filename(info)).exists()
 
     def delete_unused_files(self, infos: Iterable[BlobInfo], weights_paths: Iterable[Path]) -> None:
         """Delete all other blobs and weights files."""

@@ -44,7 +44,7 @@ class EnrolledNodes:
     """The nodes of a locked fleet directory that are not retired. `tables` has the files that exist."""
 
     def __init__(self, directory: Path, registry: enrollment.Registry) -> None:
-        self._directory, self._revoked_ids = directory, registry.list_revoked_ids()
+        self._directory = directory
         self._ids = sorted(registry.issued_keys.keys() - registry.list_retired_ids())
         self.tables: NodeTables = {
             node_id: convert_to_table(read_toml(path))
@@ -85,11 +85,9 @@ class EnrolledNodes:
         """Return `manifest` with the keys of the nodes' files, and with those of `previous` for the other nodes.
 
         A key that was once in `nodes` stays there, since a node may have been installed with that value. A node
-        that has left the inventory may still run, so it keeps its keys until it is revoked.
+        that is retired may still run, so it keeps its keys too.
         """
-        nodes = {node_id: keys for node_id, keys in previous.nodes.items() if node_id not in self._revoked_ids}
-        revoked_tags = set(map(compute_node_tag, self._revoked_ids))
-        grouped = {tag: keys for tag, keys in previous.index_node_groups().items() if tag not in revoked_tags}
+        nodes, grouped = dict(previous.nodes), previous.index_node_groups()
         for node_id, table in self.tables.items():
             baseline = self.baselines[node_id]
             earlier_keys = {*nodes.get(node_id, ()), *baseline.get(CHANGED_KEYS, ())}

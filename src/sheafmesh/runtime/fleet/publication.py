@@ -94,6 +94,11 @@ class _Publication:
         self._published, self._unconfirmed = map(self._read_file, (enrollment.MANIFEST_FILENAME, UNCONFIRMED_FILENAME))
         self._remote = verify_document(item, self.fleet.authority_key) if (item := client.get_document()) else None
         self.latest = max(filter(None, (self._published, self._remote)), default=None)
+        if self._remote and not (self._published or self._unconfirmed) and client.is_cut_off():
+            raise InputError(
+                f"--via: node {client.config.id} has no link up, and {directory} has no "
+                f"{enrollment.MANIFEST_FILENAME}, so the fleet's latest manifest is unknown; use another node"
+            )
 
     def get_own_manifest(self) -> FleetManifest | None:
         """Return the last manifest that was built from this directory, and that has reached a node."""

@@ -74,6 +74,7 @@ def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, li
         encoders[sensor] = encoders[sensor] | {"pretrained_weights": get_weights_filename(info)}
     fleet = revision.table | {"encoders": encoders, "relayed_logs": convert_to_table(relayed_logs)}
     histories = manifest.histories if revision is manifest.stable else manifest.canary_histories
+    class_histories = manifest.class_histories if revision is manifest.stable else manifest.canary_class_histories
     promoted = set(manifest.list_promoted_digests()).difference(manifest.expired_promotions.get(base.id, ()))
     promoted_sensors = tuple(name for name, log in revision.logs.items() if name in sensors and log.digest in promoted)
     overlay = Overlay(
@@ -83,6 +84,7 @@ def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, li
         node=node,
         is_promoted=bool(promoted_sensors),
         node_id=base.id,
+        class_histories=class_histories or None,
         promoted_sensors=promoted_sensors,
         encoder_histories={sensor: history for sensor, history in histories.items() if sensor in sensors} or None,
     )

@@ -1,12 +1,14 @@
-"""The revisions and the encoders' histories of the manifest that follows another. Each keeps the nodes' keys."""
+"""The revisions and the histories of the manifest that follows another. Each keeps the nodes' keys."""
 
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from sheafmesh.config import InputError
+from sheafmesh.config import InputError, TaskDefinition, convert_table
 from sheafmesh.config.encoder_history import EncoderHistory
+from sheafmesh.config.schema import ClassHistory
 from sheafmesh.control.manifest import FleetManifest, FleetRevision
+from sheafmesh.storage.fingerprints import list_class_names
 
 Histories = dict[str, EncoderHistory]
 
@@ -20,7 +22,15 @@ def replace_stable(previous: FleetManifest, revision: FleetRevision) -> FleetMan
     previous = _add_histories(previous)
     is_promoted = previous.is_promoted and revision.logs == previous.stable.logs
     histories = _add_revision(previous.histories, revision)
-    return _end_promotions(replace(previous, stable=revision, is_promoted=is_promoted, histories=histories))
+    return _end_promotions(
+        replace(
+            previous,
+            stable=revision,
+            is_promoted=is_promoted,
+            histories=histories,
+            class_histories=_add_classes(previous.class_histories, revision),
+        )
+    )
 
 
 def start_canary(
@@ -39,6 +49,7 @@ def start_canary(
         aborted_digests=tuple(digest for digest in previous.aborted_digests if digest not in digests),
         histories=_withdraw_revision(previous.histories, revision),
         canary_histories=_add_revision(previous.canary_histories or previous.histories, revision),
+        canary_class_histories=_add_classes(previous.canary_class_histories or previous.class_histories, revision),
     )
 
 
@@ -49,6 +60,7 @@ def promote_canary(previous: FleetManifest) -> FleetManifest:
         _close_canary(previous),
         stable=previous.canary,
         histories=previous.canary_histories,
+        class_histories=previous.canary_class_histories,
         is_promoted=True,
         promoted_digests=tuple(dict.fromkeys([*previous.promoted_digests, *digests])),
         expired_promotions={
@@ -65,7 +77,11 @@ def abort_canary(previous: FleetManifest) -> FleetManifest:
     nodes = {node_id: previous.nodes.get(node_id, {}) | keys for node_id, keys in previous.stable_keys.items()}
     aborted_digests = tuple(dict.fromkeys([*previous.aborted_digests, *_list_canary_digests(previous)]))
     return replace(
-        _close_canary(previous), nodes=previous.nodes | nodes, aborted_digests=aborted_digests, is_promoted=False
+        _close_canary(previous),
+        nodes=previous.nodes | nodes,
+        aborted_digests=aborted_digests,
+        is_promoted=False,
+        class_histories=_add_classes(previous.canary_class_histories, previous.stable),
     )
 
 
@@ -94,7 +110,15 @@ def _list_canary_digests(manifest: FleetManifest) -> list[str]:
 
 
 def _close_canary(manifest: FleetManifest) -> FleetManifest:
-    return replace(manifest, canary=None, canary_groups=(), canary_ids=(), canary_histories={}, stable_keys={})
+    return replace(
+        manifest,
+        canary=None,
+        canary_groups=(),
+        canary_ids=(),
+        canary_histories={},
+        canary_class_histories={},
+        stable_keys={},
+    )
 
 
 def _end_promotions(manifest: FleetManifest) -> FleetManifest:
@@ -111,8 +135,11 @@ def _add_histories(manifest: FleetManifest) -> FleetManifest:
         return manifest
     histories = _add_revision({}, manifest.stable)
     histories = {sensor: item.withdraw_digests(manifest.aborted_digests) for sensor, item in histories.items()}
+    class_histories = _add_classes({}, manifest.stable)
     return replace(
         manifest,
+        class_histories=class_histories,
+        canary_class_histories=_add_classes(class_histories, manifest.canary) if manifest.canary else {},
         histories=_withdraw_revision(histories, manifest.canary) if manifest.canary else histories,
         canary_histories=_add_revision(histories, manifest.canary) if manifest.canary else {},
         promoted_digests=manifest.list_promoted_digests(),
@@ -123,6 +150,15 @@ def _add_revision(histories: Mapping[str, EncoderHistory], revision: FleetRevisi
     return {**histories} | {
         sensor: histories.get(sensor, EncoderHistory()).add_digests([log.digest])
         for sensor, log in revision.logs.items()
+    }
+
+
+def _add_classes(histories: Mapping[str, ClassHistory], revision: FleetRevision) -> dict[str, ClassHistory]:
+    tasks = convert_table(revision.table["tasks"], dict[str, TaskDefinition], "manifest")
+    return {**histories} | {
+        task: (*histories.get(task, ()), names)
+        for task, names in list_class_names(tasks).items()
+        if names and histories.get(task, ())[-1:] != (names,)
     }
 
 

@@ -16,7 +16,7 @@ NumPy converted the range to float64.
 
 ## Fix
 
-A range is converted id by id, like a list.
+Such a range is converted id by id, like a list.
 
 ## Cost
 

@@ -3,12 +3,14 @@
 import json
 import shutil
 import socket
+import tomllib
 from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from sheafmesh.config import load_node_config, parse_address
+from sheafmesh.config import TaskDefinition, format_toml, load_node_config, parse_address
 from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime import client as client_module
 from sheafmesh.runtime import ingestion
@@ -87,3 +89,21 @@ def test_second_command_names_the_lock(run_command, monkeypatch):
     monkeypatch.setattr(ingestion, "LOCK_TIMEOUT_SECONDS", 0)
     with open_store(load_node_config(INSTALLED_PATH)):
         assert "is in use by another process" in run_command(f"ingest {INSTALLED_PATH} 1.npz", 1)
+
+
+@pytest.mark.parametrize("argument", ['power_unit = "db"', "drift_correction = false"])
+def test_copy_with_another_unit_changes_no_label(run_command, argument):
+    fleet = tomllib.loads((path := Path("fleet/fleet.toml")).read_text())
+    fleet["tasks"]["beam"] = {"arguments": (arguments := {"power_unit": "linear"})}
+    path.write_text(format_toml(fleet))
+    enroll_node(run_command, find_free_address())
+    config = load_node_config(INSTALLED_PATH)
+    tasks = config.fleet.tasks | {"beam": TaskDefinition(arguments=arguments | tomllib.loads(argument))}
+    np.savez("powers.npz", id=["a"], position=[[0.0, 1.0]], beam=[[20.0, 30.0, 40.0, 20.0]])
+    with NodeProcess(replace(config, fleet=replace(config.fleet, tasks=tasks))) as node:
+        node.client.ingest({"id": ["a"], "position": [[0.0, 1.0]], "beam": [0]})
+        is_refused = "power_unit" in argument
+        for command in ("samples relabel", "ingest"):
+            output = run_command(f"{command} {COPY_PATH} powers.npz", 2 if is_refused else 0)
+            assert ("another definition" in output) == is_refused
+        assert np.argmax(node.client.list_samples()[0]["labels"]["beam"]) == (0 if is_refused else 2)

@@ -134,3 +134,10 @@ def test_running_node_takes_every_time_that_a_stopped_one_takes(node):
     for number in (2025, 1.8e12):  # A year, and milliseconds.
         with pytest.raises(NodeRequestError, match="expected a time"):
             node.client.delete_samples(SampleSelection(until=number))
+
+
+def test_split_deletion_accepts_deleted_ids_and_a_retry(node, monkeypatch):
+    monkeypatch.setattr(client_module, "MAX_ID_LIST_BYTES", 30)
+    sample_ids = ingest_rows(node, 40)
+    selections = [SampleSelection(ids=ids) for ids in (sample_ids[-1:], sample_ids[1:], sample_ids[1:])]
+    assert list(map(node.client.delete_samples, selections)) == [1, 38, 0]

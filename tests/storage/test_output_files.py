@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from sheafmesh.storage.files import write_output_file
+from sheafmesh.storage.files import open_output_file, write_output_file
 
 
 def test_failed_write_keeps_the_earlier_file_and_its_neighbours(tmp_path, monkeypatch):
@@ -33,3 +33,12 @@ def test_pipe_is_written_and_not_replaced(tmp_path):
     with os.fdopen(os.open(tmp_path / "pipe", os.O_RDONLY | os.O_NONBLOCK), "rb") as pipe:
         write_output_file(tmp_path / "pipe", b"content")
         assert pipe.read() == b"content"
+
+
+def test_temporary_file_of_a_killed_command_is_deleted_and_that_of_a_running_one_is_not(tmp_path):
+    (tmp_path / f".sheafmesh-{'0' * 16}.new").write_bytes(b"samples")
+    with open_output_file(tmp_path / "first") as file:
+        file.write(b"first")
+        file.flush()
+        write_output_file(tmp_path / "second", b"second")
+    assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {"first": "first", "second": "second"}

@@ -137,10 +137,9 @@ def relabel_samples(
     url: UrlOption = None,
 ) -> None:
     """Replace labels with those of FILE, or give selected samples one --label. Other tasks keep their labels."""
-    from sheafmesh.runtime.ingestion import open_node
+    from sheafmesh.runtime.ingestion import apply_labels, open_node
     from sheafmesh.runtime.samples.batches import validate_labels
     from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
-    from sheafmesh.runtime.samples.normalized_powers import mark_normalized_labels
 
     config = load_node_config(config_path)
     has_selection = any(value is not None for value in (ids or None, since, until))
@@ -160,7 +159,7 @@ def relabel_samples(
             if path is not None and path.suffix.lower() != ".npz" and len(label_arrays) > 1:
                 _check_labels_present(label_arrays)
         with open_node(config, url, may_create=False) as node:
-            changed_count = node.relabel_samples(sample_ids, mark_normalized_labels(config, label_arrays))
+            changed_count = apply_labels(config, node, sample_ids, label_arrays)
     print(f"Changed the labels of {changed_count} of {len(sample_ids)} samples in {node.location}.")
 
 

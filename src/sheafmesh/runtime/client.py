@@ -210,25 +210,31 @@ class NodeClient:
         """Like `ingest`, for a validated `batch`."""
         arrays = get_batch_arrays(batch, self.config)
         if isinstance(sample_ids, Source):
-            return self._post_samples(_convert_arrays(arrays), sample_ids, restore_deleted)
-        return self.ingest({"id": sample_ids, **arrays}, restore_deleted)
+            return self._post_samples(_convert_arrays(arrays), sample_ids, restore_deleted, is_converted=True)
+        arrays = _convert_arrays({"id": sample_ids, **arrays})
+        return self._post_samples(arrays, Source(), restore_deleted, is_converted=True)
 
-    def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, ArrayLike]) -> int:
-        """Replace the labels of the tasks in `labels`, and return the number of samples that changed."""
+    def relabel_samples(
+        self, sample_ids: Sequence[str], labels: Mapping[str, ArrayLike], *, is_converted: bool = False
+    ) -> int:
+        """Replace the labels of the tasks in `labels`, and return the number of samples that changed.
+
+        With `is_converted`, the tasks of `config` have converted them, so the node must have the same definitions.
+        """
         arrays = _convert_arrays({"id": sample_ids, **labels})
         if _count_request_rows(_measure_rows(arrays), MAX_SAMPLE_ROWS, SLOW_LINK_REQUEST_SIZE_BYTES) < len(sample_ids):
             # A refusal of a later request would leave the earlier ones applied.
             with _convert_input_errors():
                 check_unique("id", arrays["id"].tolist())
             self._send_rows("PATCH", "/v1/samples?dry_run=true", arrays)
-        path = f"/v1/samples?{urlencode(encode_class_order(self.config, arrays))}".removesuffix("?")
+        path = f"/v1/samples?{urlencode(encode_class_order(self.config, arrays, is_converted))}".removesuffix("?")
         return self._send_rows("PATCH", path, arrays)["changed_count"]
 
     def delete_samples(self, selection: SampleSelection) -> int:
         """Delete the selected samples, and return their number."""
         parts = _split_selection(selection)
-        for part in parts[1:]:  # Raises for an unknown id, before anything is deleted.
-            self.request_json("GET", "/v1/samples", _encode_selection(part, limit=1))
+        for part in parts[1:]:  # No sample is before time 0, so this only raises for an unknown id.
+            self.request_json("DELETE", "/v1/samples", _encode_selection(replace(part, until=0)))
         bodies = (_encode_selection(part, all=part == ALL_SAMPLES) for part in parts)
         return sum(self.request_json("DELETE", "/v1/samples", body)["deleted_count"] for body in bodies)
 
@@ -396,10 +402,10 @@ class NodeClient:
         return decode_inference_response(*self._send_request("POST", f"/v2/models/{task}/infer", *request))
 
     def _post_samples(
-        self, arrays: Mapping[str, NDArray[Any]], source: Source, restore_deleted: bool
+        self, arrays: Mapping[str, NDArray[Any]], source: Source, restore_deleted: bool, is_converted: bool = False
     ) -> dict[str, int]:
         check_source_options(arrays, source)
-        query = urlencode({"restore_deleted": restore_deleted, **encode_class_order(self.config, arrays)})
+        query = urlencode({"restore_deleted": restore_deleted, **encode_class_order(self.config, arrays, is_converted)})
         if "id" in arrays:
             return self._send_rows("POST", f"/v1/samples?{query}", arrays)
         source, max_row_count = self._resolve_source(f"/v1/samples/compare?{query}", arrays, source)
@@ -413,7 +419,7 @@ class NodeClient:
             query = _encode_source(replace(source, name=comparisons[0].name) if start else source, start)
             comparisons[start] = RowComparison(**self._send_part("POST", path + query, start, part, is_stored=False))
 
-        _send_in_parts(compare_part, arrays, MAX_SAMPLE_ROWS)
+        _send_in_parts(compare_part, arrays, MAX_SAMPLE_ROWS, is_addition=True)
         row_count = _count_rows(arrays)
         try:
             return resolve_source(source, row_count, comparisons), int(np.diff([*comparisons, row_count]).max())
@@ -447,7 +453,7 @@ class NodeClient:
             return self._send_part(method, path + query, start, part, is_stored="dry_run" not in path)
 
         totals: Counter[str] = Counter()
-        for counts in _send_in_parts(send_part, arrays, max_row_count or MAX_SAMPLE_ROWS):
+        for counts in _send_in_parts(send_part, arrays, max_row_count or MAX_SAMPLE_ROWS, is_addition=method == "POST"):
             del totals["sample_count"]
             if erasure_error := counts.pop("erasure_error", None):
                 logging.getLogger(__name__).warning("%s: %s", self.url, erasure_error)
@@ -541,6 +547,7 @@ def _send_in_parts(
     send_part: Callable[[int, Mapping[str, NDArray[Any]]], ResultT],
     arrays: Mapping[str, NDArray[Any]],
     max_row_count: int,
+    is_addition: bool = False,
 ) -> list[ResultT]:
     """Call `send_part` with the index of the first row and the arrays of each request. It must be safe to retry."""
     row_bytes, max_bytes = _measure_rows(arrays), REQUEST_SIZE_BYTES
@@ -551,12 +558,21 @@ def _send_in_parts(
             results.append(send_part(start, {name: array[start:stop] for name, array in arrays.items()}))
             start = stop
         except NodeRequestError as error:
+            if is_addition and stop - start > 1 and _has_too_many_rows(error):
+                max_row_count = (stop - start) // 2
+                continue
             is_unanswered = error.status is None and time.monotonic() - start_time >= REQUEST_TIMEOUT_SECONDS
             max_bytes = SLOW_LINK_REQUEST_SIZE_BYTES
             can_shrink = start + _count_request_rows(row_bytes[start:], max_row_count, max_bytes) < stop
             if not (can_shrink and (is_unanswered or error.status == http.client.REQUEST_TIMEOUT)):
                 raise
     return results
+
+
+def _has_too_many_rows(error: NodeRequestError) -> bool:
+    """Only the node knows the size of a missing reading, and it evicts no row of the request that it stores."""
+    is_evicting = error.status == http.client.INSUFFICIENT_STORAGE and "'evict_oldest'" in str(error)
+    return is_evicting or error.status == http.client.REQUEST_ENTITY_TOO_LARGE
 
 
 def _renumber_row(error: NodeRequestError, start: int, is_stored: bool) -> NodeRequestError:

@@ -21,6 +21,7 @@ from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.node_location import connect_verified, find_remote_node
 from sheafmesh.runtime.samples.batches import summarize_receipt, validate_labels, validate_samples
 from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
+from sheafmesh.runtime.samples.normalized_powers import mark_normalized_labels
 from sheafmesh.storage.correction_file import CORRECTIONS_EXTENSION
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import AmbiguousSampleError, DatabaseGrowthError, DirectoryLockedError, StorageError
@@ -163,6 +164,16 @@ def add_file(node: StoppedNode | NodeClient, file: SampleFile, restore_deleted: 
                 raise
             refusals.append(error)
     raise refusals[0]
+
+
+def apply_labels(
+    config: NodeConfig, node: StoppedNode | NodeClient, sample_ids: Sequence[str], labels: Mapping[str, FloatArray]
+) -> int:
+    """Return `node.relabel_samples` for `labels` that the tasks of `config` have converted."""
+    arrays = mark_normalized_labels(config, labels)
+    if isinstance(node, NodeClient):
+        return node.relabel_samples(sample_ids, arrays, is_converted=True)
+    return node.relabel_samples(sample_ids, arrays)
 
 
 def _run_steps(run_step: Callable[[], float | None]) -> None:

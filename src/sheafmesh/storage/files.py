@@ -116,18 +116,30 @@ def write_output_file(path: Path, content: bytes) -> None:
 
 @contextmanager
 def open_output_file(path: Path) -> Iterator[IO[bytes]]:
-    """Replace a file that the user names, durably and with `PRIVATE_MODE`. No other file in its directory changes."""
+    """Replace a file that the user names, durably and with `PRIVATE_MODE`. No other file of the user changes."""
     if path.exists() and not path.is_file():
         with path.open("wb") as device:
             yield device
         return
     path = path.resolve()
+    _delete_abandoned_outputs(path.parent)
     try:
         with _open_replacement(path.with_name(f".sheafmesh-{secrets.token_hex(8)}.new"), path, PRIVATE_MODE) as file:
+            with suppress(OSError):  # A network file system may have no locks.
+                fcntl.flock(file, fcntl.LOCK_EX)
             yield file
         sync_path(path.parent)
     except OSError as error:
         raise OSError(error.errno, error.strerror, str(path)) from error
+
+
+def _delete_abandoned_outputs(directory: Path) -> None:
+    """A killed command leaves its temporary file, which may hold samples. A running one locks it before it writes."""
+    for path in directory.glob(f".sheafmesh-{'[0-9a-f]' * 16}.new"):
+        with suppress(OSError), path.open("rb") as file:
+            if os.fstat(file.fileno()).st_size:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                path.unlink()
 
 
 @contextmanager
@@ -138,6 +150,6 @@ def _open_replacement(temporary_path: Path, path: Path, mode: int) -> Iterator[I
             yield file
             file.flush()
             os.fsync(file.fileno())
-        temporary_path.replace(path)
+            temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)

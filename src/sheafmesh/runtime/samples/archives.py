@@ -28,7 +28,9 @@ def write_npz(file: IO[bytes], arrays: Mapping[str, NDArray[Any]], max_padding_b
     for name, array in arrays.items():
         if is_ragged(array):
             values, lengths = pack_rows(array), get_lengths(array)
-            if (lengths.max() - lengths).sum() * values[:1].nbytes > max_padding_bytes or values.dtype == bool:
+            padding_bytes = (lengths.max() - lengths).sum() * values[:1].nbytes
+            # Rows that are all missing would be padded to a length of 1, which no fixed shape accepts.
+            if padding_bytes > max_padding_bytes or values.dtype == bool or not len(values):
                 members |= {name + VALUES_SUFFIX: values, name + LENGTHS_SUFFIX: lengths}
                 continue
         members[name] = pad_readings(array)

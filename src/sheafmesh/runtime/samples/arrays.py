@@ -54,7 +54,8 @@ def _convert_integer_ids(values: Any) -> Any:
 
 def convert_column(name: str, values: Any) -> NDArray[Any]:
     """Like `convert_to_array`, for a column of samples. Booleans with missing rows keep their type."""
-    if name == "id" and isinstance(values, list | tuple | range | np.ndarray):
+    is_large_range = isinstance(values, range) and max(abs(values.start), abs(values.stop)) >= 2**63
+    if name == "id" and (is_large_range or isinstance(values, list | tuple | np.ndarray)):
         values = _convert_integer_ids(values)
     array = convert_to_array(name, values)
     is_plain_array = type(values) is np.ndarray and values.dtype != object
@@ -136,7 +137,8 @@ def convert_readings(name: str, array: NDArray[Any], input_shape: tuple[int, ...
     is_variable = input_shape[0] == VARIABLE_LENGTH
     if is_variable and is_ragged(array):
         return build_ragged([_convert_rows(name, row[None], input_shape, index)[0] for index, row in enumerate(array)])
-    array = pad_missing_rows(name, array)
+    is_absent = is_ragged(array) and not any(row.size for row in array)
+    array = np.empty((len(array), 0)) if is_absent else pad_missing_rows(name, array)
     is_empty = array.shape[1:] == (0,) or (0 in array.shape[1:2] and matches_input_shape(array.shape[1:], input_shape))
     if is_empty or (array.ndim == 1 and array.dtype.kind == "f" and np.isnan(array).all()):
         return np.full((len(array), *map(abs, input_shape)), np.nan, np.float16)

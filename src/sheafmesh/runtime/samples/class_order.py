@@ -1,5 +1,6 @@
-"""Ensures that a client, an export and a node mean the same class by a label's index."""
+"""Ensures that a client, an export and a node mean the same by a label: its classes, and its unit."""
 
+import json
 import zipfile
 import zlib
 from collections.abc import Iterable, Mapping, Sequence
@@ -11,23 +12,35 @@ from numpy.typing import NDArray
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.storage.fingerprints import ClassNames, get_class_names, hash_values
 from sheafmesh.storage.types import ClassList
+from sheafmesh.tasks import get_tasks
+from sheafmesh.tasks.beam.task import BeamTask
+from sheafmesh.tasks.classification import ClassificationTask
 
 # In an export's ZIP comment, so that every member is still an array with one row per sample.
 _COMMENT_PREFIX = "sheafmesh classes of "
+# Of an item of `class_order` that names no task, so that a node of an earlier release ignores it.
+_CONVERSION_SUFFIX = "/conversion"
 
 
-def encode_class_order(config: NodeConfig | None, arrays: Mapping[str, NDArray[Any]]) -> dict[str, str]:
-    """Return the query parameter `class_order`, if `arrays` has numeric labels of a task with class names."""
+def encode_class_order(
+    config: NodeConfig | None, arrays: Mapping[str, NDArray[Any]], is_converted: bool = False
+) -> dict[str, str]:
+    """Return the query parameter `class_order`, if `arrays` has numeric labels of a task with class names.
+
+    With `is_converted`, the tasks of `config` have converted the labels, and the parameter also identifies how.
+    """
     items = [
         _describe_classes(task, names)
         for task, names in (get_class_names(config) if config else {}).items()
         if names and task in arrays and arrays[task].dtype.kind not in "US"
     ]
+    if config and is_converted:
+        items += [_describe_conversion(config, task) for task in config.tasks if task in arrays]
     return {"class_order": ",".join(items)} if items else {}
 
 
 def check_class_order(config: NodeConfig, class_order: str) -> None:
-    """Raise `InputError` unless the client's classes are the first of the node's, in the same order."""
+    """Raise `InputError` unless the client's classes are the first of the node's, and it converts labels alike."""
     items = {item.partition(":")[0]: item for item in class_order.split(",")}
     for task, names in get_class_names(config).items():
         prefixes = (_describe_classes(task, names[:count]) for count in range(len(names), 0, -1))
@@ -35,6 +48,12 @@ def check_class_order(config: NodeConfig, class_order: str) -> None:
             raise InputError(
                 f"{task}: the node runs with the classes {list(names)!s:.200}, but the client has others; "
                 "restart whichever has the earlier fleet.toml"
+            )
+    for task in config.tasks:
+        if (item := items.get(task + _CONVERSION_SUFFIX)) and item != _describe_conversion(config, task):
+            raise InputError(
+                f"{task}: the node runs with the arguments {config.fleet.tasks[task].arguments!s:.200}, but the client "
+                "has converted the labels with another definition; give it the fleet.toml that the node runs"
             )
 
 
@@ -73,6 +92,14 @@ def apply_class_order(
         padded = np.c_[labels, 0 * labels[:, :1]]  # An added class has the probability 0, unless the label is missing.
         arrays[task] = padded[:, [old_indices.get(item, -1) for item in new_hashes]]
     return arrays
+
+
+def _describe_conversion(config: NodeConfig, name: str) -> str:
+    task, definition = get_tasks(config)[name], config.fleet.tasks[name]
+    values: object = definition.factory or name, definition.arguments
+    if isinstance(task, BeamTask | ClassificationTask) and ":" not in (definition.factory or name):
+        values = task.power_unit if isinstance(task, BeamTask) else None  # No other argument affects a label.
+    return f"{name}{_CONVERSION_SUFFIX}:{hash_values(json.dumps(values, sort_keys=True, default=str))}"
 
 
 def _describe_classes(task: str, names: tuple[str, ...]) -> str:

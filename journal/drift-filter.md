@@ -86,3 +86,7 @@ Unless stated, these are replays on fixed encoders with tuning seeds.
 - On camera drives, an obstacle was followed more slowly than under 0.4.0. That is not diagnosed.
 - Beam indices still need 6 labels after a report.
 - `scenarios/drift.toml` was not run with the filter.
+
+## Abstaining
+
+A rotation needs four supporting labels, a long run of one beam corrects nothing, and interleaved users count as drives.

@@ -36,3 +36,21 @@ The tests pin no kernel. We tried the last row in `tests/conftest.py`, and remov
 
 Marking D and E as non-strict expected failures was undone too, since the review judged it weaker. A test whose verdict depends on
 rounding needs more margin or more seeds. Check a seeded test with `ATEN_CPU_CAPABILITY=avx2 MKL_CBWR=COMPATIBLE` as well.
+
+## Perturbed weights
+
+Four tests of 48160976 failed on one AMD EPYC, and passed on a later model. Kernel settings exposed only one of them there. `pytest --perturb-weights SEED`
+multiplies the initial weights by `1 + 2e-7 × noise`, which exposed all four on any CPU, and two more. It applies to the test process only, so leave out the
+tests of real processes and of stored fleets, and `tests/model/test_seeding.py`.
+
+| test | failures in 12 seeds | cause | change |
+| --- | --- | --- | --- |
+| `test_random_new_labels_do_not_replace_the_older_ones` | 4 | [The product](bug-replaced-labels-are-blurred.md) | Fixed; the test is unchanged. |
+| `test_round_with_an_estimate_encodes_the_samples_once` | 2 | Four of its ten labels do not support the rotation, so the gain statistic is 1.3 to 1.9 against 1.5. The 58 other draws gave 1.5 to 3.1. | It takes 20 draws, with the old one. 17 must be corrected by ten labels, and all by 20. |
+| `test_members_return_to_a_wiped_node_that_starts_cut_off` | 3 | The members return. A later switch from `local` then takes one slot, as docs/mixture.md says. | They must return, and every later round must have them, or that replacement. |
+| `test_disk_that_is_restored_with_its_clock_...` | 6 | It required a flag that stays false while a lost branch has weight. | The log must be in sync and at the peer's entry, and the flag must agree with the sources. |
+| `test_status_scores_the_served_model_in_every_round_after_a_lost_fork` | 1 of 8 | Its precondition wanted a weight in one given round. | It wants a slot then, and a mixture in a checked round. |
+| `test_node_without_a_privacy_budget_learns_as_well_as_...` | 2 of 8 | The true gap is 0.3 points with a deviation of 0.3, against a limit of 0.5. | The mean of five draws, against 0.75. That finds a gap of 1 point more often than before. |
+
+Compressed or cubed powers did not make the gain statistic stronger: its least values in 40 draws were 0.9 to 1.2, against 1.3. The node abstains
+on such labels, which is the safe error.

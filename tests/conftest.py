@@ -1,7 +1,39 @@
 """One BLAS thread per process, because spinning threads starve parallel test workers."""
 
 import os
+from dataclasses import replace
 
 from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
 os.environ.update(SINGLE_THREAD_ENVIRONMENT)
+
+ROUNDING_ERROR = 2e-7
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--perturb-weights",
+        type=int,
+        metavar="SEED",
+        help="add rounding errors to the built-in encoders' initial weights, as another CPU's kernels would",
+    )
+
+
+def pytest_configure(config):
+    if (seed := config.getoption("perturb_weights")) is None:
+        return
+    # The libraries read their thread counts at the first import.
+    import numpy as np
+
+    from sheafmesh.model import encoders
+
+    build_prototype = encoders.build_prototype
+
+    def build_perturbed_prototype(source):
+        prototype = build_prototype(source)
+        if prototype.is_user_code:
+            return prototype
+        factors = 1 + ROUNDING_ERROR * np.random.default_rng(seed).normal(size=prototype.initial_weights.shape)
+        return replace(prototype, initial_weights=(factors * prototype.initial_weights).astype(np.float32))
+
+    encoders.build_prototype = build_perturbed_prototype

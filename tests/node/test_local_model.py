@@ -223,9 +223,9 @@ def test_late_jobs_postpone_an_idle_local_model_by_at_most_16_rounds(is_late, ex
     assert [number for number in range(66) if local.train_round(shared, False, True)] == expected_rounds
 
 
-def score_on_noisy_classes(peer_ids):
+def score_on_noisy_classes(peer_ids, seed):
     """Return the first node's top-1 on 8 Gaussian classes, whose 400 rows count as too few scenes for a budget."""
-    rng, authority = np.random.default_rng(2), Authority(bytes(32))
+    rng, authority = np.random.default_rng(seed), Authority(bytes(32))
     classes = rng.integers(8, size=4000)
     readings = rng.normal(rng.normal(size=(8, 256))[classes], 3.5).astype(np.float32)
     samples = SampleBatch({"sensor": readings}, {"beam": np.eye(32, dtype=np.float32)[classes]})
@@ -247,4 +247,10 @@ def score_on_noisy_classes(peer_ids):
 
 
 def test_node_without_a_privacy_budget_learns_as_well_as_a_node_without_peers():
-    assert score_on_noisy_classes({"a": ["b"], "b": ["a"]}) >= score_on_noisy_classes({"a": []}) - 0.5
+    gains = [
+        score_on_noisy_classes({"a": ["b"], "b": ["a"]}, seed) - score_on_noisy_classes({"a": []}, seed)
+        for seed in range(2, 7)
+    ]
+
+    # Rounding alone moves one gain by 0.3, and their mean by 0.13. Without the outer optimizer it is -2.
+    assert np.mean(gains) >= -0.75

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.mixture.selection import Source
 from sheafmesh.node import checkpoint
 from sheafmesh.node.readiness import READINESS
 from sheafmesh.storage.types import Commit
@@ -287,7 +288,11 @@ def test_disk_that_is_restored_with_its_clock_is_found_to_be_outdated_until_the_
     served_models = list_served_models(simulation, host, 45)
     assert served_models[0]
     assert (None in served_models) == is_interrupted
-    assert served_models[-1].is_in_sync
+    # The answer's own flag stays false while the disk's lost branch has a weight, which has no time limit.
+    assert host.get_status().encoders["radar"].is_in_sync
+    assert get_entry_index(host) >= get_entry_index(simulation.hosts[0]) - 1
+    assert served_models[-1].round == 45 and Source.SHARED in served_models[-1].sources
+    assert served_models[-1].is_in_sync == (served_models[-1].sources == (Source.SHARED,))
 
 
 def test_isolated_empty_node_with_a_clock_long_before_the_epoch_answers_after_the_timeout():

@@ -15,7 +15,8 @@ def test_status_scores_the_served_model_in_every_round_after_a_lost_fork():
     run_round(simulation, 1)
     host.node._selector.trainer.set_validation_samples(samples)
     run_round(simulation, HEAL_ROUND - 1)
-    assert get_members(simulation)
+    assert host.node._selector.selection.slots  # Whether they have a weight varies from round to round.
+    mixed_round_count = 0
 
     for round_number in range(HEAL_ROUND, HEAL_ROUND + 14):
         run_round(simulation, round_number)
@@ -23,3 +24,5 @@ def test_status_scores_the_served_model_in_every_round_after_a_lost_fork():
         outputs = predict_beams(simulation, host.node.served.model)
         expected = get_tasks(host.config)["beam"].compute_metrics(outputs, samples.labels["beam"])[SCORE_METRIC]
         assert host.get_status().held_out_score == pytest.approx(expected, abs=0.15)
+        mixed_round_count += bool(get_members(simulation))
+    assert mixed_round_count

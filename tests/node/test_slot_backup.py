@@ -5,6 +5,7 @@ import pytest
 import safetensors.numpy
 from msgspec.structs import replace
 
+from sheafmesh.mixture.selection import Source
 from sheafmesh.node.slot_backup import decode_backup, encode_backup
 from sheafmesh.runtime.daemon.slot_file import SlotFile
 from sheafmesh.storage.types import SampleSelection
@@ -97,12 +98,20 @@ def test_members_return_to_a_wiped_node_that_starts_cut_off(event):
         wipe_hosts(simulation, [0])
     elif event == "deletion":
         delete_samples(host, ROW_COUNT // 2)
-    run_round(simulation, heal_round + 15)
+    run_round(simulation, heal_round)
+    history, local_rounds = [], []
+    for round_number in range(heal_round + 1, heal_round + 16):
+        run_round(simulation, round_number)
+        history.append(list_member_rounds(host))
+        local_rounds += [host.node.served.round] if Source.LOCAL in host.get_status().served_sources else []
 
     if event == "deletion":
-        assert min(list_member_rounds(host)) > FULL_ROUND
-    else:
-        assert list_member_rounds(host) == expected
+        assert min(history[-1]) > FULL_ROUND
+        return
+    assert expected in history
+    # If the node leaves LOCAL after their return, that model takes the slot of one member.
+    replacements = [[kept, last] for kept in expected for last in local_rounds[-1:]]
+    assert all(rounds in [expected, *replacements] for rounds in history[history.index(expected) :])
 
 
 def test_backup_of_a_lost_log_is_replaced(simulation):

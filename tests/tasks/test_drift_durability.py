@@ -27,7 +27,7 @@ def model():
 
 @pytest.mark.parametrize("deleted_count", [0, 10])
 def test_reported_turn_outlasts_a_restart(model, deleted_count):
-    samples, trainer, private = render_history((SITE, 100), (TURNED_SITE, 2)), Trainer(CONFIG, 0), {}
+    samples, trainer, private = render_history((SITE, 100), (TURNED_SITE, 4)), Trainer(CONFIG, 0), {}
     samples = replace(samples, sequences=np.arange(len(samples)))
     for rows in (slice(100), slice(100, None), *[slice(0)] * tracking.PARAMETERS.min_interval_rounds):
         trainer.add_samples(samples.select_rows(rows))

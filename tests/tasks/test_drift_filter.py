@@ -90,17 +90,17 @@ def test_equal_labels_that_may_be_a_long_fault_change_nothing(order, count, star
         assert correct_labels(readings, labels := create_powers(beams)).labels is labels
 
 
-def test_receiver_that_works_again_undoes_the_correction_for_its_equal_labels():
+def test_receiver_that_works_again_gets_its_equal_labels_replaced():
     readings, beams = create_site("rows", 308, 0)
     labels = create_powers(np.where((np.arange(308) >= 200) & (np.arange(308) < 300), 27, beams))
 
-    assert compute_accuracy(correct_labels(readings[:300], labels[:300]).labels, 27) > 0.9
+    np.testing.assert_array_equal(correct_labels(readings[:300], labels[:300]).labels, labels[:300])
     assert compute_accuracy(correct_labels(readings, labels).labels, beams) > 0.9
 
 
 @pytest.mark.parametrize(
     ("order", "count", "start", "reported_row"),
-    [("rows", 208, 200, None), ("rows", 202, 200, 200), ("drives", 12, 480, None), ("drives", 10, 480, 480)],
+    [("rows", 208, 200, None), ("rows", 204, 200, 200), ("drives", 12, 480, None), ("drives", 10, 480, 480)],
 )
 def test_rotation_is_corrected(order, count, start, reported_row):
     for seed in SEEDS:

@@ -10,7 +10,14 @@ from tests.tasks.test_drift import build_prior, create_index_labelled_rows
 
 @pytest.mark.parametrize(
     ("label_count", "is_numbered_by_angle", "reported_row", "shift", "expected"),
-    [(12, False, 200, 4, 4), (3, True, 200, 4, 4), (3, False, 200, 4, 0), (3, True, None, 4, 0), (3, True, 200, 0, 0)],
+    [
+        (12, False, 200, 4, 4),
+        (4, True, 200, 4, 4),
+        (3, True, 200, 4, 0),
+        (4, False, 200, 4, 0),
+        (4, True, None, 4, 0),
+        (4, True, 200, 0, 0),
+    ],
 )
 def test_index_labels_correct_a_reported_turn(label_count, is_numbered_by_angle, reported_row, shift, expected):
     features, targets = create_index_labelled_rows(np.random.default_rng(0).uniform(0.3, 0.6, 200 + label_count))
@@ -24,7 +31,7 @@ def test_index_labels_correct_a_reported_turn(label_count, is_numbered_by_angle,
 
 
 def test_turned_line_and_turned_grid_of_beams_give_equal_indices_but_need_different_corrections():
-    angles = np.append(np.random.default_rng(0).uniform(0.25, 0.75, 200), [0.29, 0.35, 0.55])
+    angles = np.append(np.random.default_rng(0).uniform(0.25, 0.75, 200), [0.29, 0.35, 0.55, 0.52])
     features, targets = create_index_labelled_rows(angles)
     beams = targets.argmax(axis=1)
     line_beams, grid_beams = beams + 4, beams // 8 * 8 + (beams + 4) % 8  # The grid has 4 rows of 8 azimuths.

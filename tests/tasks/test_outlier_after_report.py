@@ -1,4 +1,4 @@
-"""Two equal outliers after a neighbour's report rotate the labels only until further labels arrive."""
+"""Four equal outliers after a neighbour's report rotate the labels only until further labels arrive."""
 
 import numpy as np
 import pytest
@@ -15,10 +15,10 @@ def model():
 
 
 def test_next_labels_undo_the_rotation_in_the_round_of_their_arrival(model):
-    samples, trainer, private = render_history((SITE, 104)), Trainer(CONFIG, 0), {}
-    samples.labels["beam"][100:102] = np.roll(samples.labels["beam"][100:102], 6, axis=1)
+    samples, trainer, private = render_history((SITE, 108)), Trainer(CONFIG, 0), {}
+    samples.labels["beam"][100:104] = np.roll(samples.labels["beam"][100:104], 6, axis=1)
     scores = []
-    for rows in (slice(100), slice(100, 102), *[slice(0)] * tracking.PARAMETERS.min_interval_rounds, slice(102, None)):
+    for rows in (slice(100), slice(100, 104), *[slice(0)] * tracking.PARAMETERS.min_interval_rounds, slice(104, None)):
         trainer.add_samples(samples.select_rows(rows))
         trained = trainer.train_round(model.encoders, private, None, neighbor_reports=[1.0]).model
         private = trained.private
@@ -28,11 +28,11 @@ def test_next_labels_undo_the_rotation_in_the_round_of_their_arrival(model):
     assert scores[-1] > 60
 
 
-def test_two_unrelated_outliers_rarely_count_as_a_turn(model):
+def test_two_unrelated_outliers_never_count_as_a_turn(model):
     turned_count = 0
     for seed in range(40):
         samples = render_history((SITE, 102), seed=seed)
         samples.labels["beam"][100:] = samples.labels["beam"][:2]
         turned_count += "beam" in estimate_for_model(model, samples, reported_row=100).labels
 
-    assert turned_count <= 16
+    assert turned_count == 0

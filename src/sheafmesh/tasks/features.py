@@ -47,6 +47,11 @@ def compute_ridge_projection(features: NDArray[np.floating]) -> NDArray[np.float
     return np.linalg.solve(features.T @ features + RIDGE * np.eye(features.shape[1]), features.T)
 
 
+def compute_squared_distances(first: FloatArray, second: FloatArray) -> FloatArray:
+    """Return the squared Euclidean distance of each row of `first` from each row of `second`."""
+    return np.asarray((np.vecdot(first, first)[:, None] + np.vecdot(second, second) - 2 * first @ second.T).clip(min=0))
+
+
 def partition_features(embedding_size: int, *, favors_first_quarter: bool) -> FloatArray:
     """Return feature scales of 1 on the first quarter of the embedding or on the rest, and smaller ones elsewhere.
 

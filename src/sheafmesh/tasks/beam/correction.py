@@ -16,10 +16,12 @@ from sheafmesh.tasks.beam.ordering import estimate_beam_order
 from sheafmesh.tasks.beam.rotation import Alignment, align_beam_powers
 from sheafmesh.tasks.drift.changepoints import MIN_OLD_ROWS, list_change_points
 from sheafmesh.tasks.drift.filter import FilteredLabels, OutcomeModel, RotationModel, filter_labels
-from sheafmesh.tasks.drift.neighbors import compute_squared_distances
 from sheafmesh.tasks.drift.reports import RotationPrior
+from sheafmesh.tasks.features import compute_squared_distances
 
-DONOR_ROW_COUNT = 64  # A partial sweep follows the most similar of this many full sweeps before it.
+DONOR_ROW_COUNT = 64  # A partial sweep follows the most similar of this many full sweeps before it,
+REFERENCE_ROW_COUNT = 4  # if it then agrees better with this many of the most similar full sweeps.
+MAX_CHANGE_POINT_ERROR = 8  # In full sweeps.
 
 
 def correct_beam_labels(
@@ -66,13 +68,21 @@ def _correct_full_sweeps(history: LabelHistory, prior: RotationPrior, is_numbere
 
 
 def _shift_partial_sweeps(history: LabelHistory, full_rows: NDArray[np.intp], corrected: FloatArray) -> None:
-    """Shift each partial sweep of `corrected` as far as the best beam of a similar one of `full_rows` has moved."""
+    """Shift each partial sweep of `corrected` as far as the best beam of a similar one of `full_rows` has moved.
+
+    The full sweeps do not show which of the partial ones between them follow the change. Those already fit, and stay.
+    """
     shifts = corrected[full_rows].argmax(axis=1) - history.labels[full_rows].argmax(axis=1)
-    # The change precedes the full sweep after the last one that has moved.
-    stop = np.append(full_rows, len(corrected))[np.flatnonzero(shifts).max(initial=-1) + 1]
+    # The change is near the last full sweep that has moved.
+    stop_index = np.flatnonzero(shifts).max(initial=-1) + 1 + MAX_CHANGE_POINT_ERROR
+    stop = full_rows[stop_index] if stop_index < len(full_rows) else len(corrected)
     rows = np.flatnonzero(np.isnan(history.labels[:stop]).any(axis=1))
     ages = full_rows.searchsorted(rows).clip(min=1)[:, None] - np.arange(len(full_rows))
     distances = compute_squared_distances(history.features[rows], history.features[full_rows])
     donors = np.where((ages > 0) & (ages <= DONOR_ROW_COUNT), distances, np.inf).argmin(axis=1)
     beams = (np.arange(corrected.shape[1]) - shifts[donors, None]) % corrected.shape[1]
-    corrected[rows] = np.take_along_axis(corrected[rows], beams, axis=1)
+    shifted = np.take_along_axis(corrected[rows], beams, axis=1)
+    count = min(REFERENCE_ROW_COUNT, len(full_rows))
+    references = corrected[full_rows[distances.argpartition(count - 1, axis=1)[:, :count]]].mean(axis=1)
+    is_improved = np.nansum(shifted * references, axis=1) > np.nansum(corrected[rows] * references, axis=1)
+    corrected[rows[is_improved]] = shifted[is_improved]

@@ -10,8 +10,8 @@ where z_j is the best beam's position on the axis, from -1 to 1. Each row is shi
 own. The first pass predicts from the more consistent half of the rows, since a single change lies in only one half.
 The second predicts from all rows, shifted by the first.
 
-A few rows can show a turn only if they arrived after the node had a model, and the labels confirm the beam order. Two
-to four also need a neighbour's report. Any other turn needs a significant gain in `confirmation.py`.
+A few rows can show a turn only if they arrived after the node had a model, and the labels confirm the beam order. Four
+also need a neighbour's report. Any other turn needs a significant gain in `confirmation.py`.
 """
 
 import math
@@ -54,9 +54,8 @@ CURVATURE_ERROR_SCALE = 0.02
 MIN_CURVATURE_GAIN = 0.5
 MIN_SHIFT = 0.005
 MIN_CONFIRMING_ROWS = 6  # After a turn among the initial rows.
-MIN_REPORTING_ROWS = 4  # For the node's own report. Fewer may be outliers.
+MIN_SUPPORTING_ROWS = 4  # For any turn, and for the node's own report. Fewer may be outliers.
 MIN_UNREPORTED_ROWS = 5  # For a turn without a report. In 1% of cases, 4 random labels are displaced alike.
-MIN_REPORTED_ROWS = 2  # The first label after a rotation equals an outlier.
 MIN_GAIN_STATISTIC = 1.5
 MIN_UNORDERED_GAIN_STATISTIC = 2.4  # Without a confirmed order, the gain is the only evidence. It takes 6 rows.
 MAX_UNCONFIRMED_ROWS = 32  # More rows after a turn must confirm it, as in a batch that was loaded late.
@@ -114,7 +113,7 @@ def align_beam_powers(
     history = _build_history(ordered_powers, change_points, indices)._replace(calibration_rows=calibration_rows)
     hazards = _compute_hazards(indices, prior, len(powers))
     shifts, log_likelihoods = _estimate_shifts(features, ordered_powers, history, hazards)
-    is_reportable = (indices >= prior.first_recent_row) & (indices <= len(powers) - MIN_REPORTING_ROWS)
+    is_reportable = (indices >= prior.first_recent_row) & (indices <= len(powers) - MIN_SUPPORTING_ROWS)
     probability = _compute_own_probability(log_likelihoods, is_reportable)
     is_ordered, max_shift = has_angular_order(ordered_powers), np.abs(shifts).max()
     if max_shift < MIN_SHIFT:
@@ -132,11 +131,11 @@ def align_beam_powers(
         is_confirmed = is_ordered or (is_numbered_by_angle and hazards[point_index] >= UNREPORTED_ODDS)
         if statistic < (MIN_GAIN_STATISTIC if is_confirmed else MIN_UNORDERED_GAIN_STATISTIC):
             return Alignment(powers, 0.0)
-    is_recent = 1 < len(powers) - first_new_row <= MAX_UNCONFIRMED_ROWS
+    is_recent = len(powers) - first_new_row <= MAX_UNCONFIRMED_ROWS
     if is_recent and not _has_majority(features, ordered_powers, history, shifts, first_new_row):
         return Alignment(powers, 0.0)
     if len(powers) - first_new_row < MIN_UNREPORTED_ROWS and hazards[point_index] < UNREPORTED_ODDS:
-        return Alignment(powers, probability * (len(powers) - first_new_row >= MIN_REPORTING_ROWS))
+        return Alignment(powers, probability)
     return Alignment(aligned[:, np.argsort(order)], probability)
 
 
@@ -162,13 +161,14 @@ def _select_curvature(
 def _has_majority(
     features: FloatArray, powers: FloatArray, history: _History, shifts: FloatArray, first_new_row: int
 ) -> bool:
-    """Return whether most rows after a turn fit it, and better than no turn. After a report, one outweighs several."""
+    """Return whether enough rows after a turn, and most of them, fit it and fit it better than no turn."""
     rows, spectra = history.measured_rows, shift_spectra(compute_spectra(powers), shifts)
     errors, scales, _ = measure_displacements(features, spectra, range(first_new_row), rows, NO_ROWS)
     turn = np.median(shifts[:first_new_row][np.abs(shifts[:first_new_row]) >= np.abs(shifts).max() / 2])
     is_near = np.abs(errors) < np.maximum(MAX_SUPPORTING_SCALES * scales, MAX_SUPPORTING_FRACTION * abs(turn))
     is_supporting = is_near & (np.abs(errors) < np.abs(errors + turn - shifts[rows]))
-    return bool(is_supporting[rows >= first_new_row].mean() > 0.5)
+    is_supporting = is_supporting[rows >= first_new_row]
+    return bool(is_supporting.sum() >= MIN_SUPPORTING_ROWS and is_supporting.mean() > 0.5)
 
 
 def _is_conclusive(segment: Segment) -> bool:
@@ -203,7 +203,7 @@ def _compute_hazards(indices: NDArray[np.intp], prior: RotationPrior, row_count:
     """Return the prior probability of a turn at each of `indices`. A report counts for the nearest one."""
     odds = np.full(len(indices), UNREPORTED_ODDS)
     for row, weight in prior.report_weights.items():
-        if indices[0] <= row <= row_count - MIN_REPORTED_ROWS:
+        if indices[0] <= row <= row_count - MIN_SUPPORTING_ROWS:
             odds[np.abs(indices - row).argmin()] += REPORTED_ODDS * weight
     return np.asarray(odds / (1 + odds))
 

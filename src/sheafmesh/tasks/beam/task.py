@@ -37,7 +37,7 @@ class BeamTask(Task):
     `beam_count` 0 stands for the node's own. With `power_unit` "sign", a row with no positive value is in dB.
     "auto" also refuses positive rows that may be in either unit.
 
-    `is_numbered_by_angle` declares what index labels cannot show. After a neighbour's report, 3 to 6 of them then
+    `is_numbered_by_angle` declares what index labels cannot show. After a neighbour's report, 4 to 6 of them then
     correct a rotation, in place of 6 to 12 or more. It is off because a shift ruins the labels of a grid of beams
     (journal/bug-index-labels-need-six.md).
     """

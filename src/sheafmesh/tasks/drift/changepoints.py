@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.drift.interleaving import find_frame_lags
 
 MIN_OLD_ROWS = 6
 SEGMENT_GROWTH = 1.3
@@ -34,10 +35,12 @@ def list_change_points(features: FloatArray, targets: FloatArray) -> list[Change
     while (length := max(lengths[-1] + 1, round(lengths[-1] * SEGMENT_GROWTH))) <= row_count / 2:
         lengths.append(length)
     indices = sorted(index for index in {*lengths, *(row_count - size for size in lengths)} if index >= MIN_OLD_ROWS)
-    steps = _compute_steps(features)
-    max_ratio = min(float(steps.mean()), float(_compute_steps(targets).mean()), 1.0)
-    crossings = _list_crossings(features)
+    lags = find_frame_lags([features])
+    steps = _compute_steps(features, lags)
+    max_ratio = min(float(steps.mean()), float(_compute_steps(targets, lags).mean()), 1.0)
     visits = [_list_visits(targets, probe) for probe in targets[:: max(row_count // PROBE_COUNT, 1)]]
+    # A switch to another user's frame is no movement.
+    crossings, *visits = (rows[lags[rows - 1] == 1] for rows in (_list_crossings(features), *visits))
 
     def build_segment(start: int, stop: int) -> Segment:
         # A drive crosses the site once, and again if the next one starts at the same end. The labels show which.
@@ -68,9 +71,10 @@ def _list_visits(targets: FloatArray, probe: FloatArray) -> NDArray[np.intp]:
     return rows[1 + np.flatnonzero(is_near[1:] & ~is_near[:-1])]
 
 
-def _compute_steps(values: FloatArray) -> FloatArray:
-    """Return the squared differences of consecutive rows over twice the variance, which is 1 for independent rows."""
-    return np.asarray(np.square(np.diff(values, axis=0)).sum(axis=1) / max(2 * float(values.var(axis=0).sum()), 1e-12))
+def _compute_steps(values: FloatArray, lags: NDArray[np.intp]) -> FloatArray:
+    """Return the squared differences of consecutive frames over twice the variance, which is 1 for independent rows."""
+    differences = values[1:] - values[np.arange(1, len(values)) - lags]
+    return np.asarray(np.square(differences).sum(axis=1) / max(2 * float(values.var(axis=0).sum()), 1e-12))
 
 
 def _compute_independence(steps: FloatArray, max_ratio: float) -> float:

@@ -35,14 +35,15 @@ REPORTED_ROTATION_ODDS = 0.01  # For a report weight of 1.
 # Fewer blocks may be outliers. A drive has about 4, and its position error looks like a rotation.
 MIN_BLOCK_COUNT = 4
 MIN_OLD_BLOCK_COUNT = 16  # Before a change. Fewer, as of the first drives, do not yet predict the next ones.
+MIN_REPORTED_ROTATION_BLOCK_COUNT = 6  # Of fewer, three outliers would be a majority.
 MIN_UNREPORTED_ROTATION_BLOCK_COUNT = 8
 MIN_OLD_INFORMATION = 10.0  # Labels that the readings have never predicted cannot show a change.
 # The evidence by which a task's estimate of a rotation must exceed a probable hypothesis. It was fitted to the labels,
 # so it must clearly beat faulty ones. It reads whole labels, so a rotation of outcomes must clearly beat it.
 ESTIMATE_EVIDENCE_MARGINS = {Kind.ROTATION: -2.0, Kind.LOCAL: 0.0, Kind.RANDOM: 3.0, Kind.STUCK: 3.0}
-# A stuck receiver and an obstacle that leaves one beam give equal labels. They count as the first below this range of
-# blocks, and as the second above it. Within it, they stay as they are and correct nothing.
-DOUBTFUL_STUCK_BLOCK_COUNTS = range(20, 56)
+# A stuck receiver and an obstacle that leaves one beam give equal labels. They count as the first below this number of
+# blocks. From it on, they stay as they are and correct nothing.
+MIN_DOUBTFUL_STUCK_BLOCK_COUNT = 20
 MAX_CHANGE_COUNT = 4
 REFINED_POINT_COUNT = 13
 MIN_CONTRADICTION_LOG_RATIO = math.log(3)
@@ -105,7 +106,10 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
             rotated = model.rotation.rotate_labels(labels[: best.start], best.rotation_probabilities)
             labels, is_rotated = np.vstack([rotated, labels[best.start :]]), True
         elif (verdict := _judge_labels(best, neighbors)) is _Verdict.CURRENT:
-            labels = _replace_outdated_labels(search, best.start, labels)
+            replaced = _replace_outdated_labels(search, best.start, labels)
+            # After a long run of stuck labels, an inexact change point lets a local change predict them better.
+            is_stuck = _has_common_replacement(neighbors.outcomes, model.find_outcomes(replaced[: best.start]))
+            labels = labels if is_stuck else replaced
         else:
             labels = _replace_invalid_labels(search, best.start, best.stop, labels)
             is_invalid[best.start : best.stop] = True
@@ -128,13 +132,17 @@ def _judge_labels(change: Hypothesis, neighbors: NeighborModel) -> _Verdict:
         # Equal labels do not show how long their blocks are, so those count as at least as long as the earlier ones.
         old_count = blocks[change.start]
         block_count = min(blocks[-1] + 1 - old_count, (len(blocks) - change.start) * old_count // change.start)
-        if not is_lasting or block_count < DOUBTFUL_STUCK_BLOCK_COUNTS.start:
-            return _Verdict.INVALID
-        return _Verdict.DOUBTFUL if block_count < DOUBTFUL_STUCK_BLOCK_COUNTS.stop else _Verdict.CURRENT
+        return _Verdict.DOUBTFUL if is_lasting and block_count >= MIN_DOUBTFUL_STUCK_BLOCK_COUNT else _Verdict.INVALID
     if change.kind is Kind.LOCAL and is_lasting:
         return _Verdict.CURRENT
     # If features predict labels badly, the encoders may be at fault, and they need those labels to learn.
     return _Verdict.DOUBTFUL if neighbors.kernel.has_features else _Verdict.INVALID
+
+
+def _has_common_replacement(outcomes: Indices, replacements: Indices) -> bool:
+    """Return whether most of the first `outcomes` would be replaced by one and the same other outcome."""
+    changed = replacements[replacements != outcomes[: len(replacements)]]
+    return bool(2 * np.bincount(changed).max(initial=0) > len(replacements))
 
 
 def _find_best_hypothesis(
@@ -181,7 +189,7 @@ def _compute_rotation_odds(search: HypothesisSearch, prior: RotationPrior, is_es
     for row, weight in prior.report_weights.items():
         if points[0] <= row <= points[-1]:
             odds[np.abs(points - row).argmin()] += REPORTED_ROTATION_ODDS * weight
-    return np.asarray(odds * (block_counts >= MIN_BLOCK_COUNT), np.float32)
+    return np.asarray(odds * (block_counts >= MIN_REPORTED_ROTATION_BLOCK_COUNT), np.float32)
 
 
 def _refutes_estimate(search: HypothesisSearch, best: Hypothesis, aligned_outcomes: Indices) -> bool:
@@ -207,7 +215,10 @@ def _replace_outdated_labels(search: HypothesisSearch, start: int, labels: Float
 
 
 def _replace_invalid_labels(search: HypothesisSearch, start: int, stop: int, labels: FloatArray) -> FloatArray:
-    """Replace each label from `start` to `stop` that its neighbours among the other rows contradict, by their mean."""
+    """Replace each label from `start` to `stop` that its neighbours among the other rows contradict, by the nearest.
+
+    Their mean would be wider than any measured label.
+    """
     model, is_valid = (
         search.model,
         ((search.rows < start) | (search.rows >= stop)) & (search.model.shares[search.rows] > 0),
@@ -216,7 +227,8 @@ def _replace_invalid_labels(search: HypothesisSearch, start: int, stop: int, lab
     outcomes, valid_rows = model.outcomes[start:stop], search.rows[is_valid]
     probabilities = np.vecdot(votes, model.confusion.T[outcomes][:, model.outcomes[valid_rows]])
     indices, result = np.flatnonzero(votes.any(axis=1) & (probabilities < model.base[outcomes])), labels.copy()
-    result[start + indices] = votes[indices] @ labels[valid_rows]
+    donors = np.setdiff1d(np.flatnonzero(model.shares), np.arange(start, stop))
+    result[start + indices] = labels[donors[model.kernel.compute_distances(start + indices, donors).argmin(axis=1)]]
     return result
 
 

@@ -1,7 +1,8 @@
 """Predicts a label from the rows with similar readings, by kernel regression. It is the likelihood of `hypotheses.py`.
 
 A label is reduced to its *outcome*, such as the best beam. A *block* is a run of consecutive rows with similar
-readings, such as a part of one drive. Its rows share their errors, so they never predict each other.
+readings, such as a part of one drive, or of simultaneous ones. Its rows share their errors, so they never
+predict each other.
 """
 
 from dataclasses import dataclass, replace
@@ -13,6 +14,8 @@ from numpy.typing import NDArray
 
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import LabelHistory
+from sheafmesh.tasks.drift.interleaving import find_frame_lags
+from sheafmesh.tasks.features import compute_squared_distances
 
 Indices = NDArray[np.intp]
 
@@ -140,14 +143,13 @@ def compute_log_ratios(probabilities: FloatArray, base: FloatArray) -> FloatArra
     return np.log(OUTLIER_PROBABILITY + (1 - OUTLIER_PROBABILITY) * probabilities / base, dtype=np.float32)
 
 
-def compute_squared_distances(first: FloatArray, second: FloatArray) -> FloatArray:
-    """Return the squared Euclidean distance of each row of `first` from each row of `second`."""
-    return np.asarray((np.vecdot(first, first)[:, None] + np.vecdot(second, second) - 2 * first @ second.T).clip(min=0))
-
-
 def _assign_blocks(spaces: list[FloatArray], outcomes: Indices) -> Indices:
     """Return each row's block number. Rows move as slowly as in the slowest of `spaces`, or as their `outcomes`."""
-    steps = np.stack([_compute_steps(points) for points in (outcomes[:, None].astype(np.float32), *spaces)])
+    lags = find_frame_lags(spaces)
+    steps = np.stack(
+        [_compute_steps(points, np.ones_like(lags)) for points in (outcomes[:, None].astype(np.float32), *spaces)]
+        + [_compute_steps(points, lags) / lags for points in spaces]
+    )
     padded = np.pad(steps, ((0, 0), (STEP_WINDOW_SIZE // 2,) * 2), mode="reflect")
     windows = sliding_window_view(padded, STEP_WINDOW_SIZE, axis=1)
     speeds, jumps = windows.clip(max=1).mean(axis=-1), np.maximum(steps, np.median(windows, axis=-1))
@@ -178,7 +180,11 @@ def _compute_slow_speeds(points: FloatArray) -> FloatArray:
 
     def compute_median_distances(lag: int) -> FloatArray:
         padding = lag + SLOW_WINDOW_SIZE - 2
-        padded = np.pad(_compute_steps(points, lag), (padding // 2, padding - padding // 2), mode="reflect")
+        padded = np.pad(
+            _compute_steps(points, np.full(len(points) - lag, lag)),
+            (padding // 2, padding - padding // 2),
+            mode="reflect",
+        )
         return np.asarray(np.median(sliding_window_view(padded, SLOW_WINDOW_SIZE), axis=-1))
 
     short, medium, long = map(compute_median_distances, SLOW_LAGS)
@@ -188,11 +194,15 @@ def _compute_slow_speeds(points: FloatArray) -> FloatArray:
     return np.where(is_noisy & (long > MIN_TRAVEL_RATIO * short), medium / SLOW_LAGS[1], np.inf)
 
 
-def _compute_steps(points: FloatArray, lag: int = 1) -> FloatArray:
-    """Return the distances of rows `lag` apart in two principal components. Noise would lengthen a path in more."""
+def _compute_steps(points: FloatArray, lags: Indices) -> FloatArray:
+    """Return the distances of the last rows from those `lags` before them, in two principal components.
+
+    Noise would lengthen a path in more.
+    """
+    rows = np.arange(len(points) - len(lags), len(points))
     components = points @ np.linalg.eigh(points.T @ points).eigenvectors[:, -2:]
     shuffled = np.random.default_rng(0).permutation(components)
-    steps = np.linalg.norm(components[lag:] - components[:-lag], axis=1)
+    steps = np.linalg.norm(components[rows] - components[rows - lags], axis=1)
     random_steps = np.linalg.norm(np.diff(shuffled, axis=0), axis=1)
     return np.asarray(steps / max(np.median(random_steps), random_steps.mean() / 2, 1e-12))
 

@@ -1,0 +1,99 @@
+"""Drift correction gives a row another label only if other labels contradict it."""
+
+import numpy as np
+import pytest
+
+from sheafmesh.tasks.drift.interleaving import find_frame_lags
+from tests.tasks.test_beam_powers import create_powers
+from tests.tasks.test_drift_filter import SEEDS, compute_accuracy, correct_labels, create_site, remove_weak_beams
+
+
+def create_interleaved_site(user_count, frame_count, group_count, is_cyclic, seed):
+    """Return the readings and the best beams of groups of simultaneous drives. Each drive has one position error."""
+    rng, shape = np.random.default_rng(seed), (group_count, 1, user_count)
+    times = np.linspace(0, 1, frame_count)[:, None]
+    positions = (rng.random(shape) + rng.choice([-1, 1], shape) * times) % 1
+    readings = rng.normal(positions + rng.normal(0, 0.04, shape), 0.001)
+    if not is_cyclic:
+        arrival_times = np.sort(rng.random(positions.shape), axis=1) + np.arange(group_count)[:, None, None]
+        order = arrival_times.ravel().argsort()
+        readings, positions = readings.ravel()[order], positions.ravel()[order]
+    return readings.ravel(), rng.normal(6 + 16 * positions.ravel(), 0.2)
+
+
+@pytest.mark.parametrize("is_cyclic", [True, False])
+@pytest.mark.parametrize(
+    ("user_count", "frame_count", "group_count"), [(2, 60, 8), (2, 300, 3), (3, 100, 5), (5, 200, 3), (12, 150, 2)]
+)
+def test_interleaved_users_are_no_change_of_the_site(user_count, frame_count, group_count, is_cyclic):
+    for seed in SEEDS:
+        readings, beams = create_interleaved_site(user_count, frame_count, group_count, is_cyclic, seed)
+
+        assert correct_labels(readings, labels := create_powers(beams)).labels is labels
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-interleaved-users-rotate-labels.md")
+def test_many_fast_users_are_no_change_of_the_site():
+    for seed in range(10):
+        readings, beams = create_interleaved_site(16, 60, 3, False, seed)
+
+        assert correct_labels(readings, labels := create_powers(beams)).labels is labels
+
+
+@pytest.mark.parametrize("terminal_count", [2, 8, 1000])
+def test_independent_rows_are_not_interleaved(terminal_count):
+    for seed in SEEDS:
+        rng = np.random.default_rng(seed)
+        readings = rng.random((terminal_count, 2), np.float32)[rng.integers(terminal_count, size=600)]
+
+        assert (find_frame_lags([readings]) == 1).all()
+
+
+def test_rotation_among_interleaved_users_is_corrected():
+    for seed in SEEDS:
+        readings, beams = create_interleaved_site(2, 60, 16, True, seed)
+
+        result = correct_labels(readings, create_powers(beams + 6 * (np.arange(len(beams)) >= 1200)))
+
+        assert compute_accuracy(result.labels, beams + 6) > 0.9
+
+
+@pytest.mark.parametrize("stuck_beam", [3, 14, 27])
+@pytest.mark.parametrize(
+    ("order", "count", "start"),
+    [("rows", 1064, 1000), ("rows", 400, 200), ("rows", 2000, 200), ("drives", 40, 480), ("drives", 24, 1200)],
+)
+def test_stuck_receiver_changes_no_earlier_label(order, count, start, stuck_beam):
+    for seed in SEEDS:
+        readings, beams = create_site(order, count, seed)
+        beams[start:] = stuck_beam
+
+        corrected = correct_labels(readings, labels := create_powers(beams)).labels
+
+        np.testing.assert_array_equal(corrected[:start], labels[:start])
+
+
+@pytest.mark.parametrize(
+    "shifts", [[6], [6, 6], [-4, -4], [6, 6, 6], [0, 0, 6, 6], [0, 6, 6, 6], [6, 0, 6, 6], [6, 6, 0, 6, 0]]
+)
+def test_three_outliers_after_a_report_rotate_no_label(shifts):
+    for seed in SEEDS:
+        readings, beams = create_site("rows", 200 + len(shifts), seed)
+        beams[200:] += shifts
+
+        corrected = correct_labels(readings, labels := create_powers(beams), reported_row=200).labels
+
+        np.testing.assert_array_equal(corrected[:200], labels[:200])
+
+
+@pytest.mark.parametrize("change_row", [200, 500, 800])
+def test_partial_sweeps_from_after_a_rotation_stay(change_row):
+    rows = np.arange(832)
+    for seed in SEEDS:
+        readings, beams = create_site("rows", len(rows), seed)
+        labels = remove_weak_beams(create_powers(beams + 6 * (rows >= change_row)), (rows >= 200) & (rows < 800))
+
+        corrected = correct_labels(readings, labels).labels
+
+        np.testing.assert_array_equal(corrected[change_row:800], labels[change_row:800])
+        assert compute_accuracy(np.nan_to_num(corrected), beams + 6) > 0.9

@@ -1,5 +1,6 @@
 """`sheafmesh upgrade`, and nodes whose custom encoder an earlier release has trained."""
 
+import shutil
 import tomllib
 from pathlib import Path
 
@@ -7,7 +8,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 import tomli_w
-from msgspec.msgpack import encode
+from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from sheafmesh.config import InputError, load_fleet_definition, load_node_config
@@ -146,6 +147,30 @@ def test_options_correct_a_converted_fleet_and_replace_a_stored_choice_only_on_r
         assert get_scaling(node_path) == (expected, None)
         assert compute_encoder_digests(upgrade_config(load_node_config(node_path)).fleet) == digests
     assert "needs --normalization" in run_command("upgrade fleet --replace-stored", 2)
+
+
+@pytest.mark.parametrize("is_converted", [False, True])
+def test_choice_outlasts_its_model(run_command, is_converted):
+    node_path = enroll_fleet(run_command, LOGARITHM, format_version=4)
+    store_earlier_model(node_path, encode_scale(2.0**20))
+    if is_converted:
+        run_command("upgrade fleet --normalization radar=none --input-scale radar=4")
+    assert get_scaling(node_path) == ("none", 2.0**20)
+
+    shutil.rmtree(node_path.with_name("data"))
+
+    assert get_scaling(node_path) == ("none", 2.0**20)
+
+
+def test_choice_is_read_from_the_retained_model_of_an_open_rollout(run_command):
+    node_path = enroll_fleet(run_command, LOGARITHM, format_version=4)
+    store_earlier_model(node_path, encode_scale(2.0**20))
+    with open_store(load_node_config(node_path)) as store:
+        records = store.load_checkpoint().records
+        retained = encode((decode(records["definition"]), records["private"]))
+        store.write_commit(Commit(2, {"private": None, "previous/private": retained}, ()))
+
+    assert get_scaling(node_path) == ("none", 2.0**20)
 
 
 @pytest.mark.parametrize(("state", "expected"), [(FRAME, "auto"), (None, "none")])

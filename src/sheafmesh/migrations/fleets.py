@@ -11,7 +11,7 @@ from sheafmesh.config.schema import FLEET_FORMAT_VERSION
 from sheafmesh.data.factories import import_user_modules
 from sheafmesh.migrations.definitions import declare_mixed_columns
 from sheafmesh.migrations.encoders import UpgradedEncoder, upgrade_encoder
-from sheafmesh.migrations.scalings import Scalings, read_stored_scalings
+from sheafmesh.migrations.scalings import Scalings, keep_scalings, read_stored_scalings
 from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.prototype import EncoderSource
 from sheafmesh.node.definition import compute_encoder_digest
@@ -75,6 +75,8 @@ def upgrade_config(config: NodeConfig) -> NodeConfig:
     has_inherited = any(encoder.inherited for encoder in config.fleet.encoders.values())
     is_current = not has_inherited and all(fleet.format_version == FLEET_FORMAT_VERSION for fleet in fleets)
     stored, scalings = (None, {}) if is_current else read_stored_scalings(config)
+    if stored:
+        keep_scalings(config, scalings)
     relayed: Scalings = {sensor: {} for fleet in fleets for sensor in fleet.encoders if sensor not in config.sensors}
     fleet, earlier_fleets = upgrade_fleet(config.fleet, {**scalings, **relayed}), []
     for earlier_fleet in config.earlier_fleets:

@@ -1,11 +1,13 @@
 """Reads the input scalings that a node chose under an earlier release, without converting its database.
 
 A model without an input state shows a choice of raw readings only if the node has readings that needed one.
+A file beside `identity_file` keeps the choices, which a rollback or a wipe needs after their model is gone.
 """
 
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -23,6 +25,7 @@ from sheafmesh.model.prototype import EncoderSource
 from sheafmesh.model.subset_heads import list_trained_sensors
 from sheafmesh.node.definition import ModelDefinition, locate_weights
 from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.files import replace_file
 from sheafmesh.storage.schema import DATABASE_FILENAME
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks.isolation import is_user_factory
@@ -34,13 +37,19 @@ Scalings = Mapping[str, Mapping[str, object]]
 _RECORD_PATTERNS = ("definition", "private", "local_state", "previous/private*", "slot/*/heads")
 
 
+class _KeptScaling(msgspec.Struct):
+    normalization: Literal["auto", "none"] | None
+    input_scale: float | None
+
+
 def read_stored_scalings(config: NodeConfig) -> tuple[ModelDefinition | None, Scalings]:
     """Return the node's stored definition, if it has one, and the scalings that it has chosen, by digest.
 
-    Raise `InputError` if the database cannot be read.
+    Raise `InputError` if the database or the file of the choices cannot be read.
     """
+    kept = _read_kept_scalings(config)
     if not Path(config.data_directory, DATABASE_FILENAME).exists():
-        return None, {}
+        return None, kept
     scalings: dict[str, Mapping[str, object]] = {}
     try:
         models = list(_decode_models(read_records(config, _RECORD_PATTERNS)))
@@ -53,7 +62,29 @@ def read_stored_scalings(config: NodeConfig) -> tuple[ModelDefinition | None, Sc
                     scalings[digest] = scaling
     except StorageError as error:
         raise InputError(str(error)) from error
-    return models[0][0] if models else None, scalings
+    choices = {digest: scaling for digest, scaling in scalings.items() if scaling}
+    return models[0][0] if models else None, scalings | kept | choices
+
+
+def keep_scalings(config: NodeConfig, scalings: Scalings) -> None:
+    """Write the choices among a result of `read_stored_scalings`. If the disk refuses, the next start tries again."""
+    if (choices := {digest: scaling for digest, scaling in scalings.items() if scaling}) != _read_kept_scalings(config):
+        with suppress(OSError):
+            replace_file(_get_kept_path(config), msgspec.json.encode(choices))
+
+
+def _get_kept_path(config: NodeConfig) -> Path:
+    return Path(f"{config.identity_file}.scalings.json")
+
+
+def _read_kept_scalings(config: NodeConfig) -> dict[str, Mapping[str, object]]:
+    try:
+        kept = msgspec.json.decode((path := _get_kept_path(config)).read_bytes(), type=dict[str, _KeptScaling])
+    except (FileNotFoundError, NotADirectoryError):
+        return {}
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"{path}: {error}; without the file, the node has only its stored model's scalings") from error
+    return {digest: msgspec.structs.asdict(scaling) for digest, scaling in kept.items()}
 
 
 def _decode_models(records: Mapping[str, bytes]) -> Iterator[tuple[ModelDefinition, dict[str, FloatArray]]]:

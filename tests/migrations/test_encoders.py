@@ -13,6 +13,7 @@ from sheafmesh.migrations.fleets import upgrade_fleet
 from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.model.encoders import Encoder, get_encoder_layout, get_prototype
 from sheafmesh.model.prototype import EncoderSource
+from sheafmesh.node.definition import compute_encoder_digest
 from sheafmesh.node.saved_model import save_model
 from sheafmesh.storage.types import Commit
 from tests.model.idioms import Plain, ZeroOutputLayer, build_config
@@ -132,3 +133,18 @@ def test_zero_output_layer_keeps_its_log_only_if_that_has_trained(version):
 
     assert prototype.module.last.weight.all()
     assert prototype.is_inherited == (version == 4)
+
+
+class DividingZeroOutputLayer(ZeroOutputLayer):
+    def forward(self, readings):
+        return super().forward(readings / 10)
+
+
+@pytest.mark.parametrize("encoder", [ZeroOutputLayer, DividingZeroOutputLayer])
+def test_new_log_of_a_zero_output_layer_has_one_name_on_holders_relays_and_new_nodes(encoder):
+    radar = EncoderDefinition(input_shape=(6, 4), factory=f"{encoder.__module__}:{encoder.__name__}")
+    fleet = replace(LONE_CONFIG.fleet, encoders={"radar": radar}, format_version=3)
+    digest = upgrade_encoder(EncoderSource("radar", radar, fleet.embedding_size, fleet.seed), 3).log_digest
+    choices = [{}, {"radar": {}}, *({digest: {"normalization": value}} for value in ("auto", "none"))]
+
+    assert len({compute_encoder_digest(upgrade_fleet(fleet, scalings), "radar") for scalings in choices}) == 1

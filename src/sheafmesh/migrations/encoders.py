@@ -17,7 +17,7 @@ from sheafmesh.data.stage import decode_scale
 from sheafmesh.migrations import encoder_probes
 from sheafmesh.model import prototype as prototypes
 from sheafmesh.model.cnn import select_factory
-from sheafmesh.model.declarations import find_zero_weight
+from sheafmesh.model.declarations import Dependence, find_unit_dependences, find_zero_weight
 from sheafmesh.model.manifest import DIGEST_BYTES, EncoderManifest, hash_weights_file, resolve_buffers
 from sheafmesh.model.prototype import EncoderSource
 from sheafmesh.storage.types import FloatArray
@@ -120,6 +120,9 @@ def _upgrade_encoder(cache_key: bytes, version: int, has_empty_slots: bool, _: s
         buffers |= dict.fromkeys(prototypes.list_undeclared_state(definition, prototype, example), "reset")
         has_choice = is_user_code and is_normalized
         normalization = encoder_probes.find_evident_normalization(prototype.module, example) if has_choice else None
+        if has_choice and zero_weight:  # No model has learned from a choice, so the module decides for the new log.
+            dependences = find_unit_dependences(prototype.module, example).keys() - {Dependence.THRESHOLD}
+            normalization = normalization or ("none" if dependences else "auto")
     fields = (source.sensor, old.factory, old.input_shape, old.arguments, prototype.manifest.layout, is_normalized)
     content = msgspec.msgpack.encode((*fields, source.seed, source.embedding_size, version), order="sorted")
     content += Path(old.pretrained_weights).read_bytes() if old.pretrained_weights else b""

@@ -51,6 +51,8 @@ def _upgrade_fleet_encoder(fleet: FleetDefinition, sensor: str, scalings: Scalin
             raise ValueError(f"encoders.{sensor}.{key} needs format_version = 5; add it after `sheafmesh upgrade`")
     upgraded = upgrade_encoder(source, fleet.format_version)
     scaling = scalings.get(sensor, scalings.get(upgraded.log_digest))
+    if upgraded.zero_weight:  # Its log has never had a gradient. The new one's name must not depend on a node's choice.
+        scaling = scalings.get(sensor) or {"normalization": upgraded.evident_normalization}
     if upgraded.has_chosen_scaling and scaling is None and upgraded.evident_normalization is None:
         raise ValueError(
             f"encoders.{sensor}: the encoder changes its readings before its first layer, and only a trained node "
@@ -59,7 +61,7 @@ def _upgrade_fleet_encoder(fleet: FleetDefinition, sensor: str, scalings: Scalin
         )
     scaling = (scaling or upgraded.describe_neutral_scaling()) if upgraded.has_chosen_scaling else {}
     definition = upgraded.declare_scaling(**scaling)
-    if upgraded.zero_weight:  # Its log has never had a gradient.
+    if upgraded.zero_weight:
         return replace(definition, reinitialized_weights=(upgraded.zero_weight,), inherited=None)
     return definition
 

@@ -34,7 +34,7 @@ class Installation:
 
     def install_wheel(self, wheel_path):
         pip = [sys.executable, "-m", "pip", "--python", self._python, "--disable-pip-version-check"]
-        subprocess.run([*pip, "install", "--quiet", "--no-deps", "--upgrade", wheel_path], check=True)
+        subprocess.run([*pip, "install", "--quiet", "--no-deps", "--force-reinstall", wheel_path], check=True)
 
     def run_command(self, *arguments, expected_status=0):
         result = subprocess.run([self.command, *map(str, arguments)], capture_output=True, text=True, check=False)

@@ -49,6 +49,7 @@ class Upgrade:
         self._arguments, self._directory = arguments, arguments.output.resolve() / "city"
         self._operator = Installation(self._directory.with_name("operator"), arguments.old_wheel)
         self._has_corrections = "models" in self._operator.run_command("--help").split("Commands")[1].split()
+        self._old_version = arguments.old_wheel.name.split("-")[1]
         sensors = ["radar", "camera"] if arguments.user_code else ["position", "profile"]
         tasks = ["beam", "heading"] if arguments.user_code else ["beam"]
         self.nodes = []
@@ -123,15 +124,22 @@ class Upgrade:
     def use_earlier_client(self):
         for node in self.nodes:
             self._operator.run_command("status", node.config_path)
-            self._append_to_log(node)
-            self._ingest_files(self._operator, node, "keyed.npz", "log.npz")
+            self._ingest_files(self._operator, node, "keyed.npz")
+            if self._old_version == "0.4.0":  # Its rows without ids are refused.
+                self._ingest_files(self._operator, node, "log.npz", expected_status=1)
+            else:
+                self._append_to_log(node)
+                self._ingest_files(self._operator, node, "log.npz")
 
     def ingest_grown_logs(self):
         self._operator.install_wheel(self._arguments.new_wheel)
         for node in self.nodes:
-            self._ingest_files(node.installation, node, "log.npz", expected_status=2)
-            self._append_to_log(node)
-            node.installation.run_command("ingest", node.config_path, node.directory / "log.npz", "--equal-rows=skip")
+            if self._old_version < "0.5.0":
+                self._ingest_files(node.installation, node, "log.npz", expected_status=2)
+                self._append_to_log(node)
+                node.installation.run_command(
+                    "ingest", node.config_path, node.directory / "log.npz", "--equal-rows=resume"
+                )
             self._append_to_log(node)
             self._ingest_files(node.installation, node, "keyed.npz", "log.npz")
 

@@ -88,3 +88,11 @@ def test_node_ignores_sighup_and_serves_a_renewed_certificate(tmp_path):
             assert process.poll() is None
         finally:
             process.kill()
+
+
+def test_lowest_pytorch_has_the_operator_tags():
+    """`model/recording.py` uses `Tag.reduction`, which PyTorch 2.10 added."""
+    requirements = tomllib.loads((ROOT_DIRECTORY / "pyproject.toml").read_text())["project"]["dependencies"]
+    (bound,) = (match for item in requirements if (match := re.match(r"torch>=(\d+)\.(\d+)", item)))
+
+    assert tuple(map(int, bound.groups())) >= (2, 10)

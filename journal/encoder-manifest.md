@@ -57,10 +57,7 @@ logarithm, a moving average and a zero output layer) kept their accuracy within 
 
 ## Open
 
-- A module whose code shows no unit gets the default, whatever its author meant: `sin(x)`, `x / 3`, or a trainable layer with small initial weights.
-- An encoder that subtracts a trace's last point got a gain from each node's readings. It now needs `input_scale`, and nothing says so.
-- A node of an earlier fleet without a stored model infers the scaling from the module, and so has the same gaps. It refuses to start
-  with a logarithm or a gain in format 4. `sheafmesh upgrade` on a trained node's directory resolves both.
+- A module whose code shows no unit gets the default, whatever its author meant: `x / 3`, or a trainable layer with small initial weights.
 - A changed constant is logged, but not in the status. The checkpoint has the manifests of the trained encoders, and only the digests of
   pinned and retained ones.
 - The loader drops `strict_input` from earlier files, and reads a missing `format_version` as 2. These two lines cannot move to `migrations`,

@@ -46,4 +46,3 @@ return the same float32 values, and a ZIP comment does not survive `numpy.savez`
 - A codebook that is not numbered by angle gets no interpolation, and a flattened grid only along one axis. Neither was measured with `sweep_beams`.
 - Scores on partial sweeps count an unmeasured pick as a miss, so they are far too low for random subsets. They are too high if a sweep has missed the best beam.
 - Only full sweeps are evidence for the drift correction.
-- An unmarked export of fewer than 4 rows, from an earlier release or from a fleet with another unit, is read as dB under `power_unit = "db"`.

@@ -1,19 +1,25 @@
 """A label keeps its class through edits of the task's classes."""
 
+import io
+import itertools
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import InputError, TaskDefinition
+from sheafmesh.data.loading import load_training_samples
 from sheafmesh.migrations.database import open_store, open_store_reader
 from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.runtime.samples.batches import decode_samples, encode_export, validate_samples
 from sheafmesh.runtime.samples.class_order import check_class_order, encode_class_order
+from sheafmesh.runtime.samples.export import write_export
 from sheafmesh.storage import sample_writer
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.types import Commit, SampleSelection
 from tests.runtime.support import NodeProcess, build_config
 from tests.storage.old_formats import (
     convert_to_version_3,
@@ -120,10 +126,14 @@ def test_interrupted_reordering_is_not_read_and_ends_at_the_next_start(tmp_path,
         return permute_labels(sample, permutations)
 
     ingest_rows(config := build_class_config(tmp_path, CLASSES))
-    with monkeypatch.context() as patch, pytest.raises(StorageError, match="interrupted"):
+    with monkeypatch.context() as patch:
         patch.setattr(sample_writer, "DELETION_STEP_ROW_COUNT", 1)
         patch.setattr(sample_writer, "permute_labels", permute_or_fail)
-        DiskStore(build_class_config(tmp_path, REORDERED_CLASSES))
+        with (
+            DiskStore(build_class_config(tmp_path, REORDERED_CLASSES)) as store,
+            pytest.raises(StorageError, match="interrupted"),
+        ):
+            store.write_commit(Commit(1, {}, ()))
     with open_reader(tmp_path, config) as reader, pytest.raises(StorageError, match="start the node"):
         reader.load_samples()
     with DiskStore(config) as store:
@@ -158,3 +168,42 @@ def test_export_records_the_classes_of_labels_from_before_an_added_one(tmp_path)
     with NodeProcess(config) as node:
         batch = decode_samples(config, node.send_request("GET", "/v1/samples/export")[1])[1]
     assert [classes[index] for index in batch.labels["kind"].argmax(axis=1)] == CLASSES
+
+
+@pytest.mark.parametrize("commit_count", range(6))
+@pytest.mark.parametrize("classes", [CLASSES, REORDERED_CLASSES], ids=["reverted", "reordered"])
+def test_labels_train_in_the_configured_order_while_a_reordering_fails(tmp_path, monkeypatch, commit_count, classes):
+    def commit_or_fail(store, manifest, commit=DiskStore._commit_write):
+        if next(commit_indices) >= commit_count:
+            raise StorageError("the disk fails")
+        commit(store, manifest)
+
+    def load_names(store):
+        return [classes[index] for index in load_training_samples(config, store).labels["kind"].argmax(axis=1)]
+
+    ingest_rows(build_class_config(tmp_path, CLASSES))
+    commit_indices = itertools.count()
+    monkeypatch.setattr(sample_writer, "DELETION_STEP_ROW_COUNT", 1)
+    monkeypatch.setattr(DiskStore, "_commit_write", commit_or_fail)
+    DiskStore(build_class_config(tmp_path, REORDERED_CLASSES)).close()
+    with DiskStore(config := build_class_config(tmp_path, classes)) as store:
+        assert load_names(store) == CLASSES
+        monkeypatch.undo()
+        store.write_commit(Commit(1, {}, ()))
+        assert load_names(store) == CLASSES
+    with DiskStore(config) as store:
+        assert load_names(store) == CLASSES
+
+
+@pytest.mark.parametrize("is_adopted", [False, True])
+def test_export_has_one_label_size_after_an_added_class(tmp_path, is_adopted):
+    ingest_rows(build_class_config(tmp_path, CLASSES))
+    with DiskStore(config := build_class_config(tmp_path, classes := ["truck", *CLASSES])) as store:
+        store.add_samples(*validate_samples(config, {"id": np.r_[9], "position": np.full((1, 2), 9), "kind": np.r_[0]}))
+    config = build_class_config(tmp_path, classes := classes if is_adopted else classes[::-1])
+    with open_reader(tmp_path, config) as reader:
+        with reader.open_samples(SampleSelection(), ["position", "kind"]) as (manifest, read_samples):
+            write_export(file := io.BytesIO(), config, read_samples, manifest.class_lists)
+        page = reader.export_samples(SampleSelection())[1]
+    for batch in (page, decode_samples(config, file.getvalue())[1]):
+        assert [classes[index] for index in batch.labels["kind"].argmax(axis=1)] == [*CLASSES, "truck"]

@@ -3,7 +3,7 @@
 A class's key is its index in the task's first list, whether or not that had names. Later classes get the next numbers.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from itertools import count
 
 import numpy as np
@@ -90,3 +90,22 @@ def resize_label(label: StoredArray, size: int, class_lists: Sequence[ClassList]
     if not values.keys() <= set(new_keys) or (len(values) > 1 and not class_lists):
         return None
     return StoredArray((size,), np.array([values.get(key, 0) for key in new_keys], "<f4").tobytes())
+
+
+def find_common_size(sizes: Collection[int], class_lists: Sequence[ClassList]) -> int | None:
+    """Return the largest of several label `sizes`, if its classes include those of all the others."""
+    keys = {len(item.keys): set(item.keys) for item in class_lists}
+    is_covered = len(sizes) > 1 and all(size in keys and keys[size] <= keys.get(max(sizes), set()) for size in sizes)
+    return max(sizes) if is_covered else None
+
+
+def unify_label_sizes(
+    sample: StoredSample, sizes: Mapping[str, int | None], class_lists: Mapping[str, Sequence[ClassList]]
+) -> StoredSample:
+    """Return `sample` with each task's label in its size from `find_common_size`."""
+    labels = {
+        task: resize_label(label, size, class_lists[task]) or label
+        for task, label in sample.labels.items()
+        if (size := sizes.get(task)) and label.shape != (size,)
+    }
+    return sample._replace(labels=sample.labels | labels) if labels else sample

@@ -8,6 +8,7 @@ Only opening the database, the commits of a node that does not serve yet, and de
 needs it.
 
 If the disk refuses the writes that opening needs, the store is read-only, and each write first tries to open it again.
+The same holds for the rewriting of labels whose classes have been reordered.
 
 SQLite overwrites deleted rows with zeros, but keeps copies in the write-ahead log until that is emptied, and now and
 then in the unused middle of a page that a row has left (`scrubbing.py`). A deletion ends only once both are erased.
@@ -53,8 +54,9 @@ from sheafmesh.storage.reader import (
 )
 from sheafmesh.storage.reserve import STEP_BYTES, Reserve, ResultT
 from sheafmesh.storage.scrubbing import scrub_table
+from sheafmesh.storage.sources import RowComparison, Source
 from sheafmesh.storage.store import Store
-from sheafmesh.storage.types import Commit, SampleSelection
+from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
 from sheafmesh.storage.watermark import WATERMARK_FILENAME, read_watermark, write_watermark
 from sheafmesh.storage.write_ahead_log import INDEX_BYTES, WriteAheadLog
 
@@ -84,6 +86,7 @@ class DiskStore(Store):
     ) -> None:
         self._path = Path(config.data_directory).resolve() / schema.DATABASE_FILENAME
         self._corrections: CorrectionFile | None = None
+        self._unadopted_config: NodeConfig | None = None
         self._has_committed = self._has_failed_commit = self._uses_reserve = self._is_writable = False
         with ExitStack() as cleanup:
             with schema.translate_errors(str(self._path)):
@@ -115,7 +118,13 @@ class DiskStore(Store):
             with self._begin_transaction() as manifest:
                 self._check_totals()
                 self._check_sample_count(manifest)
-            self._write_with_reserve(partial(self._apply_class_names, get_class_names(config), config.class_histories))
+            self._unadopted_config = config
+            try:
+                self._adopt_classes()
+            except CorruptStorageError:
+                raise
+            except StorageError as error:
+                logger.warning("the stored labels keep their order until the disk accepts a write: %s", error)
             if self.manifest.needs_vacuum:
                 self._vacuum_database()
             self._cleanup = cleanup.pop_all()
@@ -135,6 +144,26 @@ class DiskStore(Store):
             super().write_commit(commit, withdrawn_count, pins_model)
         self._has_committed = True
         self._reserve.cover_commit(commit_bytes)
+
+    def _adopt_classes(self) -> None:
+        """Give the labels the configured order. While that fails, reads convert them and every write is refused."""
+        if (config := self._unadopted_config) is None:
+            return
+        self._unadopted_config, uses_reserve = None, self._uses_reserve
+        try:
+            self._write_with_reserve(partial(self._apply_class_names, get_class_names(config), config.class_histories))
+        except StorageError:
+            self._unadopted_config = config
+            self.set_class_order(config, self.manifest)
+            raise
+        finally:
+            self._uses_reserve = uses_reserve
+        self._permutations, self._class_lists = {}, {}
+
+    def compare_rows(self, source: Source, batch: SampleBatch) -> RowComparison:
+        """The hashes of labels depend on the adopted classes."""
+        self._adopt_classes()
+        return super().compare_rows(source, batch)
 
     def _resize_log(self, round_bytes: int) -> None:
         """Let the log grow to `WAL_COMMIT_COUNT` such rounds, but only on a disk with far more free space."""
@@ -477,6 +506,7 @@ class DiskStore(Store):
         self._discard_failed_commit()  # No read may return a state that a restart would contradict.
         if mode == "IMMEDIATE":
             self._ensure_writable()
+            self._adopt_classes()
         try:
             with super()._begin_transaction(mode) as manifest:
                 yield manifest

@@ -4,6 +4,7 @@ import math
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
+from copy import deepcopy
 from functools import cache
 from pathlib import Path
 from typing import Self
@@ -12,7 +13,13 @@ import msgspec
 
 from sheafmesh.config import NodeConfig, Peer
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import Permutations, permute_labels, update_class_lists
+from sheafmesh.storage.class_changes import (
+    Permutations,
+    find_common_size,
+    permute_labels,
+    unify_label_sizes,
+    update_class_lists,
+)
 from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, StorageError, UnknownSampleError
 from sheafmesh.storage.files import ensure_temporary_directory
 from sheafmesh.storage.fingerprints import Layout, get_class_names
@@ -20,7 +27,7 @@ from sheafmesh.storage.ragged import pad_readings
 from sheafmesh.storage.sample_encoding import StackedSize, StoredSample, decode_sample, encode_samples, stack_samples
 from sheafmesh.storage.sample_history import HistoryTable
 from sheafmesh.storage.sources import SampleKeys, Source
-from sheafmesh.storage.types import AppliedUpdate, Checkpoint, SampleBatch, SampleSelection, SampleSummary
+from sheafmesh.storage.types import AppliedUpdate, Checkpoint, ClassList, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.storage.unlocked_reads import WriteDetector
 from sheafmesh.storage.watermark import read_watermark
 
@@ -59,6 +66,7 @@ class StoreReader:
 
     def __init__(self, connection: sqlite3.Connection, location: str, read_guard: ReadGuard = nullcontext) -> None:
         self._permutations: Permutations = {}
+        self._class_lists: dict[str, list[ClassList]] = {}  # Those of the labels after `_permutations`, if it is set.
         self._read_guard = read_guard
         self._connection = connection
         self._location = location
@@ -104,11 +112,13 @@ class StoreReader:
             for row in self._select_samples("id, checksum, value", ALL_SAMPLES):
                 schema.verify_row("samples", *row)
 
-    def set_class_order(self, config: NodeConfig) -> None:
-        """List and export labels in the order of the configured classes, which the store adopts at its next start."""
-        class_lists = self.load_manifest().class_lists
+    def set_class_order(self, config: NodeConfig, manifest: schema.Manifest | None = None) -> None:
+        """Read labels in the order of the configured classes, which the store of `manifest` has yet to adopt."""
+        self._class_lists = deepcopy((manifest or self.load_manifest()).class_lists)
         self._permutations = {
-            task: update_class_lists(class_lists.get(task, []), names, (config.class_histories or {}).get(task, ()))
+            task: update_class_lists(
+                self._class_lists.get(task, []), names, (config.class_histories or {}).get(task, ())
+            )
             for task, names in get_class_names(config).items()
         }
 
@@ -182,7 +192,12 @@ class StoreReader:
                 if size.add_sample(sample_id, samples[-1]) > max_bytes and sample_ids:
                     raise SelectionSizeError(len(sample_ids))
                 sample_ids.append(sample_id)
-        return sample_ids, stack_samples(samples)
+        class_lists = self._class_lists or manifest.class_lists
+        sizes = {
+            task: find_common_size({item.labels[task].shape[0] for item in samples if task in item.labels}, lists)
+            for task, lists in class_lists.items()
+        }
+        return sample_ids, stack_samples([unify_label_sizes(sample, sizes, class_lists) for sample in samples])
 
     @contextmanager
     def open_samples(
@@ -201,6 +216,7 @@ class StoreReader:
             self._check_label_order(manifest)
             condition, parameters = self._build_condition(selection)
             try:
+                manifest.class_lists = self._class_lists or manifest.class_lists
                 yield manifest, read_samples
             except OSError as error:  # The transaction would report it as a fault of the database.
                 output_error = error
@@ -237,8 +253,14 @@ class StoreReader:
 
     def load_stored_samples(self, sequences: Iterable[int]) -> list[StoredSample]:
         """Return the samples of `sequences`, which must be stored, in that order."""
-        with self._begin_transaction():
-            return [decode_sample(schema.load_sample_row(self._connection, sequence)[1]) for sequence in sequences]
+        samples = []
+        with self._begin_transaction() as manifest:
+            for sequence in sequences:
+                sample = decode_sample(schema.load_sample_row(self._connection, sequence)[1])
+                if manifest.pending_permutations and sequence > manifest.permuted_sequence:
+                    sample = permute_labels(sample, manifest.pending_permutations)
+                samples.append(permute_labels(sample, self._permutations) if self._permutations else sample)
+        return samples
 
     def load_peers(self, configured_peers: tuple[Peer, ...]) -> tuple[Peer, ...]:
         """Return the peers of the last `save_peers`, unless the configured peers have changed since that call."""

@@ -15,6 +15,7 @@ from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.runtime.samples.archives import LENGTHS_SUFFIX, MAX_PADDING_BYTES, VALUES_SUFFIX
 from sheafmesh.runtime.samples.class_order import encode_class_comment
 from sheafmesh.runtime.samples.normalized_powers import mark_normalized_labels
+from sheafmesh.storage.class_changes import find_common_size, unify_label_sizes
 from sheafmesh.storage.sample_encoding import StoredSample, verify_shapes
 from sheafmesh.storage.types import ClassList
 from sheafmesh.tasks import get_tasks
@@ -46,6 +47,17 @@ def write_export(
             column.dtypes.add(array.dtype)
     if not row_count:
         raise InputError("no stored sample is selected")
+    sizes = {
+        task: find_common_size({shape[0] for shape in column.shape_counts}, class_lists.get(task, ()))
+        for task, column in columns.items()
+        if column.is_label
+    }
+    if any(sizes.values()):  # Classes have been added or removed between the samples.
+
+        def read_resized_samples() -> Iterator[tuple[str, StoredSample]]:
+            return ((key, unify_label_sizes(sample, sizes, class_lists)) for key, sample in read_samples())
+
+        return write_export(file, config, read_resized_samples, class_lists)
     members: list[_Member] = [("id", f"<U{id_length}", (row_count,), (key for key, _ in read_samples()))]
     for name, column in sorted(columns.items(), key=lambda item: (item[1].is_label, item[0])):
         verify_shapes(name, column.shape_counts, column.is_label)

@@ -10,6 +10,7 @@ from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.tasks.base import LabelHistory
 from sheafmesh.tasks.beam.completion import complete_powers
 from sheafmesh.tasks.beam.task import BeamTask
+from sheafmesh.tasks.beam.templates import copy_similar_sweeps
 from sheafmesh.tasks.classification import ClassificationTask
 from sheafmesh.tasks.drift.reports import RotationPrior
 from tests.storage.old_formats import validate_repeated_samples
@@ -112,3 +113,26 @@ def test_sweep_that_missed_the_main_lobe_does_not_outweigh_the_others():
     stored, norms = labels.copy(), np.linalg.norm(TASK.compute_targets(labels), axis=1)
     assert norms[0] < norms[1:].min()
     np.testing.assert_array_equal(labels, stored)
+
+
+def create_lobes(centres):
+    noise = np.random.default_rng(0).lognormal(0, 0.05, (len(centres), 32))
+    return (np.exp(-0.5 * np.square((np.arange(32) - centres[:, None]) / 1.5)) + 0.01) * noise
+
+
+def test_sweeps_on_a_fixed_grid_do_not_pull_the_targets_toward_it():
+    centres = np.random.default_rng(0).uniform(4, 28, 1000)
+    is_unmeasured = (np.arange(1000)[:, None] >= 300) & (np.arange(32) % 4 != 2)
+
+    targets = TASK.compute_targets(TASK.convert_labels(np.where(is_unmeasured, NAN, create_lobes(centres))))
+
+    assert np.mean(np.abs(targets.argmax(axis=1) - centres)[300:] < 0.8) > 0.9
+
+
+@pytest.mark.parametrize("measured_beams", [range(2, 32, 4), range(4)], ids=["new direction", "missed lobe"])
+def test_full_sweeps_of_other_directions_complete_no_sweep(measured_beams):
+    centres = np.append(np.random.default_rng(0).uniform(8, 16, 200), np.linspace(23, 28, 100))
+    is_unmeasured = (np.arange(300)[:, None] >= 200) & ~np.isin(np.arange(32), measured_beams)
+    labels = TASK.convert_labels(np.where(is_unmeasured, NAN, create_lobes(centres)))
+
+    assert np.isnan(copy_similar_sweeps(labels)[200:]).any(axis=1).mean() > 0.7

@@ -1,7 +1,8 @@
-"""Estimates the powers of the beams that a partial sweep did not measure, from the row's own measurements.
+"""Estimates the powers of the beams that a partial sweep did not measure.
 
-A row's powers are a Gaussian process over the beam index, with the kernel exp(-d^2 / (2 width^2)) and the row's floor
-as its mean. The width with the least leave-one-out error on the measured powers is used, so a codebook that is not
+Unless `templates.py` completes a row, its powers are a Gaussian process over the beam index, with the kernel
+exp(-d^2 / (2 width^2)) and the row's floor as its mean.
+The width with the least leave-one-out error on the measured powers is used, so a codebook that is not
 numbered by angle gets no interpolation. journal/partial-sweeps.md has the alternatives.
 """
 
@@ -11,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.beam.templates import copy_similar_sweeps
 
 KERNEL_WIDTHS_BEAMS = (0.1, 1.0, 2.0, 4.0, 8.0)
 NOISE_VARIANCE = 0.02  # Relative to the kernel's.
@@ -44,6 +46,7 @@ class _Measurements(NamedTuple):
 
 def complete_powers(labels: FloatArray) -> FloatArray:
     """Return `labels` with an estimate for each NaN of a labelled row, or the same array if there is none."""
+    labels = copy_similar_sweeps(labels)
     is_missing = np.isnan(labels)
     if not len(rows := np.flatnonzero(is_missing.any(axis=1) & ~is_missing.all(axis=1))):
         return labels

@@ -1,6 +1,7 @@
 """`report.html` in Chromium."""
 
 import os
+import re
 import shutil
 from itertools import combinations
 
@@ -219,3 +220,35 @@ def test_no_cell_of_a_failed_run_lies_outside_a_phone_screen(tmp_path, open_repo
     page.set_viewport_size({"width": 390, "height": 800})
     expect(page.locator("#verdict")).to_have_text("failed")
     assert max(page.locator("td").evaluate_all("cells => cells.map((c) => c.getBoundingClientRect().right)")) <= 390
+
+
+def test_a_small_breach_is_visible_and_names_its_round_and_encoder(tmp_path, open_report):
+    keys = {"round_count": 60, "event": [create_event("partition", 2, 4)], "expect": {"max_disagreement": 0.05}}
+    page = open_report(SyntheticRun(tmp_path, **keys).add_models(get_disagreement=lambda _: 0.05002))
+
+    expect(page.locator("#heals")).to_contain_text(re.compile(r"radar encoder's disagreement is 0\.05002 in round \d"))
+    expect(page.locator("#failures")).to_contain_text("The worst value was 0.05002")
+
+
+def test_the_card_of_a_small_breach_differs_from_its_limit(tmp_path, open_report):
+    synthetic = SyntheticRun(tmp_path, expect={"max_disagreement": 0.05, "min_gap_closed": 0.9})
+    page = open_report(synthetic.add_models(lambda *_: 76.997, lambda _: 0.05002))
+
+    expect(page.locator(".figure.failed > strong")).to_have_text(["89.99%", "0.05002"])
+
+
+def test_a_cut_from_before_the_heal_is_not_called_a_later_one(tmp_path, open_report):
+    events = [create_event("partition", 2, 6), create_event("one_way", 4, 19, ["b"])]
+    page = open_report(SyntheticRun(tmp_path, event=events).add_models(get_disagreement=lambda _: 0.2))
+
+    expect(page.locator("#heals tbody tr").first).to_contain_text("an earlier fault still lasted at the heal")
+
+
+def test_a_breach_of_the_file_budget_shows_that_budget(tmp_path, open_report):
+    synthetic = SyntheticRun(tmp_path, file_budget_bytes=45_000).add_models()
+    synthetic.recorder.record_sent(synthetic.ids[0], 3, 20_000)
+    synthetic.recorder.record_sent(synthetic.ids[0], 3, 45_001, is_file=True)
+    page = open_report(synthetic)
+
+    expect(page.locator(".figure.failed > strong")).to_have_text(["45,001", "1"])
+    expect(page.locator(".figure.failed").first).to_contain_text("of 45,000")

@@ -21,6 +21,7 @@ from tests.runtime.support import NodeProcess, build_config, wait_until
 from tests.support import create_samples
 
 TEST_SAMPLES = create_samples(200, seed=9)[1]
+PROGRAM_TOLERANCE = 1e-4  # The server accepts a program that is this close to PyTorch, over the largest result.
 
 
 def predict_beams(node):
@@ -70,7 +71,7 @@ def test_earlier_model_serves_under_advancing_rounds_through_a_kill_and_a_new_en
     wait_until(lambda: predict_beams(node)[0] >= first_round + 3)
     np.testing.assert_array_equal(predict_beams(node)[1], scores)
     durable_scores = Predictor(node.config).predict(load_durable_model(node.config)[1], "beam", TEST_SAMPLES.inputs)
-    np.testing.assert_allclose(durable_scores, scores, atol=1e-5)
+    np.testing.assert_allclose(durable_scores, scores, atol=PROGRAM_TOLERANCE * np.abs(scores).max())
     assert f"sheafmesh_pinned_round {saved['round']}".encode() in node.send_request("GET", "/metrics")[1]
 
     node.client.remove_pin()
@@ -95,7 +96,7 @@ def test_acknowledged_pin_is_the_durable_model_after_a_kill(node):
     with open_reader(node.config.data_directory) as reader:
         assert decode_selection(reader.load_checkpoint().records).pinned_round == pinned_round
     durable_scores = Predictor(node.config).predict(load_durable_model(node.config)[1], "beam", TEST_SAMPLES.inputs)
-    np.testing.assert_allclose(durable_scores, scores, atol=1e-5)
+    np.testing.assert_allclose(durable_scores, scores, atol=PROGRAM_TOLERANCE * np.abs(scores).max())
 
 
 def test_pinned_model_does_not_serve_behind_another_adapter(node):

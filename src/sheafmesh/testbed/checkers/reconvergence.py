@@ -9,6 +9,7 @@ from typing import Literal
 import numpy as np
 from msgspec import Struct
 
+from sheafmesh.testbed.checkers.precision import format_against_limit
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.record.format import Finding, ProbeSummary
 from sheafmesh.testbed.record.probes import compute_disagreement
@@ -54,8 +55,8 @@ def compute_disagreements(run: Run) -> dict[int, dict[str, float]]:
 
 def evaluate_heals(run: Run) -> list[HealOutcome]:
     """Return the outcome of each heal."""
-    worst = {round_number: max(values.values()) for round_number, values in compute_disagreements(run).items()}
-    return [_evaluate_heal(run, heal, worst) for heal in run.schedule.heals]
+    disagreements = compute_disagreements(run)
+    return [_evaluate_heal(run, heal, disagreements) for heal in run.schedule.heals]
 
 
 def check_reconvergence(run: Run) -> Iterable[Finding]:
@@ -120,7 +121,14 @@ def _find_restarted_bound(run: Run, heal: Heal, worst: dict[int, float]) -> tupl
     return None
 
 
-def _evaluate_heal(run: Run, heal: Heal, worst: dict[int, float]) -> HealOutcome:
+def _describe_probe(round_number: int, values: dict[str, float], threshold: float) -> str:
+    sensor = max(values, key=values.__getitem__)
+    value = format_against_limit(values[sensor], threshold, "{:.{digits}f}", 3)
+    return f"the {sensor} encoder's disagreement is {value} in round {round_number}; the threshold is {threshold}"
+
+
+def _evaluate_heal(run: Run, heal: Heal, disagreements: dict[int, dict[str, float]]) -> HealOutcome:
+    worst = {round_number: max(values.values()) for round_number, values in disagreements.items()}
     threshold, heal_round = run.deployment.fleet.disagreement_threshold, heal.event.end_time
     agreed_round = _find_agreed_round(run, heal, worst)
     bound_round = heal_round + (heal.bound_rounds or 0)
@@ -134,9 +142,9 @@ def _evaluate_heal(run: Run, heal: Heal, worst: dict[int, float]) -> HealOutcome
         default=math.inf,
     )
     # The first conclusive probe from the bound on counts. Agreement is inconclusive while a healed node is missing.
-    value = next(
+    number = next(
         (
-            value
+            number
             for number, value in worst.items()
             if bound_round <= number <= next_cut_round
             and (value > threshold or (agreed_round is not None and number >= agreed_round))
@@ -144,17 +152,22 @@ def _evaluate_heal(run: Run, heal: Heal, worst: dict[int, float]) -> HealOutcome
         None,
     )
     verdict: HealVerdict = "not judged"
+    value = None
     if heal.bound_rounds is None:
-        value, reason = None, "the links do not connect the whole fleet"
-    elif value is not None:
+        reason = "the links do not connect the whole fleet"
+    elif number is not None:
+        value = worst[number]
         verdict = "passed" if value <= threshold else "failed"
-        reason = f"disagreement is {value:.3f} at the bound of {heal.bound_rounds} rounds; the threshold is {threshold}"
+        probe = _describe_probe(number, disagreements[number], threshold)
+        reason = f"at the bound of {heal.bound_rounds} rounds, {probe}"
     elif agreed_round is not None and agreed_round <= min(next_cut_round, bound_round):
         verdict, reason = "passed", "the copies agreed before the bound"
     elif restarted := _find_restarted_bound(run, heal, worst):
         number, value = restarted
         verdict = "passed" if value <= threshold else "failed"
-        reason = f"disagreement is {value:.3f} at the restarted bound, round {number}"
+        reason = f"at the restarted bound, {_describe_probe(number, disagreements[number], threshold)}"
+    elif next_cut_round < heal_round:
+        reason = "an earlier fault still lasted at the heal"
     else:
         reason = "another cut began before the bound" if next_cut_round < bound_round else "the run ended first"
     return HealOutcome(

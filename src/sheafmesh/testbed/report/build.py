@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from sheafmesh.testbed.checkers import find_violations
+from sheafmesh.testbed.checkers.budget import sum_sent_bytes
 from sheafmesh.testbed.checkers.reconvergence import compute_disagreements, evaluate_heals
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.plan import ActionKind
@@ -75,6 +76,7 @@ def build_report(run: Run, references: References, target_score: float | None = 
         round_seconds=scenario.round_seconds,
         parameter_count=scenario.parameter_count,
         budget_bytes=scenario.budget_bytes,
+        file_budget_bytes=scenario.file_budget_bytes or 0,
         score=dict.fromkeys(SYSTEMS) | (last_scores.compute_means() or {}),
         gap_closed=last_scores.compute_gap_closed(),
         worst_decile_harm=last_scores.compute_worst_decile_harm(),
@@ -86,6 +88,7 @@ def build_report(run: Run, references: References, target_score: float | None = 
         target_score=target_score,
         rounds_to_score=None if target_score is None else find_rounds_to_score(score_sets, target_score),
         max_round_bytes=max((row.max_bytes for row in traffic), default=0),
+        max_round_file_bytes=int(sum_sent_bytes(run, "file_sent")[1].max(initial=0)),
         p99_ms=max((row.p99_ms for row in latencies.values() if row.p99_ms is not None), default=None),
         p999_ms=max((row.p999_ms for row in latencies.values() if row.p999_ms is not None), default=None),
         load_delay=measure_load_delay(run),

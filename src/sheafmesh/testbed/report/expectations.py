@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from sheafmesh.testbed.checkers.precision import format_against_limit
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.report.measurements import Latency, measure_load_delay
 from sheafmesh.testbed.report.scores import MIN_CONCLUSIVE_GAP_POINTS, ScoreSet
@@ -12,16 +13,18 @@ from sheafmesh.testbed.report.scores import MIN_CONCLUSIVE_GAP_POINTS, ScoreSet
 TARGET_GAP_CLOSED = 0.9
 MAX_SKIPPED_REQUEST_FRACTION = 0.001
 
-# For each key of `[expect]`: the condition as a sentence, and the format of its limit and its values.
+# For each key of `[expect]`: the condition as a sentence, the format of its limit and its values, and their
+# least precision.
 _CONDITION_TEXTS = {
-    "min_gap_closed": ("The mesh must close at least {} of the gap from local to central training", "{:.1%}"),
-    "min_group_gap_closed": ("Every group must close at least {} of its gap to central training", "{:.1%}"),
+    "min_gap_closed": ("The mesh must close at least {} of the gap from local to central training", "{:.{digits}%}", 1),
+    "min_group_gap_closed": ("Every group must close at least {} of its gap to central training", "{:.{digits}%}", 1),
     "max_worst_decile_harm": (
         "The worst tenth of the nodes may score at most {} below local training",
-        "{:.3g} points",
+        "{:.{digits}g} points",
+        3,
     ),
-    "max_disagreement": ("Copies of an encoder may disagree by at most {}", "{:.3g}"),
-    "max_p99_ms": ("The p99 prediction latency may be at most {}", "{:.3g} ms"),
+    "max_disagreement": ("Copies of an encoder may disagree by at most {}", "{:.{digits}g}", 3),
+    "max_p99_ms": ("The p99 prediction latency may be at most {}", "{:.{digits}g} ms", 3),
 }
 
 Verdict = Literal["passed", "failed", "inconclusive", "not judged"]
@@ -121,8 +124,8 @@ def _select_judged_scores(run: Run, score_sets: Mapping[int, ScoreSet]) -> dict[
 def _evaluate_condition(
     key: str, limit: float, measurements: list[Measurement], skip_reason: str
 ) -> ExpectationOutcome:
-    sentence, value_format = _CONDITION_TEXTS[key]
-    condition = f"{sentence.format(value_format.format(limit))} ({key})"
+    sentence, value_format, digit_count = _CONDITION_TEXTS[key]
+    condition = f"{sentence.format(value_format.format(limit, digits=digit_count))} ({key})"
     if not measurements:
         return ExpectationOutcome(key, limit, None, "not judged", f"{condition}. It is not judged: {skip_reason}.")
     sign = -1 if key.startswith("min_") else 1
@@ -131,7 +134,9 @@ def _evaluate_condition(
     has_failed = value is not None and sign * value > sign * limit
     if not has_failed and (reason := next((text for other, text in measurements if other is None), None)):
         return ExpectationOutcome(key, limit, value, "inconclusive", f"{condition}. It is inconclusive: {reason}.")
-    message = f"{condition}. The worst value was {value_format.format(value)} ({text})."
+    assert value is not None
+    worst = format_against_limit(value, limit, value_format, digit_count)
+    message = f"{condition}. The worst value was {worst} ({text})."
     return ExpectationOutcome(key, limit, value, "failed" if has_failed else "passed", message)
 
 

@@ -69,6 +69,7 @@ class Report(Struct, frozen=True, kw_only=True):
     round_seconds: float
     parameter_count: int
     budget_bytes: int
+    file_budget_bytes: int
     score: dict[str, float | None]
     gap_closed: float | None
     worst_decile_harm: float | None
@@ -78,6 +79,7 @@ class Report(Struct, frozen=True, kw_only=True):
     target_score: float | None
     rounds_to_score: int | None
     max_round_bytes: int
+    max_round_file_bytes: int
     p99_ms: float | None
     p999_ms: float | None
     load_delay: Latency | None

@@ -70,6 +70,8 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
         ("final disagreement", _format_number(report.curve[-1].disagreement, ".3f")),
         ("most bytes in a round", f"{report.max_round_bytes:,} of {report.budget_bytes:,}"),
     ]
+    if report.max_round_file_bytes:
+        figures.append(("the same, of files", f"{report.max_round_file_bytes:,} of {report.file_budget_bytes:,}"))
     if report.target_score is not None:
         figures.insert(2, (f"rounds to {report.target_score:g} points", str(report.rounds_to_score or "not reached")))
     for heal in report.heals:

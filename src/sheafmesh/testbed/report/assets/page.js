@@ -2,6 +2,7 @@
 
 const data = JSON.parse(getElement("data").textContent);
 const { report } = data;
+const MAX_EXTRA_DIGITS = 14;
 // For each violation: its promise, the property, and the `coverage` field that says how much was checked.
 const PROMISES = {
   rollback: ["Durability", "A reported round is durable and never goes backward", "reporting_node_rounds"],
@@ -42,16 +43,22 @@ function listCards() {
   const describeFailure = (label, key, format) => {
     const { verdict, value, limit } = report.expectations.find((outcome) => outcome.key === key) ?? {};
     if (verdict === "inconclusive") return [label, format(null), `the limit is ${format(limit)}`, verdict];
-    return verdict === "failed" && [label, format(value), `at worst; the limit is ${format(limit)}`, verdict];
+    if (verdict !== "failed") return false;
+    let extraDigits = 0;
+    const round = (number) => parseFloat(format(number, extraDigits).replaceAll(",", ""));
+    while (round(value) === round(limit) && extraDigits < MAX_EXTRA_DIGITS) extraDigits++;
+    return [label, format(value, extraDigits), `at worst; the limit is ${format(limit)}`, verdict];
   };
   const harm = report.worst_decile_harm;
-  const formatHarm = (points) => (isMissing(points) ? "–" : `${formatNumber(Math.abs(points), 1)} ${points > 0 ? "below" : "above"}`);
-  const formatDisagreement = (value) => formatNumber(value, 3);
-  const formatExactShare = (value) => formatShare(value, Number.isInteger(100 * value) ? 0 : 1);
+  const formatHarm = (points, extraDigits = 0) =>
+    (isMissing(points) ? "–" : `${formatNumber(Math.abs(points), 1 + extraDigits)} ${points > 0 ? "below" : "above"}`);
+  const formatDisagreement = (value, extraDigits = 0) => formatNumber(value, 3 + extraDigits);
+  const formatExactShare = (value, extraDigits = 0) => formatShare(value, Number.isInteger(100 * value) ? 0 : 1 + extraDigits);
   const unscoredCount = report.curve.at(-1).unscored_node_count;
   const omission = unscoredCount > 0 ? `; without ${formatNumber(unscoredCount)} not serving` : "";
   const groupFailure = describeFailure("Gap closed by a group", "min_group_gap_closed", formatExactShare);
-  const formatLatency = (value) => formatNumber(value, 1, " ms");
+  const formatLatency = (value, extraDigits = 0) => formatNumber(value, 1 + extraDigits, " ms");
+  const describeBytes = (label, count, limit) => [label, formatNumber(count), `of ${formatNumber(limit)}`, getVerdict(count > limit)];
   return [
     describeViolations("Score regressions", "regression", "groups and rounds over 2 points down") ||
       ["Mesh score", formatNumber(mesh, 1), `local ${formatNumber(local, 1)}, central ${formatNumber(central, 1)}${omission}`],
@@ -64,7 +71,8 @@ function listCards() {
     describeViolations("Heals past the bound", "reconvergence", "encoders that still disagreed") ||
       describeFailure("Disagreement", "max_disagreement", formatDisagreement) ||
       ["Disagreement", formatDisagreement(report.curve.at(-1).disagreement), "worst encoder, last round"],
-    ["Most bytes in a round", formatNumber(report.max_round_bytes), `of ${formatNumber(report.budget_bytes)}`, getVerdict(violations.budget)],
+    describeBytes("Most bytes in a round", report.max_round_bytes, report.budget_bytes),
+    ...(report.max_round_file_bytes ? [describeBytes("Most file bytes in a round", report.max_round_file_bytes, report.file_budget_bytes)] : []),
     describeFailure("Prediction p99", "max_p99_ms", formatLatency) || ["Prediction p99", formatLatency(report.p99_ms), "worst group"],
     ["Violations", formatNumber(violationCount), `in ${Object.keys(violations).length} checks`, getVerdict(violationCount)],
   ];

@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition, TaskDefinition
+from sheafmesh.data.normalization import compute_input_statistics, fit_input_state
 from sheafmesh.data.stage import Frame, get_state_key
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.storage.types import SampleBatch
@@ -74,6 +75,27 @@ def test_altitude_that_decides_among_many_beams_is_kept():
     model = train_model(config, SampleBatch(inputs, {"beam": np.eye(64, dtype=np.float32)[beams]}), 2)
 
     assert np.mean(Predictor(config).predict(model, "beam", inputs).argmax(axis=1) == beams) > 0.3
+
+
+def test_altitude_that_decides_only_a_rare_task_is_kept():
+    (positions, beams), rng = create_drives(6000, 0), np.random.default_rng(0)
+    heights = rng.normal(np.repeat([10, 30, 20, 40], 1500), 1.5)
+    blockages = np.where(np.arange(6000) % 61 == 0, heights < 25, np.nan)
+    config = build_config(("position",), beam_count=16, position=EncoderDefinition(input_shape=(3,)))
+    labels = {"beam": np.eye(16, dtype=np.float32)[beams], "blockage": np.float32(blockages)[:, None].repeat(8, 1)}
+
+    state = fit_input_state(config, "position", SampleBatch({"position": np.c_[positions, 520 + heights]}, labels))
+
+    assert Frame.decode_state(state).scale[2] < np.ptp(heights)
+
+
+def test_statistics_cover_both_of_two_interleaved_users():
+    config = build_config(("position",), position=EncoderDefinition(input_shape=(256, 4)))
+    readings = np.random.default_rng(0).normal(np.arange(1024)[:, None, None] % 2 * 100, 1, (1024, 256, 4))
+
+    statistics = compute_input_statistics(config, "position", readings, np.arange(1024))
+
+    assert statistics.mean.mean() == pytest.approx(50, abs=20)
 
 
 def test_altitude_that_decides_only_one_of_two_tasks_is_kept():

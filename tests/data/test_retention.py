@@ -214,3 +214,19 @@ def test_frequent_wide_readings_among_distinct_ones_are_no_copies(fill_buffer, s
     rows = rng.permutation(np.append(np.arange(1000), np.repeat(1000 + np.arange(state_count), 100)))
 
     assert len(fill_buffer(distinct.select_rows(rows), config=build_config((32,))).samples) == len(rows)
+
+
+@pytest.mark.parametrize("object_fraction", [0.02, 0.2])
+@pytest.mark.parametrize("run_length", [1, 20])
+def test_small_objects_are_no_repeats_of_the_empty_scene(fill_buffer, object_fraction, run_length):
+    rng = np.random.default_rng(0)
+    probabilities = [0.94 - object_fraction, object_fraction, 0.03, 0.03]
+    classes = rng.choice(4, 6000 // run_length, p=probabilities).repeat(run_length)
+    scans = rng.normal(20, 0.1, (6000, 64))
+    for row in np.flatnonzero(classes):
+        start, width = rng.integers(50), [0, 1, 6, 12][classes[row]]
+        scans[row, start : start + width] -= 1.5 if width == 1 else rng.uniform(6, 12)
+
+    buffer = fill_buffer(build_samples(scans, classes), config=build_config((64,)))
+
+    assert buffer.samples.labels["beam"][:, 1].sum() > 0.9 * np.count_nonzero(classes == 1)

@@ -4,10 +4,11 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
-from sheafmesh.config import AdapterDefinition
+from sheafmesh.config import AdapterDefinition, EncoderDefinition
 from sheafmesh.model.encoders import build_mlp_encoder
 from sheafmesh.model.failures import EncoderError
 from sheafmesh.model.predictor import Predictor
+from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed.scoring import score_model
 from tests.model.support import (
     build_config,
@@ -161,3 +162,28 @@ def test_samples_for_which_an_encoder_returns_no_row_are_isolated():
     assert results[-1].updates["position"].delta.any()
     with pytest.raises(EncoderError):
         Predictor(config).predict(results[-1].model, "beam", samples.inputs)
+
+
+class PointEncoder(nn.Module):
+    """Its gradient is NaN for a padded batch, unless it `masks_first`."""
+
+    def __init__(self, input_shape, embedding_size, masks_first):
+        super().__init__()
+        self.masks_first, self.layer = masks_first, nn.Linear(input_shape[1], embedding_size)
+
+    def forward(self, points):
+        features = self.layer(points.nan_to_num() if self.masks_first else points)
+        return features.masked_fill(points.isnan().any(dim=2, keepdim=True), 0).sum(dim=1)
+
+
+@pytest.mark.parametrize("masks_first", [False, True])
+def test_steps_that_fail_on_padding_are_counted(masks_first, caplog):
+    factory, arguments = f"{__name__}:PointEncoder", {"masks_first": masks_first}
+    definition = EncoderDefinition(input_shape=(-1, 3), factory=factory, arguments=arguments)
+    config, rng = build_config(("lidar",), ("beam",), lidar=definition), np.random.default_rng(0)
+    points = np.where(np.arange(8)[:, None] < rng.integers(4, 9, (60, 1, 1)), rng.normal(size=(60, 8, 3)), np.nan)
+    samples = SampleBatch({"lidar": points}, {"beam": np.eye(32, dtype=np.float32)[rng.integers(32, size=60)]})
+
+    (result,) = run_rounds(create_trainer(config, samples), create_encoders(config), 1)
+
+    assert bool(result.failed_step_count) == ("mask NaN padding" in caplog.text) != masks_first

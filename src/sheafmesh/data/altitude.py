@@ -11,6 +11,7 @@ import numpy as np
 from sheafmesh.data.frames import Float64Array, Statistics, find_coordinate_units
 from sheafmesh.data.sites import MIN_ROW_COUNT, compute_points
 from sheafmesh.data.stage import Frame
+from sheafmesh.data.subsampling import subsample_rows
 
 ALTITUDE_INDEX = 2
 IGNORED_SCALE = 2.0**30
@@ -23,6 +24,7 @@ MIN_AGREEMENT_RATIOS = (0.85, 0.75)
 MIN_AGREEMENT_Z = 3.0
 MAX_COMPARED_ROWS = 1_024
 NEIGHBOR_COUNT = 4
+MIN_LABELLED_ROW_COUNT = 3 * NEIGHBOR_COUNT
 ADJACENT_FRACTION = 1 / 16  # Rows this close in time may be frames of one drive, which agree in any case.
 
 
@@ -34,8 +36,8 @@ def ignore_drifting_altitude(
 ) -> Statistics:
     """Return `statistics` with `IGNORED_SCALE` for a third feature that drifts and does not explain the labels.
 
-    `values` are in order of arrival, `get_targets` returns each task's centred targets, and `current` is the frame
-    in use.
+    `values` are in order of arrival, `get_targets` returns each task's centred targets, which are 0 without a
+    label, and `current` is the frame in use.
     """
     mean, deviation = statistics.mean.ravel(), np.sqrt(statistics.variance).ravel()
     if len(mean) <= ALTITUDE_INDEX or len(values) < MIN_ROW_COUNT or not statistics.find_world_coordinates().any():
@@ -51,7 +53,10 @@ def ignore_drifting_altitude(
     if drift_variance <= MIN_DRIFT_FRACTIONS[is_ignored] * altitudes.var():
         return statistics
     is_redundant = False
-    for near, far in (_compute_agreements(points[:, :2], altitudes, targets) for targets in get_targets()):
+    for targets in get_targets():
+        if len(rows := np.flatnonzero(targets.any(axis=1))) < MIN_LABELLED_ROW_COUNT:
+            continue
+        near, far = _compute_agreements(points[rows, :2], altitudes[rows], targets[rows])
         if far.sum() > MIN_AGREEMENT_RATIOS[is_ignored] * near.sum():
             is_redundant |= _is_significant(far)
         elif _is_significant(near - far):
@@ -69,7 +74,7 @@ def _is_significant(products: Float64Array) -> bool:
 
 def _compute_agreements(positions: Float64Array, altitudes: Float64Array, targets: Float64Array) -> list[Float64Array]:
     """Return the products of rows' `targets` with their horizontal neighbours', at similar and at distant altitudes."""
-    rows = np.arange(0, len(positions), -(-len(positions) // MAX_COMPARED_ROWS))
+    rows = subsample_rows(np.arange(len(positions)), MAX_COMPARED_ROWS)
     is_adjacent = np.abs(rows[:, None] - rows) <= ADJACENT_FRACTION * len(positions)
     positions, altitudes, targets = positions[rows], altitudes[rows], targets[rows]
     differences, results = np.abs(altitudes[:, None] - altitudes), []

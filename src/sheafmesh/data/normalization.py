@@ -22,6 +22,7 @@ from sheafmesh.data.stage import (
     encode_scale,
     list_normalized_columns,
 )
+from sheafmesh.data.subsampling import select_spread_indices
 from sheafmesh.storage.ragged import (
     MAX_PADDING_RATIO,
     build_ragged,
@@ -141,10 +142,10 @@ def _sample_inputs(
     )
     value_count = max(value_count, abs(math.prod(input_shape)))
     row_count = max(int(MAX_STATISTICS_VALUES / value_count), MIN_STATISTICS_ROWS)
-    rows = all_rows[:: max(len(all_rows) // row_count, 1)]
+    rows = all_rows[select_spread_indices(len(all_rows), max(len(all_rows) // row_count, 1))]
     if not find_usable_readings(readings[rows], is_variable_length).all():
         rows = all_rows[find_usable_readings(readings, is_variable_length)[all_rows]]
-        rows = rows[:: max(len(rows) // row_count, 1)]
+        rows = rows[select_spread_indices(len(rows), max(len(rows) // row_count, 1))]
 
     def adapt_rows(indices: NDArray[np.intp]) -> Readings:
         with torch.no_grad():

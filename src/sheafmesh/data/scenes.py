@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.data.duplicates import Digests, Matrix, compute_squared_distances
+from sheafmesh.data.subsampling import select_spread_indices
 
 Indices = NDArray[np.intp]
 
@@ -32,13 +33,19 @@ class SceneParameters:
     passing_variance_ratios: tuple[float, float] = (1.5, 3.0)  # Of readings and of labels, to those typical of a peak.
     # Labels with this fraction of the other rows' variance are constant.
     constant_variance_ratio: float = 0.05
-    # Other labels must not correlate with those of the nearest readings. That test misses a small object in a reading
-    # of many values, whose labels must therefore also vary less than the other rows'.
+    # Other labels must not correlate with those of the nearest readings. That test is weak for a reading of many
+    # values, whose labels must therefore also vary less than the other rows'.
     max_label_correlation: float = 0.15
     max_small_reading_size: int = 16
     max_variance_ratio: float = 0.6
     min_explained_fraction: float = 0.05  # Beyond chance, by a linear fit on the ranks of the readings.
     min_explained_row_count: int = 16  # As a fraction of the rows, it makes that fit significant.
+    # A label is atypical if its squared distance from the peak's median label is this many times the median one.
+    atypical_label_ratio: float = 4.0
+    # Such rows show an object if the mean rank of their readings' distances from the peak's centre differs from the
+    # other rows' by this fraction of the rows, and by this many standard errors.
+    min_rank_difference: float = 0.25
+    min_rank_z: float = 4.0
     min_scattered_correlation: float = 0.5
     correlation_row_count: int = 256
     correlation_block_count: int = 8
@@ -65,6 +72,7 @@ def find_scenes(reading_digests: Digests, sketches: Sequence[Matrix], label_sket
         if scalings and len(peaks) > PARAMETERS.min_resting_row_count:
             _mark_resting_runs(scalings[-1], label_sketches, peaks)
     if (peaks >= 0).any():
+        _unmark_small_objects(scalings[0], label_sketches, peaks)
         _mark_outlying_repeats(label_sketches, peaks)
         is_static = _find_long_runs(peaks >= 0)
         # Readings that only ever alternate between some peaks are a distribution of well separated classes.
@@ -78,6 +86,25 @@ def find_first_rows(groups: NDArray[np.integer]) -> Indices:
     """Return, for each row, the index of the first row with its value of `groups`."""
     _, first_rows, inverse = np.unique(groups, return_index=True, return_inverse=True)
     return first_rows[inverse]
+
+
+def _unmark_small_objects(points: Matrix, labels: Matrix, peaks: Indices) -> None:
+    """Remove the rows from a peak whose labels follow from their distance to its centre.
+
+    A small object at a varying index has no near neighbour and no linear effect, but always adds to that distance.
+    """
+    for peak in np.unique(peaks[peaks >= 0]).tolist():
+        rows = np.flatnonzero(peaks == peak)
+        radii, squares = (
+            np.square(item - np.median(item, axis=0)).sum(axis=1) for item in (points[rows], labels[rows])
+        )
+        if (is_atypical := squares > PARAMETERS.atypical_label_ratio * np.median(squares)).any():
+            ordered = np.sort(radii)
+            ranks = (ordered.searchsorted(radii) + ordered.searchsorted(radii, "right")) / (2 * len(rows))
+            difference = ranks[is_atypical].mean() - ranks[~is_atypical].mean()
+            standard_error = (12 * is_atypical.sum() * (1 - is_atypical.mean())) ** -0.5
+            if abs(difference) > max(PARAMETERS.min_rank_difference, PARAMETERS.min_rank_z * standard_error):
+                peaks[rows[is_atypical == (difference > 0)]] = -1
 
 
 def _mark_outlying_repeats(labels: Matrix, peaks: Indices) -> None:
@@ -262,7 +289,7 @@ def _compute_distances_to_others(values: Matrix, probes: Indices) -> Matrix:
 
 
 def _select_spaced_rows(row_count: int) -> Indices:
-    return np.arange(0, row_count, max(row_count // PARAMETERS.correlation_row_count, 1))
+    return select_spread_indices(row_count, max(row_count // PARAMETERS.correlation_row_count, 1))
 
 
 def _has_monotonic_labels(

@@ -18,6 +18,7 @@ from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext, KernelFit
 from sheafmesh.model.novelty import NoveltyTracker
 from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress
+from sheafmesh.model.sensor_choice import find_unfused_sensors, remove_sensors
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.subset_fitting import create_subset_rows, fit_subset_heads
 from sheafmesh.model.validation import ALL_SENSORS, Residuals, ScoredRows, TaskScore, UnseenRows
@@ -163,15 +164,18 @@ class HeadTrainer:
                 and stepped.find_readings().equal(features.find_readings())
             ):
                 sources[STEPPED] = stepped
+            is_unfused = find_unfused_sensors(self._tasks[name], features, labels[name][rows])
+            sources = {source: remove_sensors(item, is_unfused, fusion) for source, item in sources.items()}
+            features = sources[SHARED]
             problem = [labels[name][rows], features.layers[:, :, -1].numpy(), features.find_readings().numpy()]
             previous_problem, readings_fit = self._readings_fits.get(name, (problem, None))
             is_unchanged = all(map(partial(np.array_equal, equal_nan=True), problem, previous_problem))
             context = context._replace(readings_fit=readings_fit if is_unchanged else None)
-            head = fit_served_head(self._config, name, sources, samples, coupler, context)
+            head = fit_served_head(self._config, name, sources, samples, coupler, context, is_unfused)
             self._readings_fits[name] = problem, head.kernels.get(READINGS)
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
             arrays, subsets = self._fit_subset_heads(
-                name, head, rows, labels[name][rows], subset_features[name], fusion
+                name, head, rows, labels[name][rows], subset_features[name], fusion, is_unfused
             )
             heads |= arrays
             row_errors[rows] += np.square(head.fit.held_out_outputs - head.fit.targets).sum(axis=1)
@@ -237,12 +241,13 @@ class HeadTrainer:
         head_labels: FloatArray,
         features: TaskFeatures,
         fusion: FloatArray,
+        is_unfused: NDArray[np.bool_],
     ) -> tuple[dict[str, FloatArray], dict[str, Residuals]]:
         """The drift correction covers only `head_rows`, so the other rows of `features` have their stored labels."""
         task, labels = self._tasks[name], self._samples.labels[name][features.rows]
         labels[features.rows.searchsorted(head_rows)] = head_labels
         rows = create_subset_rows(task, head, features, labels, head_rows, fusion)
-        return fit_subset_heads(task, name, self._config.sensors, head, rows, fusion)
+        return fit_subset_heads(task, name, self._config.sensors, head, rows, fusion, is_unfused)
 
 
 def _encode_sequences(arrivals: FloatArray, sequences: Sequences) -> FloatArray:

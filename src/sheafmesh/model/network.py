@@ -23,7 +23,7 @@ from sheafmesh.model.kernel_head import STEPPED, STEPPED_KEY_PREFIX, load_kernel
 from sheafmesh.model.layers import run_encoder, sketch_readings
 from sheafmesh.model.recall_head import RecallHead
 from sheafmesh.model.state import Member, ModelState
-from sheafmesh.model.subset_heads import SubsetHeads, list_sensor_priorities, select_used_sensors
+from sheafmesh.model.subset_heads import SubsetHeads, SubsetSelector, list_sensor_priorities, select_used_sensors
 from sheafmesh.model.validation import ALL_SENSORS, join_subset, split_subset
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import get_tasks
@@ -36,6 +36,7 @@ class NodeModel(nn.Module):
     fusion: Tensor
     sensor_priorities: Tensor  # (tasks, sensors)
     stages: Any  # An `InputStage` for each sensor.
+    subset_selectors: Any  # A `SubsetSelector` for each task.
     kernel_heads: Any  # For each task, its heads by source.
 
     def __init__(
@@ -74,7 +75,10 @@ class NodeModel(nn.Module):
         )
         priorities = [list_sensor_priorities(private, name, self.sensors) for name in self.tasks]
         self.register_buffer("sensor_priorities", torch.tensor(priorities))
-        self._has_unfused_sensors = [min(row) < 1 for row in priorities]
+        self.subset_selectors = nn.ModuleList(SubsetSelector(name, self.sensors, private) for name in self.tasks)
+        self._has_unfused_sensors = [
+            min(row) < 1 or selector.is_needed for row, selector in zip(priorities, self.subset_selectors, strict=True)
+        ]
         self.subset_heads = nn.ModuleList(
             SubsetHeads(task, name, self.sensors, private) for name, task in self.tasks.items()
         )
@@ -132,6 +136,8 @@ class NodeModel(nn.Module):
             features, is_used = all_features, is_present
             if self._has_unfused_sensors[index]:
                 is_used = select_used_sensors(self.sensor_priorities[index : index + 1], is_present)
+                if (selector := self.subset_selectors[index]).is_needed:
+                    is_used = selector(is_used)
                 features = [self._fuse_present(item, is_used) for item in embeddings]
             result, weight_change = self.subset_heads[index](functional.linear(features[0], head), features[0], is_used)
             for source, kernel_head in self.kernel_heads[index].items():

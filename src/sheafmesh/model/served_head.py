@@ -5,6 +5,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model import heads
@@ -76,8 +77,12 @@ def fit_served_head(
     samples: SampleBatch,
     coupler: HeadCoupler | None = None,
     context: KernelContext | None = None,
+    is_unfused: NDArray[np.bool_] | None = None,
 ) -> ServedHead:
-    """Fit the task `name` on the rows of `samples` that each of `sources` lists."""
+    """Fit the task `name` on the rows of `samples` that each of `sources` lists.
+
+    The sensors of `is_unfused` get no code head.
+    """
     private, due_step_count, encoder_label_count, untrained_rows, readings_fit, keys = context or KernelContext()
     task, rows = get_tasks(config)[name], sources[SHARED].rows
     labels, label_stalk = samples.labels[name][rows], task.create_label_stalk()
@@ -102,7 +107,10 @@ def fit_served_head(
         changes = kernel.predict_held_out() - fit.held_out_outputs[kernel.is_complete]
         held_out_outputs[kernel.is_complete] += weight * kernel.unbiased_fraction * changes
     code = None
-    if label_stalk and (readings := {sensor: samples.inputs[sensor][rows] for sensor in list_code_sensors(config)}):
+    sensors = [
+        item for item in list_code_sensors(config) if is_unfused is None or not is_unfused[config.sensors.index(item)]
+    ]
+    if label_stalk and (readings := {sensor: samples.inputs[sensor][rows] for sensor in sensors}):
         codes = label_stalk.encode_labels(labels, section)
         code = fit_code_head(config, codes, replace(fit, held_out_outputs=held_out_outputs), readings)
     return ServedHead(fit, coupled_head, kernels, weights, task.calibrate_outputs(held_out_outputs, labels), code)

@@ -175,6 +175,7 @@ class TrainingResult:
     """`model` pairs the encoders to serve with refitted private parameters.
 
     `failed_reading_count` is the number of stored readings on which an encoder has newly failed.
+    `failed_step_count` is the number of training steps that were skipped since the last result.
     """
 
     model: ModelState
@@ -187,3 +188,4 @@ class TrainingResult:
     residuals: Mapping[str, Mapping[str, Residuals]] = field(default_factory=dict)  # By task and subset of sensors.
     drift: DriftState | None = None
     reliability: float = 0.0  # As in `EncoderUpdate`, also of a round without updates.
+    failed_step_count: int = 0

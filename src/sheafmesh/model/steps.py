@@ -46,7 +46,7 @@ class LocalOptimizer:
 
     def __init__(self, rng: np.random.Generator, reservoir: RequestReservoir) -> None:
         self.fusion: FloatArray
-        self.max_delta_norm = 0.0
+        self.max_delta_norm, self._failed_step_count = 0.0, 0
         self._step_scales: Mapping[str, float] = {}
         self._rng, self._reservoir = rng, reservoir
         self._lock = threading.Lock()
@@ -105,6 +105,8 @@ class LocalOptimizer:
         except USER_ERRORS as error:  # Encoders and tasks are the user's code.
             steps, fusion_gradient = {}, None
             self._handle_failure(samples, indices, weights, error)
+            with self._lock:
+                self._failed_step_count += 1
         faulty_sensors = self._restore_constants(samples) if self._remaining_step_count == 1 else []
         with self._lock:
             self._remaining_step_count -= 1
@@ -122,6 +124,12 @@ class LocalOptimizer:
         with self._lock:
             deltas, self._deltas = self._deltas, {}
         return deltas
+
+    def take_failed_step_count(self) -> int:
+        """Return, once, the number of steps that were skipped because an encoder or a task failed."""
+        with self._lock:
+            count, self._failed_step_count = self._failed_step_count, 0
+        return count
 
     def _compute_step(
         self, batch: Batch, weights: Mapping[str, Vector], fusion: FloatArray
@@ -192,7 +200,9 @@ class LocalOptimizer:
                     pass
         if not any(rows.failures for rows in samples.sensors.values()) and repr(error) != self._last_error:
             self._last_error = repr(error)
-            _logger.error("node %s skips training steps that fail", samples.config.id, exc_info=error)
+            message = "node %s skips training steps that fail; an encoder must mask NaN padding before its first layer"
+            is_padded = any(np.ptp(rows.lengths[indices]) for rows in samples.sensors.values())
+            _logger.error(message if is_padded else message.partition(";")[0], samples.config.id, exc_info=error)
 
 
 def _verify_rows(rows: SensorRows, weights: Vector, indices: RowIndices) -> None:

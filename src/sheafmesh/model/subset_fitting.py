@@ -29,7 +29,7 @@ from sheafmesh.tasks import Task, find_labelled_rows
 from sheafmesh.tasks.features import RIDGE, TaskFeatures, scale_task_features
 
 MIN_ROW_COUNT = 8  # For a sensor or a subset, or half of the task's rows if that is less.
-MAX_ENUMERATED_SENSORS = 4  # With more, a subset has one sensor or all but one.
+MAX_ENUMERATED_SENSORS = 5  # With more, a subset has one sensor, two or all but one. The others use the best of those.
 # A site has changed if a head for the newer rows has this much more error on the older ones than their own head has,
 # in units of the targets' variance.
 MIN_CHANGE_ERROR = 0.1
@@ -69,13 +69,19 @@ def create_subset_rows(
 
 
 def fit_subset_heads(
-    task: Task, name: str, sensors: Sequence[str], served: ServedHead, rows: SubsetRows, fusion: FloatArray
+    task: Task,
+    name: str,
+    sensors: Sequence[str],
+    served: ServedHead,
+    rows: SubsetRows,
+    fusion: FloatArray,
+    is_unfused: NDArray[np.bool_],
 ) -> tuple[dict[str, FloatArray], dict[str, Residuals]]:
     """Return the entries of `ModelState.private`, and each subset's leave-one-out residuals by row index."""
     residuals = {}
-    is_present, is_fused = rows.features.find_readings().numpy(), _find_fused_sensors(rows)
+    is_present, is_fused = rows.features.find_readings().numpy(), _find_fused_sensors(rows, is_unfused)
     fused, arrays = np.flatnonzero(is_fused).tolist(), dict[str, FloatArray]()
-    sizes = range(1, len(fused)) if len(fused) <= MAX_ENUMERATED_SENSORS else (1, len(fused) - 1)
+    sizes = range(1, len(fused)) if len(fused) <= MAX_ENUMERATED_SENSORS else (1, 2, len(fused) - 1)
     subsets = [list(subset) for size in sizes for subset in combinations(fused, size)]
     for index in np.flatnonzero(~is_fused).tolist():
         if is_present[:, index].sum() < MIN_ROW_COUNT:
@@ -102,6 +108,17 @@ def fit_subset_heads(
             weight = known_fraction * estimate_weight(fit, code_outputs[indices], names, served.code.overriding_sensors)
             fields["weight"] = weight - served.code.model.weight
         arrays |= {f"{SUBSET_KEY_PREFIX}{name}/{field}/{'/'.join(names)}": array for field, array in fields.items()}
+    if len(fused) > MAX_ENUMERATED_SENSORS:
+        errors = {key: np.square(item.values).mean() for key, item in residuals.items()}
+        # The task's own heads answer all fused sensors, and those of the kernels.
+        for own_names in (
+            [sensors[index] for index in fused],
+            *([served.kernels[SHARED].sensors] if served.weights else []),
+        ):
+            errors[join_subset(own_names)] = 0
+        arrays |= {
+            f"{SUBSET_KEY_PREFIX}{name}/error/{key}": np.array([error], np.float32) for key, error in errors.items()
+        }
     return arrays, residuals
 
 
@@ -109,8 +126,8 @@ def _get_min_row_count(rows: SubsetRows) -> float:
     return min(MIN_ROW_COUNT, int(rows.is_head_row.sum()) / 2)
 
 
-def _find_fused_sensors(rows: SubsetRows) -> NDArray[np.bool_]:
-    counts = rows.features.find_readings().numpy()[rows.is_head_row].sum(axis=0)
+def _find_fused_sensors(rows: SubsetRows, is_unfused: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    counts = rows.features.find_readings().numpy()[rows.is_head_row].sum(axis=0) * ~is_unfused
     return np.asarray(counts >= min(_get_min_row_count(rows), counts.max()))
 
 

@@ -2,7 +2,8 @@
 
 A task's linear head is fitted on the fusion of all sensors, and fits the fusion of fewer badly. So each subset gets a
 correction of that head, and its own weight of the code head. A task ignores a sensor on which it has not trained.
-A fallback sensor has only rows that are older than the task's head. It answers a row that has no fused sensor.
+A fallback sensor has only rows that are older than the task's head, or `sensor_choice.py` has excluded it. It answers a
+row that has no fused sensor. A node with many sensors has heads for only some subsets, of which a row uses the best.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -42,6 +43,31 @@ def select_used_sensors(priorities: Tensor, is_present: Tensor | None) -> Tensor
     """Return which of each row's present sensors have its highest positive value of `priorities` (1, sensors)."""
     priorities = priorities if is_present is None else priorities.where(is_present, 0)
     return (priorities > 0) & (priorities >= priorities.amax(dim=1, keepdim=True))
+
+
+class SubsetSelector(nn.Module):
+    """Reduces a row's sensors to a subset that has a head. It `is_needed` if the task `name` lacks such heads."""
+
+    patterns: Tensor  # By ascending error.
+
+    def __init__(self, name: str, sensors: Sequence[str], private: Mapping[str, FloatArray]) -> None:
+        super().__init__()
+        prefix = f"{SUBSET_KEY_PREFIX}{name}/error/"
+        keys = sorted((key for key in private if key.startswith(prefix)), key=lambda key: (float(private[key][0]), key))
+        subsets = [set(key.removeprefix(prefix).split("/")) for key in keys]
+        patterns = [[sensor in subset for sensor in sensors] for subset in subsets if subset <= set(sensors)]
+        self.is_needed = bool(patterns)
+        if patterns:
+            self.register_buffer("patterns", torch.tensor(patterns))
+
+    def forward(self, is_used: Tensor) -> Tensor:
+        """Replace each row of `is_used` that has no head by its best subset with one, if there is any."""
+        is_contained = (is_used[:, None] | ~self.patterns).all(dim=2)
+        is_exact = (is_used[:, None] == self.patterns).all(dim=2).any(dim=1, keepdim=True)
+        is_best = is_contained & (is_contained.int().cumsum(dim=1) == 1)
+        best = (is_best[..., None] & self.patterns).any(dim=1)
+        is_kept = is_exact | ~is_contained.any(dim=1, keepdim=True)
+        return (is_used & is_kept) | (best & ~is_kept)
 
 
 class SubsetHeads(nn.Module):

@@ -211,6 +211,7 @@ class Trainer:
             fitted.residuals,
             fitted.drift,
             reliability=fitted.reliability,
+            failed_step_count=self._optimizer.take_failed_step_count(),
         )
 
     def _take_deltas(

@@ -1,0 +1,98 @@
+"""Finds the sensors that a task's heads must not fuse. Each still answers the rows that have no other sensor.
+
+- A constant sensor explains nothing, and would only deny the others the heads that were fitted for complete rows.
+- A small sensor with an error that is constant along a drive, such as GPS, fits a few drives as well as an exact one,
+  and then fails on others. So it is left out if another sensor alone predicts other drives as well, and gains nothing
+  from it. The encoders have memorised all drives, so the test uses the labels of the nearest readings themselves.
+
+journal/bug-drifting-position.md has the measurements.
+"""
+
+from itertools import permutations
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from sheafmesh.data.duplicates import Matrix, compute_squared_distances
+from sheafmesh.data.subsampling import subsample_rows
+from sheafmesh.model.fusion import fuse_embeddings
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks import Task
+from sheafmesh.tasks.features import TaskFeatures
+
+MIN_ROW_COUNT = 8
+MIN_DRIVE_ROW_COUNT = 32
+MAX_TESTED_ROW_COUNT = 512
+ADJACENT_FRACTION = 1 / 8  # Rows this close in time may be frames of one drive.
+MAX_POSITION_SIZE = 3  # The nearest of larger readings do not show what a head can learn from them.
+# Errors are fractions of that between random rows. The rows are drives if the error between consecutive ones is below
+MAX_DRIVE_ERROR = 0.5
+# this. The replacing sensor's error is then below the first of these, and otherwise below the second,
+MAX_REPLACING_ERRORS = (0.8, 0.08)
+# and it exceeds neither the position's error nor that of both sensors by more than this.
+MAX_ADDED_ERROR = 0.03
+# Rows in no order are of few drives if those that the replacing sensor finds alike are this many times further apart
+# than the nearest, in squared distance. The position is also replaced if its error is this many times the other's.
+MIN_DRIVE_DISTANCE_RATIO = 4.0
+CLEAR_ERROR_RATIO = 2.0
+_MAX_CONSTANT_RANGE = 1e-6
+
+
+def find_unfused_sensors(task: Task, features: TaskFeatures, labels: FloatArray) -> NDArray[np.bool_]:
+    """Return a flag for each sensor, of which at least one is false. `labels` are those of the rows of `features`."""
+    is_present, layers = features.find_readings().numpy(), features.layers.numpy()
+    is_unfused, is_frequent = np.zeros(is_present.shape[1], np.bool_), is_present.sum(axis=0) >= MIN_ROW_COUNT
+    if is_frequent.sum() < 2:
+        return is_unfused
+    for index in np.flatnonzero(is_frequent):
+        is_unfused[index] = np.ptp(layers[is_present[:, index], index], axis=0).max() <= _MAX_CONSTANT_RANGE
+    if is_unfused[is_frequent].all():
+        return np.zeros_like(is_unfused)
+    sensors = np.flatnonzero(~is_unfused & (is_present.mean(axis=0) > 1 / 2) & layers[:, :, -1].any(axis=(0, 2)))
+    rows = subsample_rows(np.flatnonzero(is_present[:, sensors].all(axis=1)), MAX_TESTED_ROW_COUNT)
+    is_small = layers[:, sensors, -1].any(axis=0).sum(axis=1) <= MAX_POSITION_SIZE
+    if len(sensors) > 1 and is_small.any() and len(rows) >= MIN_DRIVE_ROW_COUNT:
+        targets = np.nan_to_num(task.compute_targets(labels[rows]))
+        is_unfused[sensors] = _find_replaceable_sensors([layers[rows, index, -1] for index in sensors], targets)
+    return is_unfused
+
+
+def remove_sensors(features: TaskFeatures, is_unfused: NDArray[np.bool_], fusion: FloatArray) -> TaskFeatures:
+    """Return `features` without the sensors of `is_unfused`, except in the rows that have no other."""
+    if not is_unfused.any():
+        return features
+    is_present = features.find_readings()
+    is_used = is_present & torch.from_numpy(~is_unfused)
+    is_used = is_used.where(is_used.any(dim=1, keepdim=True), is_present)
+    layers = features.layers * is_used[..., None, None]
+    return TaskFeatures(features.rows, fuse_embeddings(layers[:, :, 0], is_used, torch.tensor(fusion)), layers)
+
+
+def _find_replaceable_sensors(readings: list[FloatArray], targets: FloatArray) -> NDArray[np.bool_]:
+    rows, is_replaceable = np.arange(len(targets)), np.zeros(len(readings), np.bool_)
+    if (targets == targets[0]).all():
+        return is_replaceable
+    is_adjacent = np.abs(rows[:, None] - rows) <= ADJACENT_FRACTION * len(rows)
+
+    def find_neighbors(distances: Matrix) -> NDArray[np.intp]:
+        return np.asarray(np.where(is_adjacent, np.inf, distances).argmin(axis=1))
+
+    def compute_error(distances: Matrix) -> float:
+        error = np.square(targets - targets[find_neighbors(distances)]).sum(axis=1).mean()
+        return float(error / (2 * targets.var(axis=0).sum()))
+
+    distances = [compute_squared_distances(item - item.mean(axis=0, dtype=np.float64), rows) for item in readings]
+    distances = [item / max(item.mean(), 1e-30) for item in distances]
+    errors, sizes = list(map(compute_error, distances)), [int(item.any(axis=0).sum()) for item in readings]
+    is_drive = np.square(np.diff(targets, axis=0)).mean() < MAX_DRIVE_ERROR * 2 * targets.var(axis=0).mean()
+    for own, other in permutations(range(len(readings)), 2):
+        if sizes[own] <= MAX_POSITION_SIZE < sizes[other] and errors[other] < MAX_REPLACING_ERRORS[not is_drive]:
+            nearest_distance = np.partition(distances[own], 1)[:, 1].mean()
+            matched_distance = distances[own][rows, find_neighbors(distances[other])].mean()
+            may_drift = is_drive or matched_distance > MIN_DRIVE_DISTANCE_RATIO * nearest_distance
+            least_error = min(errors[own], compute_error(distances[own] + distances[other]))
+            is_replaceable[own] |= errors[other] <= least_error + MAX_ADDED_ERROR and (
+                may_drift or errors[own] > CLEAR_ERROR_RATIO * errors[other]
+            )
+    return is_replaceable

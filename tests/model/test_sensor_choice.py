@@ -1,0 +1,92 @@
+"""A further sensor must not make the answers much worse than those of the better sensor alone."""
+
+from itertools import combinations
+
+import numpy as np
+import pytest
+
+from sheafmesh.config import EncoderDefinition
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.subset_heads import FALLBACK_KEY_PREFIX
+from sheafmesh.storage.types import SampleBatch
+from tests.model.support import build_config, train_model
+
+
+def fit_model(samples, round_count=3):
+    definitions = {name: EncoderDefinition(input_shape=rows.shape[1:]) for name, rows in samples.inputs.items()}
+    config = build_config(tuple(definitions), ("beam",), **definitions)
+    return Predictor(config), train_model(config, samples, round_count)
+
+
+def measure_score(predictor, model, samples, sensors):
+    """Return the percentage of picks within 1 dB of the best beam."""
+    picks = predictor.predict(model, "beam", {name: samples.inputs[name] for name in sensors}).argmax(axis=1)
+    return 100 * np.mean(samples.labels["beam"][np.arange(len(picks)), picks] > 0.79)
+
+
+def build_samples(inputs, directions):
+    powers = np.exp(-np.square(np.arange(32) - 32 * directions[:, None]) / 7)
+    return SampleBatch(inputs, {"beam": np.float32(powers / powers.max(axis=1, keepdims=True))})
+
+
+def create_drives(offsets_m, frame_count, seed, camera_noise=0.005):
+    """Return drives whose positions have one of `offsets_m` each, and a camera's boxes."""
+    rng = np.random.default_rng(seed)
+    east = (np.linspace(-20, 20, frame_count) + rng.uniform(-0.4, 0.4, (len(offsets_m), 1))).ravel()
+    directions = np.arctan2(15, east) / np.pi
+    boxes = np.column_stack([directions, 0 * east + 0.5, 2 / np.hypot(east, 15), 1 / np.hypot(east, 15)])
+    positions = np.column_stack([east, 0 * east + 15]) + np.repeat(offsets_m, frame_count, axis=0)
+    return build_samples(
+        {"camera": rng.normal(boxes, camera_noise), "position": rng.normal(positions, 0.05)}, directions
+    )
+
+
+@pytest.mark.parametrize("is_shuffled", [False, True])
+@pytest.mark.parametrize("offsets_m", [[(1, -2), (-2, 1)], [(0.1, 2), (0, -2)]])
+def test_position_with_an_offset_for_each_drive_does_not_override_a_camera(offsets_m, is_shuffled):
+    rng, samples = np.random.default_rng(0), create_drives(offsets_m, 50, 0)
+    test_samples = create_drives(rng.normal(0, 2, (25, 2)), 10, 1)
+
+    predictor, model = fit_model(samples.select_rows(rng.permutation(100)) if is_shuffled else samples)
+
+    assert measure_score(predictor, model, test_samples, ["camera", "position"]) > 85
+    assert measure_score(predictor, model, samples, ["position"]) > 50
+
+
+def test_exact_position_stays_fused_with_a_noisy_camera():
+    predictor, model = fit_model(create_drives(np.zeros((4, 2)), 50, 0, camera_noise=0.1))
+
+    assert not any(key.startswith(FALLBACK_KEY_PREFIX) for key in model.private)
+    assert measure_score(predictor, model, create_drives(np.zeros((4, 2)), 50, 1, 0.1), ["camera", "position"]) > 70
+
+
+def test_constant_sensor_changes_no_answer():
+    readings = np.random.default_rng(0).normal(size=(300, 16))
+    inputs = {"radar": readings, "lidar": np.zeros((300, 8))}
+    predictor, model = fit_model(build_samples(inputs, np.arctan2(*readings.T[:2]) / (2 * np.pi) % 1))
+
+    expected = predictor.predict(model, "beam", inputs)
+
+    np.testing.assert_allclose(predictor.predict(model, "beam", {"radar": readings}), expected, atol=1e-4)
+
+
+def create_redundant_samples(sensor_count, row_count, seed):
+    rng = np.random.default_rng(seed)
+    positions = rng.uniform((-1, 0.5), (1, 1), (row_count, 2))
+    weights = np.random.default_rng(100).normal(size=(sensor_count, 2, 8))
+    inputs = {f"sensor{i}": rng.normal(np.sin(positions @ weights[i] + i), 0.02) for i in range(sensor_count)}
+    beams = (np.arctan2(positions[:, 1], positions[:, 0]) / np.pi * 32).astype(int)
+    return SampleBatch(inputs, {"beam": np.eye(32, dtype=np.float32)[beams]})
+
+
+@pytest.mark.parametrize("sensor_count", [5, 7])
+def test_no_subset_of_many_sensors_is_much_worse_than_its_sensors_alone(sensor_count):
+    predictor, model = fit_model(create_redundant_samples(sensor_count, 150, 0), 8)
+    samples = create_redundant_samples(sensor_count, 500, 1)
+    scores = {name: measure_score(predictor, model, samples, [name]) for name in samples.inputs}
+
+    for subset in (item for size in (2, 3) for item in combinations(samples.inputs, size)):
+        assert measure_score(predictor, model, samples, subset) > np.mean([scores[name] for name in subset]) - 8
+    masked = {name: rows if name in subset else np.nan * rows for name, rows in samples.inputs.items()}
+    expected = predictor.predict(model, "beam", {name: samples.inputs[name] for name in subset})
+    np.testing.assert_allclose(predictor.predict(model, "beam", masked), expected, atol=1e-4)

@@ -174,3 +174,14 @@ def test_unit_of_another_task_does_not_prevent_a_new_unit(rate_factor):
         batch.labels["rate"] = rate_factor * rng.normal(5, 1, (len(batch), 1))
 
     assert list_training_sequences(*batches, config=config).min() >= 595
+
+
+@pytest.mark.parametrize(("factor", "offset"), UNIT_CHANGES)
+@pytest.mark.parametrize("row_counts", [(300, 300, 300, 300), (600, 100, 400, 150), (100, 500, 100, 100)])
+def test_sensor_that_alternates_between_two_units_trains_on_the_newest(factor, offset, row_counts):
+    batches = [draw_samples(count, i, *((factor, offset) if i % 2 else (1, 0))) for i, count in enumerate(row_counts)]
+    is_current = np.repeat(np.arange(len(batches)) % 2 != len(batches) % 2, row_counts)
+
+    is_training = np.isin(np.arange(len(is_current)), list_training_sequences(*batches))
+
+    assert np.mean(is_training == is_current) > 0.97

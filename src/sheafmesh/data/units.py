@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.ndimage import median_filter
 
 from sheafmesh.data import frames
 from sheafmesh.data.duplicates import Matrix, compute_squared_distances
@@ -45,7 +46,7 @@ def find_outdated_readings(
     Each task whose labels the newest readings explain must show the change. `compute_statistics` takes row indices.
     """
     rows, is_outdated = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1)), np.zeros(len(sketches), np.bool_)
-    for run in _list_deviating_runs(sketches[rows]) if len(rows) >= 2 * MIN_ROW_COUNT else ():
+    for is_earlier in _list_deviating_runs(sketches[rows]) if len(rows) >= 2 * MIN_ROW_COUNT else ():
         if all(_is_8_bit(readings[row]) for row in np.append(subsample_rows(rows, CENTRE_ROW_COUNT), rows[-1])):
             break  # The format fixes their unit, so dark frames are no other unit.
         verdicts = []
@@ -53,7 +54,7 @@ def find_outdated_readings(
             is_labelled = find_labelled_rows(labels)
             earlier, current = (
                 subsample_rows(part[is_labelled[part]], _MAX_TESTED_ROW_COUNT)
-                for part in (rows[run], np.delete(rows, run))
+                for part in (rows[is_earlier], rows[~is_earlier])
             )
             if min(len(earlier), len(current)) >= _MIN_TESTED_ROW_COUNT:
                 values = standardize_labels(labels).astype(np.float64)
@@ -63,7 +64,7 @@ def find_outdated_readings(
                         len(matches) > 0 and _need_own_frames(compute_statistics(matches), compute_statistics(earlier))
                     )
         if verdicts and all(verdicts):
-            is_outdated[rows[run]] = True
+            is_outdated[rows[is_earlier]] = True
             break
     return is_outdated
 
@@ -76,10 +77,10 @@ def remove_readings(readings: Readings, is_removed: NDArray[np.bool_]) -> Readin
     return np.where(is_removed.reshape(-1, *[1] * (readings.ndim - 1)), np.float16("nan"), readings)
 
 
-def _list_deviating_runs(points: Matrix) -> Iterator[slice]:
-    """Yield the run that is furthest from the newest `points`, and then the one that is closest to the oldest.
+def _list_deviating_runs(points: Matrix) -> Iterator[NDArray[np.bool_]]:
+    """Yield a mask of the runs that are furthest from the newest `points`, and then of those closest to the oldest.
 
-    The first is in a larger unit or from another origin, and the second in a smaller unit.
+    The first are in a larger unit or from another origin, and the second in a smaller unit.
     """
     for sign, centre_points in ((1, points[-CENTRE_ROW_COUNT:]), (-1, points[:CENTRE_ROW_COUNT])):
         distances = np.linalg.norm(points - np.median(centre_points, axis=0), axis=1)
@@ -90,9 +91,14 @@ def _list_deviating_runs(points: Matrix) -> Iterator[slice]:
         min_count = max(MIN_ROW_COUNT, _MAX_OUTLIER_FRACTION * len(points) * sign)
         if stop < len(points) and min_count <= stop - run.start <= len(points) - MIN_ROW_COUNT:
             # Half the ratio leaves the decision to `_need_own_frames`, and still spares most rounds the label tests.
-            ratio = math.exp(np.median(levels[run]) - np.median(np.delete(levels, run)))
-            if ratio > frames.PARAMETERS.outlier_ratio / 2:
-                yield run
+            min_gap, level = math.log(frames.PARAMETERS.outlier_ratio / 2), np.median(levels[run])
+            newest_level = np.median(levels[stop:][-2 * MIN_ROW_COUNT :])
+            is_high = median_filter(levels, MIN_ROW_COUNT + 1, mode="mirror") > (level + newest_level) / 2
+            has_alternated = np.count_nonzero(np.diff(is_high.astype(np.int8), prepend=0) > 0) > 1 and not is_high[-1]
+            if has_alternated and level - np.median(levels[~is_high]) > min_gap:
+                yield is_high
+            if level - np.median(np.delete(levels, run)) > min_gap:
+                yield np.isin(np.arange(len(points)), np.arange(run.start, stop))
 
 
 def _is_8_bit(reading: Readings) -> bool:

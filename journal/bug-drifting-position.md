@@ -3,7 +3,8 @@
 - State: fixed
 - Rank: 2
 - Found by: [the study of the consistency loss](cross-sensor.md)
-- Tests: `tests/model/test_code_head.py`
+- Scripts: `drifting_position_overrides_better_sensor`
+- Tests: `tests/model/test_code_head.py`, `tests/model/test_sensor_choice.py::test_position_with_an_offset_for_each_drive_does_not_override_a_camera`
 
 ## How it showed
 
@@ -26,9 +27,28 @@ If consecutive codes are correlated, and the node has a sensor that is too large
 
 A sweep on lone nodes with masks chose the limit. Their score changes little up to a weight of 0.4, and falls by up to 31 points at 0.7.
 
+## The fused heads follow the position too
+
+An independent model that tested the known bugs found that this limit was not enough. After two drives, both sensors scored 32 to 44, and the camera alone 99.
+
+A task's heads now leave out a sensor of up to 3 values if a larger sensor alone predicts other drives as well, and gains nothing from it (`model/sensor_choice.py`).
+The test uses the nearest readings at other times, since the encoders have memorised the drives. The position still answers requests without that sensor.
+In 45 synthetic cases, with 2, 3 or 6 drives of masks, boxes or shuffled masks, both sensors then scored 100.
+
+On consecutive rows of DeepSense 6G scenarios 1 and 5, scored on the other drives after 5 rounds, the rule applied in 15 of 28 cases:
+
+| scenario, camera | labels | both sensors before | now |
+| --- | --- | --- | --- |
+| 1, boxes | 100; 100; 100; 300; 300 | 45, 36, 58, 82, 92 | 57, 52, 65, 95, 95 |
+| 5, boxes | 100; 100; 100; 300; 300; 700 | 63, 67, 64, 87, 90, 90 | 81, 81, 89, 95, 95, 95 |
+| 5, masks | 100; 100; 100; 700 | 83, 77, 85, 97 | 84, 77, 89, 95 |
+
+It costs up to 2 points there, and requests with only the position up to 7, since that gets no code head.
+
+Two attempts failed. Requiring the position's readings to tell the drives apart missed drives on one line: 51 to 54 points in 4 of 30 cases.
+Requiring a nearly exact camera never applied to the real drives.
+
 ## What remains
 
-- A limit on every node with several sensors would cost those with boxes and a position up to 15 points, since a box's code is the best head. So they have none,
-  and a few such nodes chose the position and lost 5 to 22 points against no code head.
-- Drives that are shuffled before their ingestion count as independent rows.
-- The fused encoders can also rely on the position. A camera node with 300 consecutive labels scored 4 to 7 points less with it than without, after five rounds.
+- Where the rows show no advantage of the camera, the position stays fused. In the other 13 real cases that cost up to 13 points against the camera alone, with 100 labels.
+- A trace of several positions has over 3 values, and is always fused.

@@ -45,4 +45,4 @@ The status had no live score until the first commit, and showed the contradicted
 - Every fourth frame of position drives is covered in about 80% of windows, not 95%. Its labels look nearly independent, but a position error lasts for a drive.
 - If every frame is labelled at once, the model learns from the previous frames. At nightfall it then scored 72 to 76 on the next frame, and 22 on other night frames.
 - In that run the node stayed `healthy` for 40 consecutive night frames, with a live score near 70 ± 35 and no held-out score.
-- When labels stop, the window expires, and the held-out score returns.
+- When labels stop, the window expires, and the held-out score returns unless the input is shifted.

@@ -42,4 +42,5 @@ The first change by itself removes the fall from round 20 to 40 of the first row
 
 - The rule needs about 50 to 100 labels in the new unit, and nearest readings that explain them. A small object in a large image may need far more.
 - An offset within the readings' own spread gives contradicting labels. They are outvoted, not removed: the seventh row takes 30 rounds.
-- Only one run is left out. A sensor that alternates between two units trains on both.
+
+The rule has since been narrowed to [labels that overlap](bug-new-classes-count-as-new-unit.md), and extended to [several runs](bug-alternating-units.md).

@@ -247,3 +247,59 @@ def test_record_keeps_no_prediction_for_a_deleted_row(node):
     node._node.add_samples(replace(concatenate_batches(node._batches[:2]), is_replacement=True))
     node.run_rounds(1)
     assert count_predictions() == 32
+
+
+@pytest.mark.parametrize("user_count", [2, 3])
+def test_margin_covers_the_true_score_of_interleaved_drives(user_count):
+    rng, scores = np.random.default_rng(0), []
+    predictions, labels = draw_drives(rng, 600, 63)
+    true_score = TASK.compute_metrics(predictions, labels)["score"]
+    users = [np.roll(rows, 21 * index) for index, rows in enumerate(np.arange(len(labels)).reshape(user_count, -1))]
+    for rows in np.column_stack(users).reshape(150, -1):
+        scores.append(score_predictions(TASK, predictions[rows], labels[rows], labels[:1000]))
+
+    assert np.mean([abs(score.metrics["score"] - true_score) <= score.margin for score in scores]) >= 0.9
+
+
+def test_input_shift_outlasts_the_live_score():
+    node = VirtualNode({"camera": EncoderDefinition(input_shape=(16,))}, {"beam": TaskDefinition()}, 0, 8)
+    rng = np.random.default_rng(0)
+    node.add_samples({"camera": rng.normal(size=(300, 16)), "beam": (rng.random(300) < 0.05).astype(int)})
+    node.run_rounds(4)
+
+    node.add_samples({"camera": rng.normal(-3, size=(12, 16)), "beam": np.zeros(12, int)})
+    node.run_rounds(10)
+
+    status = node.get_status()
+    assert (status.live_score, status.held_out_score, status.has_input_shift) == (None, None, True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-live-score-overstates-new-site.md")
+def test_live_score_of_a_slow_drive_holds_for_the_rest_of_its_road():
+    node = VirtualNode({"position": EncoderDefinition(input_shape=(2,))}, {"beam": TaskDefinition()}, 0, 8)
+    rng = np.random.default_rng(0)
+
+    def create_rows(east, road):
+        beams = ((8 * east).astype(int) + 4 * road) % 8
+        return {"position": rng.normal(np.column_stack([east, np.full_like(east, road / 4)]), 0.002), "beam": beams}
+
+    node.add_samples(create_rows(rng.random(300), 0))
+    node.run_rounds(12)
+    for east in np.linspace(0, 0.1, 96).reshape(12, -1):
+        node.add_samples(create_rows(east, 1))
+        node.run_rounds(1)
+
+    assert node.get_status().live_score < node.compute_metrics(create_rows(rng.random(300), 1))["score"] + 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-index-labels-raise-alert.md")
+def test_change_from_powers_to_indices_causes_no_drop():
+    rng = np.random.default_rng(0)
+    beams = rng.integers(4, 20, 512)
+    predictions = np.eye(32, dtype=np.float32)[beams + rng.integers(2, size=512)]
+    labels = np.float32(np.exp(-np.square(np.arange(32) - beams[:, None]) / 12))
+    labels[256:] = labels[256:] == 1
+
+    reference, live = (score_predictions(TASK, predictions[i : i + 256], labels[i : i + 256], labels) for i in (0, 256))
+
+    assert not compute_significant_drop(reference, live)

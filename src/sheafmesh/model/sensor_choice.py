@@ -26,16 +26,13 @@ MIN_DRIVE_ROW_COUNT = 32
 MAX_TESTED_ROW_COUNT = 512
 ADJACENT_FRACTION = 1 / 8  # Rows this close in time may be frames of one drive.
 MAX_POSITION_SIZE = 3  # The nearest of larger readings do not show what a head can learn from them.
-# Errors are fractions of that between random rows. The rows are drives if the error between consecutive ones is below
-MAX_DRIVE_ERROR = 0.5
-# this. The replacing sensor's error is then below the first of these, and otherwise below the second,
-MAX_REPLACING_ERRORS = (0.8, 0.08)
-# and it exceeds neither the position's error nor that of both sensors by more than this.
-MAX_ADDED_ERROR = 0.03
+# Errors are fractions of that between random rows.
+MAX_DRIVE_ERROR = 0.5  # Between consecutive rows of a drive.
+MAX_REPLACING_ERRORS = (0.8, 0.08)  # Of the replacing sensor, for drives and for rows in no order.
+MAX_ADDED_ERROR = 0.03  # Of the replacing sensor, over that of the position and that of both.
 # Rows in no order are of few drives if those that the replacing sensor finds alike are this many times further apart
-# than the nearest, in squared distance. The position is also replaced if its error is this many times the other's.
-MIN_DRIVE_DISTANCE_RATIO = 4.0
-CLEAR_ERROR_RATIO = 2.0
+# than the nearest, in squared distance.
+MIN_DRIVE_DISTANCE_RATIO = 8.0
 _MAX_CONSTANT_RANGE = 1e-6
 
 
@@ -92,7 +89,5 @@ def _find_replaceable_sensors(readings: list[FloatArray], targets: FloatArray) -
             matched_distance = distances[own][rows, find_neighbors(distances[other])].mean()
             may_drift = is_drive or matched_distance > MIN_DRIVE_DISTANCE_RATIO * nearest_distance
             least_error = min(errors[own], compute_error(distances[own] + distances[other]))
-            is_replaceable[own] |= errors[other] <= least_error + MAX_ADDED_ERROR and (
-                may_drift or errors[own] > CLEAR_ERROR_RATIO * errors[other]
-            )
+            is_replaceable[own] |= may_drift and errors[other] <= least_error + MAX_ADDED_ERROR
     return is_replaceable

@@ -435,6 +435,7 @@ class Node:
         self._engine.finish_training(result.training.updates, self._advance_time(now))
         self._exchange.count_event("trained_rounds")
         self._exchange.counters["failed_readings"] += result.training.failed_reading_count
+        self._exchange.counters["failed_steps"] += result.training.failed_step_count
         self._phase, self._is_job_early = _Phase.TRAINED, False
 
     def take_commit(self, now: float) -> Commit | None:

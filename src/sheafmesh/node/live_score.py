@@ -44,6 +44,9 @@ MAX_ROUND_ROW_COUNT = 32
 # A prediction expires after as many rounds as the node had served, within this range, since a young model changes fast.
 LIFETIME_ROUND_RANGE = (4, 360)
 REFERENCE_LIFETIME_ROUNDS = 8_640
+# The previous frame of a row's user is among this many rows, if those are this much nearer to it than random ones.
+MAX_INTERLEAVED_USER_COUNT = 8
+MAX_INTERLEAVED_STEP = 0.5
 MAX_OBSERVATION_PATH_LENGTH = 6.0  # In the unit of `compute_steps`. It is about one drive (journal/live-score.md).
 
 
@@ -122,7 +125,8 @@ class LiveScorer:
             window = replace(window, predictions=tuple(predictions.values())[-MAX_WINDOW_ROW_COUNT:])
             if rows is not self._rows or window != previous:
                 score = _score_window(self._tasks[name], window, rows.buffered, rows.samples.labels[name], name)
-                is_shifted = score is not None and any(map(has_input_shift, rows.sketches))
+                # A shift that the labelled stream has shown outlasts the window, until other readings end it.
+                is_shifted = (score is not None or window.has_input_shift) and any(map(has_input_shift, rows.sketches))
                 window = replace(window, score=score, has_input_shift=is_shifted)
             if window.score and new_predictions:
                 elapsed_round_count = abs(round_number - window.reference_round)
@@ -220,6 +224,9 @@ def score_predictions(
     # Equal labels, as from a stuck receiver or of a frequent class, do not show whether the readings changed.
     is_equal = steps == 0
     steps[is_equal] = compute_steps(predictions, predictions)[is_equal]
+    if len(labels) >= DROP_ROW_COUNT and steps.mean() > MAX_INTERLEAVED_STEP:
+        user_steps = compute_interleaved_steps(np.nan_to_num(labels))
+        steps = user_steps if user_steps.mean() < MAX_INTERLEAVED_STEP else steps
     return estimate_recent_score(task.bind_population(population), predictions, labels, steps)
 
 
@@ -263,6 +270,24 @@ def compute_steps(values: FloatArray, population: FloatArray) -> FloatArray:
     first, second = np.random.default_rng(0).integers(len(population), size=(2, MAX_WINDOW_ROW_COUNT))
     unit = np.linalg.norm(np.nan_to_num(population[first]) - np.nan_to_num(population[second]), axis=1).mean()
     return np.asarray(np.linalg.norm(np.diff(np.nan_to_num(values), axis=0), axis=1) / max(unit, 1e-12), np.float32)
+
+
+def compute_interleaved_steps(values: FloatArray) -> FloatArray:
+    """Return each row's least distance from the previous few, over its mean for the rows in random order.
+
+    All are 1 if that distance is mostly 0, as for a few classes.
+    """
+
+    def compute_least_distances(rows: FloatArray) -> FloatArray:
+        distances = np.full(len(rows), np.inf, np.float32)
+        for lag in range(1, MAX_INTERLEAVED_USER_COUNT + 1):
+            distances[lag:] = np.minimum(distances[lag:], np.linalg.norm(rows[lag:] - rows[:-lag], axis=1))
+        return distances[1:]
+
+    random_distances = compute_least_distances(np.random.default_rng(0).permutation(values))
+    if not np.median(random_distances):
+        return np.ones_like(random_distances)
+    return np.asarray(compute_least_distances(values) / random_distances.mean())
 
 
 def _decode_windows(config: NodeConfig, record: bytes | None) -> dict[str, _Window]:

@@ -1,0 +1,20 @@
+# An altitude that decides a rare task is ignored
+
+- State: fixed
+- Rank: 2
+- Scripts: `altitude_of_rare_task_is_ignored`
+- Found by: an independent model that tested learning among neighbours
+- Tests: `tests/data/test_coordinate_scales.py::test_altitude_that_decides_only_a_rare_task_is_kept`, `tests/data/test_coordinate_scales.py::test_statistics_cover_both_of_two_interleaved_users`
+
+## How it showed
+
+With 100 blockage labels among 6,000 beam labels, F1 was 65 against 100.
+
+## Cause
+
+[The test of the altitude](bug-drifting-altitude.md) chose neighbours among all rows, whose missing targets were 0.
+
+## Fix
+
+Each task is tested on its own rows, from 12 on. The script scores 100. This test, the statistics of the frames and the tests of scenes also subsampled with a
+constant stride, which saw only some of several interleaved users. They now use `data/subsampling.py`.

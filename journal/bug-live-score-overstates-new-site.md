@@ -1,0 +1,17 @@
+# The live score of a slow drive overstates the accuracy elsewhere
+
+- State: open
+- Rank: 2
+- Scripts: none
+- Found by: [the study of the live score](live-score.md)
+- Tests: `tests/node/test_live_score.py::test_live_score_of_a_slow_drive_holds_for_the_rest_of_its_road`
+
+## How it showed
+
+At nightfall, a node that got every frame's label scored about 70 live, and 22 on other night frames. When labels stopped, the held-out score of the day returned.
+
+## Cause
+
+The model has just trained on a drive's previous frames. The live score is right about the labelled stream, and no label describes the rest of the new site.
+
+The second part is fixed: an input shift now outlasts the live score (`tests/node/test_live_score.py::test_input_shift_outlasts_the_live_score`).

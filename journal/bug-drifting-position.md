@@ -1,6 +1,6 @@
 # A drifting position overrides a better sensor
 
-- State: fixed
+- State: fixed for drives in recorded order; open for three or more shuffled drives
 - Rank: 2
 - Found by: [the study of the consistency loss](cross-sensor.md)
 - Scripts: `drifting_position_overrides_better_sensor`
@@ -33,7 +33,7 @@ An independent model that tested the known bugs found that this limit was not en
 
 A task's heads now leave out a sensor of up to 3 values if a larger sensor alone predicts other drives as well, and gains nothing from it (`model/sensor_choice.py`).
 The test uses the nearest readings at other times, since the encoders have memorised the drives. The position still answers requests without that sensor.
-In 45 synthetic cases, with 2, 3 or 6 drives of masks, boxes or shuffled masks, both sensors then scored 100.
+In 30 synthetic cases, with 2, 3 or 6 drives of masks or boxes, both sensors then scored 100. So did 10 of 15 with shuffled masks.
 
 On consecutive rows of DeepSense 6G scenarios 1 and 5, scored on the other drives after 5 rounds, the rule applied in 15 of 28 cases:
 
@@ -45,10 +45,13 @@ On consecutive rows of DeepSense 6G scenarios 1 and 5, scored on the other drive
 
 It costs up to 2 points there, and requests with only the position up to 7, since that gets no code head.
 
-Two attempts failed. Requiring the position's readings to tell the drives apart missed drives on one line: 51 to 54 points in 4 of 30 cases.
-Requiring a nearly exact camera never applied to the real drives.
+Three attempts failed. Requiring the position's readings to tell the drives apart missed drives on one line: 51 to 54 points in 4 of 30 cases.
+Requiring a nearly exact camera never applied to the real drives. Applying the rule to any rows in no order fixed all shuffled cases, but cost a node with
+independent, exact positions and a noisy radar 2 to 5 points.
 
 ## What remains
 
 - Where the rows show no advantage of the camera, the position stays fused. In the other 13 real cases that cost up to 13 points against the camera alone, with 100 labels.
+- Shuffled drives look like independent rows once they fill the road. Five of the 15 such cases, with 3 or 6 drives, score 58 to 84 against 100
+  (`tests/model/test_sensor_choice.py::test_position_of_many_shuffled_drives_is_not_fused`).
 - A trace of several positions has over 3 values, and is always fused.

@@ -42,7 +42,7 @@ def create_drives(offsets_m, frame_count, seed, camera_noise=0.005):
 
 
 @pytest.mark.parametrize("is_shuffled", [False, True])
-@pytest.mark.parametrize("offsets_m", [[(1, -2), (-2, 1)], [(0.1, 2), (0, -2)]])
+@pytest.mark.parametrize("offsets_m", [[(1, -2), (-2, 1)], [(0.1, 2), (0, -2)], [(-2, 0), (2, 0)]])
 def test_position_with_an_offset_for_each_drive_does_not_override_a_camera(offsets_m, is_shuffled):
     rng, samples = np.random.default_rng(0), create_drives(offsets_m, 50, 0)
     test_samples = create_drives(rng.normal(0, 2, (25, 2)), 10, 1)
@@ -50,7 +50,17 @@ def test_position_with_an_offset_for_each_drive_does_not_override_a_camera(offse
     predictor, model = fit_model(samples.select_rows(rng.permutation(100)) if is_shuffled else samples)
 
     assert measure_score(predictor, model, test_samples, ["camera", "position"]) > 85
-    assert measure_score(predictor, model, samples, ["position"]) > 50
+    assert np.ptp(predictor.predict(model, "beam", {"position": samples.inputs["position"]}).argmax(axis=1)) > 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-drifting-position.md")
+def test_position_of_many_shuffled_drives_is_not_fused():
+    rng = np.random.default_rng(0)
+    samples = create_drives(rng.normal(0, (1, 2), (8, 2)), 50, 0, camera_noise=0.01)
+
+    _, model = fit_model(samples.select_rows(rng.permutation(400)), 1)
+
+    assert f"{FALLBACK_KEY_PREFIX}beam/position" in model.private
 
 
 def test_exact_position_stays_fused_with_a_noisy_camera():

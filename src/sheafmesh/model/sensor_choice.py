@@ -30,9 +30,13 @@ MAX_POSITION_SIZE = 3  # The nearest of larger readings do not show what a head 
 MAX_DRIVE_ERROR = 0.5  # Between consecutive rows of a drive.
 MAX_REPLACING_ERRORS = (0.8, 0.08)  # Of the replacing sensor, for drives and for rows in no order.
 MAX_ADDED_ERROR = 0.03  # Of the replacing sensor, over that of the position and that of both.
-# Rows in no order are of few drives if those that the replacing sensor finds alike are this many times further apart
-# than the nearest, in squared distance.
-MIN_DRIVE_DISTANCE_RATIO = 8.0
+MAX_ERROR_RATIO = 1.5  # Of the replacing sensor to the position.
+# Rows in no order are of a few drives if the positions lie on curves, and those that the other sensor finds alike on
+# different ones. In squared distance, the 8th neighbour is 16 times as far as the 2nd on a curve, and 4 on a plane.
+MIN_CURVE_DISTANCE_RATIO = 8.0
+# Overlapping drives show only in the position's error. It is replaced in any order if that is this much above that of
+# a sensor whose own is below this.
+CLEAR_ERROR = 0.035
 _MAX_CONSTANT_RANGE = 1e-6
 
 
@@ -85,9 +89,16 @@ def _find_replaceable_sensors(readings: list[FloatArray], targets: FloatArray) -
     is_drive = np.square(np.diff(targets, axis=0)).mean() < MAX_DRIVE_ERROR * 2 * targets.var(axis=0).mean()
     for own, other in permutations(range(len(readings)), 2):
         if sizes[own] <= MAX_POSITION_SIZE < sizes[other] and errors[other] < MAX_REPLACING_ERRORS[not is_drive]:
-            nearest_distance = np.partition(distances[own], 1)[:, 1].mean()
-            matched_distance = distances[own][rows, find_neighbors(distances[other])].mean()
-            may_drift = is_drive or matched_distance > MIN_DRIVE_DISTANCE_RATIO * nearest_distance
-            least_error = min(errors[own], compute_error(distances[own] + distances[other]))
-            is_replaceable[own] |= may_drift and errors[other] <= least_error + MAX_ADDED_ERROR
+            matched_distances = distances[own][rows, find_neighbors(distances[other])]
+            max_error = min(errors[own], compute_error(distances[own] + distances[other])) + MAX_ADDED_ERROR
+            if errors[other] <= min(max_error, MAX_ERROR_RATIO * errors[own]):
+                is_clear = errors[other] < CLEAR_ERROR < errors[own] - errors[other]
+                is_replaceable[own] |= is_drive or is_clear or _are_shuffled_drives(distances[own], matched_distances)
     return is_replaceable
+
+
+def _are_shuffled_drives(distances: Matrix, matched_distances: Matrix) -> bool:
+    _, nearest, second, *_, eighth = np.median(np.sort(distances)[:, :9], axis=0)
+    return bool(
+        min(eighth / max(second, 1e-30), matched_distances.mean() / max(nearest, 1e-30)) > MIN_CURVE_DISTANCE_RATIO
+    )

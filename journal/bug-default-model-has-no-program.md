@@ -23,4 +23,5 @@ one in float64 is recorded and checked, and serves in that round. The tolerance 
 
 ## Cost
 
-The float64 program runs its kernel heads in NumPy, so it is slower.
+The float64 program runs its kernel heads in NumPy. In the first five rounds of six nodes with 10,000 samples, all 30 models had
+a program, and 8 needed that one. It took 270 to 340 us of CPU for a row, against 100 to 160, on a busy machine.

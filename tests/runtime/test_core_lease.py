@@ -12,14 +12,14 @@ TIMEOUT_SECONDS = 6
 
 
 class VirtualClock:
-    """Stands in for the module `time`. `on_sleep` is called after each pause."""
+    """Stands in for the modules `time` and `select`. `on_sleep` is called after each pause."""
 
     now = 0.0
 
     def monotonic(self):
         return self.now
 
-    def sleep(self, seconds):
+    def select(self, _readers, _writers, _errors, seconds):
         self.now += seconds
         self.on_sleep()
 
@@ -31,6 +31,7 @@ class VirtualClock:
 def clock(monkeypatch):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(CORE_COUNT))
     monkeypatch.setattr(core_lease, "time", clock := VirtualClock())
+    monkeypatch.setattr(core_lease, "select", clock)
     return clock
 
 

@@ -9,6 +9,7 @@ may use one name for each core, and more as it waits, so that those which time o
 
 import os
 import random
+import select
 import socket
 import time
 from collections.abc import Iterator
@@ -27,7 +28,8 @@ def lease_core(timeout_seconds: float, namespace: str) -> Iterator[float]:
         while (left_seconds := start_time + timeout_seconds - time.monotonic()) > _MIN_PAUSE_SECONDS:
             if _bind_any_name(lease, f"\0{namespace}/{hash(cores)}", int(len(cores) * timeout_seconds / left_seconds)):
                 break
-            time.sleep(_MIN_PAUSE_SECONDS + random.uniform(0, _MAX_PAUSE_FRACTION * left_seconds))
+            # `time.sleep` fails with EINVAL under libfaketime.
+            select.select([], [], [], _MIN_PAUSE_SECONDS + random.uniform(0, _MAX_PAUSE_FRACTION * left_seconds))
         yield time.monotonic() - start_time
 
 

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.data.changes import load_changed_samples
 from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.arrays import convert_column
 from sheafmesh.runtime.samples.class_order import check_class_order
@@ -33,7 +34,7 @@ class FeedbackRoutes:
 
     async def add_feedback(self, request: web.Request) -> web.Response:
         check_class_order(self._config, request.query.get("class_order", ""))
-        table, inputs = decode_arrays(await request.content.read())
+        table, inputs = decode_arrays(await read_body(request))
         labels, all_sample_ids = table["labels"], table["sample_ids"]
 
         def store_samples(store: Store) -> tuple[tuple[dict[str, Any], SampleBatch], SampleBatch | None]:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from sheafmesh.config import InputError, TaskDefinition
 from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.runtime.samples.files import ArraySpecification
+from sheafmesh.runtime.samples.files.columns import ColumnKind, ColumnType
 from sheafmesh.tasks import Task
 from tests.data.support import build_config
 from tests.support import CONFIG
@@ -173,3 +174,13 @@ def test_wildcard_matches_ascend_or_are_refused(text, expected_text):
             group_headings(text.split(), ["beam=p_*"])
     else:
         assert group_headings(text.split(), ["beam=p_*"]) == {"beam": expected_text.split()}
+
+
+@pytest.mark.parametrize("other_name", ["radar1", "radar_1"])
+@pytest.mark.parametrize("own_headings", [[], ["radar_0", "radar_1"], ["Radar0", "Radar1"]])
+def test_columns_of_another_nodes_numbered_sensor_are_skipped(other_name, own_headings):
+    specification = ArraySpecification({"radar": ColumnType(ColumnKind.READING, (2,))}, other_names={other_name})
+
+    groups = specification.group_headings([*own_headings, f"{other_name}_0", f"{other_name}_1"])
+
+    assert groups == ({"radar": own_headings} if own_headings else {})

@@ -144,13 +144,19 @@ class ArraySpecification:
         return list(chain(*(zip(*matches, strict=True) if are_coordinates else matches)))
 
     def _find_name(self, heading: str) -> tuple[str | None, Suffix]:
-        """Return the name that leaves the shortest suffix of `heading`, and that suffix."""
+        """Return the name that leaves the shortest suffix of `heading`, and that suffix. Another node's name gives None."""
         if any((suffix := find_suffix(name, heading)) and not suffix.words for name in _ID_NAMES):
             return "id", Suffix("")
         matches = [(name, suffix) for name in self.types if name != "id" and (suffix := find_suffix(name, heading))]
         # `radar_2` is a value of `radar`, also if the node has `radar2`.
         exact_matches = [item for item in matches if heading.startswith(item[0]) and item[1].is_index]
-        return min(exact_matches or matches, key=lambda match: len(match[1].text), default=(None, Suffix("")))
+        name, suffix = min(exact_matches or matches, key=lambda match: len(match[1].text), default=(None, Suffix("")))
+        for other_name in self.other_names if name else ():
+            other = find_suffix(other_name, heading) if heading.casefold().startswith(other_name.casefold()) else None
+            # `radar_1` alone is still a value of `radar`.
+            if other and len(other.text) < len(suffix.text) and (other.words or not suffix.is_index):
+                return None, Suffix("")
+        return name, suffix
 
     def _order_headings(self, name: str, suffixes: Sequence[tuple[str, Suffix]]) -> list[str]:
         """Sort by suffix, so that the order of the columns in the file does not matter."""

@@ -201,3 +201,25 @@ def test_new_recording_that_starts_with_the_whole_earlier_file_keeps_its_first_r
     store = MemoryStore()
     store.add_samples(Source("drive"), build_file([0] * 40))
     assert store.add_samples(Source("drive"), build_file([0] * 40 + list(range(1, 101)))).sample_count == 180
+
+
+@pytest.mark.parametrize(("first_number", "first_row_index"), [(15, 25), (19, 29), (10, 20)])
+def test_rolling_log_whose_index_counts_too_many_rows_is_refused(first_number, first_row_index):
+    store = MemoryStore()
+    store.add_samples(Source("log"), build_file(range(20)))
+    store.delete_samples(SampleSelection(ids=store.load_sample_ids()[-1:]))
+    batch = build_file(range(first_number, 40))
+
+    with pytest.raises(AmbiguousSampleError, match=f"pass --first-row-index={first_number},"):
+        store.add_samples(Source("log", first_row_index=first_row_index), batch)
+    store.add_samples(Source("log", first_row_index=first_number), batch)
+
+    assert list_numbers(store) == [*range(19), *range(20, 40)]
+
+
+@pytest.mark.parametrize(("numbers", "first_row_index"), [([0, 1, 2], 3), ([0, 2, 2], 3), ([0, 2, 2], 9)])
+def test_rolling_log_may_resume_with_the_reading_that_it_ended_with(numbers, first_row_index):
+    store = MemoryStore()
+    store.add_samples(Source("log"), build_file(numbers))
+
+    assert store.add_samples(Source("log", first_row_index=first_row_index), build_file([2, 2, 3])).sample_count == 6

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator
 from functools import cached_property
-from itertools import chain
+from itertools import chain, islice
 
 import msgspec
 
@@ -59,6 +59,7 @@ class SourceInserter(SampleInserter):
         assert source.source_id is not None
         first_index, initial_sequence = source.first_row_index or 0, self._manifest.last_sequence
         self.extend_reading_index(initial_sequence)
+        self._check_alignment(source)
         for row in self.iterate_rows():
             sample_id = format_row_id(source.source_id, first_index + row.number)
             if histories := self._histories.find_all(sample_id):
@@ -74,6 +75,32 @@ class SourceInserter(SampleInserter):
         if self._manifest.last_sequence > initial_sequence:
             self._save_source(source, first_index + len(self._batch))
             self.extend_reading_index(self._manifest.last_sequence)
+
+    def _check_alignment(self, source: Source) -> None:
+        """Refuse a batch that is declared to follow the known rows, but that starts with a copy of the last of them."""
+        source_id, known_row_count = self._load_source(source.name)
+        gap = (source.first_row_index or 0) - known_row_count
+        if source.equal_rows == "store" or source_id != source.source_id or not known_row_count or gap < 0:
+            return
+        # One equal row may be a held reading. A reading that recurs shows no position.
+        first_row = next(self.iterate_rows())
+        sequences = set(islice(self._find_equal_samples(first_row, None), 3)) if first_row.sample.inputs else set()
+        if len(sequences) != 1 or self._histories.load_history(*sequences).source_id != source_id:
+            return
+
+        def is_known_row(row: Row, index: int) -> bool:
+            return any(map(row.is_repeat_of, self._histories.find_all(format_row_id(source_id, index))))
+
+        rows = list(self.iterate_rows())
+        count = next((row.number + 1 for row in rows if is_known_row(row, known_row_count - 1)), 0)
+        start = known_row_count - count
+        if count > (gap == 0) and all(is_known_row(row, start + row.number) for row in rows[:count]):
+            raise AmbiguousSampleError(
+                0,
+                f"the first {count} rows repeat the last of the {known_row_count} rows of the source "
+                f"{source.name!r:.200}; pass --first-row-index={start}, which counts no row of only empty cells, or "
+                "--equal-rows=store with --source NAME if they are new measurements",
+            )
 
     def _insert_known_row(self, source: Source, sample_id: str, row: Row, histories: list[SampleHistory]) -> Outcome:
         """A row that was skipped without a sample to pair with may now be declared new, or the correction of one."""

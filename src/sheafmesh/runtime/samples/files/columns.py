@@ -144,7 +144,7 @@ class ArraySpecification:
         return list(chain(*(zip(*matches, strict=True) if are_coordinates else matches)))
 
     def _find_name(self, heading: str) -> tuple[str | None, Suffix]:
-        """Return the name that leaves the shortest suffix of `heading`, and that suffix. Another node's name gives None."""
+        """Return the name that leaves the shortest suffix of `heading`, and that suffix."""
         if any((suffix := find_suffix(name, heading)) and not suffix.words for name in _ID_NAMES):
             return "id", Suffix("")
         matches = [(name, suffix) for name in self.types if name != "id" and (suffix := find_suffix(name, heading))]

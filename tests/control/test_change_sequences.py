@@ -4,18 +4,19 @@ Each node is a real `Node` on a store in memory, whose comparisons the test deci
 """
 
 import random
-import shutil
+import tempfile
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import load_fleet_definition, load_node_config
+from sheafmesh.config.loading import list_earlier_fleet_paths
 from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.records import SLOT_RECORD_PREFIX, decode_selection
 from sheafmesh.node.checkpoint import DEFINITION_RECORD, decode_definition
-from sheafmesh.node.definition import compute_encoder_digest
-from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
+from sheafmesh.node.definition import compute_encoder_digest, compute_encoder_digests, describe_model
+from sheafmesh.runtime.daemon.replaced_definition import keep_definition, keep_replaced_definition
 from sheafmesh.storage.types import Commit
 from tests.node.lone_node import LONE_CONFIG, LoneNode, change_encoder, fix_comparisons
 
@@ -27,7 +28,7 @@ class ServingNode:
 
     def __init__(self, directory):
         self._sizes = {}
-        self.directory = Path(directory).absolute()
+        self.directory = Path(tempfile.mkdtemp(dir=directory)).absolute()
         self.lone = LoneNode(self.build_config(FIRST_SIZE))
         self.lone.run_rounds(3)
 
@@ -35,6 +36,19 @@ class ServingNode:
         config = change_encoder(LONE_CONFIG, "position", arguments={"hidden_sizes": [hidden_size]})
         self._sizes[compute_encoder_digest(config.fleet, "position")] = hidden_size
         return replace(config, sensors=sensors, identity_file=str(self.directory / "identity.key"), **fields)
+
+    def keep_running_definition(self, config):
+        """Write the file that a trial or `enroll` writes, and return `config` with the node's earlier definitions."""
+        running = self.lone.config
+        keep_definition(
+            self.add_earlier_fleets(config), describe_model(running, compute_encoder_digests(running.fleet))
+        )
+        return self.add_earlier_fleets(config)
+
+    def add_earlier_fleets(self, config):
+        return replace(
+            config, earlier_fleets=tuple(map(load_fleet_definition, list_earlier_fleet_paths(self.directory)))
+        )
 
     def restart_node(self, config, is_rollout_won=False):
         self.lone.restart_node(config)
@@ -73,6 +87,7 @@ def apply_manifest(fleet, node, is_rollout_won=False):
     published = fleet.get_config("b")
     (hidden_size,) = published.fleet.encoders["position"].arguments["hidden_sizes"]
     config = node.build_config(hidden_size, encoder_histories=published.encoder_histories)
+    config = node.keep_running_definition(config)
     assert compute_encoder_digest(config.fleet, "position") == compute_encoder_digest(published.fleet, "position")
     node.restart_node(config, is_rollout_won or fleet.get_overlay("b").is_promoted)
 
@@ -124,14 +139,12 @@ def test_rollout_skips_its_comparison_only_for_a_withdrawn_encoder(fleet, steps,
 )
 def test_copied_files_withdraw_the_same_encoders(fleet, steps, expected_size, monkeypatch):
     monkeypatch.setattr("sheafmesh.mixture.selection._has_evidence", lambda *_: False)
-    shutil.rmtree("b")
-    shutil.copytree("a", "b", ignore=shutil.ignore_patterns("fleet.earlier-*"))
     node = ServingNode("b")
     for step in steps.split():
         if step == "wipe":
             node.wipe_node()
             continue
-        config = node.build_config(int(step.strip("!")), earlier_fleets=load_node_config("b/node.toml").earlier_fleets)
+        config = node.keep_running_definition(node.build_config(int(step.strip("!"))))
         keep_replaced_definition(config, node.lone.store.load_checkpoint().records)
         node.restart_node(config, "!" in step)
 

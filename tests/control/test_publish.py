@@ -204,6 +204,24 @@ def test_only_holders_need_the_factory_and_a_missing_one_is_reported(fleet, monk
     wait_until(lambda: fleet.get_status("c")["encoders"]["radar"]["holder_count"] == 2)
 
 
+def test_node_that_applies_its_new_link_before_its_neighbours_keeps_the_manifest(fleet, monkeypatch):
+    fleet.start_line({"roof": "radar", "relay": "radar", "leaf": "position"})
+    Path("late_encoder.py").write_text(FACTORY)
+    monkeypatch.syspath_prepend(Path.cwd())
+    fleet.edit_encoder("radar", factory="late_encoder:build_encoder")
+    fleet.rows["leaf"] = fleet.rows["leaf"].replace(",relay,", ",roof,")
+    fleet.enroll_nodes()
+
+    fleet.run_command("publish fleet --via roof/node.toml")
+
+    fleet.wait_for_manifest(1, ["roof", "relay"], "rejected")
+    fleet.wait_for_manifest(1, ["leaf"])
+    for node_id in ("roof", "relay"):
+        shutil.copy("late_encoder.py", node_id)
+    fleet.wait_for_manifest(1)
+    wait_until(lambda: fleet.is_linked("leaf"))
+
+
 def test_enrolled_relay_starts_without_the_factory_and_the_weights(fleet, monkeypatch):
     Path("enrolled_encoder.py").write_text(FACTORY)
     monkeypatch.syspath_prepend(Path.cwd())

@@ -2,7 +2,7 @@
 
 1. By the end, every node runs the latest manifest, with that manifest's encoders.
 2. A node outside a canary's group builds its encoder only after the promotion.
-3. After an abort, no node ends with the canary's encoder in its served mixture.
+3. After an abort or an undo, no node ends with the canary's encoder in its served mixture.
 """
 
 import errno
@@ -12,6 +12,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
+from itertools import accumulate
 from pathlib import Path
 from typing import Any, get_args
 
@@ -24,6 +25,7 @@ from sheafmesh.node.definition import compute_encoder_digest
 from sheafmesh.runtime.daemon.manifest_agent import AGENT, AgentEnvironment, ManifestAgent
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
 from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
+from sheafmesh.runtime.fleet import transitions
 from sheafmesh.runtime.fleet.revisions import describe_revision
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.testbed.record.format import ProcessEventKind
@@ -51,6 +53,13 @@ SEQUENCES = (
     ("canary", "abort"),
     ("settings", "canary", "abort"),
 )
+# Half of the sequences continue with one of these, by their last kind. A node that is down misses several manifests.
+CONTINUATIONS = {
+    "settings": (("encoder", "undo"), ("canary", "promote", "settings")),
+    "encoder": (("undo",), ("undo", "settings"), ("undo", "encoder"), ("undo", "canary", "abort")),
+    "promote": (("settings",), ("undo",), ("undo", "encoder")),
+    "abort": (("settings",), ("canary", "abort"), ("canary", "promote")),
+}
 
 
 class PublishedDeployment(OperatedDeployment):
@@ -65,9 +74,16 @@ class PublishedDeployment(OperatedDeployment):
         self.kinds = rng.choice(SEQUENCES)
         self.times = sorted(rng.uniform(FIRST_OPERATION_TIME, get_stable_time(scenario)) for _ in self.kinds)
         self.canary_ids = tuple(rng.sample(self.node_ids, rng.randint(1, scenario.node_count - 1)))
+        continuation_rng = random.Random(derive_seed(scenario.seed, "continuation"))
+        if continuation_rng.random() < 0.5 and self.kinds[-1] in CONTINUATIONS:
+            kinds = continuation_rng.choice(CONTINUATIONS[self.kinds[-1]])
+            self.times += sorted(continuation_rng.uniform(self.times[-1], get_stable_time(scenario)) for _ in kinds)
+            self.kinds += kinds
+        self._revisions = list(map(describe_revision, self.list_fleets()))
+        manifests = accumulate(self.kinds, self._build_manifest, initial=FleetManifest(stable=self._revisions[0]))
         self.documents = [
-            sign_manifest(self._build_manifest(kind), version, self._authority).encode_document()
-            for version, kind in enumerate(self.kinds, 1)
+            sign_manifest(manifest, version, self._authority).encode_document()
+            for version, manifest in list(enumerate(manifests))[1:]
         ]
         self.trials = []
         for index in range(scenario.node_count):
@@ -79,18 +95,29 @@ class PublishedDeployment(OperatedDeployment):
     def build_node_config(self, index: int, peers: tuple[Peer, ...] = ()) -> NodeConfig:
         return replace(self.trials[index].load_config(self.trials[index].state.applied), peers=peers)
 
-    def _build_manifest(self, kind: str) -> FleetManifest:
-        old, new = map(describe_revision, self.list_fleets())
+    def find_last_change(self) -> int | None:
+        """Return the index of the last of `kinds` that concerns the encoders."""
+        return max((i for i, kind in enumerate(self.kinds) if kind not in ("settings", "unusable")), default=None)
+
+    def _build_manifest(self, previous: FleetManifest, kind: str) -> FleetManifest:
+        old, new = self._revisions
+        current = new if previous.stable.logs == new.logs else old
         settings = {"storage": {"buffer_limit_bytes": 2**27}}
         tasks = {name: {"factory": "missing_module:build_task"} for name in self.fleet.tasks}
-        return {
-            "settings": FleetManifest(stable=replace(old, table=old.table | {"settings": settings})),
-            "unusable": FleetManifest(stable=replace(old, table=old.table | {"tasks": tasks})),
-            "encoder": FleetManifest(stable=new),
-            "canary": FleetManifest(stable=old, canary=new, canary_ids=self.canary_ids),
-            "promote": FleetManifest(stable=new, is_promoted=True),
-            "abort": FleetManifest(stable=old),
-        }[kind]
+        match kind:
+            case "canary":
+                return transitions.start_canary(previous, new, (), self.canary_ids)
+            case "promote":
+                return transitions.promote_canary(previous)
+            case "abort":
+                return transitions.abort_canary(previous)
+        revisions = {
+            "settings": replace(current, table=current.table | {"settings": settings}),
+            "unusable": replace(current, table=current.table | {"tasks": tasks}),
+            "encoder": new,
+            "undo": old,
+        }
+        return transitions.replace_stable(previous, revisions[kind])
 
 
 class _AgentHost:
@@ -186,11 +213,11 @@ class Publisher(Observer):
     def _follow_promotion(self, hosts: Sequence[Host]) -> None:
         """A promotion may cost any number of points, so `check_answers` needs its start and its end."""
         deployment = self._deployment
-        if deployment.kinds[-1] == "promote" and (rollout := deployment.operations.rollout):
-            rollout.promotion_times.update(dict.fromkeys(range(len(hosts)), deployment.times[-1]))
+        if "promote" in deployment.kinds and (rollout := deployment.operations.rollout):
+            index = deployment.kinds.index("promote")
+            rollout.promotion_times.update(dict.fromkeys(range(len(hosts)), deployment.times[index]))
             statuses = [host.get_status() for host in hosts]
-            version = len(deployment.kinds)
-            if all(item and item.manifest.applied_version == version and not item.rollout for item in statuses):
+            if all(item and item.manifest.applied_version > index and not item.rollout for item in statuses):
                 self._acknowledgement_times.setdefault("finished promotion", [self.simulation.time])
 
     def _check_final_state(self, host: Host) -> None:
@@ -198,12 +225,13 @@ class Publisher(Observer):
         assert status and host.node
         if (status.manifest.applied_version, status.manifest.state) != (len(kinds), "applied"):
             self._add_failure(host, f"ends with {status.manifest}")
-        if kinds[-1] == "promote" and status.rollout:
+        last_change = None if (index := self._deployment.find_last_change()) is None else kinds[index]
+        if last_change == "promote" and status.rollout:
             self._add_failure(host, "has not ended a promoted rollout")
-        if kinds[-1] == "abort" and (served := host.node.served):
+        if last_change in ("abort", "undo") and (served := host.node.served):
             models = [served.model, *(member.model for member in served.model.members)]
             if any(self._has_new_encoder((item.config or host.config).fleet, list(item.encoders)) for item in models):
-                self._add_failure(host, "serves the aborted encoder")
+                self._add_failure(host, "serves the withdrawn encoder")
 
     def _has_new_encoder(self, fleet: FleetDefinition, sensors: Sequence[str]) -> bool:
         old_fleet = self._deployment.fleet

@@ -101,6 +101,8 @@ def run_steps(fleet, steps):
     node = ServingNode("b")
     for step in steps.split():
         if (name := step.strip("c?!")) == "wipe":
+            for path in list_earlier_fleet_paths(node.directory):
+                path.unlink()
             node.wipe_node()
         elif name.isdigit():
             fleet.set_hidden_size(int(name))

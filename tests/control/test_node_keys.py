@@ -261,3 +261,17 @@ def test_start_writes_a_damaged_weights_file_again(offline_fleet):
     create_trials("b").count_process_start()
 
     assert path.read_bytes() == content
+
+
+def test_keys_that_an_earlier_release_has_skipped_get_one_trial(offline_fleet):
+    offline_fleet.install_nodes()
+    offline_fleet.publish_fleet()
+    store_earlier_overlay(offline_fleet, "b")
+    trials = create_trials("b")
+    earlier_overlay = trials.state.applied
+    assert trials.count_process_start()
+
+    trials.revert_trial("the node failed")
+
+    assert not create_trials("b").count_process_start()
+    assert create_trials("b").state.applied == earlier_overlay

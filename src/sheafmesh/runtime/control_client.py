@@ -10,7 +10,8 @@ from sheafmesh.control.manifest import FleetRevision
 from sheafmesh.mesh.blobs import encode_blocks
 from sheafmesh.runtime.client import NodeClient
 
-BLOCKS_PER_REQUEST = 2048
+# 142 kB, which arrive within the timeout of a request down to 40 kbps.
+BLOCKS_PER_REQUEST = 128
 
 
 class ControlClient:

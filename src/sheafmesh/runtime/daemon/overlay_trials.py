@@ -124,10 +124,14 @@ class OverlayTrials:
         except (OSError, InputError) as error:
             logger.error("cannot verify the files of manifest %d: %s", applied.version, error)
             return False
-        if applied.node_id is None:
-            is_usable = all(map(self.files.has_weights_file, infos))
-            self._adopt_state(replace(self.state, applied=overlay) if is_usable else OverlayState())
-        return applied.node_id is None
+        rejection = self.state.rejection
+        if applied.node_id is not None or (rejection and rejection.manifest_id == applied.manifest_id):
+            return False
+        # The earlier release has skipped the nodes' groups of a later one's manifest, so their keys are untried.
+        trial = Trial(previous=applied, had_links=False) if manifest.decode_content().node_groups else None
+        state = replace(self.state, applied=overlay, trial=self.state.trial or trial)
+        self._adopt_state(state if all(map(self.files.has_weights_file, infos)) else OverlayState())
+        return True
 
     def _adopt_state(self, state: OverlayState) -> None:
         """Use `state` even if it cannot be stored."""

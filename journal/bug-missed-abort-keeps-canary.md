@@ -1,0 +1,19 @@
+# A node that misses an abort keeps serving the aborted encoder
+
+- State: fixed
+- Rank: 2
+- Scripts: `missed_abort_keeps_canary`
+- Found by: an independent model that tested the operator's commands
+- Tests: `tests/control/test_change_sequences.py::test_rollout_skips_its_comparison_only_for_a_withdrawn_encoder`, `tests/node/test_withdrawals.py`, `tests/control/test_commands.py::test_encoder_of_each_aborted_canary_is_refused`
+
+## How it showed
+
+The node was down for the abort and the next change, and retained the canary's encoder while that scored better.
+
+## Cause
+
+Nodes never read `aborted_digests`.
+
+## Fix
+
+The manifest's histories withdraw it ([the undone rollout](bug-undo-forces-unproven-encoder.md)). The node drops that model, and fetches the one that the other holders retain. `aborted_digests` also keeps earlier aborts.

@@ -27,6 +27,10 @@ A manifest knows nothing from before its first encoder. For older encoders the n
 
 The script and both variants keep 99 to 100.
 
+## Attempts that failed
+
+Only dropping the withdrawn model fetched nothing: the disk was current, so the node served the worse encoder after 3 rounds. It now counts as outdated.
+
 ## Cost
 
 A node that drops a withdrawn model answers 503 until it has caught up or fetched. A rollback takes along any other change of encoder in its manifest.

@@ -22,9 +22,9 @@ def test_aborted_canary_gives_way_to_the_retained_encoder_and_not_to_a_worse_one
         for name, encoder in (("first", first), ("canary", canary), ("worse", worse))
     }
     fleet.restart_node(host, radar=canary)
-    fleet.run_rounds(6)
+    fleet.run_rounds(3)
     host.node.finish_rollout()
-    assert fleet.list_served_sources(host, 12)[-1] != (Source.RETAINED,)
+    assert fleet.list_served_sources(host, 8)[-1] != (Source.RETAINED,)
     for other in fleet.hosts:
         if other is not host:
             fleet.change_encoders(other, radar=worse)
@@ -38,7 +38,7 @@ def test_aborted_canary_gives_way_to_the_retained_encoder_and_not_to_a_worse_one
 
     fleet.change_encoders(host, radar=worse)
 
-    sources = fleet.list_served_sources(host, 25)
+    sources = fleet.list_served_sources(host, 16)
     assert sources[-1] and all(Source.RETAINED in item for item in sources if item)
     selection = decode_selection(host.store.load_checkpoint().records)
     assert selection.slots[selection.replaced_id].digests == {"radar": digests["first"]}

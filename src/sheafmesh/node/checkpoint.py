@@ -60,6 +60,7 @@ DEFINITION_RECORD = "definition"
 SENSORS_RECORD = "sensors"
 PRIVATE_RECORD = "private"
 READINESS_RECORD = "readiness"
+OUTDATED_RECORD = "outdated"
 LOCAL_STATE_RECORD = "local_state"
 SERVING_RECORD = "serving"
 _LOCAL_RECORD_PREFIX = "local/"
@@ -122,8 +123,8 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
         encoder_settings = replace(config.settings.encoder, rollout="immediate")
         config = replace(config, settings=replace(config.settings, encoder=encoder_settings))
     selection = _remove_unusable_slots(config, own_digests, records)
-    selection, slot_records = _update_rollout(config, own_digests, selection, checkpoint.round, records)
-    records |= slot_records
+    selection, changes = _update_rollout(config, own_digests, selection, checkpoint.round, records)
+    records |= changes
     replaced_id = selection.replaced_id
     retained = None if replaced_id is None else decode_whole_slot_model(records, replaced_id).definition
     if any(sensor in stored.digests for sensor in new_sensors) or len(new_sensors) == len(config.sensors):
@@ -336,11 +337,12 @@ def _must_discard_models(config: NodeConfig, digests: Digests, records: Mapping[
 def _update_rollout(
     config: NodeConfig, digests: Digests, selection: Selection, round_number: int, records: Mapping[str, bytes]
 ) -> tuple[Selection, dict[str, bytes]]:
-    """Return the choice of a node that starts with the encoders `digests`, and the records of a model that it freezes.
+    """Return the choice of a node that starts with the encoders `digests`, and the records that this changes.
 
-    A superseded model leaves at once. The last trained one takes its slot, or else one that other holders retain.
+    A superseded model leaves at once. The last trained one takes its slot. Without that the disk counts as outdated, so
+    that the node fetches the model that other holders retain, and serves no unproven encoder meanwhile.
     """
-    stored, slot, slot_records = decode_definition(records), None, dict[str, bytes]()
+    stored, slot, changes, superseded = decode_definition(records), None, dict[str, bytes](), None
     has_changed = not digests.items() <= stored.digests.items()
     if selection.replaced_id is not None and (has_changed or config.encoder_histories):
         served = selection.slots[selection.replaced_id].digests
@@ -350,14 +352,19 @@ def _update_rollout(
             if has_changed or (is_rollback and selection.rollback_evidence is None):
                 selection = change_encoders(selection, digests, None, is_rollback)
             return selection, {}
-        selection = _remove_all_slots(selection)
-    if not has_changed:
-        return selection, {}
-    withdrawal = find_withdrawal(config, digests, selection, stored.digests, stored.digests)
-    is_compared = config.settings.encoder.rollout == "compared" and list_usable_sensors(config, stored)
-    if is_compared and withdrawal is not Withdrawal.SUPERSEDED:
-        slot, slot_records = _freeze_current_model(config, stored, round_number, selection, records)
-    return change_encoders(selection, digests, slot, withdrawal is Withdrawal.ROLLED_BACK), slot_records
+        selection, superseded = _remove_all_slots(selection), served
+    if has_changed:
+        withdrawal = find_withdrawal(config, digests, selection, stored.digests, stored.digests)
+        if withdrawal is Withdrawal.SUPERSEDED:
+            superseded = stored.digests
+        elif config.settings.encoder.rollout == "compared" and list_usable_sensors(config, stored):
+            slot, changes = _freeze_current_model(config, stored, round_number, selection, records)
+        selection = change_encoders(selection, digests, slot, withdrawal is Withdrawal.ROLLED_BACK)
+    if superseded and slot is None and config.settings.encoder.rollout == "compared":
+        states = {sensor: "empty" for sensor, digest in digests.items() if superseded.get(sensor) != digest}
+        changes[READINESS_RECORD] = msgspec.msgpack.encode(_decode_encoder_states(records) | states)
+        changes[OUTDATED_RECORD] = b"1"
+    return selection, changes
 
 
 def _remove_all_slots(selection: Selection) -> Selection:

@@ -52,8 +52,6 @@ from sheafmesh.node.rounds import decode_mesh_round
 from sheafmesh.sync.bound import compute_least_transfer_rounds, compute_reconvergence_bound_rounds
 from sheafmesh.sync.engine import EncoderStatus, SyncEngine
 
-_OUTDATED_RECORD = "outdated"
-
 _logger = logging.getLogger(__name__)
 
 
@@ -138,7 +136,7 @@ class Readiness:
         self._was_clock_confirmed = self._is_overdue = self._is_cut_off = self._has_all_reports = False
         self._boot_states = self._compute_boot_states()
         self._states = dict(self._boot_states)
-        self._was_disk_outdated = _OUTDATED_RECORD in records
+        self._was_disk_outdated = checkpoint.OUTDATED_RECORD in records
         # A node with only guests cannot ask them, and a bus may take several rounds to ask it.
         has_only_guests = bool(config.max_guest_links) and not config.peers and not config.candidates
         self._is_disk_servable = history.is_disk_intact and not self._was_disk_outdated and not has_only_guests
@@ -324,7 +322,7 @@ class Readiness:
         is_waiting = self.is_disk_outdated and self.is_catching_up and not self._is_cut_off
         return {
             checkpoint.READINESS_RECORD: msgspec.msgpack.encode(states),
-            _OUTDATED_RECORD: b"1" if is_waiting else None,
+            checkpoint.OUTDATED_RECORD: b"1" if is_waiting else None,
             JOINING_RECORD: self._joining.encode_record(),
         }
 

@@ -71,7 +71,7 @@ class PublishedDeployment(OperatedDeployment):
         rollout = Rollout(rng.choice(get_args(RolloutKind)), sensor, [], [], {})
         extended = replace(scenario, round_count=scenario.round_count + RETRY_ROUNDS)
         super().__init__(extended, overrides, Operations(rollout))
-        self.kinds = rng.choice(SEQUENCES)
+        self.kinds: tuple[str, ...] = rng.choice(SEQUENCES)
         self.times = sorted(rng.uniform(FIRST_OPERATION_TIME, get_stable_time(scenario)) for _ in self.kinds)
         self.canary_ids = tuple(rng.sample(self.node_ids, rng.randint(1, scenario.node_count - 1)))
         continuation_rng = random.Random(derive_seed(scenario.seed, "continuation"))

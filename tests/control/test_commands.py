@@ -1,5 +1,6 @@
 """`publish` and `rollout` validate alike, drop nothing, and can be repeated after a failure."""
 
+import math
 from pathlib import Path
 
 import pytest
@@ -213,3 +214,14 @@ def test_directory_without_its_manifest_signs_nothing_through_a_cut_off_node(fle
     Path("fleet/published.manifest").unlink()
 
     assert "latest manifest is unknown" in fleet.publish_fleet(expected_status=2)
+
+
+def test_canary_with_a_nan_argument_can_be_promoted_after_a_failure(fleet):
+    fleet.edit_fleet(tasks={"beam": {}, "site": {"factory": "site:build_task", "arguments": {"fill": math.nan}}})
+    start_canary(fleet)
+    fleet.client.failure = "reply"
+    fleet.end_canary("promote", 1)
+
+    fleet.end_canary("promote")
+
+    assert get_hidden_sizes(fleet) == [24] * 3

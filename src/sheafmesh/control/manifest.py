@@ -11,6 +11,7 @@ import hashlib
 import struct
 import zlib
 from collections.abc import Mapping
+from functools import partial
 from typing import Any, NamedTuple
 
 import msgspec
@@ -38,6 +39,14 @@ class FleetRevision(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     table: dict[str, Any]
     logs: dict[str, RelayedLog]
     files: dict[str, BlobInfo] = {}
+
+    def __eq__(self, other: object) -> bool:
+        """Compare the encodings, since an argument that is `nan` differs from itself."""
+        encode = partial(msgspec.msgpack.encode, order="sorted")
+        return isinstance(other, FleetRevision) and encode(self) == encode(other)
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
 
     def list_new_logs(self, other: "FleetRevision") -> dict[str, RelayedLog]:
         """Return the logs that `other` lacks, by sensor."""

@@ -52,7 +52,8 @@ def find_replaced_sensors(old: FleetDefinition, new: FleetDefinition) -> set[str
             encoder.example_length,
         )
         declarations += (encoder.reinitialized_weights or (),)
-        return fields, declarations, encoder.inherited, fleet.seed, fleet.embedding_size, fleet.format_version
+        inherited = encoder.inherited and (encoder.inherited.log_digest, encoder.inherited.manifest_digest)
+        return fields, declarations, inherited, fleet.seed, fleet.embedding_size, fleet.format_version
 
     sensors = old.encoders.keys() & new.encoders.keys()
     return {sensor for sensor in sensors if describe_encoder(old, sensor) != describe_encoder(new, sensor)}

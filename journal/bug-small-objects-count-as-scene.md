@@ -22,3 +22,6 @@ The script's recall is 95.
 ## Cost
 
 If they are over an eighth of a window, the empty frames between them train too. An object that is small against the noise of all values together is still missed.
+
+`benchmarks.reading_privacy.review --sensors radar --sample-counts 40 --iterations 0 --seeds 101 --round-count 70` gives the same figures as before for the situations
+`static-scenes`, `mislabelled-scenes`, `mixed-scenes`, `flagged-scenes` and `rare-events`.

@@ -124,3 +124,21 @@ def test_few_noisy_frames_of_each_scene_count_once(scene_count, row_count, noise
     readings = np.random.default_rng(0).normal(frames.inputs["radar"], noise)
 
     assert count_distinct_samples(readings, frames.labels["beam"].argmax(axis=1), readings.shape[1:]) <= scene_count
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("value_count", "part_sizes"),
+    [(32, (2000, 1000)), (64, (2000, 1000)), (64, (1500, 1500)), (32, (1000, 1000, 1000))],
+)
+def test_independent_samples_keep_their_count_after_an_input_shift(value_count, part_sizes, seed):
+    rng, parts = np.random.default_rng(seed), np.repeat(np.arange(len(part_sizes)), part_sizes)
+    latent, rows = rng.normal(size=(3000, value_count)), np.arange(3000)
+    latent[rows, -1 - parts] += 4 * (parts > 0)
+    beams = (np.arctan2(latent[rows, 2 * parts], latent[rows, 2 * parts + 1]) / np.pi + 1) * 4
+    readings = latent @ np.linalg.qr(rng.normal(size=(value_count, value_count)))[0]
+
+    sketches = compute_similarity_sketches(readings)
+    clusters = find_scene_clusters(sketches, compute_sketches(np.eye(8)[beams.astype(int)]), (readings, rows))
+
+    assert estimate_scene_count(sketches, clusters) > 2500

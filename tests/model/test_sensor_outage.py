@@ -10,8 +10,11 @@ from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.loading import MAX_LOADED_ROWS, load_training_samples
 from sheafmesh.model.export import export_model
 from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.subset_fitting import SubsetRows, _replace_outdated_targets
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.types import SampleBatch
+from sheafmesh.tasks import get_tasks
+from sheafmesh.tasks.features import TaskFeatures
 from tests.model.support import train_model
 from tests.model.test_sensor_subsets import CONFIG, create_samples
 
@@ -49,6 +52,20 @@ def test_rows_from_another_part_of_the_site_are_no_change():
     test_samples = test_samples.select_rows(np.flatnonzero(test_samples.inputs["position"][:, 0] < -0.6))
 
     assert measure_radar_error(train_model(CONFIG, samples, 10), test_samples) < 0.5
+
+
+@pytest.mark.parametrize(("offset", "has_changed"), [(0, True), (2, False)])
+def test_only_labels_at_near_readings_show_a_change(offset, has_changed):
+    """The embeddings of the older rows equal those of the head's rows, and their labels differ."""
+    rng, task = np.random.default_rng(0), get_tasks(CONFIG)["beam"]
+    angles, is_old = rng.random(1500), np.arange(1500) < 500
+    layers = torch.zeros(1500, 1, 3, 8)
+    layers[:, 0, 0] = torch.from_numpy(np.cos(np.pi * angles[:, None] * np.arange(8)) / 2)
+    layers[:, 0, 2, 0] = torch.from_numpy(angles + offset * is_old)
+    targets = np.eye(32, dtype=np.float32)[(4 * angles).astype(int) + 4 * is_old]
+    rows = SubsetRows(TaskFeatures(np.arange(1500), layers[:, 0, 0], layers), targets, ~is_old, targets)
+
+    assert _replace_outdated_targets(task, rows, np.zeros((1, 9), np.float32)).has_changed == has_changed
 
 
 def test_each_row_is_answered_from_its_best_sensor_also_by_an_export(tmp_path):

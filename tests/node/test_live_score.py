@@ -303,3 +303,15 @@ def test_change_from_powers_to_indices_causes_no_drop():
     reference, live = (score_predictions(TASK, predictions[i : i + 256], labels[i : i + 256], labels) for i in (0, 256))
 
     assert not compute_significant_drop(reference, live)
+
+
+@pytest.mark.parametrize("fill_value", [1e20, -1e29, 3e38])
+def test_huge_regression_labels_do_not_stop_a_node(fill_value):
+    node = VirtualNode({"position": EncoderDefinition(input_shape=(2,))}, {"regression": TaskDefinition()}, 0, 8)
+    rng = np.random.default_rng(0)
+    for _ in range(8):
+        points = rng.random((40, 2))
+        node.add_samples({"position": points, "regression": np.where(points[:, 0] > 0.6, fill_value, points[:, 1])})
+        node.run_rounds(1)
+
+    assert 50 < node.get_status().live_score <= 100

@@ -24,3 +24,15 @@ def test_calibration_continues_only_with_the_same_beam_count(beam_count, expecte
     entry = state.request_log.get_request("b", 1)
     state.calibrate_beam_sets(entry, "beam", np.eye(beam_count, dtype=np.float32)[first_beam], False)
     assert state.calibrators["beam"].get_threshold(CoverageTarget(0.95, 0)) == expected_threshold
+
+
+@pytest.mark.parametrize("includes_best_beam", [False, True])
+def test_sweeps_of_an_outage_do_not_calibrate(includes_best_beam):
+    state = FeedbackState()
+    state.apply_tasks(describe_tasks(CONFIG))
+    entry = state.request_log.add_request("a", {"position": np.ones((40, 2))}, 0)
+    state.record_prediction(entry, "beam", np.eye(4, dtype=np.float32)[np.zeros(40, np.intp)])
+
+    state.calibrate_beam_sets(entry, "beam", np.ones((40, 4), np.float32), includes_best_beam)
+
+    assert state.calibrators["beam"].get_threshold(CoverageTarget(0.95, 0)) == math.inf

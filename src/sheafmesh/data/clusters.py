@@ -140,7 +140,7 @@ def estimate_scene_count(sketches: Matrix, clusters: SceneClusters) -> int:
 
 def _count_overlapping_scenes(points: Matrix, labels: Matrix, load_cells: CellLoader | None) -> float:
     """Return the number of scenes that heavy noise leaves resolvable, or infinity if the rows are not of that kind."""
-    rows = np.arange(min(len(points), PARAMETERS.max_pooled_row_count))
+    rows, all_points, all_labels = np.arange(min(len(points), PARAMETERS.max_pooled_row_count)), points, labels
     points, labels = overlap.standardize_columns(points[rows]), overlap.standardize_columns(labels[rows])
     if (count := overlap.count_resolvable_scenes(points)) == np.inf:
         return np.inf
@@ -151,9 +151,26 @@ def _count_overlapping_scenes(points: Matrix, labels: Matrix, load_cells: CellLo
         or not (_estimate_structured_variance(cells) or overlap.are_label_means_distant(cells, labels))
         or overlap.is_white_part_informative(cells, labels)
         or overlap.count_resolvable_scenes(cells, min_noise_fraction=0) == np.inf  # As with a car in night frames.
+        or _has_informative_part(all_points, all_labels)
     ):
         return np.inf
     return count
+
+
+def _has_informative_part(points: Matrix, labels: Matrix) -> bool:
+    """After an input shift, the labels of each part may depend on other features, which hides that among all rows."""
+    if (row_count := min(len(points) // 2, PARAMETERS.max_pooled_row_count)) < overlap.PARAMETERS.min_row_count:
+        return False
+    for rows in overlap.list_shifted_parts(overlap.standardize_columns(points), row_count):
+        part_points, part_labels = (overlap.standardize_columns(values[rows]) for values in (points, labels))
+        if (
+            part_points.shape[1] >= overlap.PARAMETERS.min_value_count
+            and part_labels.size
+            and score_rank_dependence(part_points, part_labels) > PARAMETERS.min_dependence_score
+            and overlap.is_white_part_informative(part_points, part_labels)
+        ):
+            return True
+    return False
 
 
 def _iterate_isolated_clusters(points: Matrix, groups: Indices, is_free: NDArray[np.bool_]) -> Iterator[Indices]:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from sheafmesh.data.dependence import Matrix
 from sheafmesh.data.duplicates import compute_squared_distances
@@ -31,6 +32,7 @@ class OverlapParameters:
     # In variances of one value. The best of 24 independent features, as a label, explains 3.8.
     max_white_explained_variance: float = 4.0
     min_reduction_score: float = 4.0  # A z-score.
+    max_shift_count: int = 2
 
 
 PARAMETERS = OverlapParameters()
@@ -93,6 +95,12 @@ def is_white_part_informative(points: Matrix, labels: Matrix) -> bool:
     projections = np.vecdot(points, directions) / np.linalg.norm(directions, axis=1).clip(min=1e-300)
     max_ratio = 1 - PARAMETERS.min_reduction_score * (2 / len(points)) ** 0.5
     return bool(projections.var() < max_ratio * noise_fraction)
+
+
+def list_shifted_parts(points: Matrix, row_count: int) -> list[NDArray[np.intp]]:
+    """Return the `row_count` rows at each end of the leading principal components of the standardised `points`."""
+    leading_values = _compute_components(points).values.T[-PARAMETERS.max_shift_count :]
+    return [(sign * values).argsort()[:row_count] for values in leading_values for sign in (1, -1)]
 
 
 def _compute_components(points: Matrix) -> _Components:

@@ -14,6 +14,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from sheafmesh.data.subsampling import subsample_rows
 from sheafmesh.model import heads
 from sheafmesh.model.code_head import estimate_weight
 from sheafmesh.model.fusion import fuse_embeddings
@@ -34,6 +35,12 @@ MAX_ENUMERATED_SENSORS = 5  # With more, a subset has one sensor, two or all but
 # in units of the targets' variance.
 MIN_CHANGE_ERROR = 0.1
 MIN_COVERED_FRACTION = 0.5
+# A covered reading is within this multiple of the squared distance that nearly all of the head's readings have to the
+# nearest one at another time.
+MAX_COVERED_DISTANCE_RATIO = 4.0
+COVERED_DISTANCE_QUANTILE = 0.95
+ADJACENT_FRACTION = 1 / 64
+_PROBE_ROW_COUNT = 256
 
 
 class SubsetRows(NamedTuple):
@@ -164,6 +171,8 @@ def _replace_outdated_targets(task: Task, rows: SubsetRows, fusion: FloatArray) 
     # That head knows nothing of a part of the site that its rows do not cover.
     leverages = torch.linalg.vecdot(values @ torch.from_numpy(new_fit.gram).inverse(), values)
     is_covered = has_reading & ~is_new & (leverages <= leverages[is_fitted].max())
+    # An encoder may map another part of the site onto the covered one, so the readings must be near too.
+    is_covered &= torch.from_numpy(_find_near_rows(rows.features.layers * is_used[..., None, None], is_fitted.numpy()))
     if is_covered.sum() < MIN_COVERED_FRACTION * (~is_new).sum():
         return rows
     outputs, old_targets = values @ torch.from_numpy(new_fit.head).T, targets[is_covered]
@@ -172,3 +181,16 @@ def _replace_outdated_targets(task: Task, rows: SubsetRows, fusion: FloatArray) 
     if added_error <= MIN_CHANGE_ERROR * rows.targets.var(axis=0).sum():
         return rows
     return rows._replace(targets=outputs.where(is_covered[:, None], targets).numpy(), has_changed=True)
+
+
+def _find_near_rows(layers: Tensor, is_fitted: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return which rows have a reading near one that `is_fitted`. All do if no sensor has sketches."""
+    sketches = layers[:, :, -1].flatten(1).double()
+    fitted, is_near = sketches[is_fitted], is_fitted.copy()
+    if len(fitted) > 1:
+        probes = subsample_rows(indices := np.arange(len(fitted)), _PROBE_ROW_COUNT)
+        distances = torch.cdist(fitted[probes], fitted).square().numpy()
+        distances[np.abs(probes[:, None] - indices) <= ADJACENT_FRACTION * len(fitted)] = np.inf
+        limit = MAX_COVERED_DISTANCE_RATIO * np.quantile(distances.min(axis=1), COVERED_DISTANCE_QUANTILE)
+        is_near[~is_fitted] = torch.cdist(sketches[~is_fitted], fitted).amin(dim=1).square().numpy() <= limit + 1e-9
+    return is_near

@@ -48,6 +48,7 @@ REFERENCE_LIFETIME_ROUNDS = 8_640
 MAX_INTERLEAVED_USER_COUNT = 8
 MAX_INTERLEAVED_STEP = 0.5
 MAX_OBSERVATION_PATH_LENGTH = 6.0  # In the unit of `compute_steps`. It is about one drive (journal/live-score.md).
+_MAX_STEP = 1e6  # Its sums fit in a float32.
 
 
 class LiveScores(NamedTuple):
@@ -220,12 +221,12 @@ def score_predictions(
     task: Task, predictions: FloatArray, labels: FloatArray, population: FloatArray
 ) -> TaskScore | None:
     """Return the live score of `predictions` in order of arrival. `population` has all of the node's labels."""
-    steps = compute_steps(labels.astype(np.float64), population.astype(np.float64))
+    steps = compute_steps(labels, population)
     # Equal labels, as from a stuck receiver or of a frequent class, do not show whether the readings changed.
     is_equal = steps == 0
     steps[is_equal] = compute_steps(predictions, predictions)[is_equal]
     if len(labels) >= DROP_ROW_COUNT and steps.mean() > MAX_INTERLEAVED_STEP:
-        user_steps = compute_interleaved_steps(np.nan_to_num(labels))
+        user_steps = compute_interleaved_steps(labels)
         steps = user_steps if user_steps.mean() < MAX_INTERLEAVED_STEP else steps
     return estimate_recent_score(task.bind_population(population), predictions, labels, steps)
 
@@ -267,9 +268,16 @@ def compute_lag(steps: FloatArray) -> int:
 
 def compute_steps(values: FloatArray, population: FloatArray) -> FloatArray:
     """Return each row's distance from its predecessor, over the mean distance between random rows of `population`."""
+    values, population = _convert_values(values), _convert_values(population)
     first, second = np.random.default_rng(0).integers(len(population), size=(2, MAX_WINDOW_ROW_COUNT))
-    unit = np.linalg.norm(np.nan_to_num(population[first]) - np.nan_to_num(population[second]), axis=1).mean()
-    return np.asarray(np.linalg.norm(np.diff(np.nan_to_num(values), axis=0), axis=1) / max(unit, 1e-12), np.float32)
+    unit = np.linalg.norm(population[first] - population[second], axis=1).mean()
+    steps = np.linalg.norm(np.diff(values, axis=0), axis=1) / max(unit, 1e-12)
+    return np.asarray(steps.clip(max=_MAX_STEP), np.float32)
+
+
+def _convert_values(values: FloatArray) -> NDArray[np.float64]:
+    """The square of a float32 overflows from 1.8e19."""
+    return np.nan_to_num(values.astype(np.float32)).astype(np.float64)
 
 
 def compute_interleaved_steps(values: FloatArray) -> FloatArray:
@@ -278,16 +286,16 @@ def compute_interleaved_steps(values: FloatArray) -> FloatArray:
     All are 1 if that distance is mostly 0, as for a few classes.
     """
 
-    def compute_least_distances(rows: FloatArray) -> FloatArray:
-        distances = np.full(len(rows), np.inf, np.float32)
+    def compute_least_distances(rows: FloatArray) -> NDArray[np.float64]:
+        points, distances = _convert_values(rows), np.full(len(rows), np.inf)
         for lag in range(1, MAX_INTERLEAVED_USER_COUNT + 1):
-            distances[lag:] = np.minimum(distances[lag:], np.linalg.norm(rows[lag:] - rows[:-lag], axis=1))
+            distances[lag:] = np.minimum(distances[lag:], np.linalg.norm(points[lag:] - points[:-lag], axis=1))
         return distances[1:]
 
     random_distances = compute_least_distances(np.random.default_rng(0).permutation(values))
     if not np.median(random_distances):
-        return np.ones_like(random_distances)
-    return np.asarray(compute_least_distances(values) / random_distances.mean())
+        return np.ones(len(random_distances), np.float32)
+    return np.asarray(compute_least_distances(values) / random_distances.mean(), np.float32)
 
 
 def _decode_windows(config: NodeConfig, record: bytes | None) -> dict[str, _Window]:

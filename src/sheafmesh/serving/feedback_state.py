@@ -9,6 +9,7 @@ from sheafmesh.serving.beam_sets import BeamSetCalibrator
 from sheafmesh.serving.request_log import LoggedRequest, RequestLog
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import find_labelled_rows
+from sheafmesh.tasks.beam.task import find_flat_rows
 
 
 class FeedbackState:
@@ -37,11 +38,11 @@ class FeedbackState:
     def calibrate_beam_sets(
         self, entry: LoggedRequest, task: str, labels: FloatArray, includes_best_beam: bool
     ) -> None:
-        """A partial sweep that may lack the best beam cannot show that a set has missed it. A row counts once."""
+        """Neither an outage nor a partial sweep that may lack the best beam can show a miss. A row counts once."""
         scores = entry.predictions.get(task)
         if task not in self.calibrators or scores is None or scores.shape != labels.shape:
             return
         is_usable = find_labelled_rows(labels) if includes_best_beam else ~np.isnan(labels).any(axis=1)
-        if len(rows := np.flatnonzero(is_usable & ~np.isnan(scores[:, 0]))):
+        if len(rows := np.flatnonzero(is_usable & ~find_flat_rows(labels) & ~np.isnan(scores[:, 0]))):
             self.calibrators[task].add_rows(scores[rows], labels[rows], entry.snapshots.get(task))
             scores[rows] = np.nan

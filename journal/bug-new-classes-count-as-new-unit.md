@@ -22,7 +22,9 @@ Both cases of the script keep 100.
 
 ## Cost
 
-A new unit is adopted only once its labels cover the earlier ones. A second road in a local frame, over 8 deviations away and with the same beams, gives the same
+A new unit is adopted only once its labels cover the earlier ones. On the positions of DeepSense 6G scenarios 1 and 5, after 600 rows, 32 changes of scale or origin
+were adopted after 25 to 150 labels, against 25 to 175 before, and no unchanged stream lost its rows.
+ A second road in a local frame, over 8 deviations away and with the same beams, gives the same
 data as a new origin. It still counts as one, until the first road has labels again.
 
 ## Attempts that failed

@@ -185,3 +185,13 @@ def test_sensor_that_alternates_between_two_units_trains_on_the_newest(factor, o
     is_training = np.isin(np.arange(len(is_current)), list_training_sequences(*batches))
 
     assert np.mean(is_training == is_current) > 0.97
+
+
+def test_larger_unit_is_adopted_if_the_ends_of_the_earlier_road_explain_wide_beams():
+    batches = []
+    for row_count, factor in ((600, 1), (150, 100)):
+        positions = np.random.default_rng(row_count).uniform((-1, -0.1), (1, 0.1), (row_count, 2))
+        powers = np.exp(-np.square(np.arange(32) - 16 - 8 * positions[:, :1]) / 100)
+        batches.append(SampleBatch({"sensor": factor * positions}, {"beam": powers / powers.max(axis=1)[:, None]}))
+
+    assert list_training_sequences(*batches).min() >= 590

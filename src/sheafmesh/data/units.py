@@ -138,9 +138,12 @@ def _need_own_readings(points: Matrix, labels: Matrix, current: Indices, earlier
     distances[:, :count][blocks == blocks[:, None]] = np.inf
     centred = labels[rows] - labels[current[0]]  # Equal labels are then exactly 0.
     centred -= centred[:count].mean(axis=0)
-    own_products = np.vecdot(centred[:count], centred[distances[:, :count].argmin(axis=1)])
-    earlier_products = np.vecdot(centred[:count], centred[count + distances[:, count:].argmin(axis=1)])
-    return bool(own_products.sum() > max(MIN_GAIN_Z * np.linalg.norm(own_products), 2 * earlier_products.sum()))
+    own, other = centred[distances[:, :count].argmin(axis=1)], centred[count + distances[:, count:].argmin(axis=1)]
+    own_products, other_products = np.vecdot(centred[:count], own), np.vecdot(centred[:count], other)
+    # The earlier readings nearest to far larger ones are the extremes, whose labels have large products and errors.
+    own_error, other_error = (np.square(centred[:count] - values).sum() for values in (own, other))
+    is_better = own_products.sum() > 2 * other_products.sum() or 2 * own_error < other_error
+    return bool(is_better and own_products.sum() > MIN_GAIN_Z * np.linalg.norm(own_products))
 
 
 def _need_own_frames(first: Statistics | None, second: Statistics | None) -> bool:

@@ -186,11 +186,12 @@ def _replace_outdated_targets(task: Task, rows: SubsetRows, fusion: FloatArray) 
 def _find_near_rows(layers: Tensor, is_fitted: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Return which rows have a reading near one that `is_fitted`. All do if no sensor has sketches."""
     sketches = layers[:, :, -1].flatten(1).double()
-    fitted, is_near = sketches[is_fitted], is_fitted.copy()
+    fitted, is_near = sketches[torch.from_numpy(is_fitted)], is_fitted.copy()
     if len(fitted) > 1:
         probes = subsample_rows(indices := np.arange(len(fitted)), _PROBE_ROW_COUNT)
         distances = torch.cdist(fitted[probes], fitted).square().numpy()
         distances[np.abs(probes[:, None] - indices) <= ADJACENT_FRACTION * len(fitted)] = np.inf
         limit = MAX_COVERED_DISTANCE_RATIO * np.quantile(distances.min(axis=1), COVERED_DISTANCE_QUANTILE)
-        is_near[~is_fitted] = torch.cdist(sketches[~is_fitted], fitted).amin(dim=1).square().numpy() <= limit + 1e-9
+        others = sketches[torch.from_numpy(~is_fitted)]
+        is_near[~is_fitted] = torch.cdist(others, fitted).amin(dim=1).square().numpy() <= limit + 1e-9
     return is_near

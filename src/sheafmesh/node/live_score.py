@@ -268,10 +268,10 @@ def compute_lag(steps: FloatArray) -> int:
 
 def compute_steps(values: FloatArray, population: FloatArray) -> FloatArray:
     """Return each row's distance from its predecessor, over the mean distance between random rows of `population`."""
-    values, population = _convert_values(values), _convert_values(population)
+    points, others = _convert_values(values), _convert_values(population)
     first, second = np.random.default_rng(0).integers(len(population), size=(2, MAX_WINDOW_ROW_COUNT))
-    unit = np.linalg.norm(population[first] - population[second], axis=1).mean()
-    steps = np.linalg.norm(np.diff(values, axis=0), axis=1) / max(unit, 1e-12)
+    unit = np.linalg.norm(others[first] - others[second], axis=1).mean()
+    steps = np.linalg.norm(np.diff(points, axis=0), axis=1) / max(unit, 1e-12)
     return np.asarray(steps.clip(max=_MAX_STEP), np.float32)
 
 

@@ -20,6 +20,9 @@ The lifecycle, the publisher and the server each decided which model answers.
 The current driver always gives the status. The server replaces its `round`, `is_ready`, `tasks` and `unavailable_tasks`
 from `ModelRepository`, and exports the metrics `round` and `ready`. That deleted `limit_status` and the hand-over.
 
+A first version left `served_sources` and `earlier_models` to the new driver, and exported `ready` without a trainer. A check of
+random histories found both: a status had the previous model's round and no sources. Both fields now come with the model.
+
 ## Cost
 
 The server decodes and encodes each status. A manifest can be `applied` while the previous model still answers.

@@ -11,6 +11,8 @@ from torch.nn import functional
 
 from sheafmesh.config import TaskDefinition
 from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.state import Member
+from sheafmesh.model.validation import ALL_SENSORS
 from sheafmesh.runtime.server.publication import get_general_signature
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import Task
@@ -115,6 +117,20 @@ def test_causal_attention_has_a_program(key_head_count):
     model, inputs = train_model(config, render_samples(config, 30), 1), render_samples(config, 7, seed=1).inputs
 
     assert_program_agrees(config, model, load_general_program(config, model, inputs), "beam", inputs)
+
+
+@pytest.mark.parametrize("member_sensors", [("position",), ("radar", "position")])
+def test_row_without_readings_has_one_answer_for_any_sensors_of_its_request(member_sensors):
+    config, member_config = build_config(("radar", "position"), ("beam",)), build_config(member_sensors, ("beam",))
+    member = replace_fields(train_model(member_config, render_samples(member_config, 20, 2), 1), config=member_config)
+    model = train_model(config, samples := render_samples(config, 60), 1)
+    model = replace_fields(model, members=(Member(member, {"beam": {ALL_SENSORS: 0.7}}),))
+    inputs = {sensor: np.full_like(rows[:1], np.nan) for sensor, rows in samples.inputs.items()}
+
+    loaded = load_general_program(config, model, samples.inputs)
+
+    for sensors in (["position"], ["radar"], ["radar", "position"]):
+        assert_program_agrees(config, model, loaded, "beam", {sensor: inputs[sensor] for sensor in sensors})
 
 
 def add_cancelling_centres(model, magnitude):

@@ -139,7 +139,11 @@ def test_model_with_withdrawn_samples_outlasts_its_deadline_only_while_the_train
     asyncio.run(pause_trainer())
 
 
-ANSWERING = READY._replace(model=READY.model._replace(sensors_by_task=dict.fromkeys(CONFIG.tasks, frozenset())))
+ANSWERING = READY._replace(
+    model=READY.model._replace(
+        sensors_by_task=dict.fromkeys(CONFIG.tasks, frozenset()), status_fields={"served_sources": ["local"]}
+    )
+)
 
 
 @pytest.mark.parametrize(
@@ -169,6 +173,7 @@ def test_status_describes_the_model_that_answers(mailbox, monkeypatch, publicati
 
     assert (status["round"], status["is_ready"]) == expected_status
     assert status["unavailable_tasks"] == ([] if status["is_ready"] else list(CONFIG.tasks))
+    assert status["served_sources"] == (["local"] if status["is_ready"] else [])
 
 
 @pytest.mark.parametrize("size_bytes", [1, 2**16, 2**16 + 1, 2**22])

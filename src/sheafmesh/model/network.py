@@ -54,7 +54,7 @@ class NodeModel(nn.Module):
             (cache.load_member_encoder if is_member else cache.load_stepped_encoder) if cache else copy_encoder
         )
         self.members = nn.ModuleList(
-            _Member(member, list(encoders), names, cache or ModuleCache())
+            _Member(config, member, list(encoders), names, cache or ModuleCache())
             for member in members
             if (names := [name for name in tasks if name in private and _has_weight(member, name, encoders)])
         )
@@ -243,11 +243,17 @@ class ModuleCache:
 
 
 class _Member(nn.Module):
-    """A `Member` for requests with `sensors`. It has no weight for a row that lacks all of its own sensors."""
+    """A `Member` for requests with `sensors`.
 
-    def __init__(self, member: Member, sensors: Sequence[str], tasks: Collection[str], cache: ModuleCache) -> None:
+    If the node has a sensor that it lacks, it has no weight for a row without any of its own, whatever `sensors` are.
+    """
+
+    def __init__(
+        self, config: NodeConfig, member: Member, sensors: Sequence[str], tasks: Collection[str], cache: ModuleCache
+    ) -> None:
         super().__init__()
         self.model, self.sensors = cache.load_member(member.model, sensors, tasks), list(sensors)
+        self._lacks_sensor = not member.model.encoders.keys() >= set(config.sensors)
         self._serves_complete_rows = False
         for index, task in enumerate(self.model.tasks):
             patterns, weights = zip(*_list_weights(member, task, sensors), strict=True)
@@ -276,7 +282,7 @@ class _Member(nn.Module):
             if is_present is not None:
                 is_match = (is_present[:, None] == self.get_buffer(f"patterns_{index}")).all(dim=2).float()
                 weight = weights[-1:] + (is_match * (weights[:-1] - weights[-1:])).sum(dim=1, keepdim=True)
-            if is_present is not None and self.model.sensors != self.sensors:
+            if is_present is not None and self._lacks_sensor:
                 columns = [is_present[:, self.sensors.index(sensor)] for sensor in self.model.sensors]
                 weight = weight * torch.stack(columns, 1).float().amax(dim=1, keepdim=True)
             changes[task] = weight * (outputs[task] - base[task] if base else outputs[task])

@@ -13,6 +13,7 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
+import msgspec
 import torch
 from msgspec.structs import replace
 
@@ -280,6 +281,7 @@ def describe_served_model(
         withdrawn_count,
         awaits_programs,
         served.pinned_round,
+        msgspec.to_builtins({"served_sources": served.sources, "earlier_models": served.earlier_models}),
     )
 
 

@@ -66,7 +66,8 @@ class ServerMetrics(Collector):
         buckets = zip(map(floatToGoString, LATENCY_BUCKETS_SECONDS), accumulate(self._latency_counts), strict=True)
         yield HistogramMetricFamily("sheafmesh_prediction_seconds", description, list(buckets), self._latency_seconds)
         yield GaugeMetricFamily("sheafmesh_trainer_up", "1 if the trainer answered this scrape.", self._is_trainer_up)
-        description = "1 if the node answers predictions for every task."
-        yield GaugeMetricFamily("sheafmesh_ready", description, self._models.are_all_ready())
+        if self._is_trainer_up:
+            description = "1 if the node answers predictions for every task."
+            yield GaugeMetricFamily("sheafmesh_ready", description, self._models.are_all_ready())
         if self._round is not None:
             yield GaugeMetricFamily("sheafmesh_round", "The durable round.", self._round)

@@ -4,7 +4,7 @@ import mmap
 import pickle
 import zlib
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -32,6 +32,7 @@ class ModelDescription(NamedTuple):
     withdrawn_count: int
     awaits_programs: bool = False  # A first model is published while the trainer compiles them.
     pinned_round: int | None = None
+    status_fields: Mapping[str, Any] = {}  # The JSON values of the status that describe this model.
 
     def count_flops(self, inputs: Mapping[str, Readings]) -> float:
         """Return the cost of a forward pass."""

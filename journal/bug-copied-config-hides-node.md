@@ -20,7 +20,8 @@ all.
 `runtime/node_location.py` decides for `ingest`, `samples` and `backup`. A node that answers at `http_address` gets the
 request, and a listener that cannot be identified ends the command. A configuration of another machine is refused: its
 `http_address` is not local, or it lies in the fleet directory with an inventory address that is not local and has never
-started there. Only `ingest` creates a store.
+started there. So is one in the fleet directory whose `identity.key` has been moved away.
+Only `ingest` creates a store.
 
 One case has no signal: a stopped node on the same machine, or a copy outside the fleet directory whose node is
 elsewhere and listens on loopback. That copy has the same files as a new node before its first start, into which

@@ -34,3 +34,5 @@ The manifest and a sample's history have new optional fields; the format stays 5
 The file may use a quarter of the reserve. Beyond that, a deletion on a full disk succeeds without its record, and a
 restore before the disk has space again still undoes it. `samples list`, `export` and `evaluate` show a restored
 directory as it is, until a start or a change has opened it.
+
+A restored node whose disk refuses the missing corrections does not start.

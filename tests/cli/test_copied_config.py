@@ -69,6 +69,12 @@ def test_fleet_directory_takes_no_samples_for_a_node_of_another_machine(run_comm
     assert "Stored 10" in run_command(f"ingest {INSTALLED_PATH} 1.npz")
 
 
+def test_fleet_directory_takes_no_samples_once_the_identity_has_moved(run_command):
+    enroll_node(run_command, find_free_address())
+    Path("fleet/nodes/roof/identity.key").unlink()
+    assert "lacks the identity_file" in run_command(f"ingest {COPY_PATH} 1.npz", 2)
+
+
 def test_listener_that_does_not_answer_may_be_the_node(run_command, monkeypatch):
     enroll_node(run_command, address := find_free_address())
     monkeypatch.setattr(client_module, "REQUEST_TIMEOUT_SECONDS", 0.2)

@@ -9,6 +9,7 @@ import pytest
 
 from sheafmesh.config import InputError
 from sheafmesh.runtime.backup import write_backup
+from sheafmesh.runtime.evaluation import load_durable_model
 from sheafmesh.storage import reader as reader_module
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import ConcurrentWriteError, CorruptStorageError, StorageError
@@ -153,3 +154,18 @@ def test_backup_fills_a_mount_point_and_reads_a_full_disk(tmp_path):
     code = f"import pathlib, sys, {__name__} as tests; tests.copy_to_and_from_a_mount_point(pathlib.Path(sys.argv[1]))"
     result = run_on_small_file_system(directory, sys.executable, "-c", code, directory)
     assert result.returncode == 0, result.stderr
+
+
+def test_restored_model_is_not_evaluated_while_its_node_catches_up(tmp_path):
+    with NodeProcess(config := build_config(tmp_path)) as node:
+        node.train_model()
+        backup_round = write_backup(config, tmp_path / "copy").round
+        wait_until(lambda: node.client.get_status()["round"] > backup_round + 3)
+        assert load_durable_model(config)[0] > backup_round
+        commit_count = node.client.get_status()["counters"]["commits"]
+        wait_until(lambda: node.client.get_status()["counters"]["commits"] > commit_count + 1)
+    shutil.rmtree(config.data_directory)
+    shutil.move(tmp_path / "copy", config.data_directory)
+    assert load_durable_model(config)[0] == backup_round
+    with DiskStore(config), pytest.raises(ValueError, match="restored disk"):
+        load_durable_model(config)

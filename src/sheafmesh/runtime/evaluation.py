@@ -18,8 +18,11 @@ from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.subset_heads import list_trained_sensors
 from sheafmesh.node.checkpoint import ServingState, decode_serving_state, restore_model
+from sheafmesh.node.external_record import CommitHistory
 from sheafmesh.node.refit import refit_mixture
+from sheafmesh.runtime.daemon.record_file import read_record
 from sheafmesh.runtime.ingestion import read_sample_files
+from sheafmesh.runtime.node_location import is_directory_locked
 from sheafmesh.storage.reader import StoreReader
 from sheafmesh.storage.schema import DATABASE_FILENAME
 from sheafmesh.storage.sources import SampleKeys
@@ -63,7 +66,11 @@ def load_durable_model(config: NodeConfig) -> tuple[int, ModelState]:
 
 
 def _load_checkpoint(config: NodeConfig, reader: StoreReader) -> Checkpoint | None:
-    stored = reader.load_checkpoint()
+    record, stored = read_record(config), reader.load_checkpoint()
+    history = CommitHistory(config, stored, record, b"", time.time())
+    is_old_copy = stored and history.has_later_commit and not history.is_disk_intact and record == read_record(config)
+    if is_old_copy and is_directory_locked(config):
+        raise ValueError("it runs from a restored disk, and serves no model yet; let it catch up with its peers")
     return stored and upgrade_checkpoint(config, stored)
 
 

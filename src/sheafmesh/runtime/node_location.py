@@ -40,7 +40,7 @@ def find_remote_node(config: NodeConfig, url: str | None = None) -> NodeClient |
     if url:
         return connect_verified(config, url)
     if not _is_local_host(get_api_address(config)[0]):
-        return None if _is_directory_locked(config) else connect_verified(config)
+        return None if is_directory_locked(config) else connect_verified(config)
     if (client := find_running_copy(config)) is None:
         _check_enrolled_machine(config)
     return client
@@ -49,7 +49,7 @@ def find_remote_node(config: NodeConfig, url: str | None = None) -> NodeClient |
 def find_running_copy(config: NodeConfig) -> NodeClient | None:
     """Return a client if the node answers at `http_address`, but runs from another data directory."""
     # A test of the lock could prevent a start, so it follows the test of the port.
-    if not _is_listening(config) or _is_directory_locked(config):
+    if not _is_listening(config) or is_directory_locked(config):
         return None
     try:
         return connect_verified(config)
@@ -60,11 +60,16 @@ def find_running_copy(config: NodeConfig) -> NodeClient | None:
 
 
 def _check_enrolled_machine(config: NodeConfig) -> None:
-    """Raise `InputError` for a configuration in a fleet directory whose node is installed on another machine."""
+    """Raise `InputError` for a configuration in a fleet directory whose node is installed elsewhere."""
     node_directory = get_identity_path(config).absolute().parent
     if node_directory.parent.name != "nodes" or get_external_path(config, "state").exists():
         return
     cells = read_enrolled_cells(node_directory.parents[1]).get(config.id)
+    if cells is not None and not get_identity_path(config).exists():
+        raise InputError(
+            f"{node_directory} lacks the identity_file of node {config.id!r}, so the node does not start from it; "
+            "give --url, or run the command with the node.toml that is installed"
+        )
     if cells is not None and not _is_local_host(parse_address(cells.address)[0]):
         raise InputError(
             f"node {config.id!r} has the address {cells.address} of another machine, and has never started from "
@@ -92,7 +97,8 @@ def _is_listening(config: NodeConfig) -> bool:
     return True
 
 
-def _is_directory_locked(config: NodeConfig) -> bool:
+def is_directory_locked(config: NodeConfig) -> bool:
+    """Return whether a process uses the data directory. The test holds the lock for an instant."""
     with suppress(FileNotFoundError):
         if (descriptor := lock_directory(Path(config.data_directory))) is None:
             return True

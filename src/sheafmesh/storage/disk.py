@@ -285,9 +285,11 @@ class DiskStore(Store):
             return
         with self._begin_transaction() as manifest:
             writer = CorrectionWriter(self._connection, manifest)
-            ranges = manifest.unsaved_corrections
-            unsaved = {item.id_hash: item for bounds in ranges for item in writer.iterate_corrections(*bounds)}
-        if outdated := [unsaved[key] for key, item in file.load_corrections(unsaved).items() if item.labels]:
+            unsaved = (item for bounds in manifest.unsaved_corrections for item in writer.iterate_corrections(*bounds))
+            outdated = []
+            while step := {item.id_hash: item for item in islice(unsaved, CORRECTION_STEP_ROW_COUNT)}:
+                outdated += [step[key] for key, item in file.load_corrections(step).items() if item.labels]
+        if outdated:
             try:
                 self._reserve.retry_write(partial(file.write_corrections, outdated, manifest.correction_version))
             finally:

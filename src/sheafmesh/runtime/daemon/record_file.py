@@ -46,8 +46,7 @@ class RecordFile:
             # Linux may cache the file as one large folio, all of which each write would then dirty.
             with self.path.open("rb") as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        slots = [_decode_slot(content[offset : offset + SLOT_BYTES]) for offset in (0, SLOT_BYTES)]
-        self._sequence, self.record = max(slots, key=lambda slot: slot[0])
+        self._sequence, self.record = _decode_latest_slot(content)
 
     def _allocate_slots(self) -> None:
         self.path.touch(mode=0o600)
@@ -71,6 +70,18 @@ class RecordFile:
         except OSError as error:
             raise select_error_type(error)(f"cannot write {self.path}: {error.strerror}") from error
         self._sequence, self.record = sequence, record
+
+
+def read_record(config: NodeConfig) -> bytes | None:
+    """Return the latest record without any write, or None if the file cannot be read."""
+    with suppress(OSError):
+        return _decode_latest_slot(get_external_path(config, "state").read_bytes().ljust(2 * SLOT_BYTES, b"\0"))[1]
+    return None
+
+
+def _decode_latest_slot(content: bytes) -> tuple[int, bytes | None]:
+    slots = [_decode_slot(content[offset : offset + SLOT_BYTES]) for offset in (0, SLOT_BYTES)]
+    return max(slots, key=lambda slot: slot[0])
 
 
 def _decode_slot(slot: bytes) -> tuple[int, bytes | None]:

@@ -190,6 +190,8 @@ def _describe_faults(faults: dict[str, Any]) -> Iterator[str]:
             yield f"refuses the {sensor} sums of {', '.join(finding['refused_peers'])}"
         if finding["is_disputed"]:
             yield f"no two holders agree on the {sensor} weights"
+        if order_round := finding.get("unapplied_order_round"):
+            yield f"the {sensor} log has not applied the revert that was ordered in round {order_round}"
 
 
 def _describe_earlier_model(model: dict[str, Any]) -> str:

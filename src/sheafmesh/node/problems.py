@@ -30,6 +30,8 @@ def find_own_problems(status: Status) -> Iterator[tuple[str, str]]:
         yield "late", f"in {late_fraction:.0%} of its recent rounds"
     if sensors := [sensor for sensor, item in faults if item["is_disputed"]]:
         yield "suspect", f"no other holder computes its {'+'.join(sensors)} weights"
+    if sensors := [sensor for sensor, item in faults if item.get("unapplied_order_round")]:
+        yield "suspect", f"its {'+'.join(sensors)} log has not applied the ordered revert"
     rollout_sensors = (status.get("rollout") or {}).get("sensors", ())  # Their replaced encoders serve by design.
     if sensors := [
         sensor

@@ -3,17 +3,19 @@ import pytest
 from sheafmesh.mesh.identity import Authority, encode_revert_claim
 from sheafmesh.sync.log.messages import RevertOrder
 from sheafmesh.sync.log.parameters import CHECKS
+from sheafmesh.sync.log.restore_points import find_point
 from sheafmesh.sync.snapshot import decode_snapshot
-from tests.sync.log.faulty_fleet import create_fleet, get_digests, get_holder, get_sequencer_index
+from sheafmesh.testbed.simulator.simulation import create_simulation
+from tests.sync.log.faulty_fleet import create_fleet, get_digests, get_findings, get_holder, get_sequencer_index
 from tests.sync.log.support import count_events, get_relay, run_round
 
 
-def create_order(simulation, index, authority=None, round_offset=0):
-    """Return an order for the oldest restore point of node `index`."""
+def create_order(simulation, index, authority=None, round_offset=0, point_index=0):
+    """Return an order for a restore point of node `index`, by default the oldest."""
     log = simulation.hosts[index].node.log_engine.describe_restore_points()["camera"]
-    fields = log.log_id, log.next_order_round + round_offset, log.points[0].entry_id
+    fields = log.log_id, log.next_order_round + round_offset, log.points[point_index].entry_id
     authority = authority or simulation.deployment._authority
-    return RevertOrder(*fields, authority.sign_revert(encode_revert_claim(*fields)))
+    return RevertOrder(*fields, authority.sign_revert(encode_revert_claim(*fields)), log.points[point_index].round)
 
 
 def list_applied_rounds(simulation):
@@ -73,3 +75,60 @@ def test_forged_future_and_expired_orders_change_nothing():
     with pytest.raises(ValueError, match="order_round = 6 is outside"):
         orders.issue_order(create_order(simulation, 0), simulation.time + CHECKS.order_lifetime_rounds)
     assert orders.latest is None
+
+
+def cut_off_node(simulation, index):
+    others = simulation.hosts.keys() - {index}
+    simulation.blocked_links |= {link for other in others for link in ((index, other), (other, index))}
+
+
+def list_restored_rounds(simulation, index, end_round):
+    """Run until `end_round`, and return the round of each point that node `index` restores."""
+    rounds = {}
+    while simulation.time < end_round:
+        points = get_holder(simulation, index)._weights.points
+        run_round(simulation, int(simulation.time) + 1)
+        for entry in get_holder(simulation, index)._follower.chain.entries:
+            if restored_index := entry.fields.checks.restored_index:
+                rounds.setdefault(entry.hash, find_point(points, restored_index))
+    return [point and point.round for point in rounds.values()]
+
+
+@pytest.mark.parametrize(("order_round", "point_index", "heal_round"), [(46, -1, 50), (46, -2, 50), (24, 1, 130)])
+def test_winning_branch_applies_an_order_for_a_point_that_it_lacks(order_round, point_index, heal_round):
+    common = {"sensor_sets": ["camera"], "packet_loss": 0}
+    groups = [
+        common | {"name": "small", "node_count": 1, "sample_count_range": [48, 48]},
+        common | {"name": "large", "node_count": 2, "sample_count_range": [160, 160]},
+    ]
+    simulation, loser, winner = create_simulation(["encoder.privacy=off"], group=groups, round_count=200), 0, 1
+    run_round(simulation, 22)
+    cut_off_node(simulation, loser)
+    run_round(simulation, order_round)
+    order = create_order(simulation, loser, point_index=point_index)
+    simulation.hosts[loser].node.log_engine.add_revert_order(order)
+    run_round(simulation, heal_round)
+    points = get_holder(simulation, winner)._weights.points
+    assert order.entry_id not in [point.entry_id for point in points]
+    assert list_applied_rounds(simulation)[loser] == order.round
+
+    simulation.blocked_links.clear()
+    (restored_round,) = list_restored_rounds(simulation, winner, heal_round + 12)
+
+    assert restored_round is not None and restored_round <= order.point_round
+    assert list_applied_rounds(simulation) == [order.round] * 3
+    assert len(set(get_digests(simulation).values())) == 1
+    assert count_events(simulation, "ordered_reverts") == 2
+
+
+def test_status_reports_an_order_that_no_holder_can_apply():
+    simulation = create_fleet(2, "line", round_count=200)
+    run_round(simulation, 10)
+    order = create_order(simulation, 0)
+    for index in simulation.hosts:
+        object.__setattr__(get_holder(simulation, index)._weights.trained, "points", ())
+    simulation.hosts[0].node.log_engine.add_revert_order(order)
+    run_round(simulation, order.round + CHECKS.order_timeout_rounds + 2)
+
+    assert [get_findings(simulation, index).unapplied_order_round for index in simulation.hosts] == [order.round] * 2
+    assert all(host.get_status().encoders["camera"].is_in_sync for host in simulation.hosts.values())

@@ -63,6 +63,12 @@ def test_large_holder_that_gains_more_than_the_small_ones_forget_prevents_a_reve
     assert not is_revert_due(create_head(14), votes.merge(VoteTally.create(20, 0.5, 400)))
 
 
+def test_retraining_that_lowers_no_step_count_forgets_the_dropped_points():
+    checks = advance_checks(create_head(12), Tally(), 21, is_retraining=True)
+
+    assert (checks.point_index, checks.good_index) == (0, 0)
+
+
 def test_restarted_schedule_has_no_approved_point():
     assert advance_checks(create_head(12), Tally(votes=create_votes([2.0] * 12)), 1).good_index == 0
 

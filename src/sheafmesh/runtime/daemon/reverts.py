@@ -32,9 +32,11 @@ def add_revert_order(node: Node, request: RevertRequest) -> None:
     if request.sensor not in logs:
         raise InputError(f"sensor = {request.sensor!r:.100}: the node holds only the encoders {sorted(logs)}")
     log = logs[request.sensor]
-    if all(point.entry_id != request.entry_id for point in log.points):
+    if (point := next((point for point in log.points if point.entry_id == request.entry_id), None)) is None:
         raise InputError(f"entry_id = {list(request.entry_id)}: the node has no such restore point")
-    order = RevertOrder(log.log_id, request.order_round, request.entry_id, bytes.fromhex(request.signature))
+    order = RevertOrder(
+        log.log_id, request.order_round, request.entry_id, bytes.fromhex(request.signature), point.round
+    )
     try:
         engine.add_revert_order(order)
     except ValueError as error:

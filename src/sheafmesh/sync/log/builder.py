@@ -77,7 +77,8 @@ class EntryBuilder:
             weight, contributor_count = total.weight, total.contributor_count
         deletions = self._store.order.deletions
         progress, ledger = advance_branch(parent, statistics.labels, weight, deletions, floor(time), self.is_outage)
-        checks = advance_checks(head, statistics.tally, progress.step_count)
+        is_retraining = progress.retraining_round != parent.progress.retraining_round
+        checks = advance_checks(head, statistics.tally, progress.step_count, is_retraining)
         if total is not None and checks.trace_end_index:
             checks = replace(checks, total_norm=ceil(np.linalg.norm(total.values)))
         if self.revert is not None:  # The schedule repeats the steps that the revert undoes.

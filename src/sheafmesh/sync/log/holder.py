@@ -77,6 +77,9 @@ class Holder(Participant):
             score = compute_successor_score(position, contributor_count, statistics.labels.label_count, link_count)
             best_holder = (score, self._node_id) if score and not self._relay.quarantine.get_fault(time) else None
         labels = self._labels if self._state.is_at_head and time < self._labels_expiry_time else LabelSummary()
+        # The points of a holder that is catching up may be those of a lost branch.
+        points = self._weights.points if self._state.is_at_head else ()
+        points = tuple(point for point in points if self._follower.chain.has_ancestor(point.entry_id))
         own_statistics = SubtreeStatistics(
             holder_count=1,
             late_count=int(is_beyond_horizon(position) or self.is_contribution_pending()),
@@ -84,7 +87,7 @@ class Holder(Participant):
             lag_sum=round(self._lag_meter.mean_lag * FRACTION_UNITS),
             needs_snapshot=self._follower.needs_snapshot,
             best_holder=best_holder,
-            tally=self.voter.create_tally(self._weights.points, time),
+            tally=self.voter.create_tally(points, time),
             labels=labels if self._follower.chain.has_ancestor(self._labels_entry_id) else labels.remove_deletions(),
         )
         return statistics.merge(own_statistics)

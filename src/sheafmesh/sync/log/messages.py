@@ -12,7 +12,7 @@ import msgspec
 
 from sheafmesh.mesh.identity import SIGNATURE_BYTES
 from sheafmesh.sync.log.deletions import Deletion
-from sheafmesh.sync.log.entry import Count, EntryId, Fraction, Hash, Kind, ObjectKey
+from sheafmesh.sync.log.entry import MAX_COUNT, Count, EntryId, Fraction, Hash, Kind, ObjectKey
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.ledger import Ledger
 from sheafmesh.sync.log.order import HeadSummary
@@ -204,11 +204,15 @@ class Complaint(Message, tag=16, frozen=True):
 
 
 class RevertOrder(Message, tag=17, frozen=True):
-    """An operator's order of `round`, to return to the restore point `entry_id`."""
+    """An operator's order of `round`, to return to the restore point `entry_id`, which is from `point_round`.
+
+    A branch without that point takes its latest one up to that index and that round. The first node adds the round.
+    """
 
     round: Count
     entry_id: EntryId
     signature: Annotated[bytes, msgspec.Meta(min_length=SIGNATURE_BYTES, max_length=SIGNATURE_BYTES)]
+    point_round: Count = MAX_COUNT
 
 
 class DeletionReport(Message, tag=7, frozen=True):

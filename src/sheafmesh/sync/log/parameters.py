@@ -322,6 +322,7 @@ class CheckParameters:
     # A converged fleet gets slightly worse for most holders, so an old good entry advances unless it must revert.
     max_good_age_intervals: int = 4
     order_lifetime_rounds: int = 1024
+    order_timeout_rounds: int = 60  # After this, the status reports an order that the head has not applied.
 
     trace_entry_count: int = 32
     max_opposed_cosine: float = -0.1

@@ -120,6 +120,7 @@ class Relay:
             quarantine=self.quarantine.get_fault(time),
             refused_peers=self.inspector.list_refused_peers(time),
             is_disputed=self.state.role is not Role.RELAY and self.state.position.head.fields.checks.is_disputed,
+            unapplied_order_round=self.revert_orders.get_overdue_round(time),
         )
 
     def get_announcement(self, peer_id: str) -> Announcement | None:

@@ -57,14 +57,17 @@ def select_current_points(points: RestorePoints, entry: Entry) -> RestorePoints:
 
 
 def add_point(points: RestorePoints, point: RestorePoint, good_index: int) -> RestorePoints:
-    """Append `point`. Above the limit, drop the one that leaves the smallest gap for its age, but not the good one."""
+    """Append `point`. Above the limit, drop the one that leaves the smallest gap for its age.
+
+    The good one stays, and so does the oldest, so that an order from a long partition still finds a point.
+    """
     kept = [*(item for item in points if item.entry_index < point.entry_index), point]
     if len(kept) > CHECKS.max_point_count:
         indices = [0, *(item.entry_index for item in kept)]
         gaps = {
             position: (indices[position + 2] - indices[position]) / (point.entry_index - indices[position])
             for position, item in enumerate(kept[:-1])
-            if item.entry_index != good_index
+            if position and item.entry_index != good_index
         }
         del kept[min(gaps, key=gaps.__getitem__)]
     return tuple(kept)

@@ -29,6 +29,11 @@ class RevertOrders:
         min_round = max(self._state.position.head.fields.checks.order_round, time - CHECKS.order_lifetime_rounds)
         return order if order is not None and order.round > min_round else None
 
+    def get_overdue_round(self, time: float) -> int | None:
+        """Return the round of a pending order that is older than `CHECKS.order_timeout_rounds`."""
+        order = self.get_pending(time)
+        return order.round if order and time > order.round + CHECKS.order_timeout_rounds else None
+
     def get_next_round(self, time: float) -> int:
         """Return the round for a new order, which must follow every order that this node knows of."""
         applied_round = self._state.position.head.fields.checks.order_round

@@ -19,7 +19,7 @@ class Sequencer:
     """Every holder has one, whatever its role."""
 
     def __init__(self, config: NodeConfig, relay: Relay, follower: CatchUp, pretrained_fraction: float) -> None:
-        self._relay = relay
+        self._relay, self._follower = relay, follower
         self._replaced_until = -inf
         self._was_quarantined = False  # When it began its latest entry.
         self._remaining_poll_count = self._deferred_count = 0
@@ -112,8 +112,15 @@ class Sequencer:
     def _choose_revert(self, tally: Tally, time: float) -> Revert | None:
         """Return the revert that an operator's order or the votes demand, if a holder can compute it."""
         head, order = self._relay.state.position.head, self._relay.revert_orders.get_pending(time)
-        if order is not None and order.round == tally.restorable_order:
-            return Revert(order.entry_id[2], order.round)
+        # A late survey may name a point of another branch, or one that a retraining has since dropped.
+        if (
+            order is not None
+            and (target := tally.order_target) is not None
+            and target.order_round == order.round
+            and self._follower.chain.has_ancestor(target.entry_id)
+            and target.point_round >= head.fields.progress.retraining_round
+        ):
+            return Revert(target.entry_id[2], order.round)
         return Revert(head.fields.checks.good_index) if is_revert_due(head, tally.votes) else None
 
     def _append_entry(self, time: float) -> None:

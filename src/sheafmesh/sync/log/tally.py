@@ -10,7 +10,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from sheafmesh.sync.log.entry import Count, Entry, EntryChecks
+from sheafmesh.sync.log.entry import Count, Entry, EntryChecks, EntryId
 from sheafmesh.sync.log.parameters import CHECKS
 
 # Sizes travel as levels: this many per doubling, from 0 for a size of at most 1.
@@ -93,14 +93,23 @@ class VoteTally(msgspec.Struct, array_like=True, frozen=True):
         return is_fleet_harmed and self.harmed_count >= CHECKS.revert_vote_fraction * self.voter_count > 0
 
 
+class OrderTarget(NamedTuple):
+    """A holder's restore point for the order of `order_round`. A later order, or else a later point, is greater."""
+
+    order_round: Count
+    point_round: Count
+    entry_id: EntryId
+
+
 class Tally(msgspec.Struct, array_like=True, frozen=True):
-    """`size_level_sum` is over `size_count` updates. A holder can restore the target of order `restorable_order`."""
+    """`size_level_sum` is over `size_count` updates. A holder has the very point of the order `restorable_order`."""
 
     digests: DigestTally = DigestTally()
     votes: VoteTally = VoteTally()
     size_count: Count = 0
     size_level_sum: Count = 0
     restorable_order: Count = 0
+    order_target: OrderTarget | None = None
 
     def merge(self, other: "Tally") -> "Tally":
         """Return the tally of both subtrees."""
@@ -110,6 +119,7 @@ class Tally(msgspec.Struct, array_like=True, frozen=True):
             self.size_count + other.size_count,
             self.size_level_sum + other.size_level_sum,
             max(self.restorable_order, other.restorable_order),
+            max(filter(None, (self.order_target, other.order_target)), default=None),
         )
 
 
@@ -136,12 +146,15 @@ def is_revert_due(head: Entry, votes: VoteTally) -> bool:
     return votes.entry_index > head.fields.checks.good_index > 0 and votes.voter_count >= quorum and votes.is_against
 
 
-def advance_checks(head: Entry, tally: Tally, step_count: int) -> EntryChecks:
-    """Return the checks of the entry after `head`, which has `step_count` and reverts nothing."""
+def advance_checks(head: Entry, tally: Tally, step_count: int, is_retraining: bool = False) -> EntryChecks:
+    """Return the checks of the entry after `head`, which has `step_count` and reverts nothing.
+
+    If it `is_retraining`, the holders drop all restore points.
+    """
     old, votes, index = head.fields.checks, tally.votes, head.index + 1
     point_index, good_index = old.point_index, old.good_index
     interval = min(max(step_count // 4, CHECKS.vote_interval), CHECKS.max_point_interval)
-    if step_count < head.fields.progress.step_count:
+    if is_retraining or step_count < head.fields.progress.step_count:
         # A restarted schedule trades the present holders' errors for new labels or for unlearning.
         point_index = good_index = 0
     elif not good_index:

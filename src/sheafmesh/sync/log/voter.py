@@ -13,7 +13,7 @@ from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.sync.log.ranges import compute_update_size
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.restore_points import RestorePoints, find_point, select_current_points
-from sheafmesh.sync.log.tally import DigestTally, Tally, VoteTally, encode_size
+from sheafmesh.sync.log.tally import DigestTally, OrderTarget, Tally, VoteTally, encode_size
 from sheafmesh.sync.snapshot import decode_snapshot
 
 
@@ -49,16 +49,25 @@ class Voter:
             self._relay.quarantine.record_failure(Fault.HARMFUL_UPDATE, time)
 
     def create_tally(self, points: RestorePoints, time: float) -> Tally:
-        """Return the holder's votes. Those on entries that the head's branch lacks would displace the others'."""
+        """Return the holder's votes. Those on entries that the head's branch lacks would displace the others'.
+
+        `points` must be ancestors of the head.
+        """
         head, order = self._relay.state.position.head, self._relay.revert_orders.get_pending(time)
         points = select_current_points(points, head)
         is_recent = 0 <= head.index - self._votes.entry_index < CHECKS.vote_interval
+        targets = [
+            OrderTarget(order.round, point.round, point.entry_id)
+            for point in points
+            if order and point.round <= order.point_round and point.entry_index <= order.entry_id[2]
+        ]
         return Tally(
             self._digests if self._digests.entry_key == (head.index, head.term_id) else DigestTally(),
             self._votes if is_recent and find_point(points, head.fields.checks.good_index) else VoteTally(),
             int(self._size_level is not None),
             self._size_level or 0,
             order.round if order and any(point.entry_id == order.entry_id for point in points) else 0,
+            max(targets, default=None),
         )
 
     def take_records(self) -> dict[str, bytes | None]:

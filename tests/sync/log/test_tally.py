@@ -81,3 +81,11 @@ def test_stored_points_are_bounded_and_keep_the_approved_one():
     assert decode_points("a", records) == points
     assert len(points) == CHECKS.max_point_count
     assert {40, 796} <= {point.entry_index for point in points}
+
+
+def test_oldest_point_is_never_thinned():
+    points = ()
+    for index in range(4, 2000, 4):
+        points = add_point(points, RestorePoint((1, 2, index), index, b"weights"), good_index=index - 4)
+
+    assert points[0].entry_index == 4

@@ -90,3 +90,17 @@ Unless stated, these are replays on fixed encoders with tuning seeds.
 ## Abstaining
 
 A rotation needs four supporting labels, a long run of one beam corrects nothing, and interleaved users count as drives.
+`benchmarks.task_study.changes` gave these mean scores on the four position sites, with seeds 101 to 103, one run of each version. The later one also has that day's changes of the retention.
+
+| | 48160976, random order | abstaining | 48160976, drives | abstaining |
+| --- | --- | --- | --- | --- |
+| No change, at the end | 79.9 | 79.9 | 79.5 | 79.5 |
+| A rotation and 8; 12; 32 labels, or 2; 4; 8 drives | 63; 66; 78 | 63; 66; 78 | 36; 55; 70 | 36; **51**; 71 |
+| A reported rotation and 4; 8 labels, or 1; 2; 4 drives | 70; 73 | **57**; 73 | 42; 51; 61 | **11**; 59; 68 |
+| An obstacle and 32 labels, or 4 drives | 76 | 76 | 69 | 71 |
+| One beam for all and 64 labels, or 8 drives | 92 | **27** | 59 | 63 |
+| Worst loss: random labels | 3.2 | 2.1 | 20.1 | **24.3** |
+| a stuck receiver | 3.2 | 3.6 | 26.7 | 27.6 |
+| a report and one outlier | 6.6 | 4.8 | 1.5 | 1.5 |
+
+Bold figures are the cost. Two drives of a stuck receiver cost up to 24 points more than two unlabelled ones, as they did at 48160976 (23); the manual had an older 13. That is not diagnosed.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Rank: 1
-- Scripts: `wiped_node_gets_other_scaling`, `idle_sensor_keeps_raw_readings`, `undone_rollout_loses_inherited_scaling`, `unlabelled_node_cannot_start`
+- Scripts: `wiped_node_gets_other_scaling`, `idle_sensor_keeps_raw_readings`, `undone_rollout_loses_inherited_scaling`, `well_scaled_node_gets_fleet_input_scale`, `repeated_upgrade_ignores_options`, `unlabelled_node_cannot_start`
 - Found by: an independent model that tested upgrades, and one that tested the operator's tools
 - Tests: `tests/migrations/test_encoders.py::test_node_without_a_stored_model_guesses_no_scaling`, `tests/cli/test_upgrade.py::test_sensor_without_readings_has_no_choice_and_follows_the_declaration`, `tests/cli/test_upgrade.py::test_raw_readings_that_release_0_5_0_gave_a_plain_encoder_are_normalised_again`, `tests/cli/test_upgrade.py::test_options_correct_a_converted_fleet_and_replace_a_stored_choice_only_on_request`, `tests/cli/test_upgrade.py::test_choice_outlasts_its_model`, `tests/cli/test_upgrade.py::test_choice_is_read_from_the_retained_model_of_an_open_rollout`
 
@@ -21,6 +21,7 @@ choice of raw readings, and read only the trained model. The next commit stored 
 - Without a stored choice, only two kinds of module convert: one whose first layer gets all readings unchanged, and one that gets tokens. Any other is refused before the database changes, with the command that declares it.
 - `migrations/scalings.py` reports raw readings only for a trained sensor whose stored readings needed a state. For a plain encoder they must also have about unit range,
   since no release chose raw readings for it otherwise. That rule also undoes what 0.5.0 stored for an idle sensor.
+- A node whose readings needed no change gets no other node's `input_scale`.
 - It reads the retained models too, and the node keeps its choices in `identity.key.scalings.json`.
 - An encoder with a zero output layer gets a new log, so its scaling follows from the module alone, and all nodes name that log alike.
 - `upgrade --normalization` corrects converted files, and `--replace-stored` overrides a choice that 0.5.0 guessed.

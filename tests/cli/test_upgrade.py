@@ -150,16 +150,17 @@ def test_options_correct_a_converted_fleet_and_replace_a_stored_choice_only_on_r
 
 
 @pytest.mark.parametrize("is_converted", [False, True])
-def test_choice_outlasts_its_model(run_command, is_converted):
+@pytest.mark.parametrize("scale", [2.0**20, None], ids=["a factor", "the readings needed no change"])
+def test_choice_outlasts_its_model(run_command, is_converted, scale):
     node_path = enroll_fleet(run_command, LOGARITHM, format_version=4)
-    store_earlier_model(node_path, encode_scale(2.0**20))
+    store_earlier_model(node_path, scale and encode_scale(scale), reading_scale=1)
     if is_converted:
         run_command("upgrade fleet --normalization radar=none --input-scale radar=4")
-    assert get_scaling(node_path) == ("none", 2.0**20)
+    assert get_scaling(node_path) == ("none", scale)
 
     shutil.rmtree(node_path.with_name("data"))
 
-    assert get_scaling(node_path) == ("none", 2.0**20)
+    assert get_scaling(node_path) == ("none", scale)
 
 
 def test_choice_is_read_from_the_retained_model_of_an_open_rollout(run_command):

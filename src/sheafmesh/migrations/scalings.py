@@ -38,8 +38,8 @@ _RECORD_PATTERNS = ("definition", "private", "local_state", "previous/private*",
 
 
 class _KeptScaling(msgspec.Struct):
-    normalization: Literal["auto", "none"] | None
-    input_scale: float | None
+    normalization: Literal["auto", "none"] | None = None
+    input_scale: float | None = None
 
 
 def read_stored_scalings(config: NodeConfig) -> tuple[ModelDefinition | None, Scalings]:
@@ -67,10 +67,10 @@ def read_stored_scalings(config: NodeConfig) -> tuple[ModelDefinition | None, Sc
 
 
 def keep_scalings(config: NodeConfig, scalings: Scalings) -> None:
-    """Write the choices among a result of `read_stored_scalings`. If the disk refuses, the next start tries again."""
-    if (choices := {digest: scaling for digest, scaling in scalings.items() if scaling}) != _read_kept_scalings(config):
+    """Write a result of `read_stored_scalings`. If the disk refuses, the next start tries again."""
+    if scalings != _read_kept_scalings(config):
         with suppress(OSError):
-            replace_file(_get_kept_path(config), msgspec.json.encode(choices))
+            replace_file(_get_kept_path(config), msgspec.json.encode(scalings))
 
 
 def _get_kept_path(config: NodeConfig) -> Path:
@@ -84,7 +84,7 @@ def _read_kept_scalings(config: NodeConfig) -> dict[str, Mapping[str, object]]:
         return {}
     except (OSError, msgspec.DecodeError) as error:
         raise InputError(f"{path}: {error}; without the file, the node has only its stored model's scalings") from error
-    return {digest: msgspec.structs.asdict(scaling) for digest, scaling in kept.items()}
+    return {digest: {} if item == _KeptScaling() else msgspec.structs.asdict(item) for digest, item in kept.items()}
 
 
 def _decode_models(records: Mapping[str, bytes]) -> Iterator[tuple[ModelDefinition, dict[str, FloatArray]]]:

@@ -25,3 +25,4 @@ refused and not merged, because a wrong merge would lose rows.
 
 Rows without ids are hashed once more, and their index grows by a quarter. The check does not find a copy with fewer
 digits than float32, a sorted one, one of under about 12 positions, or a copy of rows that an earlier version stored.
+Between other rows, a copy needs 24 positions. With 12 there too, chance runs refused a day of the test's route for 3 of 25 seeds; now they do for 0 of 60.

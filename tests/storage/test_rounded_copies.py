@@ -1,5 +1,7 @@
 """A file that is saved again with fewer digits brings back no deleted row, and new recordings are not taken for one."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 
@@ -40,3 +42,13 @@ def test_repeated_route_and_parking_are_new_although_float32_cannot_tell_their_r
         route = np.r_[np.zeros(100), rng.uniform(0, 8e-6, 300).cumsum()]  # Steps of up to 0.9 m.
         positions = np.c_[52.52 + route, np.full(400, 13.4)] + rng.normal(0, 1e-8, (400, 2))
         assert len(store.add_samples(Source(f"day {day}"), build_file(positions)).added) == 400
+
+
+@pytest.mark.parametrize(("row_count", "is_copy"), [(20, False), (24, True)])
+def test_run_between_differing_rows_must_be_longer(row_count, is_copy):
+    store, positions = MemoryStore(), POSITIONS + 1
+    store.add_samples(Source("first"), build_file(POSITIONS))
+    positions[10 : 10 + row_count] = np.float32(POSITIONS[10 : 10 + row_count])
+
+    with pytest.raises(AmbiguousSampleError, match="another precision") if is_copy else nullcontext():
+        assert store.add_samples(Source("second"), build_file(positions)).sample_count == 200

@@ -11,6 +11,8 @@ from sheafmesh.storage.sample_history import HistoryTable, is_anchor
 
 MIN_RUN_ROW_COUNT = 4
 MIN_RUN_VALUE_COUNT = 24
+# Between two differing rows. Each row of a repeated route may start such a run by chance, so it must be longer.
+MIN_INNER_RUN_VALUE_COUNT = 48
 MAX_RUN_LENGTH = 64  # In each direction, with the repeats of a reading.
 MAX_CANDIDATE_COUNT = 4
 ROUNDED_COPY_REASON = (
@@ -44,6 +46,8 @@ def find_rounded_copy(histories: HistoryTable, rows: Sequence[RowHashes | None])
 def _is_rounded_run(
     histories: HistoryTable, rows: Sequence[RowHashes | None], sensor: str, index: int, sequence: int
 ) -> bool:
+    differing_offsets = []
+
     def iterate_matches(offsets: range) -> Iterator[tuple[RowHashes, bool]]:
         for offset in offsets:
             if not 0 <= index + offset < len(rows) or not histories.has_history(sequence + offset):
@@ -55,13 +59,16 @@ def _is_rounded_run(
             if not is_exact and any(
                 history.rounded_inputs.get(name, value) != value for name, value in row.rounded.items()
             ):
+                differing_offsets.append(offset)
                 return
             if sensor in row.rounded:
                 if history.rounded_inputs.get(sensor) != row.rounded[sensor]:
+                    differing_offsets.append(offset)
                     return
                 yield row, is_exact
 
     run = [*iterate_matches(range(MAX_RUN_LENGTH)), *iterate_matches(range(-1, -MAX_RUN_LENGTH, -1))]
     value_counts = {row.rounded[sensor]: row.value_counts[sensor] for row, _ in run}
-    is_long = len(value_counts) >= MIN_RUN_ROW_COUNT and sum(value_counts.values()) >= MIN_RUN_VALUE_COUNT
+    min_value_count = MIN_INNER_RUN_VALUE_COUNT if len(differing_offsets) == 2 else MIN_RUN_VALUE_COUNT
+    is_long = len(value_counts) >= MIN_RUN_ROW_COUNT and sum(value_counts.values()) >= min_value_count
     return is_long and not all(is_exact for _, is_exact in run)

@@ -8,6 +8,8 @@ from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
+from sheafmesh.storage.fingerprints import hash_values
+from sheafmesh.storage.sample_ids import format_row_id
 from sheafmesh.storage.sources import Source, slice_keys
 from sheafmesh.storage.types import SampleSelection
 from tests.storage.old_formats import convert_to_version_3, validate_old_samples, validate_repeated_samples
@@ -156,3 +158,24 @@ def test_export_with_digest_ids_and_recurring_readings_fills_another_node(config
     with DiskStore(config) as store:
         for rows in (slice(0, 40), slice(0, 90)):
             assert store.add_samples(sample_ids[rows], batch.select_rows(rows)).sample_count == rows.stop
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_export_fills_a_node_with_another_recording_of_the_same_path(config, tmp_path, is_deleted):
+    files = [{"position": POSITIONS + offset, "beam": POWERS} for offset in (0, 100)]
+    with DiskStore(config) as store, DiskStore(replace(config, id="other", data_directory=f"{tmp_path}/b")) as other:
+        for item, arrays in zip((store, other), files, strict=True):
+            item.add_samples(*validate_samples(config, arrays, Source("drive")))
+        if is_deleted:
+            store.delete_samples(SampleSelection())
+
+        assert len(store.add_samples(other.load_sample_ids(), other.load_samples()).added) == 12
+
+
+def test_file_continues_the_source_in_an_export_of_release_0_5_0(config):
+    source, batch = validate_samples(config, {"position": POSITIONS, "beam": POWERS}, Source("drive"))
+    exported_ids = [format_row_id(hash_values("drive") % 2**63, index) for index in range(8)]
+    with DiskStore(config) as store:
+        store.add_samples(exported_ids, batch.select_rows(slice(8)))
+
+        assert store.add_samples(source, batch).sample_count == 12

@@ -29,7 +29,7 @@ class SourceInserter(SampleInserter):
         """Compare the batch with the latest source of that name and with all other samples. Nothing is written."""
         name = source.name or f"{_compute_source_id(next(self.iterate_rows()).fingerprints[False].inputs):016x}"
         source_id, known_row_count = self._load_source(name)
-        new_source_id = _compute_source_id(name, self._manifest.last_sequence)
+        new_source_id = _compute_source_id(name, self._manifest.last_sequence, self._manifest.owner)
         different_row = appended_equal_row = equal_row = None
         new_rows: list[RowHashes | None] = [None] * len(self._batch)
         for row in self.iterate_rows():
@@ -113,11 +113,15 @@ class SourceInserter(SampleInserter):
         return self._insert_known_key(sample_id, row, histories)
 
     def _load_source(self, name: str) -> tuple[int, int]:
-        """Return the id and the row count of the latest source of `name`."""
+        """Return the id and the row count of the latest source of `name`.
+
+        The first one's id differs between nodes, since exports keep it. Release 0.5.0 derived it from `name` alone.
+        """
         key = _compute_source_id(name)
         row = self._execute("SELECT checksum, value FROM sources WHERE rowid = ?", (key,)).fetchone()
         if row is None:
-            return key, 0
+            is_imported = bool(self._histories.find_all(format_row_id(key, 0)))
+            return key if is_imported else _compute_source_id(name, self._manifest.owner), 0
         return msgspec.msgpack.decode(schema.verify_row("sources", key, *row), type=tuple[int, int])
 
     def _save_source(self, source: Source, row_count: int) -> None:

@@ -1,0 +1,24 @@
+# Another node's export collides with a recording of the same path
+
+- State: fixed
+- Rank: 3
+- Scripts: `export_of_other_node_collides`
+- Found by: an independent model that tested the operator's tools
+- Tests: `tests/storage/test_earlier_files.py::test_export_fills_a_node_with_another_recording_of_the_same_path`, `tests/storage/test_earlier_files.py::test_file_continues_the_source_in_an_export_of_release_0_5_0`
+
+## How it showed
+
+Two nodes had ingested different recordings from one path. One's export was refused by the other, or skipped whole if that had deleted its own recording.
+
+## Cause
+
+A first source's id was a hash of its name alone, and an export passes it on in its ids.
+
+## Fix
+
+A new source's id also depends on the node's id and fleet. A store that has the first row of the earlier id, from an export, continues under that.
+
+## Cost
+
+Sources that 0.5.0 created keep their ids, and can still collide. So can two recordings of one path before and after a wipe.
+A file is no longer recognised as the source of another node's export, and needs `--equal-rows=skip` there.

@@ -41,6 +41,8 @@ TIMES = (0, models.WITHDRAWAL_TIMEOUT_ROUNDS * CONFIG.fleet.round_seconds, START
         pytest.param([READY, EXIT, STARTING._replace(pinned_round=7)], [7, 7, None], id="pin of this model"),
         pytest.param([PINNED, EXIT, STARTING._replace(pinned_round=3)], [7, 7, None], id="same pin"),
         pytest.param([PINNED, EXIT, STARTING], [None] * 3, id="unpin"),
+        pytest.param([READY, DELETED._replace(is_stopping=True)], [7, None, None], id="deletion before a slow stop"),
+        pytest.param([READY, READY._replace(is_stopping=True)], [7, 7, 7], id="slow stop"),
     ],
 )
 def test_orphaned_model_answers_only_while_the_store_and_the_trainer_allow(events, expected_rounds, monkeypatch):

@@ -65,6 +65,19 @@ def test_pin_of_a_driver_that_does_not_serve_is_published_before_its_answer(driv
     assert [call.kwargs["pinned_round"] for call in publisher.Publication.call_args_list[-2:]] == [None, 3]
 
 
+def test_stop_of_the_driver_is_published_at_once(driver):
+    async def stop_driver():
+        driver.stopped = asyncio.Future()
+        model_publisher = publisher.ModelPublisher(Mock(), driver, True)
+        assert not publisher.Publication.call_args.kwargs["is_stopping"]
+        driver.stopped.set_result(None)
+        await asyncio.sleep(0)
+        assert publisher.Publication.call_args.kwargs["is_stopping"]
+        model_publisher.close()
+
+    asyncio.run(stop_driver())
+
+
 def test_overlap_of_a_restarted_trainer_lasts_until_it_serves_or_ends_it(driver):
     async def wait_for_overlaps():
         model_publisher = publisher.ModelPublisher(Mock(), driver, True)

@@ -21,6 +21,7 @@ def run_evaluate_command(
     config = load_node_config(config_path)
 
     from sheafmesh.migrations.fleets import upgrade_config
+    from sheafmesh.runtime.catch_up import verify_caught_up
     from sheafmesh.runtime.evaluation import evaluate_node
     from sheafmesh.runtime.ingestion import read_sample_files
     from sheafmesh.storage.errors import StorageError
@@ -28,6 +29,7 @@ def run_evaluate_command(
     config = upgrade_config(config)
     sample_sets = [(file.sample_ids, file.batch) for file in read_sample_files(config, paths, columns or ())]
     try:
+        verify_caught_up(config)
         evaluation = evaluate_node(config, sample_sets)
     except (StorageError, ValueError) as error:
         raise InputError(f"cannot evaluate node {config.id}: {error}") from error

@@ -90,6 +90,7 @@ class ModelPublisher:
     def set_driver(self, driver: NodeDriver) -> None:
         """Publish the models of `driver` from now on."""
         self._driver, driver.on_serving_change = driver, self._follow_driver
+        driver.stopped.add_done_callback(self._announce_stop)
         self._predictor = Predictor(driver.config, torch.float64)
         self._compiler, self._tasks = ModelCompiler(self._predictor), describe_tasks(driver.config)
         if self._description or read_node_seconds() < self._overlap_deadline:
@@ -130,6 +131,10 @@ class ModelPublisher:
         """End the model from before the current driver's start, if that still answers."""
         if read_node_seconds() < self._overlap_deadline:
             self._overlap_deadline = 0.0
+            self._send_publication()
+
+    def _announce_stop(self, _: object) -> None:
+        if not self.task.done() and not self.task.cancelling():  # The driver may stop after `close`.
             self._send_publication()
 
     def _get_pinned_round(self) -> int | None:
@@ -234,6 +239,7 @@ class ModelPublisher:
             self._demand,
             frozenset(driver.node.reservoir_sensors),
             pinned_round=self._sent_pinned_round,
+            is_stopping=driver.stopped.done(),
         )
         if self._outlives_trainer and read_node_seconds() < self._overlap_deadline:
             publish_with_previous_model(self._mailbox, publication)

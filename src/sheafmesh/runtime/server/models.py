@@ -173,7 +173,7 @@ class ModelRepository:
             self._set_model(None)
         self.record_trainer_response()
         self._update_withdrawal_deadline(publication, now)
-        if not publication.model:
+        if not publication.model or publication.is_stopping:
             self._expiry_time = min(self._expiry_time, self._withdrawal_deadline)
 
     def _update_withdrawal_deadline(self, publication: Publication, now: float) -> None:

@@ -60,6 +60,7 @@ class Publication(NamedTuple):
     reservoir_sensors: frozenset[str] = frozenset()  # If any, the trainer learns from requests that have all of them.
     previous_model: ModelDescription | None = None  # The model of the overlap, for a server that starts during it.
     pinned_round: int | None = None  # The store's pin, if `model` is None.
+    is_stopping: bool = False  # The trainer is about to exit or to reload, and may publish no later model.
 
     def allows_orphan(self, model: ModelDescription) -> bool:
         """Return whether the store has the round of an earlier `model`, and would still select that model."""

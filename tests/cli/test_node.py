@@ -8,6 +8,8 @@ import numpy as np
 import pytest
 
 from sheafmesh.config import load_node_config
+from sheafmesh.model import export
+from sheafmesh.runtime import evaluation
 from sheafmesh.runtime.client import NodeClient, connect_node
 from tests.runtime.support import TIMEOUT_SECONDS, find_free_address, wait_until
 
@@ -54,6 +56,10 @@ def test_first_process_of_a_container_ends_on_sigterm_during_its_start(config_pa
 def test_model_of_a_node_that_catches_up_is_neither_scored_nor_exported(config_path, run_command, monkeypatch, command):
     answers = {"/v2/repository/index": [], "/v1/status": {"is_catching_up": True}}
     monkeypatch.setattr(NodeClient, "request_json", lambda _client, _method, path, _body=None: answers[path])
+    result = evaluation.Evaluation(id="a", round=1, score=None, tasks={}, stored_row_count=0)
+    monkeypatch.setattr(evaluation, "evaluate_node", lambda *_: result)
+    monkeypatch.setattr(evaluation, "load_exportable_model", lambda _: (1, None))
+    monkeypatch.setattr(export, "export_model", lambda *_: None)
     np.savez("samples.npz", position=np.eye(2), beam=[0, 1])
     run_command(f"ingest {config_path} samples.npz")
     Path(load_node_config(config_path).data_directory, "node.sqlite-shm").touch()
@@ -61,4 +67,4 @@ def test_model_of_a_node_that_catches_up_is_neither_scored_nor_exported(config_p
     assert "let it catch up" in run_command(command.format(config_path), 2)
 
     answers["/v1/status"]["is_catching_up"] = False
-    assert "no trained model yet" in run_command(command.format(config_path), 2)
+    assert "1 of node a" in run_command(command.format(config_path))

@@ -29,8 +29,8 @@ def run_evaluate_command(
     config = upgrade_config(config)
     sample_sets = [(file.sample_ids, file.batch) for file in read_sample_files(config, paths, columns or ())]
     try:
-        verify_caught_up(config)
         evaluation = evaluate_node(config, sample_sets)
+        verify_caught_up(config)
     except (StorageError, ValueError) as error:
         raise InputError(f"cannot evaluate node {config.id}: {error}") from error
     if is_json:

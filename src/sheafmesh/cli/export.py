@@ -24,8 +24,8 @@ def run_export_command(
 
     config = upgrade_config(config)
     try:
-        verify_caught_up(config)
         round_number, model = load_exportable_model(config)
+        verify_caught_up(config)
         export_model(config, model, output_path)
     except (StorageError, ValueError) as error:
         raise InputError(f"cannot export node {config.id}: {error}") from error

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from sheafmesh.config import InputError
 from sheafmesh.runtime.client import NodeClient, NodeRequestError, SampleSelection, create_client
-from sheafmesh.runtime.http.middleware import MAX_LARGE_BODIES
+from sheafmesh.runtime.http.bodies import MAX_LARGE_BODIES
 from sheafmesh.runtime.keys import write_private_file
 from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config
 

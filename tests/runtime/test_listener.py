@@ -5,7 +5,7 @@ from contextlib import asynccontextmanager, closing
 
 import uvloop
 
-from sheafmesh.runtime.server.listener import ConnectionLimits, HttpListener, bind_socket
+from sheafmesh.runtime.server.listener import ConnectionLimits, HttpListener, Port, bind_socket
 from tests.runtime.support import TIMEOUT_SECONDS, find_free_address
 
 
@@ -22,7 +22,7 @@ class LineEcho(asyncio.Protocol):
 async def serve_echo(limits):
     """Yield a function that opens a connection."""
     listening_socket = bind_socket(find_free_address())
-    with closing(HttpListener(listening_socket, LineEcho, lambda: None, limits)):
+    with closing(HttpListener([Port(listening_socket, LineEcho, lambda: None)], limits)):
         async with asyncio.timeout(TIMEOUT_SECONDS):
             yield lambda: asyncio.open_connection(*listening_socket.getsockname())
 

@@ -10,8 +10,8 @@ import pytest
 from aiohttp import ClientSession, web
 
 from sheafmesh.runtime.errors import OverloadError
-from sheafmesh.runtime.http.bodies import SMALL_BODY_BYTES
-from sheafmesh.runtime.http.middleware import MAX_LARGE_BODIES, RequestGuard
+from sheafmesh.runtime.http.bodies import MAX_LARGE_BODIES, SMALL_BODY_BYTES
+from sheafmesh.runtime.http.middleware import RequestGuard
 from sheafmesh.runtime.server import batching, link, proxy
 from sheafmesh.runtime.server.channels import FRAME_HEADER, ConnectionQueue, encode_frame
 from sheafmesh.runtime.server.inference_routes import InferenceRoutes

@@ -8,8 +8,8 @@ from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
 from sheafmesh.runtime.http.api import MAX_PENDING_WRITES, ManagementRoutes
-from sheafmesh.runtime.http.bodies import SMALL_BODY_BYTES
-from sheafmesh.runtime.http.middleware import MAX_LARGE_BODIES, RequestGuard
+from sheafmesh.runtime.http.bodies import MAX_LARGE_BODIES, SMALL_BODY_BYTES
+from sheafmesh.runtime.http.middleware import RequestGuard
 from sheafmesh.runtime.http.sample_routes import SampleRoutes
 from tests.support import CONFIG
 

@@ -2,6 +2,7 @@
 
 import logging
 import ssl
+from collections.abc import Sequence
 from pathlib import Path
 
 from sheafmesh.config import InputError, NodeConfig
@@ -13,19 +14,19 @@ _logger = logging.getLogger(__name__)
 class ServerCertificate:
     """The context for a node's next connection. It follows the `tls` files, so a renewal needs no restart."""
 
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, alpn_protocols: Sequence[str] = ()) -> None:
         """Raise `InputError` if the files are unusable."""
-        self._config = config
+        self._config, self._alpn_protocols = config, alpn_protocols
         self._paths = [Path(config.tls.certificate_file), Path(config.tls.key_file)] if config.tls else []
         self._change_times = self._read_change_times()
-        self._context = create_server_context(config)
+        self._context = create_server_context(config, alpn_protocols)
 
     def get_context(self) -> ssl.SSLContext | None:
         """Return None without a `tls` table. While the files are unusable, as during a renewal, keep the last one."""
         if (change_times := self._read_change_times()) != self._change_times:
             self._change_times = change_times
             try:
-                self._context = create_server_context(self._config)
+                self._context = create_server_context(self._config, self._alpn_protocols)
             except InputError as error:
                 _logger.error("node %s keeps its previous certificate: %s", self._config.id, error)
         return self._context
@@ -37,12 +38,14 @@ class ServerCertificate:
             return []
 
 
-def create_server_context(config: NodeConfig) -> ssl.SSLContext | None:
+def create_server_context(config: NodeConfig, alpn_protocols: Sequence[str] = ()) -> ssl.SSLContext | None:
     """Return the context of a node that has a `tls` table, or raise `InputError`."""
     if config.tls is None:
         return None
     read_private_file(config.tls.key_file)
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    if alpn_protocols:
+        context.set_alpn_protocols(alpn_protocols)
     try:
         # The empty password makes an encrypted key an error, and not a prompt.
         context.load_cert_chain(config.tls.certificate_file, config.tls.key_file, password="")

@@ -20,7 +20,7 @@ from sheafmesh.runtime.errors import (
     PredictionError,
     SizeLimitError,
 )
-from sheafmesh.runtime.http.bodies import RELEASE_LARGE_BODY, RESERVE_LARGE_BODY, check_body_size
+from sheafmesh.runtime.http.bodies import BODY_SLOT, BodySlot
 from sheafmesh.runtime.http.tensors import JSON_HEADERS, NODE_HEADER, Headers
 from sheafmesh.storage.errors import (
     AmbiguousSampleError,
@@ -34,7 +34,6 @@ from sheafmesh.storage.errors import (
 logger = logging.getLogger(__name__)
 
 PUBLIC_ROUTES = frozenset({"live", "ready"})
-MAX_LARGE_BODIES = 8  # For predictions, and separately for the other routes, which wait for the trainer.
 LOG_INTERVAL_SECONDS = 10.0
 # Most HTTP clients accept several encodings by default. A response is compressed only if exactly one is accepted.
 RESPONSE_ENCODINGS = ("gzip", "deflate")
@@ -94,11 +93,11 @@ class RequestGuard:
     def __init__(self, token: str | None, record_request: RequestRecorder, node_header: str = "") -> None:
         self._node_header = node_header
         self._token = None if token is None else token.encode()
-        self.record_request = record_request
+        self._record_request = record_request
         # Of the admitted requests that await their response, by `id`.
         self.active_requests: dict[int, web.Request] = {}
-        self._large_prediction_ids: set[int] = set()
-        self._other_large_ids: set[int] = set()
+        self._large_prediction_slots: set[BodySlot] = set()
+        self._other_large_slots: set[BodySlot] = set()
         self._next_log_times: dict[tuple[str, int], float] = {}
 
     def build_middleware(self) -> Middleware:
@@ -115,7 +114,8 @@ class RequestGuard:
                 response = await self._call_handler(request, route, handler)
             except Exception as error:
                 response = convert_reply(self.build_error_reply(route, error))
-            self.record_request(route, response.status, time.perf_counter() - start_time)
+            has_client = response.prepared or request.transport is not None
+            self.record_outcome(route, response.status, start_time, has_client)
             return response
 
         return guard_request
@@ -143,22 +143,23 @@ class RequestGuard:
                 + " of another fleet" * (node_id == expected_id)
             )
 
+    def create_body_slot(self, route: str) -> BodySlot:
+        """Return the slot for the body of an admitted request. The caller must close it."""
+        return BodySlot(self._large_prediction_slots if route == "infer" else self._other_large_slots)
+
+    def record_outcome(self, route: str, status: int, start_time: float, has_client: bool) -> None:
+        """Count a request that began at the `perf_counter` `start_time`. An answer without a client counts as 408."""
+        self._record_request(route, status if has_client or status >= 400 else 408, time.perf_counter() - start_time)
+
     async def _call_handler(self, request: web.Request, route: str, handler: Handler) -> web.StreamResponse:
-        large_ids = self._large_prediction_ids if route == "infer" else self._other_large_ids
-        request[RESERVE_LARGE_BODY] = lambda: self._reserve_large_body(large_ids, id(request))
-        request[RELEASE_LARGE_BODY] = lambda: large_ids.discard(id(request))
+        request[BODY_SLOT] = slot = self.create_body_slot(route)
         self.active_requests[id(request)] = request
         try:
-            check_body_size(request, request.content_length or 0)
+            slot.reserve_bytes(request.content_length or 0)
             return await handler(request)
         finally:
             del self.active_requests[id(request)]
-            large_ids.discard(id(request))
-
-    def _reserve_large_body(self, large_ids: set[int], request_id: int) -> None:
-        if len(large_ids - {request_id}) >= MAX_LARGE_BODIES:
-            raise OverloadError(f"{MAX_LARGE_BODIES} requests with large bodies are in progress")
-        large_ids.add(request_id)
+            slot.close()
 
     def filter_server_log(self, record: logging.LogRecord) -> bool:
         """Replace aiohttp's traceback for malformed HTTP, which quotes the request and so may hold the token."""

@@ -2,9 +2,18 @@
 
 import asyncio
 import logging
+import os
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import AbstractAsyncContextManager, ExitStack, closing, contextmanager, nullcontext, suppress
+from contextlib import (
+    AbstractAsyncContextManager,
+    AsyncExitStack,
+    ExitStack,
+    closing,
+    contextmanager,
+    nullcontext,
+    suppress,
+)
 from functools import partial
 
 import uvloop
@@ -20,7 +29,7 @@ from sheafmesh.runtime.server.demand import EXPIRY_INTERVAL_SECONDS, DemandTrack
 from sheafmesh.runtime.server.feedback import FeedbackRoutes
 from sheafmesh.runtime.server.inference_routes import InferenceRoutes
 from sheafmesh.runtime.server.link import TrainerLink, probe_trainer
-from sheafmesh.runtime.server.listener import ConnectionLimits, HttpListener, bind_socket
+from sheafmesh.runtime.server.listener import ConnectionLimits, HttpListener, Port, bind_socket
 from sheafmesh.runtime.server.metrics import ServerMetrics
 from sheafmesh.runtime.server.models import ModelRepository
 from sheafmesh.runtime.server.predictions import PredictionService
@@ -42,6 +51,7 @@ class Server:
 
     def __init__(self, config: NodeConfig) -> None:
         self._config, self._token, self._certificate = config, load_node_token(config), ServerCertificate(config)
+        self._grpc_certificate = ServerCertificate(config, alpn_protocols=["h2"])
         self._serve_grpc = _import_grpc_service(config)
         with ExitStack() as ports:
             self.listening_socket = ports.enter_context(bind_socket(config.http_address))
@@ -104,18 +114,16 @@ class Server:
         endpoint = PredictionEndpoint(service, guard, runner.server)
         logger.addFilter(guard.filter_server_log)
         try:
-            listener = HttpListener(
-                self.listening_socket,
-                endpoint.create_protocol,
-                self._certificate.get_context,
-                ConnectionLimits(),
-                endpoint.list_active_descriptors,
-            )
-            with closing(models), closing(endpoint), closing(listener):
+            limits, get_context = ConnectionLimits(), self._certificate.get_context
+            port = Port(self.listening_socket, endpoint.create_protocol, get_context, endpoint.list_active_descriptors)
+            with closing(models), closing(endpoint):
                 grpc_service = self._serve_grpc(
-                    self._grpc_socket, self._config, self._certificate, guard, models, service
+                    self._grpc_socket, self._grpc_certificate, limits, guard, models, service
                 )
-                async with grpc_service, asyncio.TaskGroup() as group:
+                async with AsyncExitStack() as stack:
+                    ports = [port, *await stack.enter_async_context(grpc_service)]
+                    stack.enter_context(closing(HttpListener(ports, limits)))
+                    group = await stack.enter_async_context(asyncio.TaskGroup())
                     loops = (
                         link.run_until_cancelled(),
                         feed_watchdog(self.channels.management, notify),
@@ -131,9 +139,11 @@ class Server:
             logger.removeFilter(guard.filter_server_log)
 
 
-def _import_grpc_service(config: NodeConfig) -> Callable[..., AbstractAsyncContextManager[None]]:
+def _import_grpc_service(config: NodeConfig) -> Callable[..., AbstractAsyncContextManager[list[Port]]]:
     if config.grpc_address is None:
-        return lambda *_: nullcontext()
+        return lambda *_: nullcontext([])
+    # grpcio's core writes a line for each bad connection straight to stderr, which may block. It reads this at import.
+    os.environ.setdefault("GRPC_VERBOSITY", "NONE")
     try:
         from sheafmesh.runtime.server.grpc_service import serve_grpc
     except ImportError as error:

@@ -46,7 +46,7 @@ class PredictionEndpoint:
         self.service = service
         self.guard = guard
         self.fallback = fallback
-        self.transports: set[asyncio.Transport] = set()
+        self.connections: dict[asyncio.Transport, _PredictionConnection] = {}
         self.parse_head = lru_cache(MAX_CACHED_HEADS)(self._parse_head)
 
     def create_protocol(self) -> asyncio.Protocol:
@@ -56,12 +56,13 @@ class PredictionEndpoint:
     def list_active_descriptors(self) -> set[int]:
         """Return the sockets with a request in progress, which has timeouts of its own."""
         transports = [request.transport for request in self.guard.active_requests.values()]
-        transports += [item for item in self.transports if cast(_PredictionConnection, item.get_protocol()).is_active]
-        return {item.get_extra_info("socket").fileno() for item in transports if item and not item.is_closing()}
+        transports += [transport for transport, connection in self.connections.items() if connection.is_active]
+        sockets = (item.get_extra_info("socket") for item in transports if item and not item.is_closing())
+        return {item.fileno() for item in sockets if item}
 
     def close(self) -> None:
         """Close the connections that aiohttp does not own."""
-        for transport in list(self.transports):
+        for transport in list(self.connections):
             transport.close()
 
     def _parse_head(self, data: bytes) -> _Head | None:
@@ -110,7 +111,7 @@ class _PredictionConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._endpoint.transports.add(self._transport)
+        self._endpoint.connections[self._transport] = self
 
     def connection_lost(self, error: Exception | None) -> None:
         self._release_transport()
@@ -145,7 +146,7 @@ class _PredictionConnection(asyncio.Protocol):
         guard = self._endpoint.guard
         status, body, headers = result if isinstance(result, Reply) else guard.build_error_reply("infer", result)
         assert self._start_time is not None
-        guard.record_request("infer", status, time.perf_counter() - self._start_time)
+        guard.record_outcome("infer", status, self._start_time, has_client=not self._transport.is_closing())
         self._start_time = None
         if self._transport.is_closing():
             return
@@ -165,7 +166,7 @@ class _PredictionConnection(asyncio.Protocol):
 
     def _release_transport(self) -> None:
         self._cancel_timer()
-        self._endpoint.transports.discard(self._transport)
+        self._endpoint.connections.pop(self._transport, None)
 
     def _delegate_to_aiohttp(self) -> None:
         self._release_transport()

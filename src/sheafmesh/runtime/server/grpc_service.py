@@ -2,38 +2,50 @@
 
 import asyncio
 import json
+import logging
 import secrets
 import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, closing, suppress
-from pathlib import Path
+from contextlib import asynccontextmanager, closing
+from itertools import chain
 from typing import Any
 
 import grpc
 import numpy as np
-from google.protobuf.message import DecodeError
+from aiohttp import web
 
-from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.config import InputError
+from sheafmesh.runtime.errors import SizeLimitError
+from sheafmesh.runtime.http.bodies import BodySlot, decompress_body, guard_body_read
 from sheafmesh.runtime.http.middleware import PUBLIC_ROUTES, Reply, RequestGuard
 from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER, NUMPY_TYPES
 from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
-from sheafmesh.runtime.server.batching import MAX_PENDING_REQUESTS
-from sheafmesh.runtime.server.grpc_messages import MESSAGES
+from sheafmesh.runtime.server.grpc_messages import MESSAGES, parse_request
+from sheafmesh.runtime.server.grpc_relay import (
+    CALL_HEADER,
+    DESCRIPTORS_PER_CONNECTION,
+    MAX_FRAME_BYTES,
+    Call,
+    GrpcRelay,
+)
 from sheafmesh.runtime.server.inference_routes import SERVER_METADATA
-from sheafmesh.runtime.server.listener import BACKLOG
+from sheafmesh.runtime.server.listener import ConnectionLimits, Port
 from sheafmesh.runtime.server.models import ModelRepository
 from sheafmesh.runtime.server.predictions import PredictionService, Submission
 from sheafmesh.runtime.tls import ServerCertificate
 
 SERVICE_NAME = "inference.GRPCInferenceService"
 SHUTDOWN_TIMEOUT_SECONDS = 0.5
-RELAY_CHUNK_BYTES = 2**18
+# What a call may send before its handler reads it, and so before its token is checked.
+STREAM_WINDOW_BYTES = 2**16
+_GZIP_MAGIC = b"\x1f\x8b"
 _STATUS_CODES = {
     400: grpc.StatusCode.INVALID_ARGUMENT,
     401: grpc.StatusCode.UNAUTHENTICATED,
     403: grpc.StatusCode.PERMISSION_DENIED,
     404: grpc.StatusCode.NOT_FOUND,
+    408: grpc.StatusCode.DEADLINE_EXCEEDED,
     413: grpc.StatusCode.RESOURCE_EXHAUSTED,
     421: grpc.StatusCode.FAILED_PRECONDITION,
     429: grpc.StatusCode.RESOURCE_EXHAUSTED,
@@ -44,69 +56,51 @@ _STATUS_CODES = {
 @asynccontextmanager
 async def serve_grpc(
     listening_socket: socket.socket,
-    config: NodeConfig,
     certificate: ServerCertificate,
+    limits: ConnectionLimits,
     guard: RequestGuard,
     models: ModelRepository,
     service: PredictionService,
-) -> AsyncIterator[None]:
-    """Serve the connections of `listening_socket` for the duration of the context.
-
-    grpcio cannot adopt a socket, and a port of its own would refuse connections between two server processes. So it
-    listens on an abstract Unix socket, to which each connection is relayed with its TLS intact.
-    """
+) -> AsyncIterator[list[Port]]:
+    """Run grpcio on an abstract Unix socket, and yield the port that relays `listening_socket` to it."""
     socket_name = f"sheafmesh-grpc-{secrets.token_hex(16)}"
-
-    async def relay_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with closing(writer), suppress(OSError, asyncio.CancelledError):
-            (connection := socket.socket(socket.AF_UNIX)).setblocking(False)
-            connection.connect(f"\0{socket_name}")  # uvloop cannot connect to an abstract name.
-            grpc_reader, grpc_writer = await asyncio.open_unix_connection(sock=connection)
-            await asyncio.gather(_copy_stream(reader, grpc_writer), _copy_stream(grpc_reader, writer))
-
-    server = grpc.aio.server(
-        handlers=[grpc.method_handlers_generic_handler(SERVICE_NAME, _Methods(guard, models, service).list_handlers())],
-        options=[("grpc.max_receive_message_length", MAX_BODY_BYTES)],
-        maximum_concurrent_rpcs=MAX_PENDING_REQUESTS,
-    )
-    if config.tls:
-        server.add_secure_port(f"unix-abstract:{socket_name}", _create_credentials(config, certificate))
-    else:
+    options = {
+        "grpc.max_receive_message_length": -1,  # `BodySlot` refuses a message by its prefix, and counts the refusal.
+        "grpc.per_message_decompression": 0,
+        "grpc.max_connection_idle_ms": round(1000 * limits.idle_timeout_seconds),
+        "grpc.http2.bdp_probe": 0,
+        "grpc.http2.lookahead_bytes": STREAM_WINDOW_BYTES,
+        "grpc.http2.max_frame_size": MAX_FRAME_BYTES,
+        "grpc.server.max_pending_requests": limits.max_count,
+        "grpc.server.max_pending_requests_hard_limit": limits.max_count,
+    }
+    logging.getLogger("grpc._cython.cygrpc").addFilter(_filter_grpc_log)
+    with closing(relay := GrpcRelay(socket_name, limits)):
+        handlers = _Methods(relay, guard, models, service).list_handlers()
+        server = grpc.aio.server(
+            handlers=[grpc.method_handlers_generic_handler(SERVICE_NAME, handlers)], options=list(options.items())
+        )
         server.add_insecure_port(f"unix-abstract:{socket_name}")
-    await server.start()
-    try:
-        with closing(await asyncio.start_server(relay_connection, sock=listening_socket, backlog=BACKLOG)):
-            yield
-    finally:
-        await server.stop(SHUTDOWN_TIMEOUT_SECONDS)
+        await server.start()
+        try:
+            callbacks = relay.create_protocol, certificate.get_context, relay.list_active_descriptors
+            yield [Port(listening_socket, *callbacks, DESCRIPTORS_PER_CONNECTION)]
+        finally:
+            await server.stop(SHUTDOWN_TIMEOUT_SECONDS)
 
 
-async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    with closing(writer), suppress(OSError):
-        while (data := await reader.read(RELAY_CHUNK_BYTES)) and not writer.is_closing():
-            writer.write(data)
-            await writer.drain()
-
-
-def _create_credentials(config: NodeConfig, certificate: ServerCertificate) -> Any:
-    """The files are read again whenever `certificate` has accepted a change of them."""
-    loaded_context = None
-
-    def read_changed_files() -> Any:
-        nonlocal loaded_context
-        if config.tls is None or (context := certificate.get_context()) is loaded_context:
-            return None
-        loaded_context, paths = context, (config.tls.key_file, config.tls.certificate_file)
-        return grpc.ssl_server_certificate_configuration([tuple(Path(path).read_bytes() for path in paths)])
-
-    return grpc.dynamic_ssl_server_credentials(read_changed_files(), read_changed_files)
+def _filter_grpc_log(record: logging.LogRecord) -> bool:
+    """Drop grpcio's tracebacks of single calls. They quote metadata such as the token, and have no rate limit."""
+    return not record.exc_info
 
 
 class _Methods:
     """Each method returns the fields of its response."""
 
-    def __init__(self, guard: RequestGuard, models: ModelRepository, service: PredictionService) -> None:
-        self._guard, self._models, self._service = guard, models, service
+    def __init__(
+        self, relay: GrpcRelay, guard: RequestGuard, models: ModelRepository, service: PredictionService
+    ) -> None:
+        self._relay, self._guard, self._models, self._service = relay, guard, models, service
 
     def list_handlers(self) -> dict[str, Any]:
         methods = {
@@ -122,21 +116,39 @@ class _Methods:
     def _build_handler(
         self, method: Callable[[Any], Awaitable[dict[str, Any]]], route: str, request_type: str, response_type: str
     ) -> Any:
-        async def handle_call(data: bytes, context: Any) -> Any:
-            start_time, status = time.perf_counter(), 200
+        async def run_method(call: Call, context: Any) -> dict[str, Any]:
+            call.is_active = True
             try:
+                with closing(slot := self._guard.create_body_slot(route)):
+                    request = parse_request(request_type, await _read_message(call, context, slot))
+                # No other task runs before the method has passed the request to a queue with limits of its own.
+                return await method(request)
+            finally:
+                call.is_active, call.last_sent_time = False, asyncio.get_running_loop().time()
+
+        async def handle_call(_messages: Any, context: Any) -> Any:
+            start_time, status, call = time.perf_counter(), 408, None  # grpcio cancels the handler of an expired call.
+            try:
+                metadata = dict(context.invocation_metadata())
                 if route not in PUBLIC_ROUTES:
-                    self._guard.check_access(dict(context.invocation_metadata()))
-                return MESSAGES[response_type](**await method(_parse_message(request_type, data))).SerializeToString()
+                    self._guard.check_access(metadata)
+                if (call := self._relay.calls.get(metadata.get(CALL_HEADER, ""))) is None:
+                    raise web.HTTPRequestTimeout(text="the call has ended")
+                # A public method has no arguments, so nothing is read without the token.
+                fields = await (method(None) if route in PUBLIC_ROUTES else run_method(call, context))
+                response, status = MESSAGES[response_type](**fields).SerializeToString(), 200
+                return response
             except Exception as error:
                 status, body, _ = self._guard.build_error_reply(route, error)
                 return await context.abort(
                     _STATUS_CODES.get(status, grpc.StatusCode.INTERNAL), json.loads(body)["error"]
                 )
             finally:
-                self._guard.record_request(route, status, time.perf_counter() - start_time)
+                has_client = call is not None and call.is_open and context.time_remaining() != 0
+                self._guard.record_outcome(route, status, start_time, has_client)
 
-        return grpc.unary_unary_rpc_method_handler(handle_call)
+        # A unary handler would start only once grpcio holds the whole message. On the wire, both are the same.
+        return grpc.stream_unary_rpc_method_handler(handle_call)
 
     async def _get_liveness(self, request: Any) -> dict[str, Any]:
         return {"value": True}
@@ -167,11 +179,15 @@ class _Methods:
         return _convert_reply(result)
 
 
-def _parse_message(message_type: str, data: bytes) -> Any:
-    try:
-        return MESSAGES[message_type].FromString(data)
-    except DecodeError as error:
-        raise InputError(f"the request is not a valid protobuf message: {error}") from error
+async def _read_message(call: Call, context: Any, slot: BodySlot) -> bytes:
+    """Return the call's first message. Until `slot` has room for it, flow control keeps it at the client."""
+    async with guard_body_read():
+        is_compressed, size_bytes = await call.read_prefix()
+        slot.reserve_bytes(size_bytes)
+        if not isinstance(data := await context.read(), bytes):
+            raise EOFError(f"the call ended within its message of {size_bytes} bytes")
+        encoding = "gzip" if data.startswith(_GZIP_MAGIC) else "deflate"
+        return await decompress_body(data, encoding, slot) if is_compressed else data
 
 
 def _convert_parameters(entries: Any) -> dict[str, Any]:
@@ -180,17 +196,24 @@ def _convert_parameters(entries: Any) -> dict[str, Any]:
     return {str(entry.key): value for entry in entries for _, value in entry.value.ListFields()}
 
 
+def _count_content_bytes(tensor: Any) -> int:
+    value_count = sum(len(values) for _, values in tensor.contents.ListFields())
+    return value_count * np.dtype(NUMPY_TYPES.get(tensor.datatype, "u1")).itemsize
+
+
 def _encode_contents(tensor: Any) -> bytes:
     """An unknown datatype gives no bytes, and the decoder then names it."""
-    values = [value for _, field_values in tensor.contents.ListFields() for value in field_values]
+    values = chain.from_iterable(field_values for _, field_values in tensor.contents.ListFields())
     try:
-        return np.array(values, NUMPY_TYPES[tensor.datatype]).tobytes() if tensor.datatype in NUMPY_TYPES else b""
+        return np.fromiter(values, NUMPY_TYPES[tensor.datatype]).tobytes() if tensor.datatype in NUMPY_TYPES else b""
     except (OverflowError, ValueError) as error:
         raise InputError(f"{tensor.name!a:.80}: contents: {error}") from error
 
 
 def _convert_request(request: Any) -> tuple[bytes, str]:
     """Return the HTTP body with binary tensors, and the value of its `JSON_LENGTH_HEADER`."""
+    if (size_bytes := sum(map(_count_content_bytes, request.inputs))) > MAX_BODY_BYTES:
+        raise SizeLimitError(f"contents of {size_bytes} bytes exceed the limit of {MAX_BODY_BYTES} bytes")
     parts = list(request.raw_input_contents or map(_encode_contents, request.inputs))
     if len(parts) != len(request.inputs):
         raise InputError(f"raw_input_contents has {len(parts)} items, but there are {len(request.inputs)} inputs")

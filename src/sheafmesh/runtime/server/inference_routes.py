@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from sheafmesh.config import convert_table
 from sheafmesh.runtime.http import tensors
-from sheafmesh.runtime.http.bodies import RELEASE_LARGE_BODY, read_body
+from sheafmesh.runtime.http.bodies import BODY_SLOT, read_body
 from sheafmesh.runtime.http.middleware import RESPONSE_ENCODINGS, Reply, build_json_response, convert_reply
 from sheafmesh.runtime.samples.class_order import check_class_order
 from sheafmesh.runtime.server.models import ModelRepository
@@ -94,7 +94,7 @@ class InferenceRoutes:
         self._service.submit_request(
             Submission(path["task"], body, json_length, results.put_nowait, path.get("version"))
         )
-        request[RELEASE_LARGE_BODY]()
+        request[BODY_SLOT].close()
         if not isinstance(result := await results.get(), Reply):
             raise result
         response = convert_reply(result)

@@ -17,7 +17,7 @@ Constants were neither stored nor hashed.
 ## Fix
 
 Each stored `ModelDefinition` has a fingerprint of its encoders' constants (`model/constants.py`): three sums, which tolerate another CPU's rounding. A difference prevents the start,
-and refuses a saved or frozen model. The digests are unchanged.
+and refuses a saved or frozen model. The digests are unchanged. A node that trained under PyTorch 2.10 now exits with that message under 2.13.
 
 ## Cost
 

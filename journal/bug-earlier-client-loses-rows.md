@@ -24,4 +24,4 @@ the row's readings is deleted, belongs to a source, or has other arrays. Both me
 
 A client of 0.4.0 cannot send rows without ids. An export with such ids is refused by another node that has the same readings from a file.
 Samples with such ids now enter the index of readings. A refusal of a client of 0.2.0 or 0.3.0 covers one request, and not its whole file.
-A client of 0.1.0 rounds its rows to float32, so the check does not find a later client's float64 copy.
+A client of 0.1.0 rounds its rows to float32. `find_rounded_copy` refuses those, but only for a file of about 12 positions or more that this release has stored.

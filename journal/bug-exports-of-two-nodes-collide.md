@@ -1,10 +1,10 @@
 # Another node's export collides with a recording of the same path
 
-- State: fixed
+- State: fixed for new sources; open for those of 0.5.0
 - Rank: 3
 - Scripts: `export_of_other_node_collides`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/storage/test_earlier_files.py::test_export_fills_a_node_with_another_recording_of_the_same_path`, `tests/storage/test_earlier_files.py::test_file_continues_the_source_in_an_export_of_release_0_5_0`
+- Tests: `tests/storage/test_earlier_files.py::test_export_fills_a_node_with_another_recording_of_the_same_path`, `tests/storage/test_earlier_files.py::test_file_continues_the_source_in_an_export_of_release_0_5_0`; expected to fail: `tests/storage/test_earlier_files.py::test_export_fills_a_node_whose_recording_of_the_same_path_is_from_release_0_5_0`
 
 ## How it showed
 

@@ -30,5 +30,6 @@ choice of raw readings, and read only the trained model. The next commit stored 
 
 More nodes need the conversion of `fleet.toml` before they start: each one without labelled readings of a sensor whose encoder changes them before its first layer.
 That includes the running node of `unlabelled_node_cannot_start`, for which the changelog now has a step. `publish` refuses such a fleet until it is converted.
-A guess that 0.5.0 stored for such an encoder cannot be told from a choice, so the operator must correct it.
+A guess that 0.5.0 stored for such an encoder cannot be told from a choice, so the operator must correct it;
+`test_scaling_that_release_0_5_0_guessed_on_a_wiped_node_yields_to_the_declaration` is expected to fail.
 A new node normalises for a plain encoder even if the fleet's readings, of unit range together but not in each column, were left raw.

@@ -237,3 +237,13 @@ def test_new_fleet_is_refused_until_it_has_its_declarations(run_command):
 
     config = load_node_config(enroll_fleet(run_command, {"normalization": "none"}))
     assert upgrade_config(config) == config
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A guess that release 0.5.0 stored looks like a choice.")
+def test_scaling_that_release_0_5_0_guessed_on_a_wiped_node_yields_to_the_declaration(run_command):
+    node_path = enroll_fleet(run_command, SCALE, format_version=4)
+    store_earlier_model(node_path, None, 1000, {"normalization": "none"})
+
+    run_command("upgrade fleet --normalization radar=auto")
+
+    assert get_scaling(node_path) == ("auto", None)

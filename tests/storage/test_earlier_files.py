@@ -179,3 +179,22 @@ def test_file_continues_the_source_in_an_export_of_release_0_5_0(config):
         store.add_samples(exported_ids, batch.select_rows(slice(8)))
 
         assert store.add_samples(source, batch).sample_count == 12
+
+
+def test_float32_copy_from_a_client_of_release_0_1_0_is_refused(config):
+    arrays = {"position": np.random.default_rng(0).normal(size=(60, 2)), "beam": np.zeros(60, int)}
+    with DiskStore(config) as store:
+        store.add_samples(*validate_samples(config, arrays, Source("drive")))
+
+        with pytest.raises(AmbiguousSampleError, match="upgrade the client"):
+            store.add_samples(*validate_old_samples(config, arrays | {"position": np.float32(arrays["position"])}))
+
+
+@pytest.mark.xfail(strict=True, raises=SampleConflictError, reason="Release 0.5.0 gave one path one id on all nodes.")
+def test_export_fills_a_node_whose_recording_of_the_same_path_is_from_release_0_5_0(config):
+    sample_ids = [format_row_id(hash_values("drive") % 2**63, index) for index in range(12)]
+    with DiskStore(config) as store:
+        for offset in (0, 100):
+            store.add_samples(sample_ids, validate_samples(config, {"position": POSITIONS + offset, "beam": POWERS})[1])
+
+        assert store.manifest.sample_count == 24

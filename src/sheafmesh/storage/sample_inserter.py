@@ -3,6 +3,7 @@
 A deleted key stays deleted, whatever the row's content, unless the batch restores it. No row replaces a label.
 """
 
+import math
 import sqlite3
 from collections.abc import Iterator, Sequence
 from enum import Enum, auto
@@ -22,6 +23,7 @@ from sheafmesh.storage.fingerprints import (
     hash_bytes,
     hash_rounded_readings,
 )
+from sheafmesh.storage.rounded_copies import RowHashes, find_rounded_copy
 from sheafmesh.storage.row_digests import find_digested_samples
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample, encode_samples
 from sheafmesh.storage.sample_history import SampleHistory
@@ -66,6 +68,11 @@ class Row(NamedTuple):
         }
         return fingerprint._replace(labels=fingerprint.labels | discarded) if discarded else fingerprint
 
+    def compute_hashes(self) -> RowHashes:
+        """Return what `find_rounded_copy` compares."""
+        sizes = {name: math.prod(array.shape) for name, array in self.sample.inputs.items()}
+        return RowHashes(self.fingerprints[False].inputs, hash_rounded_readings(self.sample), sizes)
+
     def is_repeat_of(self, history: SampleHistory) -> bool:
         """Return whether the sample has had the row's content, in the arrays that both have."""
         fingerprint = self.get_fingerprint(history)
@@ -106,6 +113,7 @@ class SampleInserter(SampleWriter):
         if any(map(is_digest_id, sample_ids)):
             self._manifest.has_rounded_readings = True
             self.extend_reading_index(self._manifest.last_sequence)
+            self._check_rounded_digests(sample_ids)
         for sample_id, row in zip(sample_ids, self.iterate_rows(), strict=True):
             histories = self._histories.find_all(sample_id) or [
                 history
@@ -116,6 +124,19 @@ class SampleInserter(SampleWriter):
             if not histories and is_digest_id(sample_id):
                 self._check_digest_id(sample_id, row)
             yield self._insert_known_key(sample_id, row, histories) if histories else self._add_sample(sample_id, row)
+
+    def _check_rounded_digests(self, sample_ids: Sequence[str]) -> None:
+        """Refuse new digest ids for a source's rows in float32, which a client of 0.1.0 sends."""
+        new_rows = [
+            row.compute_hashes() if is_digest_id(sample_id) and not self._histories.find_all(sample_id) else None
+            for sample_id, row in zip(sample_ids, self.iterate_rows(), strict=True)
+        ]
+        if (row_index := find_rounded_copy(self._histories, new_rows)) is not None:
+            raise AmbiguousSampleError(
+                row_index,
+                "it and the adjacent rows are known samples in float32, as a client of 0.1.0 sends them; "
+                "upgrade the client, or give other ids to new measurements",
+            )
 
     def _check_digest_id(self, sample_id: str, row: Row) -> None:
         """Refuse a new id that digests its row, if a sample with the row's readings could not have had that digest.

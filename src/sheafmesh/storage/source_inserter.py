@@ -1,6 +1,5 @@
 """Compares and stores rows without ids, by the rules of `sources.py`."""
 
-import math
 from collections.abc import Iterator
 from functools import cached_property
 from itertools import chain, islice
@@ -9,7 +8,7 @@ import msgspec
 
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
-from sheafmesh.storage.fingerprints import hash_bytes, hash_rounded_readings, hash_values
+from sheafmesh.storage.fingerprints import hash_bytes, hash_values
 from sheafmesh.storage.rounded_copies import ROUNDED_COPY_REASON, RowHashes, find_rounded_copy
 from sheafmesh.storage.row_digests import find_digested_samples
 from sheafmesh.storage.sample_history import SampleHistory
@@ -37,10 +36,7 @@ class SourceInserter(SampleInserter):
             if not any(map(row.is_repeat_of, histories)):
                 self._check_comparable(source, row)
                 if source.equal_rows != "store":
-                    sizes = {name: math.prod(array.shape) for name, array in row.sample.inputs.items()}
-                    new_rows[row.number] = RowHashes(
-                        row.fingerprints[False].inputs, hash_rounded_readings(row.sample), sizes
-                    )
+                    new_rows[row.number] = row.compute_hashes()
                 if histories and different_row is None:
                     different_row = row.number
             if source.equal_rows == "refuse" and equal_row is None and self._has_equal_sample(row, new_source_id):

@@ -18,6 +18,10 @@ Nothing told the server of a pin while the trainer served no model.
 
 A publication without a model carries the store's pin, and ends an orphaned model with another. A promotion ends it too.
 
+A random history then showed an older model after an unpin that a stopping driver had committed, on a node without a pin. The
+reload had superseded that commit's compilation. It now waits up to 3 s for it
+(`tests/runtime/test_reload.py::test_last_model_is_published_before_the_next_driver_starts`).
+
 ## Cost
 
-After such a pin, predictions get 503 until the trainer is ready.
+After such a pin, predictions get 503 until the trainer is ready. A reload can take 3 s longer.

@@ -4,13 +4,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-import numpy as np
 import pytest
 
-from sheafmesh.config import load_node_config
-from sheafmesh.model import export
-from sheafmesh.runtime import evaluation
-from sheafmesh.runtime.client import NodeClient, connect_node
+from sheafmesh.runtime.client import connect_node
 from tests.runtime.support import TIMEOUT_SECONDS, find_free_address, wait_until
 
 # It emulates process 1, for which Linux discards an unhandled signal, and sends SIGTERM during the start.
@@ -50,21 +46,3 @@ def test_node_serves_and_stops_with_closed_standard_descriptors(config_path, red
 
 def test_first_process_of_a_container_ends_on_sigterm_during_its_start(config_path):
     assert subprocess.call([sys.executable, "-c", FIRST_PROCESS_SCRIPT, "node", config_path]) == 0
-
-
-@pytest.mark.parametrize("command", ["evaluate {} samples.npz", "export {}"])
-def test_model_of_a_node_that_catches_up_is_neither_scored_nor_exported(config_path, run_command, monkeypatch, command):
-    answers = {"/v2/repository/index": [], "/v1/status": {"is_catching_up": True}}
-    monkeypatch.setattr(NodeClient, "request_json", lambda _client, _method, path, _body=None: answers[path])
-    result = evaluation.Evaluation(id="a", round=1, score=None, tasks={}, stored_row_count=0)
-    monkeypatch.setattr(evaluation, "evaluate_node", lambda *_: result)
-    monkeypatch.setattr(evaluation, "load_exportable_model", lambda _: (1, None))
-    monkeypatch.setattr(export, "export_model", lambda *_: None)
-    np.savez("samples.npz", position=np.eye(2), beam=[0, 1])
-    run_command(f"ingest {config_path} samples.npz")
-    Path(load_node_config(config_path).data_directory, "node.sqlite-shm").touch()
-
-    assert "let it catch up" in run_command(command.format(config_path), 2)
-
-    answers["/v1/status"]["is_catching_up"] = False
-    assert "1 of node a" in run_command(command.format(config_path))

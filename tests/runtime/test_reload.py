@@ -13,7 +13,7 @@ from sheafmesh.mesh.clock import ClockState
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime.client import NodeRequestError, create_client
-from sheafmesh.runtime.daemon import erasure, lifecycle
+from sheafmesh.runtime.daemon import erasure, lifecycle, publisher
 from sheafmesh.runtime.fleet.revocations import read_revocations
 from sheafmesh.storage.errors import DirectoryLockedError
 from sheafmesh.storage.files import lock_data_directory
@@ -108,6 +108,26 @@ def test_earlier_drivers_are_freed(run_node):
             await wait_for_condition(lambda: not any(reference() for reference in references))
 
     asyncio.run(reload_repeatedly())
+
+
+def test_last_model_is_published_before_the_next_driver_starts(run_node, monkeypatch):
+    def create_file_slowly(*arguments, create_file=publisher.create_model_file):
+        time.sleep(0.5)
+        return create_file(*arguments)
+
+    async def reload_during_compilation():
+        async with run_node() as node:
+            model_publisher, previous, rounds = node.lifecycle._api._publisher, node.driver, []
+            monkeypatch.setattr(lifecycle, "verify_encoders", lambda _: rounds.append(model_publisher._served.round))
+            await wait_for_condition(lambda: model_publisher._served)
+            await wait_for_condition(lambda: previous.node.served.round > model_publisher._served.round)
+            await node.reload_driver()
+            assert rounds == [previous.node.served.round]
+
+    monkeypatch.setattr(publisher, "create_model_file", create_file_slowly)
+    monkeypatch.setattr(publisher, "RELOAD_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    monkeypatch.setattr(publisher._FileInputs, "is_identical", lambda *_: False)
+    asyncio.run(reload_during_compilation())
 
 
 def test_directory_stays_locked(run_node, monkeypatch):

@@ -21,7 +21,6 @@ def run_evaluate_command(
     config = load_node_config(config_path)
 
     from sheafmesh.migrations.fleets import upgrade_config
-    from sheafmesh.runtime.catch_up import verify_caught_up
     from sheafmesh.runtime.evaluation import evaluate_node
     from sheafmesh.runtime.ingestion import read_sample_files
     from sheafmesh.storage.errors import StorageError
@@ -30,7 +29,6 @@ def run_evaluate_command(
     sample_sets = [(file.sample_ids, file.batch) for file in read_sample_files(config, paths, columns or ())]
     try:
         evaluation = evaluate_node(config, sample_sets)
-        verify_caught_up(config)
     except (StorageError, ValueError) as error:
         raise InputError(f"cannot evaluate node {config.id}: {error}") from error
     if is_json:

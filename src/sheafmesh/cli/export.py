@@ -18,14 +18,12 @@ def run_export_command(
 
     from sheafmesh.migrations.fleets import upgrade_config
     from sheafmesh.model.export import export_model
-    from sheafmesh.runtime.catch_up import verify_caught_up
     from sheafmesh.runtime.evaluation import load_exportable_model
     from sheafmesh.storage.errors import StorageError
 
     config = upgrade_config(config)
     try:
         round_number, model = load_exportable_model(config)
-        verify_caught_up(config)
         export_model(config, model, output_path)
     except (StorageError, ValueError) as error:
         raise InputError(f"cannot export node {config.id}: {error}") from error

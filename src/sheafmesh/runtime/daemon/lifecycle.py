@@ -110,6 +110,8 @@ class NodeLifecycle:
             finally:
                 await asyncio.gather(*tasks)
         logger.info("node %s stopped at durable round %s", config.id, driver.manifest.round)
+        if driver.needs_successor and self._api:
+            await self._api.finish_publishing()
         return driver.needs_successor
 
     async def _start_serving(self, driver: NodeDriver, agent: ManifestAgent) -> None:

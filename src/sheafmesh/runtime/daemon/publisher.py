@@ -11,6 +11,7 @@ import math
 import os
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
@@ -47,6 +48,7 @@ MAX_OVERLAP_ROUNDS = 10
 # A model whose compilation takes longer is published without programs. The short timeout applies after a deletion, and
 # to a client that waits unless the server outlives the trainer, and would lose that independence.
 SHORT_TIMEOUT_SECONDS, COMPILATION_TIMEOUT_SECONDS = 2.0, 20.0
+RELOAD_TIMEOUT_SECONDS = 3.0  # After this wait for the last compilation, the model before it answers during a reload.
 # The least time between two batches of a server thread, for each round that the latest job has waited for a core.
 # A machine with many nodes thus delays requests before it delays the log.
 BATCH_INTERVAL_SECONDS = 0.05
@@ -115,11 +117,21 @@ class ModelPublisher:
             return
         try:
             async with asyncio.timeout(None if self._outlives_trainer else SHORT_TIMEOUT_SECONDS):
-                while self._driver.node.served and not (self._served and self._served.round >= target.round):
-                    self._has_published.clear()
-                    await self._has_published.wait()
+                await self._wait_for_round(target.round)
         except TimeoutError:
             self._publish_model(self._driver.node.served)
+
+    async def finish_publishing(self) -> None:
+        """Wait for the last model of a stopped driver, whose compilation `set_driver` would supersede."""
+        if served := self._driver.node.served:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(RELOAD_TIMEOUT_SECONDS):
+                    await self._wait_for_round(served.round)
+
+    async def _wait_for_round(self, round_number: int) -> None:
+        while self._driver.node.served and not (self._served and self._served.round >= round_number):
+            self._has_published.clear()
+            await self._has_published.wait()
 
     async def wait_for_overlap(self) -> None:
         """Return once the node serves or the previous model has ended. Raise `NodeStoppingError` if it stops first."""

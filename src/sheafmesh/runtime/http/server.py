@@ -72,6 +72,10 @@ class TrainerApi:
         self._server = runner.server
         self._loop.add_reader(self._queue.receiver, self._accept_connections)
 
+    async def finish_publishing(self) -> None:
+        """Let the server have the stopped driver's last model, before the next driver starts."""
+        await self._publisher.finish_publishing()
+
     def set_driver(self, driver: NodeDriver, agent: ManifestAgent | None) -> None:
         """Answer all later requests from `driver`."""
         self._replace_handlers(driver, agent)

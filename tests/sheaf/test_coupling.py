@@ -60,7 +60,7 @@ def test_sections_cross_five_hops_of_nodes_without_the_task_or_the_labels():
     poor = SheafNode(POOR_LABEL_COUNT, gain_deviation=0.1)
     relays = [SheafNode(10, tasks=(task,)) for task in ("blockage", "beam", "speed", "blockage")]
     links = [(index, index + 1) for index in range(5)] + [(5, 6), (5, 7), (6, 7)]
-    run_fleet([poor, *relays, *create_rich_nodes(label_count=400, gain_deviation=0.1)], links, round_count=50)
+    run_fleet([poor, *relays, *create_rich_nodes(label_count=1000, gain_deviation=0.1)], links, round_count=50)
     assert poor.compute_error_ratio() < 0.75
     assert poor.label_sections["beam"].shape == (3, 32)
 

@@ -38,3 +38,10 @@ def test_quorum_forms_when_sections_need_fragments(budget_bytes):
     nodes = [SheafNode(14, embedding_size=48), *create_rich_nodes(embedding_size=48)]
     run_fleet(nodes, round_count=80, budget_bytes=budget_bytes)
     assert nodes[0].compute_error_ratio() < 0.9
+
+
+@pytest.mark.parametrize("site_count", [1, 2, 3])
+def test_label_statistics_need_three_sites(site_count):
+    receiver = SheafNode(6, seed=9)
+    run_fleet([receiver, *create_rich_nodes(site_count, label_count=1000, gain_deviation=0.3)], round_count=6)
+    assert (receiver.label_sections["beam"] is not None) == (site_count == 3)

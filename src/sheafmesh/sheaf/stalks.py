@@ -6,7 +6,7 @@ Invariants of the default stalk that keep a head private (docs/sheaf.md):
 - Every peer gets the same sections. `antenna_peer_ids` changes only how the node uses them.
 - A contribution needs `min_contribution_rows` labels and `min_scene_count` distinct scenes. It takes in new labels
   only in batches of several scenes.
-- A head is contributed, and a section of heads is sent, only with a quorum of sites (`quorum.py`). No contribution
+- A head or its label statistics are contributed, and a section is sent, only with a quorum of sites (`quorum.py`). No contribution
   weighs more than that of the quorum's smallest site.
 - The less of the section comes from other rounds and nodes, the more noise a head contribution carries.
 """
@@ -96,7 +96,7 @@ class SectionStalk:
         }
         self._anchor, self._is_anchor_useful = stored.get("anchor"), True
         self._has_links = False
-        self._sites: dict[Space, tuple[Site, ...]] = dict.fromkeys(self._spaces, ())
+        self._sites: dict[Space, tuple[Site, ...]] = dict.fromkeys(self._aligners, ())
         self._peer_fractions: dict[Space, dict[str, float]] = {}
         self._link_weights: dict[str, float] = {}
         self._projections: list[Projection] | None = None
@@ -133,11 +133,8 @@ class SectionStalk:
         coupled = pull_head(fit, prior, row_count)
         self._is_anchor_useful = coupled.weight >= PARAMETERS.min_anchor_weight
         # A head that predicts no better than the mean target, as on random labels, contributes nothing.
-        label_count = min(row_count * fit.compute_explained_variance(), PARAMETERS.max_mass) if row_count else 0
-        if label_count > 0:
-            own_site = Site(self._context.site_tag, math.ceil(label_count), 0)
-            self._sites[name] = merge_sites([*self._sites[name], own_site])
-        if (label_count := min(label_count, get_quorum_label_count(self._sites[name]))) > 0:
+        label_count = row_count * fit.compute_explained_variance() if row_count else 0
+        if (label_count := self._join_quorum(name, label_count)) > 0:
             head, frame = coupled.contributed_head[:, :-1], section.values if section else None
             values = space.project_head(head, basis, frame, self._create_noise(head, section, label_count))
             self._sections[name] = add_contribution(section, values, label_count)
@@ -151,11 +148,12 @@ class SectionStalk:
         section, row_count = self._sections["labels"], self._count_contributed_rows(len(labels))
         if self._context.label_stalk and row_count:
             contribution = self._context.label_stalk.compute_contribution(labels[:row_count])
-            if contribution is not None and np.isfinite(contribution).all():
+            is_valid = contribution is not None and np.isfinite(contribution).all()
+            if contribution is not None and is_valid and (label_count := self._join_quorum("labels", row_count)):
                 aligned = self._align_labels(contribution, section.values) if section else None
                 if aligned is None:
                     section, aligned = None, contribution
-                section = self._sections["labels"] = add_contribution(section, aligned, row_count)
+                section = self._sections["labels"] = add_contribution(section, aligned, label_count)
         return section.values if section else None
 
     def get_projections(self, peer_id: str) -> Sequence[Projection]:
@@ -167,7 +165,6 @@ class SectionStalk:
                     self._sent_projections.append(sections[name]._replace(sites=sites))
                 elif sites:
                     self._sent_projections.append(Projection(self._context.task, name, 1.0, np.zeros((0, 0)), sites))
-            self._sent_projections += [item for name, item in sections.items() if name not in self._spaces]
         return self._sent_projections
 
     def get_link_weights(self) -> Mapping[str, float]:
@@ -178,6 +175,13 @@ class SectionStalk:
             [Projection(self._context.task, "anchor", self._anchor.mass, self._anchor.values)] if self._anchor else []
         )
         return self._list_projections() + anchors
+
+    def _join_quorum(self, name: Space, label_count: float) -> float:
+        """Count this node among the sites of a space, and return how many of its labels it may contribute."""
+        if (label_count := min(label_count, PARAMETERS.max_mass)) > 0:
+            own_site = Site(self._context.site_tag, math.ceil(label_count), 0)
+            self._sites[name] = merge_sites([*self._sites[name], own_site])
+        return min(label_count, get_quorum_label_count(self._sites[name]))
 
     def _list_projections(self) -> list[Projection]:
         if self._projections is None:

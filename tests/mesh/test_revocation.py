@@ -122,3 +122,20 @@ def test_node_cannot_tell_that_it_missed_a_revocation_and_enforces_it_with_its_f
     changed.blocked_pairs = set()
     changed.run_rounds(2)
     assert list(changed.get_live_links("returning")) == ["informed"]
+
+
+@pytest.mark.parametrize("phase_rounds", [0, 0.3, 0.7])
+def test_keys_of_the_receivers_links_precede_a_large_set(phase_rounds):
+    network = Network()
+    for node_id, peer_ids in (("a", "b"), ("b", "ac"), ("c", "b")):
+        network.start_node(node_id, list(peer_ids))
+    network.run_rounds(2.6 + phase_rounds)
+    assert list(network.get_live_links("b")) == ["a", "c"]
+    keys = [bytes(2) + hashlib.sha256(b"%d" % index).digest()[2:] for index in range(600)]  # They sort first.
+    add_revocations(
+        network, "a", [Revocation(key, AUTHORITY.sign_revocation(key)) for key in keys] + sign_revocations("c")
+    )
+    network.run_rounds(2)
+
+    assert list(network.get_live_links("b")) == ["a"]
+    assert len(network.nodes["b"].revocations) < len(keys)

@@ -5,6 +5,8 @@ The set only grows, so neighbours converge on the union of theirs, whatever was 
     DIGEST    of the whole set; in each hello, and to all neighbours when the set has grown. An empty set sends none.
     BUCKETS   the answer to a digest that differs: one digest per bucket of keys
     RECORDS   the answer to that: the keys of the buckets that differ, with their signatures
+    LINKS     once a round during a long exchange: the prefixes of the keys of the sender's links. The RECORDS of
+              those keys precede all other answers.
 """
 
 import hashlib
@@ -42,7 +44,10 @@ _RECORD = struct.Struct("!32s64s")
 _MAX_RECORD_COUNT = (MAX_PAYLOAD_BYTES - 1) // _RECORD.size
 _MESSAGE_OVERHEAD_BYTES = PAYLOAD_OVERHEAD_BYTES + 1
 _MIN_QUOTA_BYTES = _MESSAGE_OVERHEAD_BYTES + _BUCKETS.size
+# A message has room for this many records under any quota, so one with fewer ends an exchange.
+_MIN_FULL_RECORD_COUNT = _BUCKETS.size // _RECORD.size
 _DIGEST_BYTES = 8
+_PREFIX = struct.Struct("!I")
 # A window can hold two periodic hellos per link.
 _HELLO_DIGEST_BYTES = (2 + MAX_EXTRA_HELLOS_PER_ROUND) * (FRAME_HEADER_BYTES + 1 + _DIGEST_BYTES)
 
@@ -58,6 +63,7 @@ class _Kind(IntEnum):
     DIGEST = 0
     BUCKETS = 1
     RECORDS = 2
+    LINKS = 3
 
 
 class RevocationSet:
@@ -75,6 +81,8 @@ class RevocationSet:
         self._revocations: dict[bytes, Revocation] = {}
         self._bucket_digests = [0] * REVOCATION.bucket_count
         self._answered_digests: set[tuple[str, bytes]] = set()
+        self._queried_peer_ids: set[str] = set()
+        self._link_prefixes: dict[str, set[int]] = {}
         self._last_sent_keys: dict[str, bytes] = {}
         # A budget that is too small for the share must not stop the spread.
         limit_bytes = max(REVOCATION.budget_fraction * config.fleet.budget_bytes, _MIN_QUOTA_BYTES)
@@ -115,6 +123,7 @@ class RevocationSet:
     def start_round(self) -> None:
         """Let digests be answered again, in case the answer was lost."""
         self._answered_digests.clear()
+        self._queried_peer_ids.clear()
         self._last_sent_keys = {i: key for i, key in self._last_sent_keys.items() if i in self._table.links}
 
     def receive_payload(self, peer_id: str, payload: bytes, now: float) -> None:
@@ -130,22 +139,39 @@ class RevocationSet:
             revocations = [Revocation(*fields) for fields in _RECORD.iter_unpack(body)]
             if self.add_revocations(revocations, now) and len(revocations) == _MAX_RECORD_COUNT:
                 self._pending_answers[peer_id, _Kind.BUCKETS] = ()
+            if len(revocations) >= _MIN_FULL_RECORD_COUNT and peer_id not in self._queried_peer_ids:
+                self._queried_peer_ids.add(peer_id)
+                self._pending_answers[peer_id, _Kind.LINKS] = ()
+        elif kind == _Kind.LINKS and body and len(body) % _PREFIX.size == 0:
+            self._link_prefixes[peer_id] = {prefix for (prefix,) in _PREFIX.iter_unpack(body)}
         else:
             raise RefusalError("malformed", f"revocation message of kind {kind} and length {len(payload)} is invalid")
         self.send_answers(now)
 
     def send_answers(self, now: float) -> None:
-        """Send the pending BUCKETS and RECORDS in the order of their requests, as far as the quota allows."""
-        self.timer = inf
+        """Send the pending answers, those to LINKS first and the others in order, as far as the quota allows."""
+        self.timer = now + REVOCATION.retry_interval_rounds * self._config.fleet.round_seconds
+        for peer_id, prefixes in list(self._link_prefixes.items()):
+            keys = [key for key in self._revocations if _PREFIX.unpack_from(key)[0] in prefixes]
+            if keys and not self._send_keys(peer_id, keys[: self._count_records_per_message()], now):
+                return
+            del self._link_prefixes[peer_id]
         for (peer_id, kind), peer_digests in list(self._pending_answers.items()):
             if kind is _Kind.BUCKETS:
                 is_done = self._send_message(peer_id, kind, _BUCKETS.pack(*self._bucket_digests), now)
+            elif kind is _Kind.LINKS:
+                is_done = self._send_links(peer_id, now)
             else:
                 is_done = self._send_records(peer_id, peer_digests, now)
             if not is_done:
-                self.timer = now + REVOCATION.retry_interval_rounds * self._config.fleet.round_seconds
                 return
             del self._pending_answers[peer_id, kind]
+        self.timer = inf
+
+    def _send_links(self, peer_id: str, now: float) -> bool:
+        introductions = [link.introduction for other_id, link in self._table.links.items() if other_id != peer_id]
+        body = b"".join(item.public_key[: _PREFIX.size] for item in introductions if item)
+        return not body or self._send_message(peer_id, _Kind.LINKS, body[: _BUCKETS.size], now)
 
     def _send_records(self, peer_id: str, peer_digests: tuple[int, ...], now: float) -> bool:
         """Continue after the last key that the peer got, since the differing buckets may not fit in one message."""
@@ -154,13 +180,19 @@ class RevocationSet:
         keys = [key for key in self._revocations if _get_bucket_index(key) in indices]
         if not keys:
             return True
-        max_body_bytes = self._quota.limit_bytes - self._get_hello_bytes() - _MESSAGE_OVERHEAD_BYTES
         keys.sort(key=lambda key: (key <= last_key, key))
-        del keys[min(_MAX_RECORD_COUNT, max_body_bytes // _RECORD.size) :]
-        body = b"".join(_RECORD.pack(*self._revocations[key]) for key in keys)
-        if is_sent := self._send_message(peer_id, _Kind.RECORDS, body, now):
+        del keys[self._count_records_per_message() :]
+        if is_sent := self._send_keys(peer_id, keys, now):
             self._last_sent_keys[peer_id] = keys[-1]
         return is_sent
+
+    def _send_keys(self, peer_id: str, keys: list[bytes], now: float) -> bool:
+        body = b"".join(_RECORD.pack(*self._revocations[key]) for key in keys)
+        return self._send_message(peer_id, _Kind.RECORDS, body, now)
+
+    def _count_records_per_message(self) -> int:
+        max_body_bytes = self._quota.limit_bytes - self._get_hello_bytes() - _MESSAGE_OVERHEAD_BYTES
+        return min(_MAX_RECORD_COUNT, max_body_bytes // _RECORD.size)
 
     def _get_hello_bytes(self) -> int:
         """Return the part of the quota that is kept for the digests in hellos."""

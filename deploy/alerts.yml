@@ -118,6 +118,12 @@ groups:
           summary: "{{ $labels.instance }} cannot apply the latest manifest. `sheafmesh status` gives the reason."
   - name: sheafmesh-mesh
     rules:
+      - alert: SheafmeshMeshUnreachable
+        expr: max(up{job="sheafmesh-mesh"}) == 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node gives the fleet's summary, so no other mesh alert can fire. The whole fleet may be down."
       - alert: SheafmeshMeshNodesMissing
         expr: max_over_time(sheafmesh_mesh_nodes[5m]) < 0.95 * max_over_time(sheafmesh_mesh_nodes[1d])
         labels: {severity: critical}

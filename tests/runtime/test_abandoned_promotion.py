@@ -7,7 +7,8 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
-from sheafmesh.runtime.http.model_routes import ModelRoutes
+from sheafmesh.runtime.errors import OverloadError
+from sheafmesh.runtime.http.model_routes import MAX_PENDING_CHANGES, ModelRoutes
 
 
 def create_routes(**methods):
@@ -64,3 +65,20 @@ def test_waiting_change_sends_interim_responses(monkeypatch, route, slow_method,
         request.transport.write.assert_called_with(b"HTTP/1.1 100 Continue\r\n\r\n")
     else:
         request.transport.write.assert_not_called()
+
+
+def test_abandoned_changes_are_dropped_and_waiting_ones_have_a_limit():
+    async def abandon_changes():
+        remove_pin = AsyncMock(side_effect=(is_committed := asyncio.Event()).wait)
+        routes, requests = create_routes(remove_pin=remove_pin), [create_request() for _ in range(MAX_PENDING_CHANGES)]
+        results = asyncio.gather(*map(routes.remove_pin, requests), return_exceptions=True)
+        await asyncio.sleep(0)
+        with pytest.raises(OverloadError):
+            await asyncio.wait_for(routes.remove_pin(create_request()), 10)
+        for request in requests[:-1]:
+            request.transport.is_closing.return_value = True
+        is_committed.set()
+        assert [result.status for result in await results] == [200, *[408] * (MAX_PENDING_CHANGES - 2), 200]
+        assert remove_pin.call_count == 2
+
+    asyncio.run(abandon_changes())

@@ -18,3 +18,10 @@ def test_each_finding_has_a_series_and_an_alert():
     }
     rules = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
     assert series.keys() <= set(re.findall(r"sheafmesh_\w+", rules))
+
+
+def test_each_job_has_an_alert_for_a_failed_scrape():
+    deploy_directory = Path(__file__).parents[2] / "deploy"
+    job_names = re.findall(r"job_name: (\S+)", (deploy_directory / "prometheus.yml").read_text())
+    watched_names = re.findall(r'up\{job="([^"]+)"\}\)? == 0', (deploy_directory / "alerts.yml").read_text())
+    assert job_names and set(job_names) <= set(watched_names)

@@ -12,11 +12,14 @@ from sheafmesh.config import Section, convert_table
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.publisher import ModelPublisher
 from sheafmesh.runtime.daemon.reverts import RevertRequest
+from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.http import tensors
 from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.keep_alive import ResultT, get_open_transport, wait_with_keep_alive
 from sheafmesh.runtime.http.middleware import build_json_response
 from sheafmesh.runtime.http.tensors import KEEP_ALIVE_HEADER
+
+MAX_PENDING_CHANGES = 64
 
 
 class _PinRequest(Section, frozen=True, kw_only=True):
@@ -33,6 +36,7 @@ class ModelRoutes:
         self._driver = driver
         self._get_write_slot = get_write_slot
         self._change_lock = asyncio.Lock()
+        self._change_slots = asyncio.Semaphore(MAX_PENDING_CHANGES)
 
     async def list_models(self, request: web.Request) -> web.Response:
         async with self._get_write_slot():
@@ -73,10 +77,17 @@ class ModelRoutes:
     async def _apply_change(
         self, request: web.Request, change: Callable[[], Coroutine[None, None, ResultT]]
     ) -> ResultT:
-        """Return the result of `change`, which runs on the node's loop after all earlier changes."""
+        """Return the result of `change`, which runs on the node's loop after all earlier changes.
+
+        Each takes a round, so one whose client has disconnected before its turn is dropped.
+        """
 
         async def run_change() -> ResultT:
-            async with self._change_lock:
+            if self._change_slots.locked():
+                raise OverloadError(f"{MAX_PENDING_CHANGES} changes of the served model are already waiting")
+            async with self._change_slots, self._change_lock:
+                if get_open_transport(request) is None:
+                    raise web.HTTPRequestTimeout(text="the client has disconnected before the change began")
                 return await self._driver.run_on_node_loop(change())
 
         return await _wait_for_change(request, run_change())

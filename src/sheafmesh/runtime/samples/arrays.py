@@ -16,6 +16,8 @@ from sheafmesh.storage.types import Readings
 COMPLEX_PART_COUNT = 2
 _FLOAT32_MAX = float(np.finfo(np.float32).max)
 
+MAX_DIMENSION_COUNT = 64  # NumPy's limit.
+
 
 def convert_to_array(name: str, values: ArrayLike) -> NDArray[Any]:
     """Return `values` as one array, which is ragged if rows of numbers differ in length. None is a missing row.
@@ -83,6 +85,8 @@ def stack_rows(name: str, rows: Sequence[Any]) -> NDArray[Any]:
         array = convert_to_array(f"{name}: row {index}", float(row) if isinstance(row, Decimal) else row)
         if not array.size:
             continue
+        if array.ndim >= MAX_DIMENSION_COUNT:
+            raise InputError(f"{name}: row {index}: expected lists nested fewer than {MAX_DIMENSION_COUNT} levels deep")
         first = next(iter(arrays.values()), array)
         is_text = first.dtype.kind == "U" and not first.ndim
         has_valid_type = array.dtype.kind in ("U" if is_text else "biufc")

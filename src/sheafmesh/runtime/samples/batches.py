@@ -2,6 +2,7 @@
 
 import io
 import math
+import sys
 import re
 import time
 import zipfile
@@ -100,6 +101,11 @@ def _decode_body(config: NodeConfig, body: bytes) -> dict[str, NDArray[Any]]:
     for name, array in members.items():
         if array.ndim and len(array) > MAX_SAMPLE_ROWS and not name.endswith(VALUES_SUFFIX):
             raise SizeLimitError(f"{name:.80}: {len(array)} rows exceed the limit of {MAX_SAMPLE_ROWS} per request")
+        if (
+            array.dtype.kind == "U"
+            and np.frombuffer(array.tobytes(), f"{array.dtype.byteorder}u4").max(initial=0) > sys.maxunicode
+        ):
+            raise InputError(f"{name:.80}: not valid text: it has a code point above {sys.maxunicode:#x}")
     arrays = apply_class_order(io.BytesIO(body), unpack_arrays(members), get_class_names(config))
     for name, array in arrays.items():
         # In memory, a missing row of fixed shape is as large as a present one.
@@ -258,7 +264,8 @@ def _convert_ids(array: NDArray[Any]) -> list[str]:
     if array.ndim != 1 or array.dtype.kind not in "iuUS" or not array.nbytes:
         raise InputError(f"id: expected one or more strings or integers, got shape {array.shape} of {array.dtype}")
     try:
-        sample_ids: list[str] = array.astype(str).tolist()
+        # A cast of the array would allocate 128 strings of its width, before their lengths are checked.
+        sample_ids = [item.decode("ascii") if isinstance(item, bytes) else str(item) for item in array.tolist()]
     except (ValueError, SystemError) as error:
         raise InputError(f"id: not valid text: {error}") from error
     for row_index, sample_id in enumerate(sample_ids):

@@ -6,8 +6,8 @@ Invariants of the default stalk that keep a head private (docs/sheaf.md):
 - Every peer gets the same sections. `antenna_peer_ids` changes only how the node uses them.
 - A contribution needs `min_contribution_rows` labels and `min_scene_count` distinct scenes. It takes in new labels
   only in batches of several scenes.
-- A head or its label statistics are contributed, and a section is sent, only with a quorum of sites (`quorum.py`). No contribution
-  weighs more than that of the quorum's smallest site.
+- A head or its label statistics are contributed, and a section is sent, only with a quorum of sites (`quorum.py`).
+  No contribution weighs more than that of the quorum's smallest site.
 - The less of the section comes from other rounds and nodes, the more noise a head contribution carries.
 """
 

@@ -2,8 +2,8 @@
 
 import io
 import math
-import sys
 import re
+import sys
 import time
 import zipfile
 from collections.abc import Mapping, Sequence

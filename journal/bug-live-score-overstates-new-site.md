@@ -15,3 +15,8 @@ At nightfall, a node that got every frame's label scored about 70 live, and 22 o
 The model has just trained on a drive's previous frames. The live score is right about the labelled stream, and no label describes the rest of the new site.
 
 The second part is fixed: an input shift now outlasts the live score (`tests/node/test_live_score.py::test_input_shift_outlasts_the_live_score`).
+
+## Attempts that failed
+
+Predicting new labels with the model of an earlier round. In the test's drive, the last 8 rounds' requests score 100, and the whole new road 15. The live score is 92 with
+the served model, 64 with that of 4 rounds before, and 0 with that of 12. The last also fires the alert, although those requests are answered rightly.

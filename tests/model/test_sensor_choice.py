@@ -9,7 +9,9 @@ from sheafmesh.config import EncoderDefinition
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.subset_heads import FALLBACK_KEY_PREFIX
 from sheafmesh.storage.types import SampleBatch
+from tests.model.compiled import Compilation
 from tests.model.support import build_config, train_model
+from tests.model.test_compiler import check_program
 
 
 def fit_model(samples, round_count=3):
@@ -100,3 +102,16 @@ def test_no_subset_of_many_sensors_is_much_worse_than_its_sensors_alone(sensor_c
     masked = {name: rows if name in subset else np.nan * rows for name, rows in samples.inputs.items()}
     expected = predictor.predict(model, "beam", {name: samples.inputs[name] for name in subset})
     np.testing.assert_allclose(predictor.predict(model, "beam", masked), expected, atol=1e-4)
+
+
+@pytest.mark.parametrize("sensor_count", [3, 6])
+def test_program_selects_the_same_subsets_as_the_module(sensor_count):
+    samples, rng = create_redundant_samples(6, 60, 0), np.random.default_rng(0)
+    definitions = dict.fromkeys(samples.inputs, EncoderDefinition(input_shape=(8,)))
+    config = build_config(tuple(definitions), ("beam",), **definitions)
+    model = train_model(config, samples, 1)
+    inputs = {name: samples.inputs[name][:12].copy() for name in config.sensors[:sensor_count]}
+    for name in list(inputs)[1:] if sensor_count == 6 else ():
+        inputs[name][rng.random(12) < 0.5] = np.nan
+
+    check_program(Compilation(config), model, "beam", inputs)

@@ -146,7 +146,9 @@ def test_scored_rows_keep_their_labels_across_evictions_without_a_refit(monkeypa
     monkeypatch.setattr(buffer, "MAX_BUFFERED_ROWS", 950)
     # Only the eviction of a later row changes a row's number.
     monkeypatch.setattr(
-        retention, "select_rows", lambda ranks, _, limit, *__: np.sort(np.roll(np.arange(len(ranks)), 50)[:limit])
+        retention,
+        "select_rows",
+        lambda ranks, _runs, _sequences, limit, *_: np.sort(np.roll(np.arange(len(ranks)), 50)[:limit]),
     )
     fitted_keys = set()
     for is_refitted, result, rows in run_stream(render_samples(CONFIG, 14, seed=seed) for seed in range(1, 8)):

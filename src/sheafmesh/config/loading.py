@@ -52,6 +52,7 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
     directory = path.absolute().parent
     table = read_toml(path)
     fleet_path, fleet_table = path, table.get("fleet")
+    earlier_fleets = []
     if isinstance(fleet_table, str):
         fleet_path = directory / fleet_table
         fleet_table = read_toml(fleet_path)
@@ -62,6 +63,7 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
     ):
         fleet_path = get_overlay_path(directory / str(table.get("identity_file", DEFAULT_IDENTITY_FILE)))
         fleet_table = overlay.fleet | {"revoked_keys": fleet_table.get("revoked_keys", ())}
+        earlier_fleets = [convert_deployed_fleet(item, fleet_path) for item in overlay.earlier_fleets]
         table["replaced_settings"] = table.get("settings") if "settings" in overlay.node else None
         table |= overlay.node | {
             "encoder_histories": overlay.encoder_histories,
@@ -83,7 +85,7 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
         config,
         fleet=add_relayed_logs(config.fleet, config.sensors, directory),
         tls=tls,
-        earlier_fleets=tuple(map(load_fleet_definition, earlier_paths)),
+        earlier_fleets=(*earlier_fleets, *map(load_fleet_definition, earlier_paths)),
         data_directory=str(directory / config.data_directory),
         identity_file=str(directory / config.identity_file),
         token_file=None if config.token_file is None else str(directory / config.token_file),

@@ -27,6 +27,7 @@ class Overlay(msgspec.Struct, frozen=True, kw_only=True):
     promoted_sensors: tuple[str, ...] | None = None
     encoder_histories: dict[str, EncoderHistory] | None = None
     class_histories: dict[str, ClassHistory] | None = None
+    earlier_fleets: tuple[dict[str, Any], ...] = ()
 
     def belongs_to(self, authority_key: object, node_id: object) -> bool:
         """Return whether the overlay was built for this node, and not for an earlier one on its machine."""

@@ -22,7 +22,7 @@ from sheafmesh.node.definition import (
 )
 from sheafmesh.node.limits import verify_peers
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
-from sheafmesh.runtime.daemon.replaced_definition import keep_definition
+from sheafmesh.runtime.daemon.replaced_definition import is_earlier_fleet_known, keep_definition
 from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS, build_overlay
 from sheafmesh.tasks import get_tasks
 
@@ -65,7 +65,8 @@ class OverlayTrials:
         served = describe_model(running, compute_encoder_digests(running.fleet))
         if config.settings.encoder.rollout == "compared" and list_usable_sensors(config, served):
             apply_definition(config, served)  # The rollout retains this model.
-        return _describe_behaviour(config) != _describe_behaviour(running)
+        has_new_fleet = not all(is_earlier_fleet_known(running, fleet) for fleet in config.earlier_fleets)
+        return has_new_fleet or _describe_behaviour(config) != _describe_behaviour(running)
 
     def accept_overlay(self, overlay: Overlay) -> None:
         """Record `overlay` as applied, without a trial."""

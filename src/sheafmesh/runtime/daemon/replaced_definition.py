@@ -35,17 +35,22 @@ def keep_definition(config: NodeConfig, definition: ModelDefinition) -> None:
     # A removed sensor's name may now be a task's, which `validate_fleet` would refuse.
     kept_encoders = {sensor: item for sensor, item in definition.encoders.items() if sensor not in config.fleet.tasks}
     fleet = build_fleet(config.fleet, definition, kept_encoders)
-    is_known = any(_has_same_encoders(known, fleet) for known in config.earlier_fleets)
+    is_known = is_earlier_fleet_known(config, fleet)
     digests = compute_encoder_digests(config.fleet)
     if not is_known and any(digests.get(sensor, digest) != digest for sensor, digest in definition.digests.items()):
         _write_definition(config, fleet)
+
+
+def is_earlier_fleet_known(config: NodeConfig, fleet: FleetDefinition) -> bool:
+    """Return whether one of `config.earlier_fleets` has the encoders of `fleet`."""
+    return any(_has_same_encoders(known, fleet) for known in config.earlier_fleets)
 
 
 def _keep_restored_definition(config: NodeConfig) -> None:
     """Write the node's own definition if an earlier file has it, so that the files show the later ones as withdrawn."""
     definition = describe_model(config, compute_encoder_digests(config.fleet))
     fleet = build_fleet(config.fleet, definition, definition.encoders)
-    if config.encoder_histories is None and any(_has_same_encoders(item, fleet) for item in config.earlier_fleets):
+    if config.encoder_histories is None and is_earlier_fleet_known(config, fleet):
         paths = list_earlier_fleet_paths(_get_directory(config))
         if paths and not _has_same_encoders(load_fleet_definition(paths[-1]), fleet):
             _write_definition(config, fleet)

@@ -69,10 +69,14 @@ def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, li
     for other in manifest.list_revisions():
         relayed_logs |= {f"{sensor}@{log.digest}": log for sensor, log in other.list_new_logs(revision).items()}
     files = {sensor: info for sensor, info in revision.files.items() if sensor in sensors}
-    encoders = dict(revision.table["encoders"])
-    for sensor, info in files.items():
-        encoders[sensor] = encoders[sensor] | {"pretrained_weights": get_weights_filename(info)}
-    fleet = revision.table | {"encoders": encoders, "relayed_logs": convert_to_table(relayed_logs)}
+    fleet = _add_weights_filenames(revision, sensors) | {"relayed_logs": convert_to_table(relayed_logs)}
+    # A manifest distributes only the weights files of its present revisions.
+    earlier_fleets = tuple(
+        _add_weights_filenames(item, sensors)
+        for item in (*manifest.replaced, manifest.stable)
+        if any(sensor in item.logs for sensor in revision.list_new_logs(item) if sensor in sensors)
+        if all(info in files.values() for sensor, info in item.files.items() if sensor in sensors)
+    )
     histories = manifest.histories if revision is manifest.stable else manifest.canary_histories
     class_histories = manifest.class_histories if revision is manifest.stable else manifest.canary_class_histories
     promoted = set(manifest.list_promoted_digests()).difference(manifest.expired_promotions.get(base.id, ()))
@@ -86,6 +90,15 @@ def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, li
         node_id=base.id,
         class_histories=class_histories or None,
         promoted_sensors=promoted_sensors,
+        earlier_fleets=earlier_fleets,
         encoder_histories={sensor: history for sensor, history in histories.items() if sensor in sensors} or None,
     )
     return overlay, list(files.values())
+
+
+def _add_weights_filenames(revision: FleetRevision, sensors: Iterable[str]) -> dict[str, Any]:
+    """Return the revision's table, with the name of each published weights file of `sensors`."""
+    encoders = dict(revision.table["encoders"])
+    for sensor in revision.files.keys() & set(sensors):
+        encoders[sensor] = encoders[sensor] | {"pretrained_weights": get_weights_filename(revision.files[sensor])}
+    return revision.table | {"encoders": encoders}

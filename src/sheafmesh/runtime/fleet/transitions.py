@@ -12,6 +12,8 @@ from sheafmesh.storage.fingerprints import list_class_names
 
 Histories = dict[str, EncoderHistory]
 
+MAX_REPLACED_REVISION_COUNT = 4
+
 
 def replace_stable(previous: FleetManifest, revision: FleetRevision) -> FleetManifest:
     """`fleet.toml` still holds a canary's definition, so an ordinary change must not spread that."""
@@ -26,6 +28,7 @@ def replace_stable(previous: FleetManifest, revision: FleetRevision) -> FleetMan
         replace(
             previous,
             stable=revision,
+            replaced=_list_replaced_revisions(previous, revision),
             is_promoted=is_promoted,
             histories=histories,
             class_histories=_add_classes(previous.class_histories, revision),
@@ -59,6 +62,7 @@ def promote_canary(previous: FleetManifest) -> FleetManifest:
     manifest = replace(
         _close_canary(previous),
         stable=previous.canary,
+        replaced=_list_replaced_revisions(previous, previous.canary or previous.stable),
         histories=previous.canary_histories,
         class_histories=previous.canary_class_histories,
         is_promoted=True,
@@ -102,6 +106,12 @@ def withdraw_undelivered(manifest: FleetManifest, previous: FleetManifest, faile
     changed = manifest.stable.list_new_logs(previous.stable)
     logs = {sensor: log for sensor, log in failed.stable.logs.items() if sensor not in changed}
     return replace(manifest, histories=_withdraw_revision(histories, replace(failed.stable, logs=logs)))
+
+
+def _list_replaced_revisions(previous: FleetManifest, revision: FleetRevision) -> tuple[FleetRevision, ...]:
+    """Return `replaced` for the manifest in which `revision` follows the stable one of `previous`."""
+    revisions = (*previous.replaced, previous.stable)
+    return tuple(item for item in revisions if revision.list_new_logs(item))[-MAX_REPLACED_REVISION_COUNT:]
 
 
 def _list_canary_digests(manifest: FleetManifest) -> list[str]:

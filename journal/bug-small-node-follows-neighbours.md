@@ -1,11 +1,11 @@
 # A node with few labels follows its neighbours to an encoder that is worse for it
 
-- State: open: A wiped node with few labels follows a small neighbour to a rollout's worse encoder: with a one-unit encoder it lost 14 to 23 points.
-- Rank: 3
+- State: fixed
+- Rank: 2
 - Promises: P174
-- Scripts: none
+- Scripts: `wiped_node_serves_worse_encoder_in_rollout`
 - Found by: the replays in bug-rollout-ends-on-few-rows.md
-- Tests: `tests/mixture/test_selection.py`, `tests/mixture/test_rollout_limits.py`
+- Tests: `tests/node/test_rollout_reports.py::test_neighbours_learn_of_a_loss_that_is_not_significant`, `tests/mixture/test_selection.py`, `tests/mixture/test_rollout_limits.py`
 
 **How it showed.** Of 41 nodes with 12 labels, 4 lost 3.4 to 6.9 points at the switch. One with 300 lost 2.6. The test shows the rule's decision, not that loss.
 In `upgraded_trial_keeps_rejected_encoder` with `WIPE=1`, a neighbour with 450 labels measures no loss from a one-unit encoder. A wiped node with
@@ -41,3 +41,9 @@ The losses of 0.4.0 came from other fleets, so the two figures are not paired.
 
 It does recur with a smaller neighbour. At 48ebe7ee, with one neighbour of 200 labels whose rollout was still open, the wiped node served the one-unit encoder and ended
 23 and 14 points lower (seeds 711 and 712). With 300 or 450 labels it answered 503 (seeds 713 to 716). `tests/node/test_repeated_trials.py` covers only such larger neighbours.
+
+## Fix
+
+A neighbour reported a loss of 0 unless it was significant, which 20 held-out rows rarely show. It now reports the measured loss, or that of a task which is significantly worse.
+The wiped node also gets [the replaced definition from the manifest](bug-reinstalled-node-never-answers.md). Without that definition, noise on the neighbours' rows can
+now keep it at 503 until their rollout ends. The limit above remains for a node that was not wiped.

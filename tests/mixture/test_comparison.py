@@ -70,7 +70,7 @@ def test_only_rows_that_both_candidates_scored_count():
         (Source.SHARED, Comparison(-4, 6, 500), False, Source.SHARED),
         (Source.LOCAL, Comparison(-4, 6, 500), False, Source.LOCAL),
         (Source.LOCAL, Comparison(-2, 6, 500), False, Source.SHARED),
-        (Source.LOCAL, Comparison(), False, Source.SHARED),
+        (Source.LOCAL, Comparison(), False, Source.LOCAL),
         (Source.SHARED, Comparison(), True, Source.LOCAL),
         (Source.LOCAL, Comparison(30, 20, 30), True, Source.SHARED),
     ],

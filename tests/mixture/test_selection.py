@@ -105,7 +105,9 @@ def test_node_that_is_much_worse_on_its_own_rows_does_not_follow_its_neighbours(
 
 @pytest.mark.parametrize(("ratio", "expected"), [(0.9, True), (1.1, False)])
 def test_validation_samples_override_the_neighbours(ratio, expected):
-    assert is_finished(observe(40, ratio, is_validated=True), observe(500, 1 / ratio**9)) == expected
+    observation = observe(40, ratio, validated_cases=frozenset({("beam", "")}))
+
+    assert is_finished(observation, observe(500, 1 / ratio**9)) == expected
 
 
 @pytest.mark.parametrize(

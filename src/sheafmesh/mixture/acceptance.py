@@ -4,6 +4,7 @@ Weights can follow noise, since the next round corrects them. A deletion is fina
 """
 
 import math
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from sheafmesh.mixture.stacking import Gain
@@ -18,6 +19,7 @@ class Comparison(NamedTuple):
     """One candidate's score minus another's on `row_count` rows, and the 95% margin. The default is inconclusive.
 
     `error_gain` is the percentage by which its squared error is lower. It resolves a difference on fewer rows.
+    A mean over tasks has each task's own comparison in `tasks`, which is the default if its rows allow none.
     """
 
     points: float = 0.0
@@ -25,6 +27,32 @@ class Comparison(NamedTuple):
     row_count: float = 0.0
     error_gain: float = 0.0
     error_margin: float = math.inf
+    tasks: Mapping[str, "Comparison"] = {}
+
+    def get_task(self, task: str) -> "Comparison":
+        """Return the comparison for `task` alone. One without `tasks` applies to every task."""
+        return self.tasks.get(task, Comparison()) if self.tasks else self
+
+    def list_tasks(self) -> list["Comparison"]:
+        """Return each task's comparison."""
+        return [*self.tasks.values()] or [self]
+
+    def select_significant_tasks(self) -> "Comparison":
+        """Return the mean over the tasks whose scores differ significantly, or over all if there is no such task.
+
+        A task with a few positive labels has a margin above any gain, which would hide the other tasks.
+        """
+        items = [item for item in self.tasks.values() if abs(item.points) > item.margin]
+        return average_comparisons(items) if items else self
+
+    @property
+    def is_as_good(self) -> bool:
+        """Whether the score is significantly higher, or every task has rows and shows no relevant loss on them."""
+        significant = self.select_significant_tasks()
+        return significant.points > significant.margin or all(
+            item.row_count and item.points >= (MIN_GAIN_POINTS if item.error_gain >= 0 else 0)
+            for item in self.list_tasks()
+        )
 
     @property
     def is_negative(self) -> bool:
@@ -41,6 +69,15 @@ class Comparison(NamedTuple):
         """Whether the lower bound of `error_gain` is no relevant loss, nor the score by more than a standard error."""
         error_bound = self.error_gain - ONE_SIDED_FRACTION * self.error_margin
         return self.points >= min(MIN_GAIN_POINTS, -self.margin / 2) and error_bound >= 100 * MIN_ERROR_GAIN
+
+
+def average_comparisons(items: Collection[Comparison]) -> Comparison:
+    """Return the mean of independent comparisons, or the default if there are none."""
+    if not items:
+        return Comparison()
+    points, margins, row_counts, error_gains, error_margins, _ = zip(*items, strict=True)
+    means = [total / len(items) for total in (sum(points), math.hypot(*margins), sum(row_counts), sum(error_gains))]
+    return Comparison._make([*means, math.hypot(*error_margins) / len(items), {}])
 
 
 def is_favorable(gain: Gain) -> bool:

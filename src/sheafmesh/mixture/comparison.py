@@ -7,7 +7,7 @@ from functools import reduce
 import numpy as np
 import torch
 
-from sheafmesh.mixture.acceptance import Comparison
+from sheafmesh.mixture.acceptance import Comparison, average_comparisons
 from sheafmesh.mixture.selection import Source
 from sheafmesh.mixture.stacking import ErrorModel, compute_error_model
 from sheafmesh.model.state import TrainingResult
@@ -23,29 +23,34 @@ def compare_candidates(
     tasks: Mapping[str, Task], first: TrainingResult, second: TrainingResult, is_arrivals_only: bool = False
 ) -> Comparison:
     """Return the score of `first` minus that of `second`, on the rows that both have scored, as a mean over tasks."""
-    results = [
-        result
-        for name, task in tasks.items()
+    results = {
+        name: _compare_rows(task, first.scored_rows[name], second.scored_rows[name], is_arrivals_only)
         if name in first.scored_rows and name in second.scored_rows
-        if (result := _compare_rows(task, first.scored_rows[name], second.scored_rows[name], is_arrivals_only))
-    ]
-    if not results:
-        return Comparison()
-    points, margins, row_counts, error_gains, error_margins = zip(*results, strict=True)
-    totals = sum(points), math.hypot(*margins), sum(row_counts), sum(error_gains), math.hypot(*error_margins)
-    return Comparison(*(total / len(results) for total in totals))
+        else Comparison()
+        for name, task in tasks.items()
+        if all(name in item.model.private or name in item.scored_rows for item in (first, second))
+    }
+    mean = average_comparisons([item for item in results.values() if item.row_count])
+    return mean._replace(tasks=results) if mean.row_count else mean
 
 
-def select_trained_source(previous: Source, gain: Comparison, is_log_weaker: bool) -> Source:
+def select_trained_source(
+    previous: Source, gain: Comparison, is_log_weaker: bool, was_log_weaker: bool = False
+) -> Source:
     """Choose SHARED or LOCAL by the `gain` of SHARED. `is_log_weaker` if a log has learned from too few labels.
 
-    A LOCAL that is already chosen needs half the margin, which prevents oscillation.
+    A LOCAL that its score has selected stays until SHARED is measured to be as good. One that only stood in for a
+    log that `was_log_weaker` needs half of its margin to stay.
     """
-    is_local = previous is Source.LOCAL
-    threshold = gain.margin if is_log_weaker else -gain.margin / 2 if is_local else -gain.margin
-    # A few rows give a significant score by chance, so a switch on the score alone needs a lower error too.
-    is_confirmed = is_log_weaker or is_local or gain.error_gain < -gain.error_margin / 2
-    return Source.LOCAL if gain.points < threshold and is_confirmed else Source.SHARED
+    significant = gain.select_significant_tasks()
+    if is_log_weaker:
+        is_local = significant.points < significant.margin
+    elif previous is Source.LOCAL:
+        is_local = significant.points < -significant.margin / 2 if was_log_weaker else not gain.is_as_good
+    else:
+        # A few rows give a significant score by chance, so a switch on the score alone needs a lower error too.
+        is_local = significant.points < -significant.margin and significant.error_gain < -significant.error_margin / 2
+    return Source.LOCAL if is_local else Source.SHARED
 
 
 def compute_task_errors(models: Sequence[Mapping[str, Residuals]]) -> dict[str, ErrorModel]:
@@ -79,7 +84,7 @@ def compute_residuals(task: Task, labels: FloatArray, predictions: FloatArray) -
     return np.asarray((predictions - expected) / unit)
 
 
-def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals_only: bool) -> Comparison | None:
+def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals_only: bool) -> Comparison:
     """The variance is the jackknife's, plus that of one row for each candidate on which only it is right."""
     _, rows, other_rows = np.intersect1d(first.numbers, second.numbers, assume_unique=True, return_indices=True)
     if is_arrivals_only:
@@ -90,7 +95,7 @@ def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals
     group_count = min(len(rows) // lag, MAX_GROUP_COUNT)
 
     if group_count <= 1:
-        return None
+        return Comparison()
     errors = np.nansum(np.square(compute_residuals(task, labels, np.array(pair))), axis=-1)
 
     def compute_gains(is_selected: np.ndarray) -> tuple[float, float]:
@@ -101,7 +106,7 @@ def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals
 
     points, error_gain = compute_gains(np.ones(len(rows), np.bool_))
     if not math.isfinite(points):
-        return None
+        return Comparison()
     groups = np.arange(len(rows)) * group_count // len(rows)
     replicates = np.nan_to_num([compute_gains(groups != index) for index in range(group_count)])
     trial_counts = np.array([max(1, *(task.count_scored_rows(item, labels) for item in pair)), len(rows)]) / lag

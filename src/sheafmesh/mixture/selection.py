@@ -5,6 +5,7 @@ rest. A *rollout* is open while a slot holds the model that a change of encoders
 
 Invariants:
 - Models are compared only on rows on which none of them has trained.
+- Missing evidence ends no rollout and removes no retained model. Each task and subset of sensors counts by itself.
 - The choice changes only in a commit, which also holds the chosen models.
 - The choice says nothing about readiness, which the node decides first.
 - A return to an earlier definition withdraws the later encoders: they leave whatever they score.
@@ -42,6 +43,8 @@ FINAL_ROW_COUNT = 200.0  # Of a gain that has ended a rollout. It suffices for a
 MAX_ECHO_RATIO = 1.9  # Pooled rows up to this multiple of a node's own may be those own rows, returned by relays.
 MAX_HISTORY_LENGTH = 8
 REPORT_DECAY = 0.95  # The factor per round on the rows of a reported gain whose slot has left.
+LARGE_LABEL_COUNT = 200  # From this many labels of a task, other nodes' rows cannot stand in for the node's own.
+MIN_OWN_ROW_COUNT = 10  # The independent held-out rows that such a node needs in order to detect a loss.
 MAX_MARGIN = 200.0  # In points or percent. A comparison on a single row has an infinite one.
 
 _FEW_ROWS_ACTION = (
@@ -138,6 +141,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     set in a rollout back to one of those. `gains` are those that the node reports, and `final_gains` those with which
     it has ended a rollout. `snapshot_age` and `withdrawn_count` are those of `node/slots.py`, and `pending_slots` has
     the round and the `withdrawn_count` of each slot that has yet to return from the backup.
+    The node `awaits_local` while it retrains a LOCAL that it has lost with its disk, and must not serve meanwhile.
     """
 
     trained_source: Source = Source.SHARED
@@ -155,6 +159,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     rollback_evidence: dict[str, int] | None = None
     gains: dict[int, Gain] = {}
     final_gains: dict[int, Gain] = {}
+    awaits_local: bool = False
 
     @property
     def replaced_id(self) -> int | None:
@@ -188,6 +193,7 @@ class Observation(Struct, frozen=True, kw_only=True):
     The frozen models of `errors` are those of `task_slot_ids` for the case's task. `comparisons` are those with
     each retained slot, whose sampling error has `direction`. The current model has a head for each of `current_tasks`,
     and `has_readings` of each sensor that a rollout adds. `baseline_gain` is SHARED's over a fully trained LOCAL.
+    `label_counts` is by task. A validation file gives the rows of `validated_cases`.
     """
 
     trained_source: Source = Source.SHARED
@@ -203,10 +209,12 @@ class Observation(Struct, frozen=True, kw_only=True):
     direction: bytes = b""
     current_tasks: tuple[str, ...] = ()
     has_readings: bool = False
-    is_validated: bool = False
+    validated_cases: frozenset[Case] = frozenset()
+    label_counts: Mapping[str, int] = {}
     stored_weight: int = 0
     expected_evidence: float = 0.0  # The mean that `evidence` will reach, as far as the logs can predict it.
     baseline_gain: Comparison = Comparison()
+    awaits_local: bool = False
 
 
 class MeshState(NamedTuple):
@@ -242,6 +250,7 @@ def select_mixture(previous: Selection, observation: Observation, mesh: MeshStat
         snapshot_age=observation.snapshot_age,
         withdrawn_count=observation.withdrawn_count,
         pending_slots=observation.pending_slots,
+        awaits_local=observation.awaits_local,
         gains={key: gain for key, gain in decayed.items() if gain.row_count >= 1} | _list_own_gains(observation),
     )
     if selection.replaced_id is not None:
@@ -300,7 +309,10 @@ def change_encoders(previous: Selection, digests: Digests, replaced: Slot | None
 
 
 def evaluate_rollout(selection: Selection, observation: Observation, mesh: MeshState) -> RolloutVerdict:
-    """The pooled rows must exclude a loss. The node's own rows, a task or a replaced sensor alone can veto."""
+    """The pooled rows must exclude a loss. The node's own rows, a task or a replaced sensor alone can veto.
+
+    A task with many labels also needs enough independent rows of its own.
+    """
     if (slot_id := selection.replaced_id) is None:
         return RolloutVerdict()
     slot, pairs = selection.slots[slot_id], _list_rollout_gains(slot_id, observation, mesh)
@@ -308,10 +320,15 @@ def evaluate_rollout(selection: Selection, observation: Observation, mesh: MeshS
     losses = [
         f"for the task {task}" + f" with only {subset}" * bool(subset)
         for (task, subset), (own, pooled) in pairs.items()
-        if combine_gains([own, limit_pooled_rows(pooled)]).error_gain < MIN_ERROR_GAIN
-    ] + ["on this node's rows"] * observation.comparisons.get(slot_id, Comparison()).is_probably_negative
-    is_decided = observation.is_validated or is_conclusive(gain, _has_evidence(observation, slot.evidence, 0.9))
-    has_passed = (is_decided and is_favorable(gain)) or (slot.is_fetched and mesh.is_replaced_unserved)
+        if _has_larger_error(task, own, pooled, observation)
+    ] + ["on this node's rows"] * any(_is_vetoed(slot_id, task, observation) for task in observation.task_slot_ids)
+    is_decided = bool(observation.validated_cases) or is_conclusive(
+        gain, _has_evidence(observation, slot.evidence, 0.9)
+    )
+    is_abandoned = slot.is_fetched and mesh.is_replaced_unserved
+    if not is_abandoned and any(_lacks_own_rows(slot_id, task, observation) for task, _ in pairs):
+        return RolloutVerdict(gain, False, _FEW_ROWS_ACTION)
+    has_passed = (is_decided and is_favorable(gain)) or is_abandoned
     if has_passed and not losses:
         return RolloutVerdict(gain, observation.has_readings)
     has_rows = is_decided or gain.row_count >= MIN_ROLLOUT_ROW_COUNT
@@ -320,6 +337,29 @@ def evaluate_rollout(selection: Selection, observation: Observation, mesh: MeshS
     return RolloutVerdict(
         gain, False, _PARTIAL_LOSS_ACTION.format(losses[0]) if losses and has_rows else _FEW_ROWS_ACTION
     )
+
+
+def _has_larger_error(task: str, own: Gain, pooled: Gain, observation: Observation) -> bool:
+    """Return whether the squared error shows a relevant loss. With many labels, no pooled gain offsets an own loss."""
+    pooled, label_count = limit_pooled_rows(pooled), observation.label_counts.get(task, 0)
+    if label_count >= LARGE_LABEL_COUNT and pooled.error_gain >= own.error_gain:
+        pooled = Gain(pooled.row_count * LARGE_LABEL_COUNT / label_count)
+    return combine_gains([own, pooled]).error_gain < MIN_ERROR_GAIN
+
+
+def _is_vetoed(slot_id: int, task: str, observation: Observation) -> bool:
+    """Return whether the own rows show a probable loss against that slot, in `task` or in the mean over all tasks."""
+    comparison = observation.comparisons.get(slot_id, Comparison())
+    return comparison.is_probably_negative or comparison.get_task(task).is_probably_negative
+
+
+def _lacks_own_rows(slot_id: int, task: str, observation: Observation) -> bool:
+    """Return whether the node has many labels of `task`, but too few independent rows to compare with that slot."""
+    case = task, ALL_SENSORS
+    if observation.label_counts.get(task, 0) < LARGE_LABEL_COUNT or case in observation.validated_cases:
+        return False
+    is_compared = observation.comparisons.get(slot_id, Comparison()).row_count > 0
+    return not is_compared or observation.errors[case].row_count < MIN_OWN_ROW_COUNT
 
 
 def _list_rollout_gains(slot_id: int, observation: Observation, mesh: MeshState) -> dict[Case, tuple[Gain, Gain]]:
@@ -336,9 +376,10 @@ def _list_rollout_gains(slot_id: int, observation: Observation, mesh: MeshState)
     return gains
 
 
-def _add_comparison(gain: Gain, slot_id: int, observation: Observation) -> Gain:
-    """Return `gain` with the points and the margins of the node's comparison with that slot, over all tasks."""
+def _add_comparison(gain: Gain, slot_id: int, observation: Observation, task: str | None = None) -> Gain:
+    """Return `gain` with the points and the margins of the comparison with that slot, in `task` or else in all."""
     item = observation.comparisons.get(slot_id, Comparison())
+    item = item.get_task(task) if task and item.get_task(task).row_count else item
     margins = min(item.margin, MAX_MARGIN), min(item.error_margin, MAX_MARGIN) / 100
     return Gain(*gain[:3], item.points, *margins, observation.direction)
 
@@ -356,13 +397,14 @@ def _has_evidence(observation: Observation, evidence: Mapping[str, int], fractio
 def _is_superseded(slot_id: int, observation: Observation) -> bool:
     """Return whether the own rows exclude a loss against a retained slot, and each task has a lower error.
 
-    An earlier LOCAL was chosen on those rows, which flatters it. It is superseded if they reject the fully trained one.
+    An earlier LOCAL was chosen on those rows, which flatters it. It is superseded if they reject the fully trained one,
+    unless it is significantly better itself.
     """
     is_local = observation.trained_source is Source.SHARED and not observation.slots[slot_id].unlearning_ids
-    has_baseline = observation.baseline_gain.row_count >= MIN_BASELINE_ROW_COUNT
-    if is_local and has_baseline and slot_id in observation.comparisons:
-        return True
-    return observation.comparisons.get(slot_id, Comparison()).is_noninferior and all(
+    baseline, comparison = observation.baseline_gain, observation.comparisons.get(slot_id, Comparison())
+    if is_local and baseline.row_count >= MIN_BASELINE_ROW_COUNT and baseline.is_as_good and comparison.row_count:
+        return not any(item.is_negative for item in comparison.list_tasks())
+    return comparison.is_noninferior and all(
         observation.errors[task, ALL_SENSORS].get_gain(slot_ids.index(slot_id)).error_gain >= 0
         for task, slot_ids in observation.task_slot_ids.items()
         if slot_id in slot_ids
@@ -390,7 +432,7 @@ def _advance_rollout(selection: Selection, slot_id: int, observation: Observatio
         key: combine_gains(pair)._replace(row_count=FINAL_ROW_COUNT)
         for case, pair in _list_rollout_gains(slot_id, observation, mesh).items()
         if is_proved and is_favorable(verdict.gain) and slot.digests != observation.digests
-        if observation.is_validated or is_conclusive(verdict.gain)
+        if case in observation.validated_cases or is_conclusive(verdict.gain)
         for key in _list_reported_keys(slot, case, observation.digests)
     }
     slots = {key: item for key, item in selection.slots.items() if item.digests == observation.digests}
@@ -427,7 +469,7 @@ def _stack_slots(
         had_weight = stored.keys() == weights.keys() and sum(stored_weights) < 1 - MIN_WEIGHT / 2
         is_unproved = is_open and not all(
             slot.origin.is_snapshot
-            or _may_have_weight(slot_ids[index], errors.get_gain(index), pooled, observation, had_weight)
+            or _may_have_weight(slot_ids[index], task, errors.get_gain(index), pooled, observation, had_weight)
             for index, slot, pooled in zip(indices, slots, gains, strict=True)
         )
         may_serve = has_current and task in observation.current_tasks and not is_unproved
@@ -440,9 +482,11 @@ def _stack_slots(
     return weights, has_current_model or (has_current and has_unstacked_task)
 
 
-def _may_have_weight(slot_id: int, own: Gain, pooled: Gain, observation: Observation, had_weight: bool) -> bool:
-    gain = combine_gains([_add_comparison(own, slot_id, observation), limit_pooled_rows(pooled)])
-    is_vetoed = observation.comparisons.get(slot_id, Comparison()).is_probably_negative
+def _may_have_weight(
+    slot_id: int, task: str, own: Gain, pooled: Gain, observation: Observation, had_weight: bool
+) -> bool:
+    gain = combine_gains([_add_comparison(own, slot_id, observation, task), limit_pooled_rows(pooled)])
+    is_vetoed = _is_vetoed(slot_id, task, observation) or _has_larger_error(task, own, pooled, observation)
     threshold = max(-gain.error_margin / 2, MIN_ERROR_GAIN) if had_weight else gain.error_margin / 2
     return gain.error_gain > threshold and not is_vetoed
 
@@ -495,8 +539,11 @@ def _pool_gain(slot_id: int, case: Case, observation: Observation, mesh: MeshSta
     """A validation file overrides the neighbours. The worst changed sensor supplements an inconclusive change.
 
     The gain from an added sensor depends on the node's other sensors, so it only confirms a favourable one.
+    A node with many labels gives up no retained model on the neighbours' rows alone.
     """
-    slot, reports = observation.slots[slot_id], () if observation.is_validated else mesh.reports
+    slot = observation.slots[slot_id]
+    is_unverifiable = not slot.origin.is_snapshot and _lacks_own_rows(slot_id, case[0], observation)
+    reports = () if is_unverifiable or case in observation.validated_cases else mesh.reports
     keys = _list_keys(slot, case, observation.digests)
     if slot.digests == observation.digests:
         return pool_neighbor_gains(keys, reports if _is_comparable(slot, observation) else ())

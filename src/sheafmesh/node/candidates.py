@@ -6,30 +6,20 @@ from functools import partial
 from math import inf
 from typing import NamedTuple
 
-import numpy as np
-
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.mixture.acceptance import Comparison
-from sheafmesh.mixture.comparison import (
-    compare_candidates,
-    compute_residuals,
-    compute_task_errors,
-    select_trained_source,
-)
+from sheafmesh.mixture.comparison import compare_candidates, compute_task_errors, select_trained_source
 from sheafmesh.mixture.pool import create_direction
 from sheafmesh.mixture.selection import Case, Observation, Selection, Source
 from sheafmesh.mixture.stacking import ErrorModel
-from sheafmesh.model.encoders import get_prototype
-from sheafmesh.model.parameters import LIMITS
-from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState, TrainingResult
-from sheafmesh.model.validation import ALL_SENSORS, Residuals, ScoredRows, estimate_score
-from sheafmesh.model.validation import PARAMETERS as VALIDATION
 from sheafmesh.node.definition import describe_model
-from sheafmesh.node.local_model import LocalModel, SharedRound
+from sheafmesh.node.external_record import LocalChoice
+from sheafmesh.node.local_model import LocalModel, SharedRound, count_earned_updates
 from sheafmesh.node.replaced_logs import ReplacedLogs, ServedLogs
 from sheafmesh.node.slots import SlotTable
+from sheafmesh.node.validation_set import ValidationSet, list_validated_cases
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
@@ -42,7 +32,8 @@ class RoundCandidates(NamedTuple):
     `baseline_gain` is SHARED's over training alone. `rollout_gains` are the current model's over the replaced one, on
     all scored rows and on the new samples among them. `local_reliability` is that of LOCAL's updates, once LOCAL has
     a significantly lower error than SHARED, and no significantly lower score. The labels then only look random, since
-    the shared encoders have discarded what they depend on. The last three fields are from `ReplacedLogs`.
+    the shared encoders have discarded what they depend on. The next three fields are from `ReplacedLogs`.
+    `local_choice` belongs in the external record.
     """
 
     current: TrainingResult = TrainingResult(ModelState({}, {}), {}, None)
@@ -55,6 +46,7 @@ class RoundCandidates(NamedTuple):
     required_logs: Mapping[int, float] = {}
     is_fetching: bool = False
     tolerated_loss_points: float = 0.0
+    local_choice: LocalChoice | None = None
 
 
 class CandidateTrainer:
@@ -71,29 +63,28 @@ class CandidateTrainer:
         self._baseline_gain: Comparison | None = None
         self._local_reliability = 0.0
         self._cache = IdentityCache()
-        self._validation: tuple[SampleBatch, Predictor] | None = None
+        self._validation: ValidationSet | None = None
+        self._awaits_local, self._awaited_round_count = False, 0
+
+    def recover_local_model(self, row_count: int, is_awaited: bool) -> None:
+        """Retrain a lost LOCAL of `row_count` samples. If it `is_awaited`, nothing may serve before it is trained."""
+        self._local.lost_row_count, self._awaits_local = row_count, is_awaited
 
     def set_validation_samples(self, batch: SampleBatch) -> None:
-        """Score the candidates on evenly spaced labelled rows of `batch`, as many as a round's embeddings may cost."""
-        row_flops = sum(get_prototype(self._config.fleet, sensor).cost.flops for sensor in self._config.sensors)
-        seconds = LIMITS.step_deadline_rounds * self._config.fleet.round_seconds
-        row_count = max(int(seconds * LIMITS.nominal_flops_per_second / row_flops), LIMITS.min_step_rows)
-        row_count, rows = min(row_count, VALIDATION.max_scored_row_count), np.zeros(0, np.intp)
-        task_rows = [np.flatnonzero(find_labelled_rows(labels)) for labels in batch.labels.values()]
-        for index, labelled in enumerate(sorted(task_rows, key=len)):  # Each task gets an equal part of what remains.
-            remaining = np.setdiff1d(labelled, rows)
-            count = min(len(remaining), (row_count - len(rows)) // (len(task_rows) - index))
-            rows = np.union1d(rows, remaining[np.arange(count) * len(remaining) // max(count, 1)])
-        self._validation = batch.select_rows(rows), Predictor(self._config)
+        """Score the candidates on `batch`."""
+        self._validation = ValidationSet(self._config, batch, self._definition.digests)
 
     def train_round(
         self, selection: Selection, removed_ids: Collection[int], served: ServedLogs, shared: SharedRound
     ) -> RoundCandidates:
         """Fit the round's models. The last commit has chosen `selection`, and removed the slots `removed_ids`."""
         local_task_count = len(self._local.list_fitted_tasks())
-        source, current, records = self._train_current_model(selection.trained_source, shared)
         slots, logs = self.slots, self._replaced_logs
         slots.remove_slots(removed_ids)
+        replaced_digests = slots.replaced.slot.digests if slots.replaced else None
+        if self._validation and self._validation.set_replaced_digests(replaced_digests):
+            self._frozen = {}
+        source, current, records = self._train_current_model(selection.trained_source, shared)
         if slots.replaced:
             logs.update_encoders(slots.replaced, served, shared)
         elif fetched := logs.fetch_model(_FETCHED_SLOT_ID, served, shared, partial(self._is_worse, current)):
@@ -105,7 +96,7 @@ class CandidateTrainer:
         # New encoders may be too untrained to detect a drift.
         drift, frozen, gains = None if slots.replaced else current.drift, {}, RoundCandidates().rollout_gains
         for key, model in sorted(slots.models.items(), key=lambda item: item[1] is not slots.replaced):
-            is_refitted = model.fit_heads(shared, drift)
+            is_refitted = model.fit_heads(shared, drift) or key not in self._frozen
             frozen[key] = self._apply_validation(model.result) if is_refitted else self._frozen[key]
             records |= model.records
             if model is slots.replaced:
@@ -124,7 +115,14 @@ class CandidateTrainer:
             logs.required_logs,
             logs.is_fetching,
             logs.tolerated_loss_points,
+            self._describe_local_choice(source, shared),
         )
+
+    def _describe_local_choice(self, source: Source, shared: SharedRound) -> LocalChoice | None:
+        if self._local.lost_row_count:
+            return LocalChoice(self._local.lost_row_count, is_lost=True)
+        is_selected_by_score = source is Source.LOCAL and not self._local.required_evidence
+        return LocalChoice(len(shared.buffer.samples)) if is_selected_by_score else None
 
     def _compare_models(self, key: Source | int, first: TrainingResult, second: TrainingResult) -> Comparison:
         compare_models = partial(compare_candidates, self._tasks, first, second)
@@ -137,7 +135,8 @@ class CandidateTrainer:
         self, previous: Source, shared: SharedRound
     ) -> tuple[Source, TrainingResult, dict[str, bytes]]:
         """Return the choice of SHARED or LOCAL, that model, and the records of LOCAL if it must survive a restart."""
-        result = self._apply_validation(shared.result)
+        result, was_log_weaker = self._apply_validation(shared.result), bool(self._local.required_evidence)
+        previous = Source.LOCAL if self._awaits_local else previous
         if not (local := self._local.train_round(shared, previous is Source.LOCAL, bool(result.task_scores))):
             return Source.SHARED, result, {}
         local, is_log_weaker = self._apply_validation(local), bool(self._local.required_evidence)
@@ -145,7 +144,13 @@ class CandidateTrainer:
         self._baseline_gain = gain if self._local.is_baseline and gain.row_count else None
         if self._local_reliability or (gain.points < gain.margin and gain.error_gain < -gain.error_margin):
             self._local_reliability = local.reliability
-        source = select_trained_source(previous, gain, is_log_weaker)
+        source = select_trained_source(previous, gain, is_log_weaker, was_log_weaker)
+        if self._awaits_local:
+            # Failing steps give no update, so the wait ends after one round for each.
+            self._awaited_round_count += bool(local.model.private)
+            is_overdue = self._awaited_round_count > count_earned_updates(len(shared.buffer.samples))
+            self._awaits_local = self._local.is_recovering and not is_overdue
+            source = Source.LOCAL if self._awaits_local else source
         records = self._local.encode_records(local) if is_log_weaker or source is Source.LOCAL else {}
         return source, local if source is Source.LOCAL else result, records
 
@@ -172,6 +177,7 @@ class CandidateTrainer:
             if model.slot.is_retained(source)
         }
         counts = [item.expected if item.expected < inf else item.learned for item in shared.plan.evidence.values()]
+        labels = shared.buffer.samples.labels
         return Observation(
             trained_source=source,
             digests=self._definition.digests,
@@ -188,23 +194,11 @@ class CandidateTrainer:
             direction=self._direction,
             current_tasks=tuple(task for task in self._tasks if task in current.model.private),
             has_readings=bool(current.model.private) and all(map(shared.buffer.count_distinct_samples, added_sensors)),
-            is_validated=self._validation is not None,
+            validated_cases=frozenset(list_validated_cases(current)),
+            label_counts={task: int(find_labelled_rows(rows).sum()) for task, rows in labels.items()},
             baseline_gain=self._baseline_gain or Comparison(),
+            awaits_local=self._awaits_local,
         )
 
     def _apply_validation(self, result: TrainingResult) -> TrainingResult:
-        """The validation samples replace the held-out rows of each task for which they have labels."""
-        if not self._validation:
-            return result
-        scores, scored_rows, residuals = dict(result.task_scores), dict(result.scored_rows), dict(result.residuals)
-        batch, predictor = self._validation
-        predictions = predictor.predict_rows(result.model, batch.inputs)
-        for name in predictions.keys() & batch.labels.keys():
-            rows = np.flatnonzero(find_labelled_rows(batch.labels[name]) & find_labelled_rows(predictions[name]))
-            # Negative numbers never pair with those of stored samples.
-            columns = (rows - len(batch), predictions[name][rows], batch.labels[name][rows], rows >= 0)
-            if score := estimate_score(self._tasks[name], scored := ScoredRows(*columns, lag=1)):
-                values = compute_residuals(self._tasks[name], scored.labels, scored.predictions)
-                scores[name], scored_rows[name] = score, scored
-                residuals[name] = {ALL_SENSORS: Residuals(scored.numbers, values)}
-        return replace(result, task_scores=scores, scored_rows=scored_rows, residuals=residuals)
+        return self._validation.score_result(result) if self._validation else result

@@ -146,6 +146,7 @@ class Node:
         self._host_boot_id = host_boot_id
         history = CommitHistory(config, checkpoint, external_record, boot_id, unix_time, self._get_host_time(now))
         self._history = history
+        self._selector.recover_local_model(history)
         history.records = merge_exposure_records(history.records, stored)
         durable_round = checkpoint.round if checkpoint else None
         self._rounds = RoundCounter(self._clock, durable_round, had_model, history.first_unused_round)
@@ -567,13 +568,14 @@ class Node:
         private_sensors = self.served.private_sensors if self.served else ()
         served = self.served
         unavailable_tasks = tuple(task for task in self._config.tasks if not (served and served.has_task(task)))
+        is_catching_up = self._readiness.is_catching_up or self._selector.selection.awaits_local
         return NodeStatus(
             id=self._config.id,
             round=self._rounds.durable_round if result or self.served else None,
             round_lead=self._rounds.lead,
             is_ready=self.served is not None,
             unavailable_tasks=unavailable_tasks,
-            is_catching_up=self._readiness.is_catching_up and self.served is None,
+            is_catching_up=is_catching_up and self.served is None,
             is_clock_confirmed=self._clock.is_confirmed,
             sensors=self._config.sensors,
             tasks=self._config.tasks,
@@ -656,6 +658,7 @@ class Node:
     def _select_candidate(self, is_fitted: bool, now: float) -> dict[str, bytes | None]:
         """Decide which model the round's commit names and whether it serves, and return the record changes for that."""
         fitted = self._result.get_candidates()
+        self._history.local_choice = fitted.local_choice
         self._readiness.is_fetching = fitted.is_fetching
         self._readiness.tolerated_loss_points = fitted.tolerated_loss_points
         self._readiness.pooled_losses = self._selector.pool_losses(self._reports.list_gains(self._clock.get_time(now)))

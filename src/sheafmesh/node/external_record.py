@@ -22,6 +22,13 @@ class HostTime(NamedTuple):
     seconds: float
 
 
+class LocalChoice(NamedTuple):
+    """The node has selected LOCAL by its score, on `row_count` samples. It `is_lost` until it has been retrained."""
+
+    row_count: int
+    is_lost: bool = False
+
+
 class ExternalRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Describes the last commit that the node began. `previous_commit_id` names the durable commit before it.
 
@@ -36,12 +43,13 @@ class ExternalRecord(msgspec.Struct, frozen=True, kw_only=True):
     unix_time: float
     records: dict[str, bytes]
     host_time: HostTime | None = None
+    local_choice: LocalChoice | None = None
 
 
 class CommitHistory:
     """Compares the checkpoint of a start with the external `record`, and creates the records of later commits.
 
-    `records` is carried from each external record to the next. Set a key before `create_record` to store it.
+    `records` and `local_choice` are carried from each external record to the next. Set them before `create_record`.
     A checkpoint without an external record, as that of an earlier release, may be an old copy.
     """
 
@@ -72,6 +80,8 @@ class CommitHistory:
         self.is_disk_intact = bool(
             last and checkpoint and self._durable_id in (last.commit_id, last.previous_commit_id)
         )
+        choice = last.local_choice if last else None
+        self.local_choice = choice._replace(is_lost=True) if choice and not self.is_disk_intact else choice
         self.min_disk_age_rounds: float | None = None
         """The rounds that the checkpoint lacks, plus the downtime; None if neither is known."""
         if last is not None:
@@ -106,6 +116,7 @@ class CommitHistory:
             unix_time=unix_time,
             records=self.records,
             host_time=host_time,
+            local_choice=self.local_choice,
         )
         return msgspec.msgpack.encode(record)
 

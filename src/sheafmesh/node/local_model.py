@@ -6,6 +6,8 @@ all encoders and trains in some rounds, as the node would alone. It never produc
 
 Encoders that have memorised wrong labels do not recover by training on. So once many labels have been withdrawn, new
 encoders train beside them, and replace them when they have had all their updates.
+
+A LOCAL that had served is lost with the disk. It then trains anew, with several updates in each round.
 """
 
 import zlib
@@ -53,6 +55,10 @@ class LocalParameters:
     """and never if one row's forward pass takes more than this fraction of a round at the nominal speed."""
     max_postponed_round_count: int = 16
     """Late jobs postpone the fit of an idle LOCAL by at most this many rounds."""
+    max_recovery_update_count: int = 16
+    """In one round that is not late, after LOCAL has been lost with the disk."""
+    min_recovered_fraction: float = 0.9
+    """Of the samples that a lost LOCAL had. It trains at the faster rate until it has learned this many again."""
 
 
 LOCAL = LocalParameters()
@@ -160,7 +166,10 @@ class _Successor:
 
 
 class LocalModel:
-    """Only the worker thread calls it. `required_evidence` has the sensors whose logs have less than that."""
+    """Only the worker thread calls it. `required_evidence` has the sensors whose logs have less than that.
+
+    `lost_row_count` is the number of samples of a lost LOCAL, until this one has trained on as many, and else 0.
+    """
 
     def __init__(self, config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes]) -> None:
         self._config, self._digests = config, digests
@@ -180,6 +189,12 @@ class LocalModel:
         self._optimizer = _OuterOptimizer(config)
         self._row_stop: int | None = None
         self._missing_update_count = inf
+        self.lost_row_count = 0
+
+    @property
+    def is_recovering(self) -> bool:
+        """Whether the model replaces a lost one, and has yet to train fully on the node's samples."""
+        return self.lost_row_count > 0 and (self._row_stop is None or self._due_update_count >= 1)
 
     @property
     def is_baseline(self) -> bool:
@@ -197,11 +212,23 @@ class LocalModel:
 
     def train_round(self, shared: SharedRound, is_chosen: bool, is_scored: bool) -> TrainingResult | None:
         """Fit the heads and take an update that is due. Return None in a round in which an idle LOCAL does neither."""
+        result = self._train_once(shared, is_chosen, is_scored)
+        for _ in range(LOCAL.max_recovery_update_count - 1):
+            if not (self.is_recovering and result and result.updates) or shared.is_late():
+                break
+            result = self._train_once(shared, is_chosen, is_scored)
+        has_all_rows = len(shared.buffer.samples) >= LOCAL.min_recovered_fraction * self.lost_row_count
+        if has_all_rows and not self.is_recovering:
+            self.lost_row_count = 0
+        return result
+
+    def _train_once(self, shared: SharedRound, is_chosen: bool, is_scored: bool) -> TrainingResult | None:
         plan, buffer = shared.plan, shared.buffer
         if not self._weights:
             self._withdrawn_count = buffer.withdrawn_row_count
         self._observe_logs(shared, is_chosen)
-        is_active = is_chosen or bool(self.required_evidence)
+        has_recovery_rows = self.lost_row_count > 0 and buffer.added_row_count != self._row_stop
+        is_active = is_chosen or bool(self.required_evidence) or self.is_recovering or has_recovery_rows
         self._wait_round_count -= 1
         is_comparable = self._is_affordable and plan.evidence and is_scored
         is_due = self._wait_round_count <= (-LOCAL.max_postponed_round_count if shared.is_late() else 0)

@@ -164,6 +164,8 @@ class Readiness:
         A frozen model needs no log, and in a rollout the current model has a weight only if it improves on a frozen
         one. Both await the catch-up only on an outdated disk, and at most for the bound.
         """
+        if selection.awaits_local and not selection.is_frozen:
+            return False
         has_frozen_model = selection.is_frozen or selection.is_rollout_open
         is_wait_over = self._is_overdue or self._is_cut_off or not self.is_disk_outdated
         return not self.is_catching_up or (has_frozen_model and is_wait_over) or self._joining.is_admitted

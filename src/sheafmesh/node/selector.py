@@ -31,6 +31,7 @@ from sheafmesh.model.validation import ALL_SENSORS, TaskScore, compute_mean_scor
 from sheafmesh.node import checkpoint
 from sheafmesh.node.candidates import CandidateTrainer, RoundCandidates
 from sheafmesh.node.definition import get_log_ids
+from sheafmesh.node.external_record import CommitHistory
 from sheafmesh.node.local_model import SharedRound
 from sheafmesh.node.replaced_logs import ServedLogs
 from sheafmesh.node.saved_model import PinnedModel
@@ -114,6 +115,12 @@ class Selector:
         """Take the slots of the backup. Call it before the first job."""
         self.trainer.slots.pending = list_pending_slots(backup, self.selection, is_disk_intact)
 
+    def recover_local_model(self, history: CommitHistory) -> None:
+        """Retrain LOCAL if the node has lost it with its disk. Call it before the first job."""
+        if (choice := history.local_choice) and choice.is_lost:
+            is_awaited = self.selection.awaits_local or not history.is_disk_intact
+            self.trainer.recover_local_model(choice.row_count, is_awaited)
+
     def get_prepared_backup(self) -> bytes | None:
         """Return the backup for the latest `prepare_commit`, or None while the stored one must remain."""
         choice = self._committing
@@ -139,11 +146,12 @@ class Selector:
     def pool_gains(self, reports: Sequence[pool.Gains]) -> dict[int, Gain]:
         """Return the gains for this node's report.
 
-        The key of a *loss* is the id of a new log, and its points are 0 unless they are significantly negative. It only
+        The key of a *loss* is the id of a new log, and its points are the measured ones, however uncertain. It only
         keeps a node that lacks the replaced encoder from serving that log.
         """
         gain = self._durable.fitted.rollout_gains[0]
-        loss = Gain(gain.row_count, points=gain.points * gain.is_negative)
+        points = min([gain.points, *(item.points for item in gain.list_tasks() if item.is_negative)])
+        loss = Gain(gain.row_count, points=min(points, 0.0))
         losses = {self._log_ids[sensor]: loss for sensor in self.retained_log_ids}
         return pool.pool_gains(self.selection.gains | self.selection.final_gains | losses, reports)
 
@@ -244,6 +252,7 @@ class Selector:
             row_count=round(gain.row_count),
             arrival_gain=arrivals.points if arrivals.row_count else None,
             arrival_row_count=round(arrivals.row_count),
+            score=compute_mean_score(self._durable.fitted.current.task_scores.values()),
             required_action=self._durable.verdict.required_action,
         )
 

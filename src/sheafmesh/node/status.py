@@ -64,7 +64,8 @@ class RolloutStatus(Struct, frozen=True, kw_only=True):
 
     `gain` is the new model's score minus the replaced one's, pooled over the nodes nearby with the weight `row_count`.
     It is measured on held-out rows, and `arrival_gain` on the node's new samples. `required_action` is set while the
-    rows are too few to end the rollout. The replaced model lacks `added_sensors`.
+    rows are too few to end the rollout. The replaced model lacks `added_sensors`. `score` is that of the new model
+    alone, on this node's untrained rows.
     """
 
     sensors: tuple[str, ...]
@@ -74,6 +75,7 @@ class RolloutStatus(Struct, frozen=True, kw_only=True):
     row_count: int
     arrival_gain: float | None
     arrival_row_count: int
+    score: float | None = None
     required_action: str | None = None
 
 

@@ -19,8 +19,9 @@ def summarize_status(status: NodeStatus, config: NodeConfig) -> FleetSummary:
     is_cut_off = bool(status.links) and not any(link.is_up for link in status.links)
     problems = sort_problems(dict([*find_own_problems(body), *[("cut off", "alone")] * is_cut_off]))
     any_score = round(estimate[0]) if (estimate := get_score_and_margin(body)) else None
-    score = None if status.live_score is None else min(100, max(0, round(status.live_score)))
-    encoders = [_name_served_encoder(status, sensor) for sensor in status.sensors if status.is_ready]
+    score = _round_score(status.live_score)
+    encoders = dict(_describe_encoder(status, sensor) for sensor in status.sensors if status.is_ready)
+    encoder_points = {name: points for name, points in encoders.items() if points is not None}
     worst_nodes = [] if any_score is None else [RankedNode(len(PROBLEMS), any_score, status.id, "")]
     if problem := next(iter(problems), None):
         description = f"{problem}: {problems[problem]:.{_MAX_DETAIL_LENGTH}}"
@@ -33,8 +34,8 @@ def summarize_status(status: NodeStatus, config: NodeConfig) -> FleetSummary:
         releases={_get_release(): 1},
         manifest_versions={str(status.manifest.applied_version): 1},
         encoders=dict.fromkeys(encoders, 1),
-        scored_encoders={} if score is None else dict.fromkeys(encoders, 1),
-        encoder_points={} if score is None else dict.fromkeys(encoders, score),
+        scored_encoders=dict.fromkeys(encoder_points, 1),
+        encoder_points=encoder_points,
         score_bins={} if score is None else {str(min(score * SCORE_BIN_COUNT // 100, SCORE_BIN_COUNT - 1)): 1},
         worst_nodes=tuple(worst_nodes),
         quarantined_ids=(status.id,) if "quarantined" in problems else (),
@@ -42,12 +43,18 @@ def summarize_status(status: NodeStatus, config: NodeConfig) -> FleetSummary:
     )
 
 
-def _name_served_encoder(status: NodeStatus, sensor: str) -> str:
-    """In a rollout or under a pin, the node's definition is not what it serves."""
+def _describe_encoder(status: NodeStatus, sensor: str) -> tuple[str, int | None]:
+    """Return the encoder's key and score. In a rollout or under a pin, the live score is that of other encoders."""
     if status.pinned_round is not None:
-        return f"{sensor} pinned"
-    suffix = " in rollout" if status.rollout and sensor in status.rollout.sensors else ""
-    return name_encoder(sensor, status.encoder_digests[sensor]) + suffix
+        return f"{sensor} pinned", _round_score(status.live_score)
+    name = name_encoder(sensor, status.encoder_digests[sensor])
+    if status.rollout and sensor in status.rollout.sensors:
+        return f"{name} in rollout", _round_score(status.rollout.score)
+    return name, _round_score(status.live_score)
+
+
+def _round_score(score: float | None) -> int | None:
+    return None if score is None else min(100, max(0, round(score)))
 
 
 @cache

@@ -1,0 +1,37 @@
+"""A node whose LOCAL is far better than SHARED, through the loss of its disk."""
+
+import pytest
+
+from sheafmesh.mixture.selection import Source
+from sheafmesh.testbed.scoring import score_model
+from tests.node.test_candidates import create_line, render_samples, untrained_log  # noqa: F401
+from tests.sync.log.support import run_round
+
+
+@pytest.mark.usefixtures("untrained_log")
+@pytest.mark.parametrize("fault", ["wipe", "old_disk", "wipe_and_crash"])
+def test_node_that_loses_its_local_model_retrains_it_before_it_answers(fault):
+    simulation = create_line(2000)
+    host, samples = simulation.hosts[0], render_samples(simulation, 1000)
+    run_round(simulation, 25)
+    image, shared_points = host.store.copy_image(), score_model(host.config, host.node.served.model, samples).points
+    run_round(simulation, 70)
+    local_points = score_model(host.config, host.node.served.model, samples).points
+    assert host.node.served.sources == (Source.LOCAL,)
+    assert local_points > shared_points + 5
+
+    host.replace_disk(image if fault == "old_disk" else None)
+    host.start_process()
+    served_models = []
+    for round_number in range(71, 100):
+        run_round(simulation, round_number)
+        served_models += [host.node.served] if host.node.served else []
+        if fault == "wipe_and_crash" and round_number == 73:
+            assert host.get_status().is_catching_up
+            host.kill_process()
+            host.start_process()
+
+    assert len(served_models) >= 5
+    assert all(Source.LOCAL in item.sources for item in served_models)
+    first_points = score_model(host.config, served_models[0].model, samples).points
+    assert first_points > (local_points + shared_points) / 2

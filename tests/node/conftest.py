@@ -9,6 +9,7 @@ from sheafmesh.mixture import selection, stacking
 from sheafmesh.mixture.records import store_selection
 from sheafmesh.mixture.selection import Origin, Selection, Slot
 from sheafmesh.model import served_head
+from sheafmesh.node import local_model
 from sheafmesh.node.saved_model import PinnedModel, encode_slot_heads, encode_slot_model, save_model
 from sheafmesh.storage.types import Commit
 from sheafmesh.sync.log.engine import LogEngine
@@ -24,6 +25,7 @@ def stop_log_training(monkeypatch):
 def train_node(sources):
     """Return a configuration and a checkpoint that serves `sources`. SHARED is untrained unless it serves alone."""
     with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters())  # A test may have changed it.
         if sources == "local":
             stop_log_training(monkeypatch)
         lone = LoneNode()

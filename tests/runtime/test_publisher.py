@@ -78,6 +78,20 @@ def test_stop_of_the_driver_is_published_at_once(driver):
     asyncio.run(stop_driver())
 
 
+def test_trainer_answers_from_the_previous_model_during_a_reload(driver):
+    async def reload_driver():
+        model_publisher = publisher.ModelPublisher(Mock(), driver, True)
+        driver.node.served = served = ServedModel(1, create_model(), True)
+        driver.on_serving_change()
+        await model_publisher.wait_until_published()
+        driver.node.served = None
+        model_publisher.set_driver(driver)
+        assert publisher.LinkService.return_value.published[1] is served
+        model_publisher.close()
+
+    asyncio.run(reload_driver())
+
+
 def test_overlap_of_a_restarted_trainer_lasts_until_it_serves_or_ends_it(driver):
     async def wait_for_overlaps():
         model_publisher = publisher.ModelPublisher(Mock(), driver, True)

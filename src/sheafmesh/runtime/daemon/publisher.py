@@ -224,7 +224,8 @@ class ModelPublisher:
                 self._driver.config, self._predictor, served, withdrawn_count, self._awaits_programs
             )
             self._overlap_deadline = 0.0
-        self._link.published = (self._predictor, served) if served else None
+        if served or read_node_seconds() >= self._overlap_deadline:  # The previous model may lack a program.
+            self._link.published = (self._predictor, served) if served else None
         self._send_publication()
         self._has_published.set()
 

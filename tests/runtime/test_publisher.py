@@ -113,7 +113,7 @@ def test_first_model_is_published_before_its_programs_are_compiled(driver):
         driver.node.served = ServedModel(1, create_model(), True)
         driver.on_serving_change()
         async with asyncio.timeout(30):
-            while publisher.Publication.call_count < 3:
+            while publisher.describe_served_model.call_count < 2:
                 await asyncio.sleep(0.01)
         model_publisher.close()
 

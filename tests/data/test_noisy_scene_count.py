@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from sheafmesh.data.clusters import estimate_scene_count, find_scene_clusters
+from sheafmesh.data.repeated_frames import count_repeated_scenes
 from sheafmesh.data.sketches import compute_similarity_sketches, compute_sketches
 from sheafmesh.sync.privacy import PARAMETERS
 from tests.data.test_duplicates import count_distinct_samples
@@ -116,7 +117,7 @@ def test_weakly_correlated_features_that_determine_their_labels_keep_their_count
         (10, 150, 2.0),
         (40, 500, 0.8),
         (20, 60, 0.2),
-        pytest.param(20, 40, 0.4, marks=pytest.mark.xfail(strict=True, reason="journal/scene-count.md#few-frames")),
+        (20, 40, 0.4),
     ],
 )
 def test_few_noisy_frames_of_each_scene_count_once(scene_count, row_count, noise):
@@ -142,3 +143,33 @@ def test_independent_samples_keep_their_count_after_an_input_shift(value_count, 
     clusters = find_scene_clusters(sketches, compute_sketches(np.eye(8)[beams.astype(int)]), (readings, rows))
 
     assert estimate_scene_count(sketches, clusters) > 2500
+
+
+@pytest.mark.parametrize("sensor", ["radar", "camera"])
+@pytest.mark.parametrize(("scene_count", "row_count"), [(20, 25), (20, 60), (20, 100), (200, 400)])
+def test_scenes_with_two_to_five_frames_count_about_once(sensor, scene_count, row_count):
+    frames = render_samples(build_config((sensor,)), scene_count).select_rows(np.arange(row_count) % scene_count)
+    readings = np.random.default_rng(0).normal(frames.inputs[sensor], 0.35)
+    count = count_distinct_samples(readings, frames.labels["beam"].argmax(axis=1), readings.shape[1:])
+
+    assert count <= 1.15 * scene_count
+
+
+@pytest.mark.parametrize("kind", ["low rank", "sparse", "heavy tails"])
+def test_independent_features_that_correlate_by_chance_have_no_repeats(kind):
+    rng = np.random.default_rng(0)
+    features = {
+        "low rank": rng.normal(rng.normal(size=(300, 10)) @ rng.normal(size=(10, 64)), 0.1),
+        "sparse": 1.0 * (rng.random((300, 64)) < 0.05),
+        "heavy tails": rng.standard_t(2, (300, 64)),
+    }[kind]
+
+    assert count_repeated_scenes(features) == np.inf
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-noisy-positions-count-as-distinct.md")
+def test_noisy_static_positions_count_once():
+    frames = render_samples(build_config(("position",)), 20).select_rows(np.arange(500) % 20)
+    readings = np.random.default_rng(0).normal(frames.inputs["position"], 0.6)
+
+    assert count_distinct_samples(readings, frames.labels["beam"].argmax(axis=1), readings.shape[1:]) <= 40

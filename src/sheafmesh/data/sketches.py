@@ -66,6 +66,14 @@ def compute_similarity_sketches(readings: Readings) -> NDArray[np.float64]:
     return np.asarray(compute_sketches(readings, len(gains)) / gains)
 
 
+def compute_cell_shape(readings: Readings) -> list[int]:
+    """Return the axes of a row of `pool_readings`, for readings of fixed shape."""
+    shape = list(readings.shape[1:])
+    while math.prod(shape) > MAX_CELL_COUNT:
+        shape[shape.index(max(shape))] = (max(shape) + 1) // 2
+    return shape
+
+
 def pool_readings(readings: Readings, rows: NDArray[np.intp]) -> NDArray[np.float64]:
     """Return up to `MAX_CELL_COUNT` sums of adjacent values for each of `rows`. Ragged readings give their sketches.
 
@@ -73,9 +81,7 @@ def pool_readings(readings: Readings, rows: NDArray[np.intp]) -> NDArray[np.floa
     """
     if is_ragged(readings):
         return compute_similarity_sketches(readings[rows])
-    shape = list(readings.shape[1:])
-    while math.prod(shape) > MAX_CELL_COUNT:
-        shape[shape.index(max(shape))] = (max(shape) + 1) // 2
+    shape = compute_cell_shape(readings)
     starts = [np.arange(count) * size // count for count, size in zip(shape, readings.shape[1:], strict=True)]
     cells = np.empty((len(rows), math.prod(shape)))
     for index, row in enumerate(rows):

@@ -21,6 +21,7 @@ from sheafmesh.runtime.errors import (
     SizeLimitError,
 )
 from sheafmesh.runtime.http.bodies import BODY_SLOT, BodySlot
+from sheafmesh.runtime.http.local_users import check_client_user
 from sheafmesh.runtime.http.tensors import JSON_HEADERS, NODE_HEADER, Headers
 from sheafmesh.storage.errors import (
     AmbiguousSampleError,
@@ -82,6 +83,11 @@ def _is_local_host(authority: str) -> bool:
     return re.fullmatch(r"[0-9.]+|\[.*\]|[^.]*|(.*\.)?localhost(\.localdomain)?\.?", host) is not None
 
 
+def _is_open_to_local_users(request: web.Request, route: str) -> bool:
+    """Return whether the request neither reads samples nor changes the node."""
+    return route in ("infer", "metadata") or (request.method in ("GET", "HEAD") and route != "samples_read")
+
+
 def _is_loopback_origin(origin: str) -> bool:
     match = re.fullmatch(r"https?://\[?(.*?)\]?(:[0-9]+)?", origin)
     return match is not None and is_loopback_host(match[1])
@@ -100,8 +106,8 @@ class RequestGuard:
         self._other_large_slots: set[BodySlot] = set()
         self._next_log_times: dict[tuple[str, int], float] = {}
 
-    def build_middleware(self) -> Middleware:
-        """Return the aiohttp middleware."""
+    def build_middleware(self, checks_users: bool = False) -> Middleware:
+        """Return the aiohttp middleware. With `checks_users` and no token, other local users get only what is open."""
 
         @web.middleware
         async def guard_request(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -111,6 +117,8 @@ class RequestGuard:
             try:
                 if route not in PUBLIC_ROUTES:
                     self.check_access(request.headers)
+                if checks_users and self._token is None and not _is_open_to_local_users(request, route):
+                    check_client_user(request)
                 response = await self._call_handler(request, route, handler)
             except Exception as error:
                 response = convert_reply(self.build_error_reply(route, error))

@@ -92,7 +92,7 @@ class Server:
         proxy = ManagementProxy(self.channels.management, models.load_publication)
         metrics = ServerMetrics(proxy, models)
         guard = RequestGuard(self._token, metrics.record_request, format_node_header(self._config))
-        application = web.Application(middlewares=[guard.build_middleware()])
+        application = web.Application(middlewares=[guard.build_middleware(checks_users=True)])
         application.add_routes(
             [
                 *InferenceRoutes(models, service).list_routes(),

@@ -1,0 +1,42 @@
+"""Which user of this machine owns the other end of a loopback connection, by Linux's sock_diag(7)."""
+
+import os
+import socket
+import struct
+
+from aiohttp import web
+
+_NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST = 4, 20, 1
+_ALL_STATES, _NO_COOKIE = 2**32 - 1, b"\xff" * 8
+# `nlmsghdr` and `inet_diag_req_v2`. Ports and addresses are big-endian.
+_REQUEST = struct.Struct("=IHH8xBB2xI2s2s16s16s4x8s")
+# The `nlmsghdr`'s type, and `idiag_uid` and `idiag_inode` of `inet_diag_msg`.
+_RESPONSE = struct.Struct("=4xH10x64xII")
+
+
+def find_client_user_id(server_address: tuple[str, int], client_address: tuple[str, int]) -> int | None:
+    """Return the owner of the client's TCP socket, or None if it is closed or the kernel does not tell."""
+    family = socket.AF_INET6 if ":" in client_address[0] else socket.AF_INET
+    addresses = client_address, server_address
+    fields = [item[1].to_bytes(2) for item in addresses] + [socket.inet_pton(family, item[0]) for item in addresses]
+    header = _REQUEST.size, _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST, family, socket.IPPROTO_TCP, _ALL_STATES
+    try:
+        with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _NETLINK_SOCK_DIAG) as netlink:
+            netlink.send(_REQUEST.pack(*header, *fields, _NO_COOKIE))
+            response = netlink.recv(4096, socket.MSG_DONTWAIT).ljust(_RESPONSE.size)
+    except OSError:
+        return None
+    message_type, user_id, inode = _RESPONSE.unpack_from(response)
+    # A socket that its process has closed has no inode, and may report the user 0.
+    return user_id if message_type == _SOCK_DIAG_BY_FAMILY and inode else None
+
+
+def check_client_user(request: web.Request) -> None:
+    """Raise unless the client runs as root or as the node's user, who can both read and write the data directory."""
+    addresses = [request.get_extra_info(name) for name in ("sockname", "peername")]
+    user_id = find_client_user_id(*addresses) if all(addresses) else None
+    if user_id not in (0, os.geteuid()):
+        raise web.HTTPForbidden(
+            text=f"without a token_file, only root and user {os.geteuid()} may read samples or change this node; "
+            f"the client's user is {'unknown' if user_id is None else user_id}"
+        )

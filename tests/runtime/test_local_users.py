@@ -1,0 +1,36 @@
+"""Without a token, another user of the machine can predict and monitor, but neither read samples nor change the node."""
+
+import os
+import socket
+from unittest.mock import patch
+
+import pytest
+
+from sheafmesh.runtime.http import local_users
+from sheafmesh.runtime.server.application import Server
+from tests.runtime.support import NodeProcess, build_config
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "127.1.2.3"])
+def test_client_user_is_found_while_its_socket_is_open(host):
+    with socket.create_server((host, 0)) as server, socket.create_connection(server.getsockname()) as client:
+        addresses = server.getsockname(), client.getsockname()
+        assert local_users.find_client_user_id(*addresses) == os.geteuid()
+        client.close()
+        assert local_users.find_client_user_id(*addresses) is None
+
+
+@pytest.mark.parametrize("user_id", [os.geteuid() + 1, None])
+def test_another_user_gets_403_for_samples_and_changes(tmp_path, user_id):
+    refused = [
+        *(("GET", path) for path in ("/v1/samples", "/v1/samples/export", "/v1/%73amples/export")),
+        *((method, "/v1/samples") for method in ("POST", "PATCH", "DELETE")),
+        *(("POST", path) for path in ("/v1/feedback", "/v1/samples/compare", "/v1/models/promote")),
+        *(("PUT", path) for path in ("/v1/peers", "/v1/models/pin")),
+    ]
+    allowed = [("GET", "/v2"), ("POST", "/v2/repository/index"), ("POST", "/v2/models/beam/versions/1/infer")]
+    server, node = Server(config := build_config(tmp_path)), NodeProcess(config)
+    with patch.object(local_users, "find_client_user_id", return_value=user_id), server.run_on_thread():
+        assert [item for item in refused if node.send_request(*item)[0] != 403] == []
+        assert [item for item in allowed if node.send_request(*item)[0] == 403] == []
+    server.close()

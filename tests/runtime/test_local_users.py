@@ -1,4 +1,4 @@
-"""Without a token, another user of the machine can predict and monitor, but neither read samples nor change the node."""
+"""Without a token, another local user can predict and monitor, but neither read samples nor change the node."""
 
 import os
 import socket

@@ -90,4 +90,4 @@ def _is_difference_white(spectra: Matrix, variances: Matrix, first: Indices, sec
     noise_fractions = np.minimum(np.median(variances) / variances, 1)
     weights = noise_fractions.mean() - noise_fractions
     deviations = sum_squared_differences(1 / len(weights)) * np.sqrt(2 * weights @ weights)
-    return sum_squared_differences(weights) <= PARAMETERS.max_structure_score * deviations
+    return np.asarray(sum_squared_differences(weights) <= PARAMETERS.max_structure_score * deviations)

@@ -154,9 +154,13 @@ class Transport:
         return now >= self._hello_at or bool(self._requested_hellos)
 
     def queue_hellos(
-        self, get_beacon: Callable[[str], bytes], report: bytes, control: Mapping[wire.FrameType, bytes], now: float
+        self,
+        get_beacon: Callable[[str], bytes],
+        get_report: Callable[[str], bytes],
+        control: Mapping[wire.FrameType, bytes],
+        now: float,
     ) -> None:
-        """Queue the hellos that are due, with the engine's beacon, the readiness `report` and the `control` payloads.
+        """Queue the hellos that are due, with the engine's beacon, the readiness report and the `control` payloads.
 
         The report goes only to a peer that this node hears, since catch-up needs both directions of a link.
         """
@@ -184,7 +188,7 @@ class Transport:
             if link is not None:
                 payloads = {
                     wire.FrameType.SYNC: get_beacon(peer_id),
-                    wire.FrameType.READINESS: report if self.link_table.is_up(link, now) else b"",
+                    wire.FrameType.READINESS: get_report(peer_id) if self.link_table.is_up(link, now) else b"",
                     wire.FrameType.REVOCATION: self.revocations.digest_payload,
                     wire.FrameType.ROOT: root_payload if self.discovery.roots.is_announced(link) else b"",
                     wire.FrameType.MTU: mtu_reports.get(peer_id, b""),

@@ -65,8 +65,9 @@ from sheafmesh.node.learner import JobInput, JobResult, Learner
 from sheafmesh.node.ledger import MARKS_RECORD, UpdateLedger, encode_time_base, select_marks
 from sheafmesh.node.limits import compute_max_link_count, verify_budget
 from sheafmesh.node.live_score import LIVE_SCORE_RECORD, decode_live_scores
+from sheafmesh.node.peer_exposures import PeerExposures
 from sheafmesh.node.readiness import READINESS, Readiness
-from sheafmesh.node.reports import ReportTable
+from sheafmesh.node.reports import ReportTable, add_exposures
 from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, decode_mesh_round, encode_round_records
 from sheafmesh.node.saved_model import PinnedModel
 from sheafmesh.node.selector import Selector
@@ -170,6 +171,7 @@ class Node:
             get_log_ids(compute_log_digests(fleet)),
             snapshot_store,
         )
+        self._shared_log_ids = list(context.log_ids.values())
         self._engine = ENGINES[config.settings.encoder.sync](context, self._clock.get_time(now))
         self._stored_logs = logs = StoredLogs(config, digests, stored)
         self._snapshots = SnapshotSearch(
@@ -177,6 +179,7 @@ class Node:
         )
         self._snapshot_store = snapshot_store
         self._reports = ReportTable(log_ids, READINESS.timeout_rounds)
+        self._peer_exposures = PeerExposures(stored)
         self._readiness = Readiness(
             config, stored, self._reports, self._engine, self._transport, self._clock, history, now
         )
@@ -194,7 +197,7 @@ class Node:
         self._frame_handlers: dict[FrameType, FrameHandler] = {
             FrameType.SYNC: self._engine.receive_payload,
             FrameType.SHEAF: self._receive_projection,
-            FrameType.READINESS: self._reports.receive_report,
+            FrameType.READINESS: self._receive_report,
             FrameType.SNAPSHOT: self._snapshots.receive_payload,
             **{kind: partial(self._receive_control_frame, kind) for kind in CONTROL_FRAME_TYPES},
         }
@@ -388,7 +391,7 @@ class Node:
         if self._transport.has_hellos_due(now):
             self._advance_time(now)
             control_payloads = self.control.get_hello_payloads()
-            self._transport.queue_hellos(self._engine.get_beacon, self._encode_report(now), control_payloads, now)
+            self._transport.queue_hellos(self._engine.get_beacon, self._prepare_reports(now), control_payloads, now)
         return self._transport.take_datagrams(now)
 
     def take_job(self, now: float) -> Callable[[], JobResult] | None:
@@ -477,6 +480,7 @@ class Node:
         self._uncommitted_records |= encode_round_records(mesh_round, self._clock)
         selection_changes = self._select_candidate(bool(is_fitted), now)
         self._uncommitted_records |= self._readiness.encode_records() | commit_id_record
+        self._uncommitted_records |= self._peer_exposures.take_records()
         round_number = self._rounds.claim_round(mesh_round)
         self._commit = Commit(round_number, self._uncommitted_records | selection_changes, self._ledger.take_updates())
         self._phase = _Phase.COMMITTING
@@ -679,18 +683,27 @@ class Node:
         self._readiness.rollout_evidence = self._selector.rollout_evidence
         self._readiness.retained_log_ids = self._selector.retained_log_ids
 
-    def _encode_report(self, now: float) -> bytes:
-        gains = self._selector.pool_gains(self._reports.list_gains(self._clock.get_time(now)))
-        return self._readiness.encode_report(gains, now)
+    def _receive_report(self, peer_id: str, payload: bytes, time: float) -> None:
+        report = self._reports.receive_report(peer_id, payload, time)
+        self._peer_exposures.add_totals(peer_id, report.sender_exposures)
+        if self.log_engine:
+            self.log_engine.restore_exposure_totals(report.receiver_exposures)
+
+    def _prepare_reports(self, now: float) -> Callable[[str], bytes]:
+        """Return the function that gives a peer's report."""
+        time, log_ids = self._clock.get_time(now), self._shared_log_ids
+        payload = self._readiness.encode_report(self._selector.pool_gains(self._reports.list_gains(time)), now)
+        totals = self.log_engine.list_exposure_totals() if self.log_engine else {}
+        return lambda peer_id: add_exposures(
+            payload, dict(totals), self._peer_exposures.get_totals(peer_id, log_ids), time
+        )
 
     def _update_readiness(self, now: float) -> None:
         """Pass on news that neighbours may be waiting for, and stop serving if the node has turned out to be behind."""
         if self._readiness.observe_mesh(now):
-            frame, expiry_time = (
-                (FrameType.READINESS, self._encode_report(now)),
-                self._clock.get_time(now) + 1,
-            )
+            get_report, expiry_time = self._prepare_reports(now), self._clock.get_time(now) + 1
             for peer_id in self._transport.get_live_peers(now):
+                frame = (FrameType.READINESS, get_report(peer_id))
                 self._transport.send_frame(peer_id, frame, Priority.CONTROL, expiry_time, now)
         if self.served and not self._may_serve():
             self.served = None

@@ -16,6 +16,7 @@ Each hello carries a `Report` with three things:
   than the greatest of the neighbours'. A node within it reports each increase of its connected radius at once.
 - The pooled `Gain` of each comparison with a frozen model (mixture/pool.py).
 - Whether the sender's identity has never served, and of which neighbours it confirms that (joining.py).
+- The totals of the sender's privacy accounts, and those that it keeps for the receiver (peer_exposures.py).
 """
 
 import random
@@ -25,12 +26,13 @@ from math import floor, inf
 from typing import Annotated, NamedTuple
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES
 from sheafmesh.mixture.pool import decode_gain, encode_gain
 from sheafmesh.mixture.stacking import Gain
+from sheafmesh.sync.exposure import ExposureTotal
 
 MAX_RADIUS_HOPS = 12
 _DOWN_RADIUS_HOPS = -1
@@ -56,6 +58,8 @@ class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     search_hops: Annotated[int, msgspec.Meta(ge=0, le=MAX_RADIUS_HOPS)] = 0
     is_new: bool = False
     confirmed_peers: tuple[_Count, ...] = ()
+    sender_exposures: dict[int, ExposureTotal] = {}
+    receiver_exposures: dict[int, ExposureTotal] = {}
 
 
 class _EncodedReport(Report, frozen=True):
@@ -91,9 +95,33 @@ _REPORT_DECODER = msgspec.msgpack.Decoder(_EncodedReport)
 def _decode_report(payload: bytes) -> Report:
     report = _REPORT_DECODER.decode(payload)
     gains = {key: decode_gain(gain) for key, gain in report.gains.items()}
-    return Report(
-        report.radius_hops, report.attestations, gains, report.search_hops, report.is_new, report.confirmed_peers
+    return replace(Report(*astuple(report)), gains=gains)
+
+
+def add_exposures(
+    payload: bytes, sender: dict[int, ExposureTotal], receiver: dict[int, ExposureTotal], time: float
+) -> bytes:
+    """Return the report `payload` with the totals for one peer. An empty `payload` stays empty."""
+    if not payload or not (sender or receiver):
+        return payload
+    return _encode_to_fit(
+        replace(_REPORT_DECODER.decode(payload), sender_exposures=sender, receiver_exposures=receiver), time
     )
+
+
+def _encode_to_fit(report: _EncodedReport, time: float) -> bytes:
+    """Remove from `report` what exceeds a datagram: the last gains, and then other logs in each round."""
+    omitted_ids, tables = None, (report.attestations, report.sender_exposures, report.receiver_exposures)
+    while len(payload := msgspec.msgpack.encode(report)) > MAX_PAYLOAD_BYTES:
+        if len(report.gains) > _MIN_GAIN_COUNT:
+            report.gains.popitem()
+        else:
+            log_ids = list(dict.fromkeys(log_id for table in tables for log_id in table))
+            omitted_ids = omitted_ids or random.Random(floor(time)).sample(log_ids, len(log_ids))
+            log_id = omitted_ids.pop()
+            for table in tables:
+                table.pop(log_id, None)
+    return payload
 
 
 class ReportTable:
@@ -107,8 +135,8 @@ class ReportTable:
         self._live_times: dict[Subject, float] = {}
         self._attestations: dict[Subject, Attestation] = {}
 
-    def receive_report(self, peer_id: str, payload: bytes, time: float) -> None:
-        """Merge a neighbour's report. Raise `ValueError`, with nothing changed, if it is invalid."""
+    def receive_report(self, peer_id: str, payload: bytes, time: float) -> Report:
+        """Merge and return a neighbour's report. Raise `ValueError`, with nothing changed, if it is invalid."""
         report = _decode_report(payload)
         is_complete = all(log_id in report.attestations for log_id in self._log_ids.values())
         self._reports[peer_id] = (report if is_complete else replace(report, radius_hops=_DOWN_RADIUS_HOPS), time)
@@ -123,6 +151,7 @@ class ReportTable:
                 self._attestations[subject] = attestation
                 if known is not None or age_rounds <= self._recent_rounds:
                     self._live_times[subject] = time
+        return report
 
     def get_live_attestation(self, subject: Subject, time: float) -> Attestation | None:
         """Return the attestation of `subject` if its holder was reachable in the last `recent_rounds`."""
@@ -188,7 +217,7 @@ class ReportTable:
         search_hops: int = 0,
         joining: tuple[bool, tuple[int, ...]] = (False, ()),
     ) -> bytes:
-        """Return this node's report. `own_values` has what it attests itself, and `joining` the last two fields.
+        """Return this node's report. `own_values` has what it attests itself, and `joining` the fields of that.
 
         It fits in a datagram: the last of `gains` are omitted, and then other attestations in each round.
         """
@@ -202,12 +231,4 @@ class ReportTable:
         claims = zip(items[::4], items[1::4], items[2::4], items[3::4], strict=True)
         attestations = dict(zip(log_ids, claims, strict=True))
         encoded_gains = {key: encode_gain(gain) for key, gain in gains.items()}
-        report = _EncodedReport(radius_hops, attestations, encoded_gains, search_hops, *joining)
-        omitted_ids = None
-        while len(payload := msgspec.msgpack.encode(report)) > MAX_PAYLOAD_BYTES:
-            if len(encoded_gains) > _MIN_GAIN_COUNT:
-                encoded_gains.popitem()
-            else:
-                omitted_ids = omitted_ids or random.Random(floor(time)).sample(list(attestations), len(attestations))
-                del attestations[omitted_ids.pop()]
-        return payload
+        return _encode_to_fit(_EncodedReport(radius_hops, attestations, encoded_gains, search_hops, *joining), time)

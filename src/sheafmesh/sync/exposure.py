@@ -4,9 +4,10 @@ exposed among them, so neither a wipe nor a deletion renews a reading's budget, 
 A record is the largest exposure as a double, and then a `_Record`. Earlier releases stored only the double.
 """
 
+import math
 import struct
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -21,6 +22,16 @@ MAX_DIGEST_COUNT = 384
 MAX_EXTERNAL_ACCOUNT_COUNT = 64
 MAX_EXTERNAL_BYTES = 14_000
 _PREFIX = struct.Struct("<d")
+_UNITS_PER_EXPOSURE = 100
+
+_Count = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
+
+
+class ExposureTotal(NamedTuple):
+    """A record's version and its largest exposure in hundredths. It says nothing of which readings were exposed."""
+
+    version: _Count
+    hundredths: _Count
 
 
 class _Group(NamedTuple):
@@ -54,7 +65,7 @@ class ExposureLedger:
 
     def __init__(self, data: bytes | None) -> None:
         self._record = _Record.decode(data) if data else _Record()
-        self._stored = self._record if data else None
+        self._stored = self._durable = self._record if data else None
         self._readings: ReadingSet | None = None
         self._matched_groups = list(self._record.groups)
         self.account = PrivacyAccount(self._record.compute_exposure(self._matched_groups))
@@ -71,6 +82,29 @@ class ExposureLedger:
             return False
         self.account = PrivacyAccount(record.compute_exposure(self._matched_groups))
         return True
+
+    def encode_record(self) -> bytes | None:
+        """Return the latest record, or None if the ledger has never had one."""
+        return self._record.encode() if self._stored or self._record.version else None
+
+    def confirm_record(self) -> None:
+        """Note that the last result of `take_record` is durable."""
+        self._durable = self._stored
+        self.account.confirm_reservation()
+
+    def get_total(self) -> ExposureTotal | None:
+        """Return the durable total for the neighbours to keep, or None if nothing is spent or there is no budget."""
+        if not (self._durable and self.account.has_budget):
+            return None
+        exposure = self._durable.compute_exposure(self._durable.groups)
+        return ExposureTotal(self._durable.version, math.ceil(exposure * _UNITS_PER_EXPOSURE)) if exposure else None
+
+    def restore_total(self, total: ExposureTotal) -> None:
+        """If a neighbour's `total` is of a record that this machine has lost, count it for every reading."""
+        if total.version > self._record.version:
+            exposure = max(self._record.base_exposure, total.hundredths / _UNITS_PER_EXPOSURE)
+            self._record = self._record._replace(version=total.version, base_exposure=exposure)
+            self.account = PrivacyAccount(max(exposure, self.account.exposure))
 
     def take_record(self) -> bytes | None:
         """Reserve the account's next charge, and return the record if it has changed."""

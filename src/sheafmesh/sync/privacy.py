@@ -71,6 +71,11 @@ class PrivacyAccount:
         self.exposure = self._durable_exposure = self._reserved_exposure = exposure
         self._next_charge, self._budget = 0.0, math.inf
 
+    @property
+    def has_budget(self) -> bool:
+        """Whether the samples of the last `compute_snr` have a finite budget."""
+        return self._budget < math.inf
+
     def reserve_exposure(self) -> float:
         """Return the exposure for a commit to store. Call `confirm_reservation` if that commit succeeds."""
         # A new node contributes twice before its second commit, since it trains before the log's first entry.

@@ -90,3 +90,41 @@ def test_wiped_holder_contributes_samples_that_it_has_never_exposed(released_snr
         simulation.run_until(48)
 
     assert sum(released_snrs) > exposure_limit / 2
+
+
+@pytest.mark.parametrize("loss_round", [8.9, 24.9])
+@pytest.mark.parametrize("fault", ["reinstall", "restore"])
+def test_loss_of_the_whole_machine_does_not_renew_the_budget(fault, loss_round, released_snrs, exposure_limit):
+    simulation = create_fleet(UNLIMITED_SAMPLE_COUNT, SAMPLE_COUNT)
+    neighbor, host = simulation.hosts[0], simulation.hosts[1]
+    simulation.run_until(2.9)
+    image, external_record = (host.store.copy_image(), host.external_record) if fault == "restore" else (None, None)
+    simulation.run_until(loss_round)
+    host.replace_disk(image)
+    host.external_record = external_record
+    simulation.run_until(loss_round + 2)
+    neighbor.kill_process()
+    neighbor.start_process()
+    host.start_process()
+    simulation.run_until(loss_round + 24)
+
+    assert exposure_limit / 2 < sum(released_snrs) <= exposure_limit
+
+
+def test_restore_of_a_private_log_does_not_renew_the_budget(released_snrs, exposure_limit):
+    simulation = create_fleet(UNLIMITED_SAMPLE_COUNT, SAMPLE_COUNT)
+    neighbor, host = simulation.hosts[0], simulation.hosts[1]
+    with mock.patch.object(host._deployment, "build_peers", return_value=()):
+        simulation.run_until(4.9)
+    image = host.store.copy_image()
+    assert host.node.log_engine._holders["camera"].is_log_private
+    neighbor.update_peers()
+    host.update_peers()
+    simulation.run_until(30)
+    neighbor.replace_disk()  # It then lacks the total.
+    host.replace_disk(image)
+    neighbor.start_process()
+    host.start_process()
+    simulation.run_until(60)
+
+    assert 0 < sum(released_snrs) <= exposure_limit

@@ -57,8 +57,8 @@ class Contributor:
         self._record_key = sensor + EXPOSURE_KEY_SUFFIX
         record = context.records.get(self._record_key)
         self._has_had_peers = record is not None or context.port.has_peers()
-        self._ledger = ExposureLedger(record)
-        self._contributions = ContributionHistory(sensor, context.records, stored_tip, self._ledger.account.exposure)
+        self.ledger = ExposureLedger(record)
+        self._contributions = ContributionHistory(sensor, context.records, stored_tip, self.ledger.account.exposure)
         self.deletion_tracker = DeletionTracker(sensor, context.config.id, context.records, store.order.deletions)
         self._freshness = FreshnessTracker(sensor, context.records)
         self._entry_capacity, self._is_spent = 0.0, False  # As of the latest survey.
@@ -73,15 +73,15 @@ class Contributor:
             return 0.0
         if not (self._is_protected and self._has_had_peers):
             return inf
-        return self._ledger.account.compute_snr(update, self._store.get_basis(base))
+        return self.ledger.account.compute_snr(update, self._store.get_basis(base))
 
     def summarize_labels(
         self, update: EncoderUpdate, chain: Chain, has_lost_fork: bool, is_at_head: bool, time: float
     ) -> LabelSummary:
         """Return the holder's part of the survey. Call it once for each update, with the chain that it trained from."""
-        if update.readings and self._ledger.select_readings(update.readings):
+        if update.readings and self.ledger.select_readings(update.readings):
             self.feedback = ErrorFeedback(self._store.codec)  # Its residual is of the earlier readings.
-            if not self._ledger.account.exposure:
+            if not self.ledger.account.exposure:
                 self._contributions.clear_contributions()
         snr = self.compute_snr(update, chain.tip)
         self._entry_capacity = compute_entry_capacity(self._store.codec, self._store.get_basis(chain.tip))
@@ -92,7 +92,7 @@ class Contributor:
         is_retraining = self.deletion_tracker.is_retraining_new(chain.tip.fields)
         step_count = chain.tip.fields.progress.step_count
         freshness = self._freshness.record_update(update, has_lost_fork or is_retraining, is_masked, step_count)
-        remaining_budget = self._ledger.account.compute_remaining_budget() if 0 < snr < inf else snr
+        remaining_budget = self.ledger.account.compute_remaining_budget() if 0 < snr < inf else snr
         fraction = self._contributions.compute_label_fraction(chain, remaining_budget)
         summary = LabelSummary.from_update(update, snr, fraction > 0, freshness, fraction)
         summary = replace(
@@ -116,13 +116,13 @@ class Contributor:
         records |= self._masking.take_records()
         if self.is_log_private and not self._is_private_record_stored:
             self._is_private_record_stored, records[self.private_log_key] = True, b"1"
-        if self._has_had_peers and (record := self._ledger.take_record()):
+        if self._has_had_peers and (record := self.ledger.take_record()):
             records[self._record_key] = record
         return records
 
     def confirm_records(self) -> None:
         """Note that all results of `take_records` are durable."""
-        self._ledger.account.confirm_reservation()
+        self.ledger.confirm_record()
 
     def has_contributed(self, entry: Entry) -> bool:
         """Return whether the update from `entry` has been taken."""
@@ -139,9 +139,9 @@ class Contributor:
             if update is not None and not is_beyond_horizon(position) and (snr := self.compute_snr(update, base)):
                 basis, has_budget = self._store.get_basis(base), compute_update_budget(update) < inf
                 if snr < inf:
-                    if has_budget and not (snr := self._ledger.account.limit_snr(snr, basis)):
+                    if has_budget and not (snr := self.ledger.account.limit_snr(snr, basis)):
                         return
-                    self._contributions.add_contribution(base, self._ledger.account.charge_contribution(snr, basis))
+                    self._contributions.add_contribution(base, self.ledger.account.charge_contribution(snr, basis))
                 elif self._is_protected and has_budget:
                     self.is_log_private = True
                 delta, weight = weigh_update(self.feedback.add_residual(discount_weight(update, snr), basis))

@@ -8,6 +8,7 @@ from sheafmesh.model.state import EncoderLayout, EncoderUpdate, LogEvidence, Log
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.bound import compute_backlog_bytes
 from sheafmesh.sync.engine import EncoderStatus, FaultStatus, SyncContext
+from sheafmesh.sync.exposure import EXPOSURE_KEY_SUFFIX, ExposureTotal
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry
@@ -206,6 +207,17 @@ class LogEngine:
         """Keep and spread an operator's order, or raise `ValueError`. The next commit stores it."""
         self._relays_by_id[order.modality].revert_orders.issue_order(order, self._time)
 
+    def list_exposure_totals(self) -> dict[int, ExposureTotal]:
+        """Return the totals of the privacy accounts that have a budget, by log id."""
+        log_ids = self._empty_context.log_ids
+        return {log_ids[name]: total for name, holder in self._holders.items() if (total := holder.ledger.get_total())}
+
+    def restore_exposure_totals(self, totals: Mapping[int, ExposureTotal]) -> None:
+        """Take the results of `list_exposure_totals` that a neighbour has kept."""
+        for sensor, holder in self._holders.items():
+            if total := totals.get(self._empty_context.log_ids[sensor]):
+                holder.ledger.restore_total(total)
+
     def _is_muted(self) -> bool:
         """Return whether a peer could fetch a private log. The next round of training replaces that log."""
         return self._channel.port.has_peers() and any(holder.is_log_private for holder in self._holders.values())
@@ -218,7 +230,9 @@ class LogEngine:
             log_id, sensor, self._empty_context, self._channel, self._uploader, self.snapshots, time
         )
         self._relays = list(self._relays_by_id.values())
-        self._holders[sensor] = Holder(sensor, self._empty_context, relay, time)
+        record = self._holders[sensor].ledger.encode_record()  # The account is of the readings, and not of the log.
+        context = replace(self._empty_context, records={sensor + EXPOSURE_KEY_SUFFIX: record} if record else {})
+        self._holders[sensor] = Holder(sensor, context, relay, time)
 
     def _advance_time(self, time: float) -> None:
         if not 0 <= time - self._time <= SUMS.max_call_gap_rounds and max(time, self._time) > 1:

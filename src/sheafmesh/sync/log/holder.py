@@ -7,6 +7,7 @@ from math import inf
 from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
 from sheafmesh.sync.bound import compute_least_transfer_rounds
 from sheafmesh.sync.engine import EncoderStatus, Fault, SyncContext
+from sheafmesh.sync.exposure import ExposureLedger
 from sheafmesh.sync.log.catchup import CatchUp, get_snapshot_key
 from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.contributor import Contributor
@@ -193,6 +194,11 @@ class Holder(Participant):
             for point in select_current_points(self._weights.points, self._state.position.head)
         )
         return RevertState(log_id, self._relay.revert_orders.get_next_round(time), checks.order_round, points)
+
+    @property
+    def ledger(self) -> ExposureLedger:
+        """The privacy accounts of this encoder."""
+        return self._contributor.ledger
 
     @property
     def is_log_private(self) -> bool:

@@ -26,7 +26,7 @@ file.
 
 After a start, such a holder's first update is not sent, and one reservation is lost. Killed 6 times, a node with 26 samples
 sent 3 updates, against 6 without crashes. A wiped node that has spent its budget contributes again only with more samples.
-Losing the record beside the identity as well still renews the budget.
+[Neighbours cover the loss of that record](bug-reinstalled-machine-renews-budget.md).
 
 That holds even if all its samples are new. In `wiped_holder_keeps_spent_budget`, both nodes of a pair are wiped, and the
 one with 20 labels falls from 50 points to 28, against 44 before the fix. Renewing the budget for readings with new digests

@@ -169,10 +169,10 @@ After a restart, the remaining updates are direct. Five fleets of three nodes wi
 
 ### Few frames
 
-**Open.** A scene with 2 to 5 frames, under noise of about its own deviation, still counts as that many samples. Its rows are as far apart as independent neighbours: at five radii, 20 scenes
-in 60 radar frames counted 54, 36, 19, 11 and 3, and 60 independent samples 58, 51, 30, 13 and 3. A stream of such frames passes through that range, and spends a budget meanwhile.
+A scene with 2 to 5 frames, under noise of about its own deviation, counted as that many samples. Its rows are as far apart as independent neighbours: at five radii, 20 scenes
+in 60 radar frames counted 54, 36, 19, 11 and 3, and 60 independent samples 58, 51, 30, 13 and 3. A stream of such frames passed through that range, and spent a budget meanwhile.
 [The attacks](stream-privacy.md#attacks-with-the-count-for-all-labels) have the gains.
 
-Untried: testing whether a row's difference from its nearest neighbour is white along the reading's axes. It would cover smooth readings only.
+`data/repeated_frames.py` now [counts them by their shared detail](bug-few-noisy-frames-count-as-distinct.md).
 
 The test of isolation errs the other way on two ray-traced lidars of seed 2, which count 24 of 262 and 453 of 987 independent rows.

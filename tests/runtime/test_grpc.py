@@ -13,6 +13,7 @@ from tritonclient.utils import InferenceServerException
 
 from sheafmesh.config import InputError, load_node_config, parse_address, validate_node_config
 from sheafmesh.runtime.keys import load_node_token, write_private_file
+from sheafmesh.runtime.server.application import Server
 from tests.cli.test_upgrades import enroll_addresses
 from tests.runtime.support import NodeProcess, find_free_address, wait_until
 from tests.runtime.test_supervisor import SupervisedNode, has_ended
@@ -115,3 +116,13 @@ def test_token_and_tls_apply(tmp_path):
 def test_public_address_requires_a_token():
     with pytest.raises(InputError, match=r"grpc_address = '0.0.0.0:8001' is not a loopback"):
         validate_node_config(replace(CONFIG, grpc_address="0.0.0.0:8001"))
+
+
+def test_new_server_keeps_the_certificate_during_a_renewal(tmp_path):
+    enroll_addresses(tmp_path, [find_free_address()], "--tls")
+    config = replace(load_node_config(tmp_path / "nodes/n0/node.toml"), grpc_address=find_free_address())
+    options = {"ssl": True, "root_certificates": next(tmp_path.rglob("ca.crt"))}
+    with closing(server := Server(config)):
+        (tmp_path / "nodes/n0/tls.crt").unlink()
+        with server.run_on_thread(), closing(triton.InferenceServerClient(config.grpc_address, **options)) as client:
+            assert poll_until(client.is_server_live, 60, (InferenceServerException,))

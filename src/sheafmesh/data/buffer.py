@@ -2,6 +2,7 @@
 
 import hashlib
 from bisect import bisect_right
+from collections.abc import Mapping
 from functools import partial
 from typing import NamedTuple
 
@@ -93,6 +94,7 @@ class SampleBuffer:
         self._config, self.held_out = config, held_out or HeldOutState()
         self._sequences, self._next_sequence, self._first_stored_sequence = Column((), np.int64), 0, 0
         self.added_row_count = self.withdrawn_row_count = self._replaced_row_count = 0
+        self._unrelated_withdrawal_counts: Mapping[str, int] = {}
         self._columns = {name: Column((task.label_size,)) for name, task in get_tasks(config).items()}
         for sensor, shape in zip(config.sensors, map(config.get_input_shape, config.sensors), strict=True):
             is_variable = shape[0] == VARIABLE_LENGTH
@@ -133,6 +135,7 @@ class SampleBuffer:
         if batch.is_replacement:
             self._first_stored_sequence = 0
             self.withdrawn_row_count, self._rows = batch.withdrawn_count, None
+            self._unrelated_withdrawal_counts = batch.unrelated_withdrawal_counts
             self._replaced_row_count = self.added_row_count
             self._keep_rows(np.zeros(0, np.intp))
         for start in range(0, len(samples), 2 * MAX_BUFFERED_ROWS):
@@ -141,6 +144,10 @@ class SampleBuffer:
             chunk = slice(start, start + 2 * MAX_BUFFERED_ROWS)
             self._append_rows(samples.select_rows(chunk))
             self._sequences.append_rows(sequences[rows[chunk]])
+
+    def count_withdrawn_samples(self, sensor: str) -> int:
+        """Return the part of `withdrawn_row_count` that may have had a reading of `sensor`."""
+        return self.withdrawn_row_count - self._unrelated_withdrawal_counts.get(sensor, 0)
 
     def count_distinct_samples(self, sensor: str) -> int:
         """Return the number of labelled readings of `sensor`, in which all repeats of a scene count once."""

@@ -61,11 +61,13 @@ def load_samples_in_steps(config: NodeConfig, read_store: StoreAccess) -> Sample
         message = "%d stored samples have %s of shape %s, not %s: those arrays are kept but not used for training"
         logger.warning(message, count, name, shape, expected_shape)
     batch = stack_samples([samples[sequence] for sequence in sorted(samples)], loader.dense_sensors)
+    manifest = read_store(StoreReader.load_manifest)
     return replace(
         batch,
         sequences=np.array(sorted(samples), np.int64),
         is_replacement=True,
-        withdrawn_count=read_store(StoreReader.load_manifest).withdrawn_sample_count,
+        withdrawn_count=manifest.withdrawn_sample_count,
+        unrelated_withdrawal_counts={name: manifest.count_unrelated_withdrawals(name) for name in config.sensors},
     )
 
 

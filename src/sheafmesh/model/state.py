@@ -98,7 +98,7 @@ class EncoderUpdate:
     `reliability`, at most 1, is low if the labels cannot be predicted on held-out rows, as when they are random.
     `sample_fingerprint` is equal on nodes that store the same samples, and 0 if it is unknown.
     `trained_fraction` of the samples are behind `delta`; see `TrainingSet.compute_trained_fraction`.
-    `withdrawn_count` samples have been deleted or relabelled since the store was created.
+    `withdrawn_count` samples with a reading of this sensor have been deleted or relabelled since the store was created.
     `readings` identifies the samples for the privacy budget, and is None if they are unknown.
     The labels are unlearned if encoders that trained on them alone have a significantly lower error than the shared.
     """
@@ -112,8 +112,9 @@ class EncoderUpdate:
     readings: ReadingSet | None = None
     is_unlearned: bool = False
     novelty: float = 0.0  # Of the rows that have arrived since the previous update (`novelty.py`).
-    verdict: UpdateVerdict = UpdateVerdict.ACCEPTED  # `verification.py` sets this field and the next.
+    verdict: UpdateVerdict = UpdateVerdict.ACCEPTED  # `verification.py` computes this field and the next two.
     error_ratio: float | None = None
+    is_descending: bool = False
 
 
 class LogEvidence(NamedTuple):

@@ -60,6 +60,12 @@ class LocalOptimizer:
         self._last_error = ""
         self._state_errors: set[str] = set()
 
+    @property
+    def has_remaining_steps(self) -> bool:
+        """Whether a series is unfinished, or has a delta that `take_deltas` has not returned."""
+        with self._lock:
+            return bool(self._remaining_step_count or self._deltas)
+
     def start_round(
         self,
         weights: Mapping[str, FloatArray],

@@ -1,6 +1,6 @@
 """One round of local training: propose a change to each encoder, and refit the heads on the served encoders."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 import torch
@@ -70,6 +70,7 @@ class Trainer:
         self._loaded_samples: SampleBatch | None = None
         self._input_states: dict[str, FloatArray] = {}
         self._stepped_sensors: list[str] = []  # Those of the latest updates.
+        self._stepped_withdrawn_counts: dict[str, int] = {}  # At each sensor's latest delta.
         self._novelty = 0.0  # Since the latest updates.
         self._last_fit: FittedHeads | None = None
         self._unfitted_fusion: FloatArray | None = None  # After the steps of the rounds that kept `_last_fit`.
@@ -181,6 +182,8 @@ class Trainer:
         if is_idle:  # The logs' surveys still need the labels.
             deltas = {sensor: np.zeros(len(encoders[sensor]), np.float32) for sensor in self._stepped_sensors}
         self._stepped_sensors = list(deltas) or self._stepped_sensors
+        unmoved = {name: np.zeros_like(encoders[name]) for name in self._list_unreported_sensors(deltas, plan)}
+        deltas |= {sensor: delta for sensor, delta in unmoved.items() if buffer.count_distinct_samples(sensor)}
         updates = {
             sensor: EncoderUpdate(
                 delta,
@@ -188,10 +191,11 @@ class Trainer:
                 fitted.reliability,
                 buffer.compute_fingerprint(sensor),
                 0.0 if sensor in unthinned_sensors else training_set.compute_trained_fraction(sensor),
-                buffer.withdrawn_row_count,
+                buffer.count_withdrawn_samples(sensor),
                 buffer.get_reading_set(sensor),
                 novelty=novelty,
                 verdict=verdicts.get(sensor, UpdateVerdict.ACCEPTED),
+                is_descending=self._verifier.is_descending(sensor),
             )
             for sensor, delta in deltas.items()
         }
@@ -202,7 +206,7 @@ class Trainer:
                 )
         return TrainingResult(
             ModelState(encoders, private),
-            updates,
+            self._create_empty_updates(unmoved) | updates,
             fitted.held_out_score,
             fitted.task_scores,
             fitted.rotation_report,
@@ -265,8 +269,24 @@ class Trainer:
 
     def _create_empty_updates(self, encoders: Mapping[str, FloatArray]) -> dict[str, EncoderUpdate]:
         """Return updates without labels, which report that all samples were deleted."""
-        count = self.buffer.withdrawn_row_count
-        return {sensor: EncoderUpdate(np.zeros_like(encoders[sensor]), 0, withdrawn_count=count) for sensor in encoders}
+        return {
+            name: EncoderUpdate(np.zeros_like(weights), 0, withdrawn_count=self.buffer.count_withdrawn_samples(name))
+            for name, weights in encoders.items()
+        }
+
+    def _list_unreported_sensors(self, deltas: Collection[str], plan: TrainingPlan) -> list[str]:
+        """Return the sensors of the plan's logs that the finished steps did not move, but that need an update.
+
+        Those have no readings, or no delta since a withdrawal. A log learns of a withdrawal only from an update.
+        """
+        counts = {sensor: self.buffer.count_withdrawn_samples(sensor) for sensor in sorted(plan.good_weights)}
+        self._stepped_withdrawn_counts |= {sensor: count for sensor, count in counts.items() if sensor in deltas}
+        return [
+            sensor
+            for sensor, count in counts.items()
+            if sensor not in deltas and (deltas or not self._optimizer.has_remaining_steps)
+            if count != self._stepped_withdrawn_counts.get(sensor, 0) or not self.buffer.count_distinct_samples(sensor)
+        ]
 
     def _load_samples(self, private: Mapping[str, FloatArray]) -> dict[str, FloatArray]:
         """Return the input stages' states for the buffered samples."""

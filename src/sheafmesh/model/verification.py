@@ -44,13 +44,18 @@ ForwardPass = Callable[[FloatArray, SensorBatch, int], FloatArray]
 
 
 class UpdateVerifier:
-    """Computes `verdict` and `error_ratio` for one node's updates."""
+    """Computes `verdict`, `is_descending` and `error_ratio` for one node's updates."""
 
     def __init__(self, seed: int, scheduler: Scheduler | None = None) -> None:
         self._scheduler = scheduler
         self._rng = np.random.default_rng([seed, 1])
         self._remaining_skip_counts: Counter[str] = Counter()
         self._failure_counts: Counter[str] = Counter()
+        self._is_descending: dict[str, bool] = {}
+
+    def is_descending(self, sensor: str) -> bool:
+        """Return whether the latest verified delta of `sensor` had a lower error than its negation."""
+        return self._is_descending.get(sensor, False)
 
     def get_step_scales(self) -> dict[str, float]:
         """Return the factor on the next local steps, for the sensors that have been verified."""
@@ -78,6 +83,7 @@ class UpdateVerifier:
         weights = (start_weights + delta, start_weights - delta)
         compute_errors = partial(self._compute_errors, samples, sensor, weights, _run_training)
         errors = self._scheduler.run_training_passes(compute_errors) if self._scheduler else compute_errors()
+        self._is_descending[sensor] = errors is not None and bool(errors[0].sum() < errors[1].sum())
         if errors is None or errors[0].sum() <= errors[1].sum():
             self._remaining_skip_counts[sensor] = VERIFICATION_INTERVAL - 1
         if errors is None or not _is_significantly_worse(errors):

@@ -69,8 +69,10 @@ class CorrectionWriter(SampleWriter):
             self._replace_labels(history, correction, tasks, class_names, is_withdrawal=True)
             return
         self._execute("INSERT INTO pending_deletions (rowid) VALUES (?)", (history.sequence,))
-        self._count_sample(history, len(schema.load_sample_row(self._connection, history.sequence)[1]), sign=-1)
+        value = schema.load_sample_row(self._connection, history.sequence)[1]
+        self._count_sample(history, len(value), sign=-1)
         self._manifest.count_withdrawals(1, history.sequence)
+        self._manifest.attribute_withdrawals(1, decode_sample(value).inputs)
 
     def _replace_labels(
         self,

@@ -74,8 +74,10 @@ class SampleWriter:
         self._histories.save_history(history)
         new_labels = {name: array for name, array in sorted({**sample.labels, **labels}.items()) if array}
         self._replace_row(history.sequence, sample_id, old_value, sample._replace(labels=new_labels))
-        if is_withdrawal:  # Otherwise nothing has used the replaced labels.
-            self._manifest.count_withdrawals(not sample.labels.keys().isdisjoint(changed_tasks), history.sequence)
+        # Without `is_withdrawal`, nothing has used the replaced labels.
+        if is_withdrawal and not sample.labels.keys().isdisjoint(changed_tasks):
+            self._manifest.count_withdrawals(1, history.sequence)
+            self._manifest.attribute_withdrawals(1, sample.inputs)
         self._manifest.record_correction(history.sequence, history.sequence)
         return True
 

@@ -2,7 +2,7 @@
 
 import sqlite3
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 
 import msgspec
@@ -100,6 +100,9 @@ class Manifest(msgspec.Struct):
     # For `expire_histories`: a time with its `evicted_sample_count`, and the count of the checkpoint before it.
     eviction_checkpoint: tuple[float, int] = (0.0, 0)
     settled_eviction_count: int = 0
+    # The part of `withdrawn_sample_count` whose arrays are known, and how many of those had each array.
+    attributed_withdrawal_count: int = 0
+    withdrawn_array_counts: dict[str, int] = {}
 
     @property
     def needs_erasure(self) -> bool:
@@ -136,6 +139,16 @@ class Manifest(msgspec.Struct):
             self.has_stale_sketches, self.first_refitted_round = True, None
             if self.pin_sequence is None or min_sequence <= self.pin_sequence:
                 self.pin_refitted_round = None
+
+    def attribute_withdrawals(self, sample_count: int, array_names: Iterable[str]) -> None:
+        """Record that `sample_count` of the withdrawn samples had no readings besides `array_names`."""
+        self.attributed_withdrawal_count += sample_count
+        for name in array_names:
+            self.withdrawn_array_counts[name] = self.withdrawn_array_counts.get(name, 0) + sample_count
+
+    def count_unrelated_withdrawals(self, sensor: str) -> int:
+        """Return how many withdrawn samples are known to have had no reading of `sensor`."""
+        return self.attributed_withdrawal_count - self.withdrawn_array_counts.get(sensor, 0)
 
 
 # Converts a database of another format version, inside a transaction that then stores the manifest.

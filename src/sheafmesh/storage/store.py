@@ -8,7 +8,7 @@ A deletion takes effect in its first transaction. Further ones remove its rows, 
 
 import sqlite3
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -19,7 +19,7 @@ from sheafmesh.config import Peer, StorageSettings
 from sheafmesh.config.schema import ClassHistory
 from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import update_class_lists
-from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.errors import CorruptStorageError, StorageError
 from sheafmesh.storage.fingerprints import ClassNames
 from sheafmesh.storage.reader import StoreReader, write_manifest
 from sheafmesh.storage.reserve import ResultT
@@ -197,6 +197,10 @@ class Store(StoreReader):
                 selection = replace(selection, ids=[key for key in selection.ids if not self._is_deleted(key)])
             condition, parameters = self._build_condition(selection)
             totals = self._connection.execute(f"{schema.SELECT_TOTALS} WHERE {condition}", parameters).fetchone()
+            query = f"SELECT array_names, count(*) FROM samples WHERE {condition} GROUP BY array_names"
+            for names, count in self._connection.execute(query, parameters).fetchall():
+                with suppress(CorruptStorageError):  # A migrated or damaged row counts for every sensor.
+                    manifest.attribute_withdrawals(count, schema.decode_array_names(names))
             query = f"INSERT INTO pending_deletions (rowid) SELECT rowid FROM samples WHERE {condition}"
             deleted_count = self._connection.execute(query, parameters).rowcount
             manifest.add_totals(*(-total for total in totals))

@@ -1,7 +1,7 @@
 """The values that a node stores."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -18,7 +18,8 @@ class SampleBatch:
 
     `inputs[sensor]` is (rows, *input_shape). `labels[task]` has the task's stored form. A batch with `is_replacement`
     holds all of a node's samples, and takes the place of those that it was given before. Its
-    `withdrawn_count` is the store's `withdrawn_sample_count`.
+    `withdrawn_count` is the store's `withdrawn_sample_count`. Of those, `unrelated_withdrawal_counts[sensor]`
+    had no reading of that sensor.
 
     `sequences` are the rows' arrival numbers, if they come from a store. They ascend, and none is ever reused.
     That store has evicted all samples before `first_stored_sequence`.
@@ -30,6 +31,7 @@ class SampleBatch:
     withdrawn_count: int = 0
     sequences: NDArray[np.int64] | None = None
     first_stored_sequence: int = 0
+    unrelated_withdrawal_counts: Mapping[str, int] = field(default_factory=dict)
 
     def __len__(self) -> int:
         return max((len(array) for array in self.inputs.values()), default=0)

@@ -6,8 +6,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.config import InputError, load_fleet_definition, load_node_config
+from sheafmesh.node.limits import compute_healing_budget_bytes, verify_budget
 from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.keys import load_identity
 from sheafmesh.runtime.tls import create_server_context
@@ -64,6 +66,19 @@ def test_enroll_says_what_a_change_will_do_and_a_dry_run_writes_nothing(run_comm
         ("Task blockage is removed", "bus"),
     ):
         assert re.search(rf"{start}.*\n  Nodes \(\d\): {node_ids}\n", output), start
+
+
+def test_enroll_refuses_a_budget_with_which_a_node_would_start_but_not_heal(run_command):
+    run_command("enroll fleet inventory.csv")
+    config, definition = load_config("roof"), Path("fleet/fleet.toml")
+    minimum_bytes, text = compute_healing_budget_bytes(config, 2), definition.read_text()
+    text = re.sub(r"(?m)^budget_bytes = .*\n", "", text)
+    verify_budget(replace(config, fleet=replace(config.fleet, budget_bytes=minimum_bytes - 1)), 2)
+
+    definition.write_text(f"budget_bytes = {minimum_bytes - 1}\n{text}")
+    assert f"with 2 peers needs at least {minimum_bytes}" in run_command("enroll fleet inventory.csv", 2)
+    definition.write_text(f"budget_bytes = {minimum_bytes}\n{text}")
+    run_command("enroll fleet inventory.csv")
 
 
 def test_enroll_marks_the_nodes_of_a_large_fleet(run_command, monkeypatch):

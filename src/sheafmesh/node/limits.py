@@ -8,10 +8,14 @@ from sheafmesh.mesh.links import index_peers_by_tag
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.engines import ENGINES
 from sheafmesh.node.learner import SHEAF_BUDGET_SHARE
+from sheafmesh.sync.log.parameters import CATCH_UP, SUMS
 
 _HELLO_BYTES = 200
 # The rest is headroom for control traffic and for the budget window's slack.
 _USABLE_BUDGET_SHARE = 0.9
+# In a heal, each peer also has requests and their answers, and the backlog needs the rest of the budget.
+_HEALING_PEER_BYTES = 400
+_HEALING_BUDGET_SHARE = 0.64
 
 
 def compute_max_link_count(config: NodeConfig) -> int:
@@ -33,11 +37,37 @@ def verify_peers(config: NodeConfig, peers: Sequence[Peer]) -> None:
 
 def verify_budget(config: NodeConfig, peer_count: int) -> None:
     """Raise `ValueError` if the budget or the uplink cannot carry hellos, the sheaf and a relay of every encoder."""
-    fleet = config.fleet
-    peer_count += min(config.max_candidate_links, len(config.candidates))
+    peer_count += _count_candidate_links(config)
     minimum_bytes = ceil(
         (_compute_engine_bytes(config) + peer_count * _HELLO_BYTES) / (_USABLE_BUDGET_SHARE - SHEAF_BUDGET_SHARE)
     )
+    _verify_minimum(config, peer_count, minimum_bytes)
+
+
+def verify_healing_budget(config: NodeConfig) -> None:
+    """Raise `ValueError` if the node could not bring all its peers up to date within the reconvergence bound.
+
+    A node starts without this check, so that an upgrade stops no fleet.
+    """
+    if config.settings.encoder.sync == "log":
+        peer_count = len(config.peers) + _count_candidate_links(config)
+        _verify_minimum(config, peer_count, compute_healing_budget_bytes(config, peer_count))
+
+
+def compute_healing_budget_bytes(config: NodeConfig, peer_count: int) -> int:
+    """Return the least budget of a congested relay, which sends each peer the smallest entry of every log."""
+    engine_bytes = _compute_engine_bytes(config)
+    entry_interval = min(CATCH_UP.congested_interval, config.fleet.max_stale_rounds)
+    peer_bytes = _HEALING_PEER_BYTES + engine_bytes / SUMS.messages_per_modality / entry_interval
+    return ceil((engine_bytes + peer_count * peer_bytes) / _HEALING_BUDGET_SHARE)
+
+
+def _count_candidate_links(config: NodeConfig) -> int:
+    return min(config.max_candidate_links, len(config.candidates))
+
+
+def _verify_minimum(config: NodeConfig, peer_count: int, minimum_bytes: int) -> None:
+    fleet = config.fleet
     if fleet.budget_bytes < minimum_bytes:
         raise ValueError(
             f"budget_bytes is {fleet.budget_bytes}, but node {config.id!r} with {peer_count} peers needs at least "

@@ -24,7 +24,7 @@ _SNAPSHOT_COPY_COUNT = 2
 # A *hub* has more branches that need their own copy than the whole budget could serve in the time of those two.
 MAX_RELAY_BRANCH_COUNT = round(_SNAPSHOT_COPY_COUNT / SPARE_BUDGET_SHARE)
 # What a congested hub sends to each branch: a hello in each round, and each log's small entries with their messages.
-_BRANCH_HELLO_BYTES = 170
+BRANCH_HELLO_BYTES = 170
 _BRANCH_ENTRY_BYTES = 800
 # Backlog may fill 94% of the budget, less a quarter of the projections' share.
 _MAX_HUB_BUDGET_SHARE = 0.905
@@ -60,7 +60,7 @@ def compute_hub_transfer_rounds(
 ) -> float:
     """Return the time in which a congested hub sends `snapshot_bytes` to each of `branch_count` neighbours."""
     entry_interval = min(CATCH_UP.congested_interval, fleet.max_stale_rounds)
-    usual_bytes = branch_count * (_BRANCH_HELLO_BYTES + _BRANCH_ENTRY_BYTES * log_count / entry_interval)
+    usual_bytes = branch_count * (BRANCH_HELLO_BYTES + _BRANCH_ENTRY_BYTES * log_count / entry_interval)
     spare_share = max(_MIN_HUB_BUDGET_SHARE, _MAX_HUB_BUDGET_SHARE - usual_bytes / fleet.budget_bytes)
     return _WIRE_BYTES_PER_SNAPSHOT_BYTE * branch_count * snapshot_bytes / (spare_share * fleet.budget_bytes)
 

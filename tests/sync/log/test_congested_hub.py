@@ -11,6 +11,7 @@ from benchmarks.protocol_model.numerics import compute_snapshot_bytes, replace_n
 from sheafmesh.config import EncoderDefinition
 from sheafmesh.model.state import count_parameters
 from sheafmesh.node.definition import get_layouts
+from sheafmesh.node.limits import compute_healing_budget_bytes
 from sheafmesh.sync.bound import compute_hub_transfer_rounds, compute_reconvergence_bound_rounds
 from sheafmesh.sync.log.parameters import CATCH_UP, ELECTION
 from sheafmesh.testbed.deployment import Deployment
@@ -74,6 +75,40 @@ def test_hub_heals_within_the_bound_for_the_actual_size_of_its_snapshots(leaf_co
     snapshot_bytes = sum(compute_snapshot_bytes(count_parameters(layout)) for layout in layouts.values())
     transfer_rounds = compute_hub_transfer_rounds(fleet, snapshot_bytes, len(layouts), leaf_count)
     assert run_until_agreement(simulation) <= FIXED_BOUND_ROUNDS + transfer_rounds
+
+
+def create_star_at_least_budget(leaf_count, is_healing_budget, cut_rounds):
+    """Return a star with the default encoder for 32 values, at the end of a partition during `cut_rounds`."""
+
+    def create_deployment(budget_bytes):
+        group = {"name": "n", "node_count": 1 + leaf_count, "sensor_sets": ["radar"], "packet_loss": 0}
+        scenario = parse_scenario({"group": [group], "round_count": 1000, "budget_bytes": budget_bytes})
+        deployment = Deployment(scenario, ["encoder.privacy=off"])
+        deployment.fleet = replace(deployment.fleet, encoders={"radar": EncoderDefinition(input_shape=(32,))})
+        return deployment
+
+    config = create_deployment(32_000).build_node_config(0)
+    deployment = create_deployment(compute_healing_budget_bytes(config, leaf_count) if is_healing_budget else 2900)
+    deployment.city.get_neighbors = lambda index, time: [0] if index else list(range(1, leaf_count + 1))
+    deployment.city.is_linked = lambda sender, receiver, time: int(time) not in cut_rounds
+    observer = Observer()
+    observer.counts = Counter()
+    simulation = Simulation(deployment, observer)
+    simulation.run_until(cut_rounds.stop)
+    return simulation
+
+
+@pytest.mark.parametrize("cut_rounds", [range(10, 18), range(30, 60)], ids=["early", "long"])
+@pytest.mark.parametrize("leaf_count", [2, 4, 5, 8])
+def test_hub_heals_within_the_bound_at_the_least_budget_that_enroll_accepts(leaf_count, cut_rounds):
+    simulation = create_star_at_least_budget(leaf_count, True, cut_rounds)
+    fleet = simulation.deployment.fleet
+    bound_rounds = compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), 2, branch_count=leaf_count)
+    assert run_until_agreement(simulation) <= bound_rounds
+
+
+def test_hub_heals_at_the_least_budget_with_which_it_starts():
+    assert run_until_agreement(create_star_at_least_budget(4, False, range(10, 18))) < 50
 
 
 def test_eight_leaves_with_four_sensors_heal_within_the_usual_bound():

@@ -336,14 +336,16 @@ def _get_default_http_address(address: str) -> str:
 
 def _validate_node_table(table: dict[str, Any], fleet: FleetDefinition, inventory: Inventory) -> NodeConfig:
     from sheafmesh.migrations.fleets import upgrade_fleet
-    from sheafmesh.node.limits import verify_peers  # Imports PyTorch, which `create_fleet` does not need.
+    from sheafmesh.node.limits import verify_healing_budget, verify_peers  # `create_fleet` needs no PyTorch.
     from sheafmesh.tasks import get_tasks
 
     try:
         config = convert_table(add_fleet_settings({**table, "fleet": fleet}, fleet), NodeConfig, NODE_FILENAME)
         configuration.validate_node_config(config)
         get_tasks(config)
-        verify_peers(replace(config, fleet=upgrade_fleet(fleet, {key: {} for key in fleet.encoders})), config.peers)
+        upgraded = replace(config, fleet=upgrade_fleet(fleet, {key: {} for key in fleet.encoders}))
+        verify_healing_budget(upgraded)
+        verify_peers(upgraded, config.peers)
     except ValueError as error:
         raise InputError(f"node {table['id']} (line {inventory.nodes[table['id']].line_number}): {error}") from error
     return config

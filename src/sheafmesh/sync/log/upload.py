@@ -12,13 +12,16 @@ from math import inf
 from typing import NamedTuple
 
 from sheafmesh.mesh.budget import Priority
-from sheafmesh.sync.bound import SPARE_BUDGET_SHARE
+from sheafmesh.sync.bound import BRANCH_HELLO_BYTES, SPARE_BUDGET_SHARE
 from sheafmesh.sync.log.blob import Blob, get_first_index
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Kind, ObjectKey
 from sheafmesh.sync.log.messages import CHUNK_BYTES, Announcement, Chunk, Request, expand_spans
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, FLOOD, SUMS
 from sheafmesh.sync.log.store import ObjectStore
+
+# Above this share of the budget, lagging neighbours starved (journal/bug-minimum-budget-starves-leaves.md).
+_MAX_LEAST_LOAD_SHARE = 0.4
 
 
 class Backlog(NamedTuple):
@@ -103,7 +106,7 @@ class Uploader:
         self.timer = inf
         self._channel = channel
         self._max_backlog_bytes = max(max_backlog_bytes, CATCH_UP.min_congested_rounds * channel.budget_bytes)
-        self._block_overload_time = -inf
+        self._block_overload_time = self._saturation_end_time = -inf
         self._excess_time = self._congestion_start_time = self._congestion_end_time = -inf
         self._copy_time = self._overload_start_time = self._overload_time = self._limit_end_time = -inf
 
@@ -153,15 +156,19 @@ class Uploader:
         """Return whether the node is *congested*: it is sending a backlog that has exceeded `max_backlog_bytes`.
 
         Links that lose most chunks never drain it, so congestion also ends when working links would have done so.
+        A saturated node is congested while any holder lags behind it, since smaller entries cannot drain its backlog.
         """
-        budget_bytes = self._channel.budget_bytes
-        backlog_bytes = sum(item.byte_count for item in self.list_backlogs(time))
+        budget_bytes, backlogs = self._channel.budget_bytes, self.list_backlogs(time)
+        if any(item.lagging_count for item in backlogs) and self._is_saturated(time):
+            self._saturation_end_time = time + CATCH_UP.congested_interval
+        backlog_bytes = sum(item.byte_count for item in backlogs)
         if backlog_bytes > self._max_backlog_bytes:
             if time > self._excess_time + FLOOD.standing_rounds:
                 self._congestion_start_time = time
             end_time = self._congestion_start_time + backlog_bytes / (SPARE_BUDGET_SHARE * budget_bytes)
             self._excess_time, self._congestion_end_time = time, max(self._congestion_end_time, end_time)
-        return time < self._congestion_end_time and backlog_bytes > self._channel.reserved_bytes
+        is_sending = time < self._congestion_end_time and backlog_bytes > self._channel.reserved_bytes
+        return is_sending or time < self._saturation_end_time
 
     def compute_waiting_share(self, time: float) -> float:
         """Return how far the whole fleet yields to this node: 1 if `max_lagging_fraction` of its holders wait here."""
@@ -213,6 +220,19 @@ class Uploader:
             self._block_overload_time = time
             self.record_overload(time)
         return send_time
+
+    def _is_saturated(self, time: float) -> bool:
+        """Return whether entries of the least size, for the neighbours that get them here, leave no spare budget."""
+        recent_time = time - 2 * CATCH_UP.congested_interval
+        served = [
+            (peer_id, upload.store.codec.minimum_bytes + SUMS.message_overhead_bytes)
+            for uploads in self.uploads.values()
+            for peer_id, upload in uploads.items()
+            if max(upload.admission_time, upload.backlog_time) > recent_time
+        ]
+        least_bytes = sum(byte_count for _, byte_count in served) + BRANCH_HELLO_BYTES * len(dict(served))
+        round_bytes = min(self._channel.budget_bytes, self._channel.uplink_bytes_per_round)
+        return least_bytes > _MAX_LEAST_LOAD_SHARE * round_bytes
 
     def _is_hub(self, recent_time: float) -> bool:
         """Return whether this node sends a log's entries to most of its holders, so that its limit is the fleet's."""

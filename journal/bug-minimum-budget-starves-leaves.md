@@ -17,25 +17,30 @@ budget to the backlog. But the sequencer skips rounds only for a backlog of over
 
 ## Fix
 
-A relay is also congested while a holder lags behind it, if the smallest entries and the hellos for the neighbours that it serves take over 40% of its budget
-or uplink. That alone heals running fleets, though not always within the bound. So `enroll` also counts each peer's entries at the skipping rate. A node starts
+A relay is also congested while a holder lags behind it, if the smallest entries and the hellos for the neighbours that it serves, and one datagram of
+backlog, take over 55% of its budget or uplink. That alone heals running fleets, though not always within the bound. So `enroll` also counts each peer's entries at the skipping rate. A node starts
 with the old minimum, so an upgrade stops no fleet.
 
 These are the rounds until all holders serve one entry, in lossless stars of `benchmarks/protocol_model` with one default encoder for 32 values. The partitions
 were rounds 10 to 18, and 30 to 60. A dash is no agreement within 1.5 times the bound.
 
-| leaves | budget | bound | before | a limit of 60% | **of 40%** |
-| --- | --- | --- | --- | --- | --- |
-| 2 | 2,900 | 24 | 6, - | 6, - | 5, 17 |
-| 4 | 2,900 | 24 | -, - | 19, 35 | 19, 35 |
-| 4 | 4,000 | 21 | -, 18 | 8, 18 | 8, 18 |
-| 5 | 4,000 | 21 | -, 26 | 13, 27 | 13, 27 |
-| 5 | 6,000 | 18 | -, 16 | -, 16 | 6, 14 |
+| leaves | budget | bound | before | after |
+| --- | --- | --- | --- | --- |
+| 2 | 2,900 | 24 | 6, - | 5, 17 |
+| 4 | 2,900 | 24 | -, - | 19, 35 |
+| 4 | 4,000 | 21 | -, 18 | 8, 18 |
+| 4 | 5,426, at the new minimum | 19 | | 13, 13 |
+| 5 | 4,000 | 21 | -, 26 | 13, 27 |
+| 5 | 6,000 | 18 | -, 16 | 6, 14 |
 
-The formula's constants are from such runs. Five leaves missed the bound in one of four partitions at 5,867 bytes (20 rounds against 18), and in none at eight budgets from
-their new minimum of 6,233 to 8,865. Sixteen leaves missed it at 11,774 and not at 14,391; their minimum is 15,119.
+The formula's constants are from such runs, with up to 16 leaves and with one or four encoders. No run at or above the new minimum missed the bound under the final rule.
 
 ## Cost
 
 `enroll` asks for more: 5,425 bytes in place of 2,900 for the script's hub. The default budget suffices for 15 peers with the four default encoders.
 A saturated relay costs the fleet three entries in four while holders lag behind it.
+
+## Attempts that failed
+
+- A limit of 40% without the datagram also took a hub of 16 leaves at the default budget for saturated, and changed when it takes snapshots.
+- A limit of 75% with two datagrams left four leaves with four encoders at 15,513 bytes unhealed for 38 rounds, against a bound of 35.

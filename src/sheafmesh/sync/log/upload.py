@@ -12,6 +12,7 @@ from math import inf
 from typing import NamedTuple
 
 from sheafmesh.mesh.budget import Priority
+from sheafmesh.mesh.wire import MAX_DATAGRAM_BYTES
 from sheafmesh.sync.bound import BRANCH_HELLO_BYTES, SPARE_BUDGET_SHARE
 from sheafmesh.sync.log.blob import Blob, get_first_index
 from sheafmesh.sync.log.channel import Channel
@@ -20,8 +21,8 @@ from sheafmesh.sync.log.messages import CHUNK_BYTES, Announcement, Chunk, Reques
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, FLOOD, SUMS
 from sheafmesh.sync.log.store import ObjectStore
 
-# Above this share of the budget, lagging neighbours starved (journal/bug-minimum-budget-starves-leaves.md).
-_MAX_LEAST_LOAD_SHARE = 0.4
+# Lagging neighbours starved above this share of the budget (journal/bug-minimum-budget-starves-leaves.md).
+_MAX_LEAST_LOAD_SHARE = 0.55
 
 
 class Backlog(NamedTuple):
@@ -232,7 +233,7 @@ class Uploader:
         ]
         least_bytes = sum(byte_count for _, byte_count in served) + BRANCH_HELLO_BYTES * len(dict(served))
         round_bytes = min(self._channel.budget_bytes, self._channel.uplink_bytes_per_round)
-        return least_bytes > _MAX_LEAST_LOAD_SHARE * round_bytes
+        return least_bytes + MAX_DATAGRAM_BYTES > _MAX_LEAST_LOAD_SHARE * round_bytes
 
     def _is_hub(self, recent_time: float) -> bool:
         """Return whether this node sends a log's entries to most of its holders, so that its limit is the fleet's."""

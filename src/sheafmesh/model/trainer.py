@@ -195,7 +195,7 @@ class Trainer:
                 buffer.get_reading_set(sensor),
                 novelty=novelty,
                 verdict=verdicts.get(sensor, UpdateVerdict.ACCEPTED),
-                is_descending=self._verifier.is_descending(sensor),
+                is_descending=self._verifier.take_descent(sensor),
             )
             for sensor, delta in deltas.items()
         }

@@ -51,11 +51,16 @@ class UpdateVerifier:
         self._rng = np.random.default_rng([seed, 1])
         self._remaining_skip_counts: Counter[str] = Counter()
         self._failure_counts: Counter[str] = Counter()
-        self._is_descending: dict[str, bool] = {}
+        self._descent_counts: Counter[str] = Counter()
 
-    def is_descending(self, sensor: str) -> bool:
-        """Return whether the latest verified delta of `sensor` had a lower error than its negation."""
-        return self._is_descending.get(sensor, False)
+    def take_descent(self, sensor: str) -> bool:
+        """Return whether a check that covers the present update found a lower error than for the negated delta.
+
+        Call it once for each update. A check covers its own, and those that `VERIFICATION_INTERVAL` then skips.
+        """
+        count = self._descent_counts[sensor]
+        self._descent_counts[sensor] = max(count - 1, 0)
+        return count > 0
 
     def get_step_scales(self) -> dict[str, float]:
         """Return the factor on the next local steps, for the sensors that have been verified."""
@@ -83,7 +88,8 @@ class UpdateVerifier:
         weights = (start_weights + delta, start_weights - delta)
         compute_errors = partial(self._compute_errors, samples, sensor, weights, _run_training)
         errors = self._scheduler.run_training_passes(compute_errors) if self._scheduler else compute_errors()
-        self._is_descending[sensor] = errors is not None and bool(errors[0].sum() < errors[1].sum())
+        is_descending = errors is not None and errors[0].sum() < errors[1].sum()
+        self._descent_counts[sensor] = VERIFICATION_INTERVAL if is_descending else 0
         if errors is None or errors[0].sum() <= errors[1].sum():
             self._remaining_skip_counts[sensor] = VERIFICATION_INTERVAL - 1
         if errors is None or not _is_significantly_worse(errors):

@@ -77,7 +77,7 @@ class FaultStatus(Struct, frozen=True, kw_only=True):
 
     quarantine: Fault | None = None  # Why the node has stopped working on the log.
     refused_peers: tuple[str, ...] = ()  # The neighbours whose sums or surveys it has recently refused.
-    is_disputed: bool = False  # It is one of the holders, which compute different weights of which no two agree.
+    is_disputed: bool = False  # It is one of the holders, which compute different weights of which none has a majority.
     unapplied_order_round: int | None = None  # Of an operator's revert that its branch should have applied by now.
 
 

@@ -205,6 +205,44 @@ def test_trace_names_the_holder_whose_own_check_misses_its_negated_updates():
     assert get_faults(simulation) == {faulty_index: Fault.OPPOSED_SUM}
 
 
+def test_trace_names_no_holder_whose_verified_updates_oppose_the_others(monkeypatch):
+    simulation = create_fleet(4)
+    run_round(simulation, 5)
+    monkeypatch.setattr("sheafmesh.sync.log.inspection.is_opposed", lambda *_: True)
+    sequencer = get_holder(simulation, get_sequencer_index(simulation))._sequencer
+    sequencer._choose_revert = lambda *_: Revert(CHECKS.vote_interval)
+    run_round(simulation, 6)
+    del sequencer._choose_revert
+    run_round(simulation, 20)
+    assert get_relay(simulation, 0).state.position.head.fields.checks.total_norm
+    assert count_events(simulation, "quarantines") == 0
+
+
+@pytest.mark.parametrize("is_freshness_rising", [False, True])
+def test_errors_that_rise_with_the_freshness_revert_nothing_until_a_later_point_is_approved(is_freshness_rising):
+    simulation = create_fleet(13)
+    run_round(simulation, 9)
+    for host in simulation.hosts.values():
+        trainer = host.node._learner._trainer
+        trainer._verifier.compare_weights = lambda update, *_: dataclasses.replace(update, error_ratio=2.0)
+        trainer._novelty = 0.8 * is_freshness_rising
+    run_round(simulation, 14)
+    assert count_events(simulation, "reverts") == (not is_freshness_rising)
+    run_round(simulation, 24)
+    assert count_events(simulation, "reverts") > 0
+
+
+def test_two_holders_against_two_report_a_dispute():
+    simulation = create_fleet(4)
+    run_round(simulation, 0)
+    for index in (0, 1):
+        weights = get_holder(simulation, index)._weights
+        weights.trained, weights._initial_weights = None, 2 * weights._initial_weights
+    run_round(simulation, 8)
+    assert [get_findings(simulation, index).is_disputed for index in simulation.hosts] == [True] * 4
+    assert count_events(simulation, "quarantines") == 0
+
+
 def test_wiped_holder_catches_up_with_a_quarantined_one_and_becomes_the_sequencer():
     event = {"kind": "faulty_compute", "round_range": [4, 60], "targets": ["n"], "factor": 30, "role": "holder"}
     simulation = create_fleet(2, "line", event=[event | {"fraction": 0.5}])

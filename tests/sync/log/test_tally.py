@@ -38,6 +38,16 @@ def test_digest_needs_a_quorum(holder_count, digests, expected):
 
 
 @pytest.mark.parametrize(
+    ("digests", "expected"),
+    [([7], False), ([7, 7], False), ([7, 8, 7], False), ([7, 8], True), ([7, 8, 7, 8], True), ([7, 7, 8, 9, 6], True)],
+)
+def test_digests_without_a_majority_are_a_dispute(digests, expected):
+    head = create_head(len(digests))
+    tally = Tally(reduce(DigestTally.merge, (DigestTally.create(head, digest) for digest in digests)))
+    assert advance_checks(head, tally, 21).is_disputed is expected
+
+
+@pytest.mark.parametrize(
     ("holder_count", "error_ratios", "expected"),
     [
         (11, [2.0] * 11, False),

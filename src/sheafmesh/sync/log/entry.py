@@ -52,7 +52,7 @@ class EntryChecks(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     order_round: Count = 0  # Of the latest `RevertOrder` that this branch has applied.
     trace_end_index: Count = 0
     total_norm: Count = 0  # Of the sum behind this entry's step, before `trace_end_index`.
-    is_disputed: bool = False  # Whether holders differ on the parent's weights, and no two of them agree.
+    is_disputed: bool = False  # Whether holders differ on the parent's weights, and no digest has a majority.
 
 
 class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):

@@ -2,7 +2,8 @@
 
 For some entries after an automatic revert, each node compares the sums that it added with the entry that they became.
 It sends a `Complaint` to the sender of one that opposed the rest. A node that gets a complaint which none of its
-children explains is the source, and so is one whose own contribution opposed the rest.
+children explains is the source, and so is one whose own contribution opposed the rest, unless it has verified that its
+update lowers its loss: its labels then differ from the others', which is no fault.
 """
 
 import logging
@@ -36,6 +37,7 @@ class Inspector:
         self, modality: int, channel: Channel, store: ObjectStore, accumulator: Accumulator, quarantine: Quarantine
     ) -> None:
         self.quarantine = quarantine
+        self.is_own_update_descending = False
         self._modality = modality
         self._channel = channel
         self._store = store
@@ -118,7 +120,8 @@ class Inspector:
     def finish_trace(self, time: float) -> None:
         """Decide whether this node is a source. Call it late in a round, since a complaint can overtake its entry."""
         senders = self._opposed_senders
-        if senders is not None and (None in senders or (self._is_accused and not senders)):
+        is_own_update_suspect = None in (senders or ()) and not self.is_own_update_descending
+        if is_own_update_suspect or (self._is_accused and senders == []):
             self.quarantine.record_failure(Fault.OPPOSED_SUM, time)
         self._opposed_senders, self._is_accused = None, False
 

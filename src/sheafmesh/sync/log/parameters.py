@@ -316,6 +316,8 @@ class CheckParameters:
     harmful_mean_error_ratio: float = 1.25
     max_error_ratio: float = 4.0
     max_vote_label_count: int = 1024
+    # No holder counts as worse while the freshness exceeds that at the good entry by more than this.
+    max_freshness_rise: float = 0.1
     # A revert needs the votes of half the holders, within this range. A few sites can all get worse by chance.
     min_voter_count: int = 12
     max_vote_quorum: int = 100

@@ -40,6 +40,11 @@ class DigestTally(msgspec.Struct, array_like=True, frozen=True):
         counts = (Counter(dict(self.counts)) + Counter(dict(other.counts))).most_common(_TRACKED_DIGEST_COUNT)
         return DigestTally(self.entry_key, self.voter_count + other.voter_count, tuple(counts))
 
+    @property
+    def is_split(self) -> bool:
+        """Whether the voters differ, and no digest has most of their votes."""
+        return len(self.counts) > 1 and 2 * self.counts[0][1] <= self.voter_count
+
     def find_majority(self, head: Entry) -> int | None:
         """Return the digest of `head` on which a quorum of holders and most voters agree, if there is one."""
         if self.entry_key != (head.index, head.term_id) or not self.counts:
@@ -168,7 +173,7 @@ def advance_checks(head: Entry, tally: Tally, step_count: int, is_retraining: bo
         size_level=tally.size_level_sum // tally.size_count if tally.size_count else old.size_level,
         point_index=point_index,
         good_index=good_index,
-        is_disputed=len(tally.digests.counts) > 1 and tally.digests.counts[0][1] == 1,
+        is_disputed=tally.digests.is_split,
         order_round=old.order_round,
         trace_end_index=old.trace_end_index if index < old.trace_end_index else 0,
     )

@@ -14,6 +14,7 @@ from sheafmesh.sync.log.ranges import compute_update_size
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.restore_points import RestorePoints, find_point, select_current_points
 from sheafmesh.sync.log.tally import DigestTally, OrderTarget, Tally, VoteTally, encode_size
+from sheafmesh.sync.progress import Progress
 from sheafmesh.sync.snapshot import decode_snapshot
 
 
@@ -24,6 +25,7 @@ class Voter:
         self._relay = relay
         self._digests, self._votes = DigestTally(), VoteTally()
         self._size_level: int | None = None
+        self._point_progress: dict[int, Progress] = {}  # By entry index, for the points that this process has seen.
         self._order_key = f"{sensor}/revert"
         if record := records.get(self._order_key):
             relay.revert_orders.latest = msgspec.msgpack.decode(record, type=RevertOrder)
@@ -39,12 +41,21 @@ class Voter:
         """Take a round's weights and update, and count the checks that they have failed."""
         tip = replay.chain.tip
         self._digests = DigestTally.create(tip, replay.replica.digest)
+        known = self._point_progress | {tip.index: tip.fields.progress}
+        known.setdefault(tip.fields.checks.point_index, tip.fields.progress)
+        indices = (point.entry_index for point in replay.points)
+        self._point_progress = {index: known[index] for index in indices if index in known}
         if update is None:
             return
         size = compute_update_size(update.delta, self._relay.store.codec.layout)
         self._size_level = encode_size(size) if size else None
-        if update.error_ratio is not None:
-            self._votes = VoteTally.create(tip.index, update.error_ratio, update.label_count)
+        self._relay.inspector.is_own_update_descending = update.is_descending
+        if (error_ratio := update.error_ratio) is not None:
+            # Fresh labels raise the rates, and with them the noise in the served weights. That is no harm.
+            good_progress = self._point_progress.get(tip.fields.checks.good_index, tip.fields.progress)
+            if tip.fields.progress.freshness > good_progress.freshness + CHECKS.max_freshness_rise:
+                error_ratio = min(error_ratio, 1.0)
+            self._votes = VoteTally.create(tip.index, error_ratio, update.label_count)
         if update.verdict is UpdateVerdict.FAULTY:
             self._relay.quarantine.record_failure(Fault.HARMFUL_UPDATE, time)
 

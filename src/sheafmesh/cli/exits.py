@@ -12,7 +12,9 @@ EXIT_BAD_INPUT = 2
 
 def exit_with_error(error: Exception | str, exit_status: int = EXIT_FAILURE) -> NoReturn:
     """Print `error` as one line on standard error, and exit."""
-    print(f"error: {error}", file=sys.stderr)
+    # A message may quote a name from a file, whose escape sequences the terminal would execute.
+    message = "".join(item if item.isprintable() or item in "\n\t" else ascii(item)[1:-1] for item in str(error))
+    print(f"error: {message}", file=sys.stderr)
     sys.exit(exit_status)
 
 

@@ -420,7 +420,7 @@ def _issue_certificates(
             replace_file(directory / ROOT_CERTIFICATE_FILENAME, authority.create_root_certificate())
         certificate_path = directory / "nodes" / config.id / ISSUED_TLS_FILES.certificate_file
         if config.id in issued_ids or not certificate_path.exists():
-            addresses = (inventory.nodes[config.id].address, config.http_address)
+            addresses = filter(None, (inventory.nodes[config.id].address, config.http_address, config.grpc_address))
             hosts = ["localhost", "127.0.0.1", "::1", *(configuration.parse_address(item)[0] for item in addresses)]
             certificate, key = authority.issue_certificate(config.id, hosts)
             certificate_path.unlink(missing_ok=True)

@@ -179,7 +179,8 @@ class ArraySpecification:
 def log_ignored_headings(headings: Sequence[str]) -> None:
     """Tell the user which columns or arrays of a file are not read, if any."""
     if headings:
-        logger.warning("note: ignored, as no sensor or task of the node: %.200s", ", ".join(headings))
+        names = (heading if heading.isprintable() else repr(heading) for heading in headings)
+        logger.warning("note: ignored, as no sensor or task of the node: %.200s", ", ".join(names))
 
 
 def _reshape_flat_rows(array: NDArray[Any], shape: tuple[int, ...]) -> NDArray[Any]:

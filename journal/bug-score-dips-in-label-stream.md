@@ -42,7 +42,7 @@ the linear drop was 10.7 with the longer average alone, and is 3.5 with a decay 
 
 **A survey counted a deletion twice.** On seed 5, a deletion of weight 15 in a fleet of 99 did not retrain the log. After a wipe 40 rounds later, one survey had 30, and erased 31% of the weights.
 The wiped node had no earlier model, and lost 9.0 points. A survey now names the holder with the largest deletion, and of two subtrees that name the same one, only the larger counts.
-A smaller deletion in another subtree can still count twice.
+[Smaller deletions](bug-survey-counts-deletion-twice.md) have a file of their own.
 
 ## Results
 

@@ -134,10 +134,14 @@ class LogEvidence(NamedTuple):
 
 
 class LogPosition(NamedTuple):
-    """The entry whose weights a round serves, and a test of whether it is another entry or descends from that."""
+    """The entry whose weights a round serves, and a test of whether it is another entry or descends from that.
+
+    In the round that first follows an operator's revert, the entries after `restored_index` are undone.
+    """
 
     entry_id: tuple[int, int, int]
     has_ancestor: Callable[[tuple[int, int, int]], bool]
+    restored_index: int | None = None
 
 
 class RetiredLog(NamedTuple):

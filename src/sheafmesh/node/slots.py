@@ -6,8 +6,8 @@
     before a log retrains after a deletion      once that log has relearned this node's labels
 
 Each also leaves once it has learned many of this node's labels that were since deleted, and once a log has relearned
-after another holder's deletion. `mixture/selection.py` removes the slots that have no weight, and those that the
-current model has superseded.
+after another holder's deletion, or has undone its weights on an operator's order.
+`mixture/selection.py` removes the slots that have no weight, and those that the current model has superseded.
 """
 
 import zlib
@@ -199,8 +199,15 @@ class SlotTable:
             if slot.digests.get(name) == self._definition.digests[name]
             if slot.unlearning_ids.get(name, log.unlearning_id) != log.unlearning_id
         ]
+        is_undone = any(
+            name not in slot.entry_ids or slot.entry_ids[name][2] > position.restored_index
+            for name, position in shared.plan.positions.items()
+            if position.restored_index is not None
+            if name in slot.unlearning_ids and slot.digests.get(name) == self._definition.digests[name]
+        )
         return slot.origin is not Origin.ROLLOUT and (
-            _has_learned_withdrawn_rows(slot, shared.buffer)
+            is_undone
+            or _has_learned_withdrawn_rows(slot, shared.buffer)
             or (bool(retrained_logs) and not any(log.is_relearning for log in retrained_logs))
             or (slot.origin.is_snapshot and _count_labels(shared.buffer) > MAX_LABEL_GROWTH * slot.label_count)
         )

@@ -1,18 +1,23 @@
+from functools import partial
+
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.mesh.identity import Authority, encode_revert_claim
+from sheafmesh.sync.log.chain import Chain
+from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.messages import RevertOrder
 from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.sync.log.restore_points import find_point
-from sheafmesh.sync.snapshot import decode_snapshot
+from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot
 from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.sync.log.faulty_fleet import create_fleet, get_digests, get_findings, get_holder, get_sequencer_index
 from tests.sync.log.support import count_events, get_relay, run_round
 
 
-def create_order(simulation, index, authority=None, round_offset=0, point_index=0):
+def create_order(simulation, index, authority=None, round_offset=0, point_index=0, sensor="camera"):
     """Return an order for a restore point of node `index`, by default the oldest."""
-    log = simulation.hosts[index].node.log_engine.describe_restore_points()["camera"]
+    log = simulation.hosts[index].node.log_engine.describe_restore_points()[sensor]
     fields = log.log_id, log.next_order_round + round_offset, log.points[point_index].entry_id
     authority = authority or simulation.deployment._authority
     return RevertOrder(*fields, authority.sign_revert(encode_revert_claim(*fields)), log.points[point_index].round)
@@ -134,3 +139,43 @@ def test_status_reports_an_order_that_no_holder_can_apply():
 
     assert [get_findings(simulation, index).unapplied_order_round for index in simulation.hosts] == [order.round] * 2
     assert all(host.get_status().encoders["camera"].is_in_sync for host in simulation.hosts.values())
+
+
+def test_revert_returns_the_schedule_by_its_steps_and_makes_the_labels_fresh_again():
+    simulation = create_fleet(2, "line")
+    run_round(simulation, 12)
+    for index in simulation.hosts:
+        contributor = get_holder(simulation, index)._contributor
+        contributor.add_update = partial(add_no_update, contributor.add_update)
+    run_round(simulation, 26)
+    for index in simulation.hosts:
+        freshness = get_holder(simulation, index)._contributor._freshness
+        freshness._record = freshness._record._replace(freshness=0.0)
+    step_count = get_relay(simulation, 0).state.position.head.fields.progress.step_count
+    order = create_order(simulation, 0, point_index=3)
+    assert 14 < order.point_round < 20
+    simulation.hosts[0].node.log_engine.add_revert_order(order)
+    run_round(simulation, 30)
+
+    assert list_applied_rounds(simulation) == [order.round] * 2
+    assert get_relay(simulation, 0).state.position.head.fields.progress.step_count == step_count
+    assert all(get_holder(simulation, index)._contributor._freshness.is_fresh for index in simulation.hosts)
+
+
+def add_no_update(add_update, base, _, position):
+    add_update(base, None, position)
+
+
+@pytest.mark.parametrize("is_served_tip_known", [False, True])
+def test_holder_keeps_points_from_before_the_known_terms_only_on_its_own_branch(is_served_tip_known):
+    simulation = create_fleet(2, "line")
+    run_round(simulation, 14)
+    weights = get_holder(simulation, 0)._weights
+    served, codec = weights.served_chain.tip, get_relay(simulation, 0).store.codec
+    terms = ((served.index, served.term_id + (not is_served_tip_known)),)
+    fields = replace(served.fields, index=99, snapshot_index=99, term_start_index=99, term_nonce=1, recent_terms=terms)
+    chain = Chain((Entry.create(fields),), encode_snapshot(weights.trained.replica, codec.layout))
+    expected = [point for point in weights.points if is_served_tip_known]
+
+    assert weights.points
+    assert list(weights.start_replay(chain)().points) == expected

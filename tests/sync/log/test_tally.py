@@ -67,6 +67,14 @@ def test_point_is_approved_if_at_most_half_are_worse(error_ratios, expected_inde
     assert advance_checks(create_head(2), Tally(votes=create_votes(error_ratios)), 21).good_index == expected_index
 
 
+@pytest.mark.parametrize(("point_index", "expected_index"), [(20, 16), (40, 40)])
+def test_old_approved_point_on_which_nobody_can_vote_is_replaced(point_index, expected_index):
+    checks = EntryChecks(point_index=point_index, good_index=16)
+    head = Entry.create(EntryFields(index=point_index + 1, checks=checks, progress=Progress(step_count=20)))
+
+    assert advance_checks(head, Tally(), 21).good_index == expected_index
+
+
 def test_large_holder_that_gains_more_than_the_small_ones_forget_prevents_a_revert():
     votes = create_votes([1.3] * 13)
     assert is_revert_due(create_head(14), votes)

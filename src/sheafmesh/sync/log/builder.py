@@ -82,10 +82,10 @@ class EntryBuilder:
         if total is not None and checks.trace_end_index:
             checks = replace(checks, total_norm=ceil(np.linalg.norm(total.values)))
         if self.revert is not None:  # The schedule repeats the steps that the revert undoes.
-            checks, undone_count = record_revert(checks, index, self.revert), head.index - self.revert.point_index
-            progress = replace(
-                progress, step_count=max(min(1, progress.step_count), progress.step_count - undone_count)
-            )
+            checks, step_count = record_revert(checks, index, self.revert), self.revert.step_count
+            if step_count is None:  # Each entry since the point may have been a step.
+                step_count = progress.step_count - (head.index - self.revert.point_index)
+            progress = replace(progress, step_count=min(progress.step_count, max(1, step_count)))
         support_growth = 1 + round(progress.training_fraction * statistics.labels.label_count)
         support = parent.support + (1 + parent.skipped_round_count + self.lead_entry_count) * support_growth
         ledger = self._add_lead(ledger, progress, statistics.labels.label_count)

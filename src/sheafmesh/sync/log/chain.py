@@ -56,6 +56,10 @@ class Chain:
         )
         return (log_nonce, term_id) == (self.tip.fields.log_nonce, own_id) and index <= self.tip.index
 
+    def has_proven_ancestor(self, entry_id: EntryId) -> bool:
+        """Return `has_ancestor`, but false for an entry that precedes `terms`."""
+        return any(start_index <= entry_id[2] for start_index, _ in self.terms) and self.has_ancestor(entry_id)
+
     def append_entries(self, entries: Sequence[Entry]) -> "Chain":
         """Return the chain in which `entries` replace all that follows their parent."""
         return Chain((*self.entries[: self.offsets[entries[0].fields.parent] + 1], *entries), self.snapshot)

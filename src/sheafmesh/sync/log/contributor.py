@@ -91,7 +91,8 @@ class Contributor:
         is_masked = chain.tip.fields.progress.is_restart_weight(masked_weight)
         is_retraining = self.deletion_tracker.is_retraining_new(chain.tip.fields)
         step_count = chain.tip.fields.progress.step_count
-        freshness = self._freshness.record_update(update, has_lost_fork or is_retraining, is_masked, step_count)
+        has_lost_steps = has_lost_fork or is_retraining or chain.tip.fields.checks.restored_index > 0
+        freshness = self._freshness.record_update(update, has_lost_steps, is_masked, step_count)
         remaining_budget = self.ledger.account.compute_remaining_budget() if 0 < snr < inf else snr
         fraction = self._contributions.compute_label_fraction(chain, remaining_budget)
         summary = LabelSummary.from_update(update, snr, fraction > 0, freshness, fraction)

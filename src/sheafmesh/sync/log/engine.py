@@ -149,7 +149,7 @@ class LogEngine:
                     holder.is_relearning(item),
                     progress.known_stored_weight,
                 )
-                positions[sensor] = LogPosition(tip.id, item.chain.has_ancestor)
+                positions[sensor] = LogPosition(tip.id, item.chain.has_ancestor, holder.find_restored_index(item))
         return TrainingPlan(
             weights,
             step_count,

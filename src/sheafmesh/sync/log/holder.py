@@ -40,10 +40,10 @@ class Holder(Participant):
         self._follower = CatchUp(self._weights.served_chain, relay.store, snapshot_rounds, get_snapshot_blob)
         self._head_time = time
         pretrained_fraction = compute_pretrained_fraction(context.initial_weights[sensor])
-        self._sequencer = Sequencer(context.config, relay, self._follower, pretrained_fraction)
+        self.voter = Voter(sensor, context.records, relay)
+        self._sequencer = Sequencer(context.config, relay, self._follower, self.voter, pretrained_fraction)
         self._contributor = Contributor(sensor, context, relay.store, relay.accumulator, self._follower.chain.tip)
         self._lag_meter = LagMeter()
-        self.voter = Voter(sensor, context.records, relay)
         self._labels, self._labels_expiry_time = LabelSummary(), -inf
         self._labels_entry_id = GENESIS.id
         self._contribution_time = inf
@@ -149,6 +149,17 @@ class Holder(Participant):
         """Return whether `weights` follow another retraining than the last round's. Runs on the worker thread."""
         old, new = self._weights.served_chain.tip, weights.chain.tip
         return old.fields.progress.retraining_round != new.fields.progress.retraining_round
+
+    def find_restored_index(self, weights: Replay) -> int | None:
+        """Return the point of an order that `weights` follow and the last round's did not. Runs on the worker thread.
+
+        It is 0 if a later snapshot hides the revert's entry. A holder that had no log has nothing to undo.
+        """
+        old, base = self._weights.served_chain.tip, weights.chain.base
+        if old is GENESIS or weights.chain.tip.fields.checks.order_round <= old.fields.checks.order_round:
+            return None
+        is_ordered = not base.fields.checks.trace_end_index  # A voted revert starts a trace.
+        return base.fields.checks.restored_index if is_ordered else 0
 
     def finish_training(self, weights: Replay, update: EncoderUpdate | None, time: float) -> None:
         """Take the round's `weights`, and contribute its update."""

@@ -2,7 +2,7 @@
 
 import math
 from operator import attrgetter
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -13,6 +13,7 @@ from sheafmesh.sync.privacy import compute_present_fraction
 from sheafmesh.sync.progress import FRESHNESS_UNITS, Progress
 
 _MAX_TRACKED_SET_COUNT = 3
+MAX_TRACKED_DELETION_COUNT = 8
 
 
 class SampleSet(msgspec.Struct, array_like=True, frozen=True):
@@ -23,11 +24,21 @@ class SampleSet(msgspec.Struct, array_like=True, frozen=True):
     holder_count: Count
 
 
+class HolderDeletion(NamedTuple):
+    """One holder's part of `DeletedLabels`."""
+
+    weight: Count
+    label_count: Count
+    pooled_count: Count
+    holder_id: Count
+
+
 class DeletedLabels(msgspec.Struct, array_like=True, frozen=True):
     """The learned labels that holders have deleted or relabelled since their branch's `retraining_round`.
 
     `pooled_count` is the part of `label_count` at holders that the ledger does not name.
-    `largest_holder` is the weight and the id of the holder that has deleted most.
+    `largest_holder` is the weight and the id of the holder that has deleted most, and `parts` has the largest parts.
+    A node of an earlier release sends no `parts`.
     """
 
     retraining_round: Count = 0
@@ -35,20 +46,33 @@ class DeletedLabels(msgspec.Struct, array_like=True, frozen=True):
     label_count: Count = 0
     pooled_count: Count = 0
     largest_holder: tuple[Count, Count] = (0, 0)
+    parts: Annotated[tuple[HolderDeletion, ...], msgspec.Meta(max_length=MAX_TRACKED_DELETION_COUNT)] = ()
+
+    @classmethod
+    def create(cls, retraining_round: int, part: HolderDeletion) -> "DeletedLabels":
+        """Return the deletions of one holder."""
+        return cls(retraining_round, *part[:3], (part.weight, part.holder_id), (part,))
 
     def merge(self, other: "DeletedLabels") -> "DeletedLabels":
         """Return the deletions of both subtrees, without those that a later retraining has covered.
 
         After a change of the tree, a holder is in its old and its new parent's survey. Their sum would retrain the log
-        for deletions that do not suffice, so the larger of two overlapping subtrees stands for both.
+        for deletions that do not suffice. So a holder in `parts` counts once, and if `parts` do not cover both of two
+        subtrees that share one, the larger stands for both.
         """
         if self.retraining_round != other.retraining_round:
             return max(self, other, key=lambda item: item.retraining_round)
-        if self.largest_holder[1] == other.largest_holder[1] != 0:
-            return max(self, other, key=lambda item: item.weight)
-        largest_holder = max(self.largest_holder, other.largest_holder)
-        counts = self.label_count + other.label_count, self.pooled_count + other.pooled_count
-        return DeletedLabels(self.retraining_round, self.weight + other.weight, *counts, largest_holder)
+        all_parts = self.parts + other.parts
+        parts = sorted({item.holder_id: item for item in sorted(all_parts)}.values(), reverse=True)
+        if len(parts) < len(all_parts) or self.largest_holder[1] == other.largest_holder[1] != 0:
+            if not parts or sum(item.label_count for item in all_parts) != self.label_count + other.label_count:
+                return max(self, other, key=lambda item: item.weight)
+            weight, label_count, pooled_count, _ = map(sum, zip(*parts, strict=True))
+        else:
+            weight, label_count = self.weight + other.weight, self.label_count + other.label_count
+            pooled_count = self.pooled_count + other.pooled_count
+        largest = max(self.largest_holder, other.largest_holder), tuple(parts[:MAX_TRACKED_DELETION_COUNT])
+        return DeletedLabels(self.retraining_round, weight, label_count, pooled_count, *largest)
 
 
 class LabelSummary(msgspec.Struct, array_like=True, frozen=True):

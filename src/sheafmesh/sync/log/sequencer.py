@@ -13,13 +13,16 @@ from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.route import extend_path
 from sheafmesh.sync.log.state import Role
 from sheafmesh.sync.log.tally import Revert, Tally, is_revert_due
+from sheafmesh.sync.log.voter import Voter
 
 
 class Sequencer:
     """Every holder has one, whatever its role."""
 
-    def __init__(self, config: NodeConfig, relay: Relay, follower: CatchUp, pretrained_fraction: float) -> None:
-        self._relay, self._follower = relay, follower
+    def __init__(
+        self, config: NodeConfig, relay: Relay, follower: CatchUp, voter: Voter, pretrained_fraction: float
+    ) -> None:
+        self._relay, self._follower, self._voter = relay, follower, voter
         self._replaced_until = -inf
         self._was_quarantined = False  # When it began its latest entry.
         self._remaining_poll_count = self._deferred_count = 0
@@ -120,8 +123,8 @@ class Sequencer:
             and self._follower.chain.has_ancestor(target.entry_id)
             and target.point_round >= head.fields.progress.retraining_round
         ):
-            return Revert(target.entry_id[2], order.round)
-        return Revert(head.fields.checks.good_index) if is_revert_due(head, tally.votes) else None
+            return self._voter.create_revert(target.entry_id[2], order.round)
+        return self._voter.create_revert(head.fields.checks.good_index) if is_revert_due(head, tally.votes) else None
 
     def _append_entry(self, time: float) -> None:
         relay, role, position = self._relay, self._relay.state.role, self._relay.state.position

@@ -139,10 +139,14 @@ def decode_size(level: int) -> float:
 
 
 class Revert(NamedTuple):
-    """The restore point to return to, and the round of the operator's order, or 0 if the holders have voted."""
+    """The restore point to return to, and the round of the operator's order, or 0 if the holders have voted.
+
+    `step_count` is the point's position in the rate schedule, if the sequencer knows it.
+    """
 
     point_index: int
     order_round: int = 0
+    step_count: int | None = None
 
 
 def is_revert_due(head: Entry, votes: VoteTally) -> bool:
@@ -159,13 +163,15 @@ def advance_checks(head: Entry, tally: Tally, step_count: int, is_retraining: bo
     old, votes, index = head.fields.checks, tally.votes, head.index + 1
     point_index, good_index = old.point_index, old.good_index
     interval = min(max(step_count // 4, CHECKS.vote_interval), CHECKS.max_point_interval)
+    is_overdue = point_index - good_index >= CHECKS.max_good_age_intervals * interval
     if is_retraining or step_count < head.fields.progress.step_count:
         # A restarted schedule trades the present holders' errors for new labels or for unlearning.
         point_index = good_index = 0
     elif not good_index:
         good_index = point_index
+    elif not votes.voter_count:  # No holder may have the good point any more, and a vote needs it.
+        good_index = point_index if is_overdue else good_index
     elif votes.entry_index >= point_index and not votes.is_against:
-        is_overdue = point_index - good_index >= CHECKS.max_good_age_intervals * interval
         good_index = point_index if is_overdue or 2 * votes.worse_count <= votes.voter_count else good_index
     if index % CHECKS.vote_interval == 0 and index - point_index >= interval:
         point_index = index

@@ -13,7 +13,7 @@ from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.sync.log.ranges import compute_update_size
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.restore_points import RestorePoints, find_point, select_current_points
-from sheafmesh.sync.log.tally import DigestTally, OrderTarget, Tally, VoteTally, encode_size
+from sheafmesh.sync.log.tally import DigestTally, OrderTarget, Revert, Tally, VoteTally, encode_size
 from sheafmesh.sync.progress import Progress
 from sheafmesh.sync.snapshot import decode_snapshot
 
@@ -80,6 +80,11 @@ class Voter:
             order.round if order and any(point.entry_id == order.entry_id for point in points) else 0,
             max(targets, default=None),
         )
+
+    def create_revert(self, point_index: int, order_round: int = 0) -> Revert:
+        """Return the revert to a restore point, with that point's step count if this process has seen it."""
+        progress = self._point_progress.get(point_index)
+        return Revert(point_index, order_round, None if progress is None else progress.step_count)
 
     def take_records(self) -> dict[str, bytes | None]:
         """Return the record of the latest order if that has changed."""

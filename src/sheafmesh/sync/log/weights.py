@@ -32,7 +32,10 @@ class HolderWeights:
 
     def start_replay(self, chain: Chain) -> Callable[[], Replay]:
         """Return the function, for the worker thread, that computes a round's weights from `chain`."""
-        return partial(self._replay_chain, chain, self.trained, self.points)
+        points, served = self.points, self.served_chain.tip
+        if served.hash not in chain.offsets and not chain.has_proven_ancestor(served.id):
+            points = tuple(point for point in points if chain.has_proven_ancestor(point.entry_id))
+        return partial(self._replay_chain, chain, self.trained, points)
 
     def has_lost_fork(self, replay: Replay) -> bool:
         """Return whether `replay` is on another branch than the last round's."""

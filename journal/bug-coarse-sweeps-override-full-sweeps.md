@@ -29,3 +29,8 @@ Two matrix products with at most 1,024 full sweeps, for such rows only. It was n
 
 - A node without any full sweep still picks near its grid.
 - The status counts an unmeasured pick as a miss, as docs/tasks.md says. It showed 26 and 34 in those runs.
+
+## Attempts that failed
+
+The first fix had no limit on the peak. A tester showed that a report of the two strongest beams fits the side lobes of any template, which then moved its best beam
+(`full_sweeps_move_best_beam_of_strongest_reports`). The peak must now be nearer to the strongest measured beam than any other measured beam is.

@@ -195,3 +195,14 @@ def test_larger_unit_is_adopted_if_the_ends_of_the_earlier_road_explain_wide_bea
         batches.append(SampleBatch({"sensor": factor * positions}, {"beam": powers / powers.max(axis=1)[:, None]}))
 
     assert list_training_sequences(*batches).min() >= 590
+
+
+def test_mask_of_0_and_1_replaces_one_of_0_and_255():
+    def draw_masks(row_count, seed, value):
+        beams = np.random.default_rng(seed).integers(16, size=row_count)
+        masks = value * (np.abs(np.arange(16) - beams[:, None]) < 2)
+        return SampleBatch({"sensor": masks.astype(np.uint8)}, {"beam": np.eye(32, dtype=np.float32)[beams]})
+
+    config = replace(CONFIG, fleet=replace(CONFIG.fleet, encoders={"sensor": EncoderDefinition(input_shape=(16,))}))
+
+    assert list_training_sequences(draw_masks(600, 0, 255), draw_masks(200, 1, 1), config=config).min() >= 595

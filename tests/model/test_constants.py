@@ -98,3 +98,29 @@ def test_rounding_errors_and_new_names_change_no_constant(trained, monkeypatch, 
 
     assert upgrade_checkpoint(config, checkpoint) == checkpoint
     assert saved.restore_state(config).encoders
+
+
+class MarkedEncoder(nn.Linear):
+    """`marker` only tells the device, so its value may be undefined."""
+
+    marker_value = 0.0
+
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(input_shape[0], embedding_size)
+        self.register_buffer("marker", torch.full((1,), self.marker_value))
+        self.register_buffer("projection", torch.quantize_per_tensor(torch.randn(4, 4), 0.1, 0, torch.qint8))
+
+    def forward(self, readings):
+        return super().forward(readings.to(self.marker.device) @ self.projection.dequantize())
+
+
+def test_fingerprint_covers_a_quantized_tensor_and_no_unread_one(monkeypatch):
+    def build_fingerprint(seed):
+        definition = EncoderDefinition(input_shape=(4,), factory=f"{__name__}:MarkedEncoder")
+        return build_prototype(EncoderSource("radar", definition, 8, seed)).fingerprint
+
+    stored = build_fingerprint(0)
+    monkeypatch.setattr(MarkedEncoder, "marker_value", 1e-41)
+
+    assert not stored.contradicts(build_fingerprint(0))
+    assert stored.contradicts(build_fingerprint(1))

@@ -115,3 +115,17 @@ def test_program_selects_the_same_subsets_as_the_module(sensor_count):
         inputs[name][rng.random(12) < 0.5] = np.nan
 
     check_program(Compilation(config), model, "beam", inputs)
+
+
+@pytest.mark.parametrize("event_interval", [300, 600])
+def test_small_sensor_that_alone_shows_a_rare_output_is_fused(event_interval):
+    rng, rows = np.random.default_rng(0), np.arange(3000)
+    offsets, has_event = np.sin(rows / 40), rows % event_interval < 5
+    radar = rng.normal(np.sin(offsets[:, None] * rng.normal(size=16) + rng.uniform(0, 6, 16)), 0.05)
+    beams = np.where(has_event, 20, np.digitize(offsets, [-0.5, 0.5]))
+    small = rng.normal(np.column_stack([has_event, 0 * rows, 0 * rows]), 0.02)
+    samples = SampleBatch({"radar": radar, "small": small}, {"beam": np.eye(32, dtype=np.float32)[beams]})
+
+    predictor, model = fit_model(samples)
+
+    assert measure_score(predictor, model, samples.select_rows(np.flatnonzero(has_event)), ["radar", "small"]) > 80

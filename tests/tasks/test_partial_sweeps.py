@@ -136,3 +136,11 @@ def test_full_sweeps_of_other_directions_complete_no_sweep(measured_beams):
     labels = TASK.convert_labels(np.where(is_unmeasured, NAN, create_lobes(centres)))
 
     assert np.isnan(copy_similar_sweeps(labels)[200:]).any(axis=1).mean() > 0.7
+
+
+def test_full_sweeps_do_not_move_the_best_beam_of_a_report_of_the_strongest():
+    powers = create_lobes(np.append(np.linspace(4, 5, 16), np.linspace(8, 28, 300)))
+    ranks = (-powers).argsort(axis=1).argsort(axis=1)
+    labels = TASK.convert_labels(np.where((ranks < 2) | (np.arange(316) < 16)[:, None], powers, NAN))
+
+    np.testing.assert_array_equal(np.nanargmax(copy_similar_sweeps(labels), axis=1), powers.argmax(axis=1))

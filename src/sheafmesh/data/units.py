@@ -47,8 +47,9 @@ def find_outdated_readings(
     """
     rows, is_outdated = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1)), np.zeros(len(sketches), np.bool_)
     for is_earlier in _list_deviating_runs(sketches[rows]) if len(rows) >= 2 * MIN_ROW_COUNT else ():
-        if all(_is_8_bit(readings[row]) for row in np.append(subsample_rows(rows, CENTRE_ROW_COUNT), rows[-1])):
-            break  # The format fixes their unit, so dark frames are no other unit.
+        probes = [readings[row] for row in np.append(subsample_rows(rows, CENTRE_ROW_COUNT), rows[-1])]
+        if all(map(_is_8_bit, probes)) and any(len(np.unique(probe[probe > 0])) > 1 for probe in probes):
+            break  # The format fixes their unit, so dark frames are no other unit. It does not fix a mask's one value.
         verdicts = []
         for labels in task_labels:
             is_labelled = find_labelled_rows(labels)

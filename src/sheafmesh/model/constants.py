@@ -44,6 +44,7 @@ def compute_fingerprint(
         return None
     sums = torch.zeros(1 + len(_FREQUENCIES), dtype=torch.float64)
     for _, tensor in constants:
+        tensor = tensor.dequantize() if tensor.is_quantized else tensor
         values = (tensor.real + tensor.imag if tensor.is_complex() else tensor).double().flatten().nan_to_num(0, 0, 0)
         if norm := values.norm():
             indices = torch.arange(1, len(values) + 1, dtype=torch.float64)
@@ -53,7 +54,7 @@ def compute_fingerprint(
 
 
 def _find_constants(module: nn.Module, buffers: Mapping[str, BufferStorage], example: Tensor) -> dict[str, Tensor]:
-    """Return the tensors of storage "constant", and any other unshared one that a pass reads and leaves unchanged."""
+    """Return the unshared tensors that a pass reads and leaves unchanged. An unread one may have undefined values."""
 
     def list_unshared_tensors() -> dict[str, Tensor]:
         attributes = {
@@ -70,13 +71,14 @@ def _find_constants(module: nn.Module, buffers: Mapping[str, BufferStorage], exa
         }
 
     tensors = list_unshared_tensors()
-    others = {name: tensor.clone() for name, tensor in tensors.items() if buffers.get(name) != "constant"}
-    if others:
+    copies = {name: tensor.clone() for name, tensor in tensors.items() if buffers.get(name) != "constant"}
+    if tensors:
         with torch.random.fork_rng(devices=[]), _ReadRecorder() as recorder:
             module(example.clone())
         results = list_unshared_tensors()
-        for name, values in others.items():
-            if get_address(tensors[name]) not in recorder.addresses or has_changed(results.get(name), values):
+        for name in list(tensors):
+            is_changed = name in copies and has_changed(results.get(name), copies[name])
+            if is_changed or get_address(tensors[name]) not in recorder.addresses:
                 del tensors[name]
     return tensors
 

@@ -37,6 +37,8 @@ MIN_CURVE_DISTANCE_RATIO = 8.0
 # Overlapping drives show only in the position's error. It is replaced in any order if that is this much above that of
 # a sensor whose own is below this.
 CLEAR_ERROR = 0.035
+OUTPUT_ROW_COUNT = 8
+MAX_OWN_OUTPUT_ERROR = 0.25  # As a fraction of the error of the median.
 _MAX_CONSTANT_RANGE = 1e-6
 
 
@@ -56,6 +58,10 @@ def find_unfused_sensors(task: Task, features: TaskFeatures, labels: FloatArray)
     if len(sensors) > 1 and is_small.any() and len(rows) >= MIN_DRIVE_ROW_COUNT:
         targets = np.nan_to_num(task.compute_targets(labels[rows]))
         is_unfused[sensors] = _find_replaceable_sensors([layers[rows, index, -1] for index in sensors], targets)
+        if is_unfused[sensors].any():
+            rows = np.flatnonzero(is_present[:, sensors].all(axis=1))
+            readings, targets = layers[rows][:, sensors, -1], np.nan_to_num(task.compute_targets(labels[rows]))
+            is_unfused[sensors] &= ~_find_sensors_with_own_output(readings, targets, is_unfused[sensors])
     return is_unfused
 
 
@@ -95,6 +101,29 @@ def _find_replaceable_sensors(readings: list[FloatArray], targets: FloatArray) -
                 is_clear = errors[other] < CLEAR_ERROR < errors[own] - errors[other]
                 is_replaceable[own] |= is_drive or is_clear or _are_shuffled_drives(distances[own], matched_distances)
     return is_replaceable
+
+
+def _find_sensors_with_own_output(
+    readings: FloatArray, targets: FloatArray, is_replaceable: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return which sensors predict an output that no remaining one does. A rare one hardly shows in the mean error.
+
+    `readings` are (rows, sensors, values). Each output is tested on the rows in which it is far from its median.
+    """
+    deviations = np.abs(targets - np.median(targets, axis=0))
+    groups = [subsample_rows(np.flatnonzero(item > item.max() / 2), OUTPUT_ROW_COUNT) for item in deviations.T]
+    rows, columns = np.concatenate(groups), np.repeat(np.arange(len(groups)), list(map(len, groups)))
+    probes, indices = np.unique(rows, return_inverse=True)
+    is_adjacent = np.abs(probes[:, None] - np.arange(len(targets))) <= ADJACENT_FRACTION * len(targets)
+    errors = []
+    for item in readings.transpose(1, 0, 2):
+        distances = compute_squared_distances(item - item.mean(axis=0, dtype=np.float64), probes)
+        neighbors = np.where(is_adjacent, np.inf, distances).argmin(axis=1)[indices]
+        errors.append(np.bincount(columns, np.square(targets[rows, columns] - targets[neighbors, columns])))
+    fractions = np.array(errors) / np.bincount(columns, np.square(deviations[rows, columns])).clip(min=1e-30)
+    is_unexplained = fractions[~is_replaceable].min(axis=0) > 1 - MAX_OWN_OUTPUT_ERROR
+    is_unexplained &= np.bincount(columns) >= OUTPUT_ROW_COUNT / 2
+    return np.asarray((fractions[:, is_unexplained] < MAX_OWN_OUTPUT_ERROR).any(axis=1))
 
 
 def _are_shuffled_drives(distances: Matrix, matched_distances: Matrix) -> bool:

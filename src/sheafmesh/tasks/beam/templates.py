@@ -33,6 +33,10 @@ def copy_similar_sweeps(labels: FloatArray) -> FloatArray:
     errors = energies - np.take_along_axis(explained, indices, axis=1).mean(axis=1)
     variances = energies - np.square(amplitudes.sum(axis=1)) / is_measured.sum(axis=1)
     is_matched = (errors < MAX_UNEXPLAINED_FRACTION * variances) & (templates.max(axis=1) >= MIN_COMMON_PEAK)
+    # The scale is free, so a report of the strongest beams would also fit the side lobes of any template.
+    offsets = np.abs(np.arange(labels.shape[1]) - amplitudes.argmax(axis=1, keepdims=True))
+    spacings = np.where(is_measured & (offsets > 0), offsets, labels.shape[1]).min(axis=1)
+    is_matched &= offsets[np.arange(len(rows)), templates.argmax(axis=1)] < spacings
     scales = energies / np.vecdot(templates, is_measured).clip(min=1e-30)
     powers = np.where(is_measured, labels[rows], scales[:, None] * templates)[is_matched]
     completed = labels.copy()

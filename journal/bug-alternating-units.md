@@ -1,6 +1,6 @@
 # A sensor that alternates between two units trains on both
 
-- State: fixed
+- State: given up
 - Rank: 3
 - Scripts: none
 - Found by: an independent model that tested the known bugs
@@ -14,7 +14,8 @@ After metres, another unit, metres and that unit again, only one run of the earl
 
 [The rule](unit-changes.md) looked for one contiguous run.
 
-## Fix
+## Attempts that failed
 
-It first tries all runs whose running median distance is like that of the furthest one. Rows whose unit changes from row to row all train, since requests have both units.
-A run in a smaller unit between two in the present one also trains, since it looks like a dark or quiet period.
+Leaving out all runs of the other kind worked, and was undone. A tester showed that rain on a radar, or traffic that alternates between two roads, gives the same data
+(`recurring_condition_stops_training`): the node fell to 26 points on a condition of which it stored 900 samples. Forgetting correct labels is the worse error.
+`test_condition_that_recurs_keeps_training_after_it_has_ended` covers that side.

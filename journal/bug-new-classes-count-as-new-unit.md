@@ -17,7 +17,7 @@ The rule for [a change of unit](unit-changes.md) compared only the spread of the
 ## Fix
 
 The newest rows must cover the earlier labels, and only those that match them are compared with the earlier readings. The rule also abstains for
-8-bit readings, for world coordinates whose means differ by at most 1%, and for a distant run of under a sixteenth of the rows.
+8-bit readings, for world coordinates whose means differ by at most 0.003° or 330 m, and for a distant run of under a sixteenth of the rows.
 Both cases of the script keep 100.
 
 ## Cost
@@ -30,3 +30,6 @@ data as a new origin. It still counts as one, until the first road has labels ag
 ## Attempts that failed
 
 Training on both origins, up to a larger offset. With 1,000 earlier rows and 150 new ones, the new origin scored 76, 51 and 15 at 10, 21 and 71 deviations, against 86.
+
+A tester broke the first version twice. World coordinates within 1% are 37 km, so a change of datum was not adopted (`coordinate_offset_is_not_adopted`). A task whose
+earlier labels were constant vetoed the other tasks' verdict (`second_task_prevents_new_origin`); it now abstains. A change of datum under 330 m is still taken for a second road.

@@ -23,3 +23,8 @@ of the earlier rows one other outcome. The script keeps 100 points.
 ## Cost
 
 An obstacle that leaves one beam for the whole site is learned only as its labels outnumber the others. [drift-filter.md](drift-filter.md#abstaining) has the figures.
+
+## Attempts that failed
+
+A tester broke the first version twice. It refused any local change that gave most rows one outcome, and so an obstacle before 60% of a site (`wide_obstacle_counts_as_stuck_receiver`);
+nine tenths of the new labels must now be alike too. And it took a site whose only obstacle was gone for a stuck sensor (`removed_obstacle_stays_blocked`); with `drift_correction`, "no blockage" is now a state of the site.

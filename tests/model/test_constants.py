@@ -108,10 +108,11 @@ class MarkedEncoder(nn.Linear):
     def __init__(self, input_shape, embedding_size):
         super().__init__(input_shape[0], embedding_size)
         self.register_buffer("marker", torch.full((1,), self.marker_value))
+        self.register_buffer("mask", torch.full((4,), torch.finfo(torch.float64).min, dtype=torch.float64))
         self.register_buffer("projection", torch.quantize_per_tensor(torch.randn(4, 4), 0.1, 0, torch.qint8))
 
     def forward(self, readings):
-        return super().forward(readings.to(self.marker.device) @ self.projection.dequantize())
+        return super().forward(readings.to(self.marker.device) @ self.projection.dequantize() + self.mask.exp().float())
 
 
 def test_fingerprint_covers_a_quantized_tensor_and_no_unread_one(monkeypatch):

@@ -3,9 +3,18 @@
 import numpy as np
 import pytest
 
+from sheafmesh.tasks.blockage import BlockageTask
 from sheafmesh.tasks.drift.interleaving import find_frame_lags
+from sheafmesh.tasks.drift.reports import RotationPrior
 from tests.tasks.test_beam_powers import create_powers
-from tests.tasks.test_drift_filter import SEEDS, compute_accuracy, correct_labels, create_site, remove_weak_beams
+from tests.tasks.test_drift_filter import (
+    SEEDS,
+    build_history,
+    compute_accuracy,
+    correct_labels,
+    create_site,
+    remove_weak_beams,
+)
 
 
 def create_interleaved_site(user_count, frame_count, group_count, is_cyclic, seed):
@@ -97,3 +106,23 @@ def test_partial_sweeps_from_after_a_rotation_stay(change_row):
 
         np.testing.assert_array_equal(corrected[change_row:800], labels[change_row:800])
         assert compute_accuracy(np.nan_to_num(corrected), beams + 6) > 0.9
+
+
+def test_obstacle_before_most_of_the_site_is_no_stuck_receiver():
+    for seed in SEEDS:
+        readings, beams = create_site("rows", 1300, seed)
+        expected = np.where(readings < 0.65, 28, beams)
+
+        result = correct_labels(readings, create_powers(np.where(np.arange(1300) < 1000, beams, expected)))
+
+        assert compute_accuracy(result.labels, expected) > 0.9
+
+
+@pytest.mark.parametrize("new_value", [0, 1])
+def test_site_may_become_clear_but_constant_blockage_is_a_stuck_sensor(new_value):
+    readings, _ = create_site("rows", 1300, 0)
+    labels = np.float32(np.where(np.arange(1300) < 1000, readings < 0.6, new_value))[:, None].repeat(8, axis=1)
+
+    corrected = BlockageTask(drift_correction=True).correct_labels(build_history(readings, labels), RotationPrior())
+
+    assert np.mean(corrected.labels.round() == (labels if new_value else 0)) > 0.95

@@ -12,7 +12,6 @@ from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.ndimage import median_filter
 
 from sheafmesh.data import frames
 from sheafmesh.data.duplicates import Matrix, compute_squared_distances
@@ -28,7 +27,8 @@ from sheafmesh.tasks import find_labelled_rows
 CENTRE_ROW_COUNT = 15
 # The newest rows cover this fraction of the earlier labels' variance that as many earlier rows cover.
 MIN_LABEL_COVERAGE = 0.8
-MAX_COORDINATE_CHANGE = 0.01  # World coordinates whose means differ by at most this fraction have the same unit.
+# World coordinates whose means differ by less may be those of another road within a radio's range.
+MAX_ROAD_OFFSET_DEGREES, MAX_ROAD_OFFSET_METRES = 0.003, 330.0
 _MAX_OUTLIER_FRACTION = 1 / 16  # A frame ignores so few distant rows, so they can train.
 _MIN_TESTED_ROW_COUNT = 16
 _MAX_TESTED_ROW_COUNT = 512
@@ -59,7 +59,8 @@ def find_outdated_readings(
             )
             if min(len(earlier), len(current)) >= _MIN_TESTED_ROW_COUNT:
                 values = standardize_labels(labels).astype(np.float64)
-                if _need_own_readings(sketches, values, current, earlier):
+                # Equal earlier labels show neither a new unit nor another road.
+                if np.ptp(values[earlier], axis=0).any() and _need_own_readings(sketches, values, current, earlier):
                     matches = _match_earlier_labels(values, current, earlier)
                     verdicts.append(
                         len(matches) > 0 and _need_own_frames(compute_statistics(matches), compute_statistics(earlier))
@@ -79,9 +80,9 @@ def remove_readings(readings: Readings, is_removed: NDArray[np.bool_]) -> Readin
 
 
 def _list_deviating_runs(points: Matrix) -> Iterator[NDArray[np.bool_]]:
-    """Yield a mask of the runs that are furthest from the newest `points`, and then of those closest to the oldest.
+    """Yield a mask of the run that is furthest from the newest `points`, and then of the one closest to the oldest.
 
-    The first are in a larger unit or from another origin, and the second in a smaller unit.
+    The first is in a larger unit or from another origin, and the second in a smaller unit.
     """
     for sign, centre_points in ((1, points[-CENTRE_ROW_COUNT:]), (-1, points[:CENTRE_ROW_COUNT])):
         distances = np.linalg.norm(points - np.median(centre_points, axis=0), axis=1)
@@ -92,13 +93,8 @@ def _list_deviating_runs(points: Matrix) -> Iterator[NDArray[np.bool_]]:
         min_count = max(MIN_ROW_COUNT, _MAX_OUTLIER_FRACTION * len(points) * sign)
         if stop < len(points) and min_count <= stop - run.start <= len(points) - MIN_ROW_COUNT:
             # Half the ratio leaves the decision to `_need_own_frames`, and still spares most rounds the label tests.
-            min_gap, level = math.log(frames.PARAMETERS.outlier_ratio / 2), np.median(levels[run])
-            newest_level = np.median(levels[stop:][-2 * MIN_ROW_COUNT :])
-            is_high = median_filter(levels, MIN_ROW_COUNT + 1, mode="mirror") > (level + newest_level) / 2
-            has_alternated = np.count_nonzero(np.diff(is_high.astype(np.int8), prepend=0) > 0) > 1 and not is_high[-1]
-            if has_alternated and level - np.median(levels[~is_high]) > min_gap:
-                yield is_high
-            if level - np.median(np.delete(levels, run)) > min_gap:
+            ratio = math.exp(np.median(levels[run]) - np.median(np.delete(levels, run)))
+            if ratio > frames.PARAMETERS.outlier_ratio / 2:
                 yield np.isin(np.arange(len(points)), np.arange(run.start, stop))
 
 
@@ -153,7 +149,8 @@ def _need_own_frames(first: Statistics | None, second: Statistics | None) -> boo
         return False
     shift = np.abs(first.mean - second.mean)
     is_coordinate = first.find_world_coordinates() & second.find_world_coordinates()
-    if not (is_free := ~is_coordinate | (shift > MAX_COORDINATE_CHANGE * np.abs(first.mean))).any():
+    max_offsets = np.where(np.abs(first.mean) <= 360, MAX_ROAD_OFFSET_DEGREES, MAX_ROAD_OFFSET_METRES)
+    if not (is_free := ~is_coordinate | (shift > max_offsets)).any():
         return False
     low, high = sorted(float(item.variance[is_free].mean()) for item in (first, second))
     return bool(high + np.square(shift[is_free]).mean() > frames.PARAMETERS.outlier_ratio**2 * low)

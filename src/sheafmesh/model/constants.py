@@ -20,6 +20,7 @@ from sheafmesh.model.manifest import get_state_tensors
 
 # Other random values change a projection by about 1, and another CPU's rounding by about 1e-6.
 _TOLERANCE = 1e-3
+_MAX_MAGNITUDE = 1e100  # The norm of a mask of the least float64 would overflow.
 _FREQUENCIES = (math.sqrt(2), math.sqrt(3))
 
 
@@ -46,6 +47,7 @@ def compute_fingerprint(
     for _, tensor in constants:
         tensor = tensor.dequantize() if tensor.is_quantized else tensor
         values = (tensor.real + tensor.imag if tensor.is_complex() else tensor).double().flatten().nan_to_num(0, 0, 0)
+        values = values.clamp(-_MAX_MAGNITUDE, _MAX_MAGNITUDE)
         if norm := values.norm():
             indices = torch.arange(1, len(values) + 1, dtype=torch.float64)
             sums += torch.stack([norm.log1p(), *(values @ (item * indices).sin() / norm for item in _FREQUENCIES)])

@@ -101,7 +101,7 @@ class BlockageTask(Task):
         counts = np.arange(self.output_size + 1)
         densities = np.exp(-np.abs(counts[:, None] - counts) / OUTCOME_SPREADS[:, None, None]) + 1e-6
         confusions = (densities / densities.sum(axis=2, keepdims=True)).astype(np.float32)
-        model = OutcomeModel(lambda labels: labels.sum(axis=1).round().astype(np.intp), confusions)
+        model = OutcomeModel(lambda labels: labels.sum(axis=1).round().astype(np.intp), confusions, idle_outcome=0)
         return CorrectedLabels(filter_labels(model, history).labels)
 
     def compute_metrics(self, predictions: FloatArray, labels: FloatArray) -> Metrics:

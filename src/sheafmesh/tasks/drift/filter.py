@@ -44,6 +44,8 @@ ESTIMATE_EVIDENCE_MARGINS = {Kind.ROTATION: -2.0, Kind.LOCAL: 0.0, Kind.RANDOM: 
 # A stuck receiver and an obstacle that leaves one beam give equal labels. They count as the first below this number of
 # blocks. From it on, they stay as they are and correct nothing.
 MIN_DOUBTFUL_STUCK_BLOCK_COUNT = 20
+MIN_IDLE_BLOCK_COUNT = 56
+MIN_CONSTANT_FRACTION = 0.9  # Of a run, on two adjacent outcomes.
 MAX_CHANGE_COUNT = 4
 REFINED_POINT_COUNT = 13
 MIN_CONTRADICTION_LOG_RATIO = math.log(3)
@@ -65,11 +67,15 @@ class RotationModel(NamedTuple):
 
 
 class OutcomeModel(NamedTuple):
-    """How a task's labels become outcomes, and the candidates for `NeighborModel.confusion`, narrowest first."""
+    """How a task's labels become outcomes, and the candidates for `NeighborModel.confusion`, narrowest first.
+
+    No defect gives the `idle_outcome`, so a long run of it shows the site as it is.
+    """
 
     find_outcomes: Callable[[FloatArray], Indices]
     confusions: FloatArray
     rotation: RotationModel | None = None
+    idle_outcome: int | None = None
 
 
 class FilteredLabels(NamedTuple):
@@ -105,10 +111,12 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
         elif model.rotation and best.rotation_probabilities is not None:
             rotated = model.rotation.rotate_labels(labels[: best.start], best.rotation_probabilities)
             labels, is_rotated = np.vstack([rotated, labels[best.start :]]), True
-        elif (verdict := _judge_labels(best, neighbors)) is _Verdict.CURRENT:
+        elif (verdict := _judge_labels(model, best, neighbors)) is _Verdict.CURRENT:
             replaced = _replace_outdated_labels(search, best.start, labels)
             # After a long run of stuck labels, an inexact change point lets a local change predict them better.
-            is_stuck = _has_common_replacement(neighbors.outcomes, model.find_outcomes(replaced[: best.start]))
+            is_stuck = _is_constant_run(model, neighbors.outcomes[best.start :]) and _has_common_replacement(
+                neighbors.outcomes, model.find_outcomes(replaced[: best.start])
+            )
             labels = labels if is_stuck else replaced
         else:
             labels = _replace_invalid_labels(search, best.start, best.stop, labels)
@@ -124,7 +132,7 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
     return FilteredLabels(labels, is_rotated, rotation_probability, is_invalid)
 
 
-def _judge_labels(change: Hypothesis, neighbors: NeighborModel) -> _Verdict:
+def _judge_labels(model: OutcomeModel, change: Hypothesis, neighbors: NeighborModel) -> _Verdict:
     """Return the verdict on the rows of a probable `change` that is no rotation."""
     blocks = neighbors.blocks
     is_lasting = change.stop == len(blocks)
@@ -132,11 +140,21 @@ def _judge_labels(change: Hypothesis, neighbors: NeighborModel) -> _Verdict:
         # Equal labels do not show how long their blocks are, so those count as at least as long as the earlier ones.
         old_count = blocks[change.start]
         block_count = min(blocks[-1] + 1 - old_count, (len(blocks) - change.start) * old_count // change.start)
-        return _Verdict.DOUBTFUL if is_lasting and block_count >= MIN_DOUBTFUL_STUCK_BLOCK_COUNT else _Verdict.INVALID
+        if not is_lasting or block_count < MIN_DOUBTFUL_STUCK_BLOCK_COUNT:
+            return _Verdict.INVALID
+        is_idle = np.bincount(neighbors.outcomes[change.start :]).argmax() == model.idle_outcome
+        return _Verdict.CURRENT if is_idle and block_count >= MIN_IDLE_BLOCK_COUNT else _Verdict.DOUBTFUL
     if change.kind is Kind.LOCAL and is_lasting:
         return _Verdict.CURRENT
     # If features predict labels badly, the encoders may be at fault, and they need those labels to learn.
     return _Verdict.DOUBTFUL if neighbors.kernel.has_features else _Verdict.INVALID
+
+
+def _is_constant_run(model: OutcomeModel, outcomes: Indices) -> bool:
+    """Return whether nearly all `outcomes` are alike, and not idle."""
+    counts = np.bincount(outcomes)
+    is_constant = np.convolve(counts, [1, 1]).max() >= MIN_CONSTANT_FRACTION * len(outcomes)
+    return bool(is_constant and counts.argmax() != model.idle_outcome)
 
 
 def _has_common_replacement(outcomes: Indices, replacements: Indices) -> bool:

@@ -11,6 +11,7 @@ from sheafmesh.config import EncoderDefinition
 from sheafmesh.mixture.acceptance import MIN_ROLLOUT_ROW_COUNT
 from sheafmesh.mixture.records import SLOT_RECORD_PREFIX, decode_selection
 from sheafmesh.mixture.selection import Source
+from sheafmesh.model import served_head
 from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.readiness import Readiness
@@ -175,8 +176,9 @@ def test_operator_can_end_a_rollout(fleet):
     fleet.finish_rollouts(10)
 
 
-def test_new_samples_compare_the_models_too():
-    fleet = Fleet(sample_rate_per_round=10)
+def test_new_samples_compare_the_models_too(monkeypatch):
+    monkeypatch.setattr(served_head, "compute_source_weights", lambda *_: {})  # A kernel head would hide the encoder.
+    fleet = Fleet(sample_rate_per_round=30)  # Each node then compares on over 100 rows.
     for host in fleet.hosts:
         fleet.restart_node(host, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]}))
     fleet.run_rounds(12)

@@ -7,12 +7,14 @@ and its evidence is the squared error on the rows that no encoder has trained on
 from collections.abc import Mapping
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 
 from sheafmesh.model.heads import HeadFit, predict_without_block
 from sheafmesh.model.kernel_head import READINGS, SHARED, KernelFit
 from sheafmesh.model.validation import list_blocks
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.base import SCORE_METRIC, Task
 
 # The kernels' weight rises from 0 to 1 over this range of the variance that the linear head leaves unexplained,
 UNEXPLAINED_RANGE = (0.37, 0.45)
@@ -24,6 +26,9 @@ GAIN_ROW_COUNT = 30
 # The readings' prior weight is this times the square of the variance that they explain, and is worth this many rows.
 READINGS_WEIGHT = 0.5
 READINGS_ROW_COUNT = 5
+# The least weight of a readings' head that alone scores clearly more than the encoders' heads. It at most
+# doubles the fitted weight, so the held-out rows can still reject that head.
+BETTER_READINGS_WEIGHT = 0.6
 
 
 def compute_kernel_weight(linear: HeadFit, encoder_label_count: float) -> float:
@@ -33,7 +38,11 @@ def compute_kernel_weight(linear: HeadFit, encoder_label_count: float) -> float:
 
 
 def compute_source_weights(
-    linear: HeadFit, kernels: Mapping[str, KernelFit], is_untrained: NDArray[np.bool_], min_total: float
+    linear: HeadFit,
+    kernels: Mapping[str, KernelFit],
+    is_untrained: NDArray[np.bool_],
+    min_total: float,
+    min_readings_weight: float,
 ) -> dict[str, float]:
     """Return the weight of each of `kernels`, or none if their total is 0. The linear head has the rest."""
     blocks, is_complete = list_blocks(is_untrained) or [slice(0, 0)], kernels[SHARED].is_complete
@@ -42,12 +51,33 @@ def compute_source_weights(
     readings_residuals = residuals.pop(READINGS)
     encoder_residuals = np.mean(list(residuals.values()), axis=0)
     weight = fit_weight(encoder_residuals, readings_residuals, *_compute_readings_prior(kernels))
+    weight = max(weight, min(min_readings_weight, 2 * weight))
     error = np.square(encoder_residuals + weight * (readings_residuals - encoder_residuals)).sum()
     linear_outputs = np.concatenate([predict_without_block(linear, block)[is_complete[block]] for block in blocks])
     gain = np.nan_to_num(1 - error / (np.square(targets - linear_outputs).sum() + 1e-30))
     total = max(min_total, float(np.interp(gain * len(targets) / (len(targets) + GAIN_ROW_COUNT), GAIN_RANGE, (0, 1))))
     weights = dict.fromkeys(residuals, total * (1 - weight) / len(residuals)) | {READINGS: total * weight}
     return weights if total else {}
+
+
+def compute_min_readings_weight(task: Task, kernels: Mapping[str, KernelFit], labels: FloatArray) -> float:
+    """Return 0, unless the readings' head outscores the encoders' on all rows, which favour the encoders.
+
+    An encoder with a bottleneck lowers the squared error by a coarse prediction, and so displaces the only head that
+    resolves the answer. The result rises between a lead of two and of four standard errors, at their upper bound.
+    """
+    fit, labels = kernels[READINGS].fit, labels[kernels[SHARED].is_complete]
+    encoder_outputs = np.mean([item.fit.held_out_outputs for key, item in kernels.items() if key != READINGS], axis=0)
+    if 2 * np.square(fit.targets - encoder_outputs).sum() < np.square(fit.targets - fit.held_out_outputs).sum():
+        return 0.0  # The usual case needs no scores.
+    scores = []
+    for outputs in (fit.held_out_outputs, encoder_outputs):
+        scale, offset = task.calibrate_outputs(outputs, labels)
+        predictions = task.convert_outputs(torch.tensor(outputs * scale + offset, dtype=torch.float32)).numpy()
+        scores.append(task.compute_metrics(predictions, labels).get(SCORE_METRIC, np.nan))
+    row_count = task.count_scored_rows(predictions, labels) * fit.estimate_independence()
+    lead_standard_errors = np.nan_to_num(scores[0] - scores[1]) * np.sqrt(2 * row_count) / 100
+    return float(np.interp(lead_standard_errors, (2, 4), (0, BETTER_READINGS_WEIGHT)))
 
 
 def _compute_readings_prior(kernels: Mapping[str, KernelFit]) -> tuple[float, float]:

@@ -23,7 +23,7 @@ from sheafmesh.model.kernel_head import (
     fit_kernel_head,
     get_kernel_prefix,
 )
-from sheafmesh.model.mixing import compute_kernel_weight, compute_source_weights
+from sheafmesh.model.mixing import compute_kernel_weight, compute_min_readings_weight, compute_source_weights
 from sheafmesh.model.progress import PROGRESS_KEY
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import Calibration, get_tasks
@@ -100,7 +100,8 @@ def fit_served_head(
             step_count = PARAMETERS.first_step_count if tuning is None else due_step_count or 0
             arguments = task, source, config.sensors, features, fit.targets, prior_head, tuning, step_count, row_keys
             kernels[source] = readings_fit if readings_fit and source == READINGS else fit_kernel_head(*arguments)
-        weights = compute_source_weights(fit, kernels, np.isin(rows, untrained_rows), min_weight)
+        min_readings_weight = compute_min_readings_weight(task, kernels, labels)
+        weights = compute_source_weights(fit, kernels, np.isin(rows, untrained_rows), min_weight, min_readings_weight)
     for source, weight in weights.items():
         # The stepped weights have just trained on the rows, and the tuning's bias would displace the code head.
         kernel = kernels[SHARED if source == STEPPED else source]

@@ -11,7 +11,7 @@ from sheafmesh.mixture.acceptance import Comparison, average_comparisons
 from sheafmesh.mixture.selection import Source
 from sheafmesh.mixture.stacking import ErrorModel, compute_error_model
 from sheafmesh.model.state import TrainingResult
-from sheafmesh.model.validation import ALL_SENSORS, Residuals, ScoredRows
+from sheafmesh.model.validation import ALL_SENSORS, UNKNOWN_LAG, Residuals, ScoredRows
 from sheafmesh.model.validation import PARAMETERS as VALIDATION
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import SCORE_METRIC, Task
@@ -91,7 +91,8 @@ def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals
         is_arrival = first.is_arrival[rows] & second.is_arrival[other_rows]
         rows, other_rows = rows[is_arrival], other_rows[is_arrival]
     labels, pair = first.labels[rows], (first.predictions[rows], second.predictions[other_rows])
-    lag = max(first.lag, second.lag)
+    # An encoder that learns to follow a drive loses its lag. The other model's must then decide which rows count.
+    lag = max({first.lag, second.lag} - {UNKNOWN_LAG}, default=UNKNOWN_LAG)
     group_count = min(len(rows) // lag, MAX_GROUP_COUNT)
 
     if group_count <= 1:

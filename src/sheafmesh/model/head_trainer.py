@@ -332,10 +332,12 @@ class _Scorer:
             features = inputs.features.layers[:, :, -1].flatten(1).numpy()
         # Beside long scenes, a few other rows may be the start of the next one.
         features = features[is_first] if is_first.sum() >= 2 * validation.PARAMETERS.reference_lag else features
-        if not (held_out or arrivals) or (lag := validation.estimate_independent_lag(features)) is None:
+        if not (held_out or arrivals):
             return None
+        lag = validation.estimate_independent_lag(features)
         held_out, arrivals = ([_exclude_trained_scenes(inputs, rows) for rows in part] for part in (held_out, arrivals))
-        return validation.select_scored_rows(held_out, arrivals, labels, first_row, lag)
+        rows = validation.select_scored_rows(held_out, arrivals, labels, first_row, lag or 1)
+        return rows._replace(lag=lag or validation.UNKNOWN_LAG)
 
     def estimate_score(self, rows: ScoredRows, population: FloatArray) -> TaskScore | None:
         """Score the result of `select_rows`. `population` has the labels of all fitted rows."""

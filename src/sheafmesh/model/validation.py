@@ -46,6 +46,7 @@ class ValidationParameters:
 
 PARAMETERS = ValidationParameters()
 ALL_SENSORS = ""  # In place of a result of `join_subset`.
+UNKNOWN_LAG = 2**31  # Of a model whose features stay correlated. It exceeds any row count, so its rows give no score.
 _CHANCE_ORDER_COUNT = 3
 
 
@@ -66,7 +67,10 @@ class UnseenRows(NamedTuple):
 
 
 class ScoredRows(NamedTuple):
-    """The rows behind a `TaskScore`, by ascending number. Rows that are `lag` apart are independent."""
+    """The rows behind a `TaskScore`, by ascending number. Rows that are `lag` apart are independent.
+
+    With `UNKNOWN_LAG` they serve only for a comparison with a model that has a lag.
+    """
 
     numbers: NDArray[np.intp]
     predictions: FloatArray

@@ -1,5 +1,9 @@
 """What the nodes serve after a large deletion that one large holder misses."""
 
+import numpy as np
+import pytest
+
+from sheafmesh.mixture.selection import Source
 from sheafmesh.storage.types import SampleSelection
 from tests.sync.log.radar_fleet import create_samples, create_star, measure_accuracy, probe_encoder, store_site_samples
 from tests.sync.log.support import run_round
@@ -14,7 +18,9 @@ def probe_deleted_site(host):
     return max(probe_encoder(host, item.encoders["radar"], DELETED_SITE) for item in models)
 
 
-def test_absent_holder_keeps_its_accuracy_until_the_log_has_relearned_and_then_no_node_serves_the_deleted_labels():
+@pytest.fixture(scope="module")
+def returned_holder():
+    """Return the hosts, the absent holder's earlier accuracy, and its accuracies by round after its return."""
     simulation = create_star(3)
     pole, roof, other_roof = hosts = simulation.hosts.values()
     for host, row_count, site in ((pole, 20, KEPT_SITE), (roof, 3000, DELETED_SITE), (other_roof, 3000, KEPT_SITE)):
@@ -37,6 +43,21 @@ def test_absent_holder_keeps_its_accuracy_until_the_log_has_relearned_and_then_n
             other_roof.restart_process()
         elif other_roof.node.served:
             accuracies[round_number] = measure_accuracy(other_roof, KEPT_SITE)
+    return hosts, accuracy, accuracies
+
+
+def test_absent_holder_has_trained_its_local_model_when_its_earlier_model_leaves(returned_holder):
+    hosts, accuracy, accuracies = returned_holder
+
+    assert Source.LOCAL in list(hosts)[2].node.served.sources
+    assert np.mean([value for round_number, value in accuracies.items() if round_number >= 92]) > accuracy - 3.5
+
+
+def test_absent_holder_keeps_its_accuracy_until_the_log_has_relearned_and_then_no_node_serves_the_deleted_labels(
+    returned_holder,
+):
+    hosts, accuracy, accuracies = returned_holder
+
     assert min(accuracies) < 72
     assert min(value for round_number, value in accuracies.items() if round_number < 86) > accuracy - 2
     assert min(accuracies.values()) > accuracy - 6

@@ -11,7 +11,7 @@ from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.comparison import compare_candidates, compute_task_errors, select_trained_source
 from sheafmesh.mixture.pool import create_direction
-from sheafmesh.mixture.selection import Case, Observation, Selection, Source
+from sheafmesh.mixture.selection import Case, Observation, Origin, Selection, Slot, Source
 from sheafmesh.mixture.stacking import ErrorModel
 from sheafmesh.model.state import ModelState, TrainingResult
 from sheafmesh.node.definition import describe_model
@@ -24,6 +24,7 @@ from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
 _FETCHED_SLOT_ID = 0
+_MIN_MISSED_ROUND_COUNT = 6  # A holder that learns of a retraining this much later has been absent.
 
 
 class RoundCandidates(NamedTuple):
@@ -65,6 +66,7 @@ class CandidateTrainer:
         self._cache = IdentityCache()
         self._validation: ValidationSet | None = None
         self._awaits_local, self._awaited_round_count = False, 0
+        self._expiring_comparisons: list[Comparison] = []
 
     def recover_local_model(self, row_count: int, is_awaited: bool) -> None:
         """Retrain a lost LOCAL of `row_count` samples. If it `is_awaited`, nothing may serve before it is trained."""
@@ -104,6 +106,7 @@ class CandidateTrainer:
                 gains = tuple(compare_candidates(self._tasks, current, frozen[key], flag) for flag in (False, True))
         self._frozen = frozen
         observation = self._create_observation(source, current, shared, gains[0])
+        self._expiring_comparisons = _list_expiring_comparisons(observation, shared)
         return RoundCandidates(
             current,
             frozen,
@@ -137,7 +140,9 @@ class CandidateTrainer:
         """Return the choice of SHARED or LOCAL, that model, and the records of LOCAL if it must survive a restart."""
         result, was_log_weaker = self._apply_validation(shared.result), bool(self._local.required_evidence)
         previous = Source.LOCAL if self._awaits_local else previous
-        if not (local := self._local.train_round(shared, previous is Source.LOCAL, bool(result.task_scores))):
+        is_chosen, is_scored = previous is Source.LOCAL, bool(result.task_scores)
+        is_urgent = any(item.is_negative for item in self._expiring_comparisons)
+        if not (local := self._local.train_round(shared, is_chosen, is_scored, is_urgent)):
             return Source.SHARED, result, {}
         local, is_log_weaker = self._apply_validation(local), bool(self._local.required_evidence)
         gain = self._compare_models(Source.LOCAL, result, local)
@@ -145,6 +150,9 @@ class CandidateTrainer:
         if self._local_reliability or (gain.points < gain.margin and gain.error_gain < -gain.error_margin):
             self._local_reliability = local.reliability
         source = select_trained_source(previous, gain, is_log_weaker, was_log_weaker)
+        is_relearning = any(log.is_relearning for log in shared.plan.evidence.values())
+        if self._expiring_comparisons and is_relearning and not is_log_weaker:
+            source = previous  # The slot still serves, and a switch would displace the other one.
         if self._awaits_local:
             # Failing steps give no update, so the wait ends after one round for each.
             self._awaited_round_count += bool(local.model.private)
@@ -202,3 +210,19 @@ class CandidateTrainer:
 
     def _apply_validation(self, result: TrainingResult) -> TrainingResult:
         return self._validation.score_result(result) if self._validation else result
+
+
+def _list_expiring_comparisons(observation: Observation, shared: SharedRound) -> list[Comparison]:
+    """Return the comparisons with the slots from before a retraining that the node has missed.
+
+    Those have learned deleted labels, and leave soon. The log may never regain their score, so LOCAL must be ready.
+    """
+
+    def is_expiring(slot: Slot) -> bool:
+        return slot.origin is not Origin.ROLLOUT and any(
+            slot.unlearning_ids.get(sensor, log.unlearning_id) != log.unlearning_id
+            and slot.round >= log.unlearning_id + _MIN_MISSED_ROUND_COUNT
+            for sensor, log in shared.plan.evidence.items()
+        )
+
+    return [item for key, item in observation.comparisons.items() if is_expiring(observation.slots[key])]

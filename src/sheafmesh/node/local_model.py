@@ -56,7 +56,7 @@ class LocalParameters:
     max_postponed_round_count: int = 16
     """Late jobs postpone the fit of an idle LOCAL by at most this many rounds."""
     max_recovery_update_count: int = 16
-    """In one round that is not late, after LOCAL has been lost with the disk."""
+    """In one round that is not late, after LOCAL has been lost with the disk, or while it is urgent."""
     min_recovered_fraction: float = 0.9
     """Of the samples that a lost LOCAL had. It trains at the faster rate until it has learned this many again."""
 
@@ -210,13 +210,18 @@ class LocalModel:
         """Return the tasks that have a head."""
         return tuple(task for task in self._config.tasks if task in self._private)
 
-    def train_round(self, shared: SharedRound, is_chosen: bool, is_scored: bool) -> TrainingResult | None:
-        """Fit the heads and take an update that is due. Return None in a round in which an idle LOCAL does neither."""
-        result = self._train_once(shared, is_chosen, is_scored)
-        for _ in range(LOCAL.max_recovery_update_count - 1):
-            if not (self.is_recovering and result and result.updates) or shared.is_late():
-                break
+    def train_round(
+        self, shared: SharedRound, is_chosen: bool, is_scored: bool, is_urgent: bool = False
+    ) -> TrainingResult | None:
+        """Fit the heads and take an update that is due. Return None in a round in which an idle LOCAL does neither.
+
+        A LOCAL that `is_urgent` does not wait for its interval, and takes several updates like a recovering one.
+        """
+        for _ in range(LOCAL.max_recovery_update_count):
+            self._wait_round_count = -LOCAL.max_postponed_round_count if is_urgent else self._wait_round_count
             result = self._train_once(shared, is_chosen, is_scored)
+            if not ((self.is_recovering or is_urgent) and result and result.updates) or shared.is_late():
+                break
         has_all_rows = len(shared.buffer.samples) >= LOCAL.min_recovered_fraction * self.lost_row_count
         if has_all_rows and not self.is_recovering:
             self.lost_row_count = 0

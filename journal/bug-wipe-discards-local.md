@@ -23,3 +23,4 @@ The weights are not copied to the backup, which holds only what the mesh has sha
 ## Cost
 
 The node answers later: 1,000 samples earn 82 updates, which take at least 6 rounds, and 82 if every job is late. A machine that is set up again has no record, and starts like a new node.
+A new node serves `shared` until `local` has had enough updates. In one tester's fleet that took up to 80 rounds, at 40 to 48 points in place of 92.

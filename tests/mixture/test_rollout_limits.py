@@ -1,9 +1,18 @@
 """The conditions for the end of a rollout, and for the deletion of a lost branch."""
 
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.mixture.pool import pool_gains
-from sheafmesh.mixture.selection import MeshState, Origin, Selection, Source, evaluate_rollout, select_mixture
+from sheafmesh.mixture.selection import (
+    MeshState,
+    Origin,
+    Selection,
+    Source,
+    change_encoders,
+    evaluate_rollout,
+    select_mixture,
+)
 from tests.mixture.test_selection import MESH, NEW, NEW_RADAR, OLD, is_finished, observe, run_rounds
 
 
@@ -61,12 +70,29 @@ def test_rollout_that_stays_open_with_a_positive_gain_names_the_cause(observatio
     assert expected in verdict.required_action
 
 
+def test_lost_branch_stays_for_a_sensor_that_it_predicts_better():
+    observation = observe(30, 0.95, NEW, NEW, origin=Origin.DISCONTINUITY, subsets={"radar": 2})
+
+    assert run_rounds(observation)[-1].slots[1].weights["beam"]["radar"] > 0.9
+
+
+@pytest.mark.parametrize(("radar_ratio", "expected"), [(2, False), (1, True)])
+def test_rollback_of_one_sensor_does_not_force_a_worse_new_encoder_of_another(radar_ratio, expected):
+    observation = observe(200, 1.5, OLD, NEW, subsets={"radar": radar_ratio, "position": 2})
+    selection = change_encoders(Selection(), NEW, observation.slots[1], True, ("radar",))
+    observation = replace(observation, slots=selection.slots)
+
+    assert select_mixture(selection, observation, MESH).is_rollout_open != expected
+
+
 def test_new_encoders_get_no_weight_for_a_gain_within_its_standard_error():
     assert run_rounds(observe(30, 0.9, deviation=150))[-1].sources == (Source.RETAINED,)
 
 
-@pytest.mark.parametrize(("row_count", "ratio", "is_kept"), [(30, 0.99, False), (30, 1.01, True), (4, 0.99, True)])
-def test_lost_branch_with_a_weight_leaves_only_if_the_rows_exclude_a_loss(row_count, ratio, is_kept):
+@pytest.mark.parametrize(
+    ("row_count", "ratio", "is_kept"), [(30, 0.95, False), (30, 0.99, True), (30, 1.01, True), (4, 0.99, True)]
+)
+def test_lost_branch_with_a_weight_leaves_only_if_the_winner_is_significantly_better(row_count, ratio, is_kept):
     selections = run_rounds(observe(row_count, ratio, NEW_RADAR, origin=Origin.DISCONTINUITY))
 
     assert Source.RETAINED in selections[0].sources

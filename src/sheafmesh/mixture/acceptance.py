@@ -1,4 +1,4 @@
-"""The non-inferiority test that the current model must pass before a node deletes a retained one.
+"""The tests that the current model must pass before a node deletes a retained one.
 
 Weights can follow noise, since the next round corrects them. A deletion is final, so it needs a 95% lower bound.
 """
@@ -65,10 +65,10 @@ class Comparison(NamedTuple):
         return self.is_negative or (self.points < -self.margin / 2 and self.error_gain < 100 * MIN_ERROR_GAIN)
 
     @property
-    def is_noninferior(self) -> bool:
-        """Whether the lower bound of `error_gain` is no relevant loss, nor the score by more than a standard error."""
+    def is_superior(self) -> bool:
+        """Whether the squared error is significantly lower, and the score not lower by more than a standard error."""
         error_bound = self.error_gain - ONE_SIDED_FRACTION * self.error_margin
-        return self.points >= min(MIN_GAIN_POINTS, -self.margin / 2) and error_bound >= 100 * MIN_ERROR_GAIN
+        return self.points >= min(MIN_GAIN_POINTS, -self.margin / 2) and error_bound >= 0
 
 
 def average_comparisons(items: Collection[Comparison]) -> Comparison:

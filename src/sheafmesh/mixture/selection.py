@@ -142,6 +142,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     it has ended a rollout. `snapshot_age` and `withdrawn_count` are those of `node/slots.py`, and `pending_slots` has
     the round and the `withdrawn_count` of each slot that has yet to return from the backup.
     The node `awaits_local` while it retrains a LOCAL that it has lost with its disk, and must not serve meanwhile.
+    A rollback also gives the `unproven_sensors` new encoders, which it does not force on the node.
     """
 
     trained_source: Source = Source.SHARED
@@ -160,6 +161,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     gains: dict[int, Gain] = {}
     final_gains: dict[int, Gain] = {}
     awaits_local: bool = False
+    unproven_sensors: tuple[str, ...] = ()
 
     @property
     def replaced_id(self) -> int | None:
@@ -277,11 +279,18 @@ def build_mixture(selection: Selection, current: ModelState, frozen: Mapping[int
     return ModelState(base.encoders, base.private, base.config, tuple(members))
 
 
-def change_encoders(previous: Selection, digests: Digests, replaced: Slot | None, is_withdrawal: bool) -> Selection:
+def change_encoders(
+    previous: Selection,
+    digests: Digests,
+    replaced: Slot | None,
+    is_withdrawal: bool,
+    unproven_sensors: tuple[str, ...] = (),
+) -> Selection:
     """Return `previous` for a node that starts with the new encoders `digests`.
 
     `replaced` describes the last current model if this change opens a rollout. It gets the highest slot id.
     `is_withdrawal` if the change restores an earlier encoder in place of one of the replaced model.
+    It replaces the encoders of `unproven_sensors` without withdrawing them.
     """
     slots, history = dict(previous.slots), previous.history[-MAX_HISTORY_LENGTH:]
     if replaced:
@@ -304,7 +313,11 @@ def change_encoders(previous: Selection, digests: Digests, replaced: Slot | None
     elif not history or history[-1][0] != slot.digests:  # An undone change has removed it.
         history += ((slot.digests, slot.evidence),)
     return replace(
-        selection, has_current_model=False, history=history, rollback_evidence=evidence if is_withdrawal else None
+        selection,
+        has_current_model=False,
+        history=history,
+        rollback_evidence=evidence if is_withdrawal else None,
+        unproven_sensors=unproven_sensors if is_withdrawal else (),
     )
 
 
@@ -395,7 +408,7 @@ def _has_evidence(observation: Observation, evidence: Mapping[str, int], fractio
 
 
 def _is_superseded(slot_id: int, observation: Observation) -> bool:
-    """Return whether the own rows exclude a loss against a retained slot, and each task has a lower error.
+    """Return whether the own rows show a gain over a retained slot, and no task or subset of sensors has a loss.
 
     An earlier LOCAL was chosen on those rows, which flatters it. It is superseded if they reject the fully trained one,
     unless it is significantly better itself.
@@ -404,16 +417,21 @@ def _is_superseded(slot_id: int, observation: Observation) -> bool:
     baseline, comparison = observation.baseline_gain, observation.comparisons.get(slot_id, Comparison())
     if is_local and baseline.row_count >= MIN_BASELINE_ROW_COUNT and baseline.is_as_good and comparison.row_count:
         return not any(item.is_negative for item in comparison.list_tasks())
-    return comparison.is_noninferior and all(
-        observation.errors[task, ALL_SENSORS].get_gain(slot_ids.index(slot_id)).error_gain >= 0
-        for task, slot_ids in observation.task_slot_ids.items()
-        if slot_id in slot_ids
+    return comparison.is_superior and all(
+        errors.get_gain(observation.task_slot_ids[task].index(slot_id)).error_gain >= (MIN_ERROR_GAIN if subset else 0)
+        for (task, subset), errors in observation.errors.items()
+        if slot_id in observation.task_slot_ids[task]
     )
 
 
 def _reset_rollout(selection: Selection) -> Selection:
     return replace(
-        selection, is_promoted=False, has_served_in_rollout=False, passed_round_count=0, rollback_evidence=None
+        selection,
+        is_promoted=False,
+        has_served_in_rollout=False,
+        passed_round_count=0,
+        rollback_evidence=None,
+        unproven_sensors=(),
     )
 
 
@@ -425,12 +443,18 @@ def _advance_rollout(selection: Selection, slot_id: int, observation: Observatio
     is_proved = mesh.is_in_sync and passed_round_count >= (SETTLING_ROUND_COUNT if has_served else 1)
     # The logs of a restored definition may be lost, or on holders that the node cannot reach.
     evidence = slot.evidence if slot.digests == observation.digests else selection.rollback_evidence
-    is_restored = evidence is not None and _has_evidence(observation, evidence, 0.5)
+    pairs = _list_rollout_gains(slot_id, observation, mesh)
+    has_unproven_loss = any(
+        _has_larger_error(task, *pair, observation)
+        for (task, subset), pair in pairs.items()
+        if subset in selection.unproven_sensors
+    )
+    is_restored = evidence is not None and _has_evidence(observation, evidence, 0.5) and not has_unproven_loss
     if mesh.is_catching_up or not (observation.current_tasks and (selection.is_promoted or is_proved or is_restored)):
         return replace(selection, passed_round_count=passed_round_count, has_served_in_rollout=has_served)
     final_gains = {
         key: combine_gains(pair)._replace(row_count=FINAL_ROW_COUNT)
-        for case, pair in _list_rollout_gains(slot_id, observation, mesh).items()
+        for case, pair in pairs.items()
         if is_proved and is_favorable(verdict.gain) and slot.digests != observation.digests
         if case in observation.validated_cases or is_conclusive(verdict.gain)
         for key in _list_reported_keys(slot, case, observation.digests)

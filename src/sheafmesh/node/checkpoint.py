@@ -50,7 +50,7 @@ from sheafmesh.node.saved_model import (
     encode_slot_model,
     select_private,
 )
-from sheafmesh.node.withdrawals import Withdrawal, find_withdrawal, is_withdrawn_by_manifest
+from sheafmesh.node.withdrawals import Withdrawal, find_withdrawal, is_withdrawn_by_manifest, list_unproven_sensors
 from sheafmesh.sheaf.records import SHEAF_RECORD
 from sheafmesh.storage.types import Checkpoint, FloatArray
 from sheafmesh.sync.records import ENGINE_RECORD_PREFIX, get_engine_records
@@ -350,7 +350,8 @@ def _update_rollout(
         if withdrawal is not Withdrawal.SUPERSEDED:
             is_rollback = withdrawal is Withdrawal.ROLLED_BACK
             if has_changed or (is_rollback and selection.rollback_evidence is None):
-                selection = change_encoders(selection, digests, None, is_rollback)
+                unproven = list_unproven_sensors(config, digests, selection, served, stored.digests)
+                selection = change_encoders(selection, digests, None, is_rollback, unproven)
             return selection, {}
         selection, superseded = _remove_all_slots(selection), served
     if has_changed:
@@ -359,7 +360,8 @@ def _update_rollout(
             superseded = stored.digests
         elif config.settings.encoder.rollout == "compared" and list_usable_sensors(config, stored):
             slot, changes = _freeze_current_model(config, stored, round_number, selection, records)
-        selection = change_encoders(selection, digests, slot, withdrawal is Withdrawal.ROLLED_BACK)
+        unproven = list_unproven_sensors(config, digests, selection, stored.digests, stored.digests)
+        selection = change_encoders(selection, digests, slot, withdrawal is Withdrawal.ROLLED_BACK, unproven)
     if superseded and slot is None and config.settings.encoder.rollout == "compared":
         states = {sensor: "empty" for sensor, digest in digests.items() if superseded.get(sensor) != digest}
         changes[READINESS_RECORD] = msgspec.msgpack.encode(_decode_encoder_states(records) | states)

@@ -52,6 +52,18 @@ def find_withdrawal(
     return max(states)
 
 
+def list_unproven_sensors(
+    config: NodeConfig, digests: Digests, selection: Selection, served: Digests, trained: Digests
+) -> tuple[str, ...]:
+    """Return the sensors whose `served` encoder is replaced, but not withdrawn. See `find_withdrawal`."""
+    return tuple(
+        sensor
+        for sensor, digest in served.items()
+        if digests.get(sensor, digest) != digest
+        if find_withdrawal(config, digests, selection, {sensor: digest}, trained) is Withdrawal.NONE
+    )
+
+
 def is_withdrawn_by_manifest(config: NodeConfig, digests: Mapping[str, str]) -> bool:
     """Return whether the applied manifest withdraws one of `digests`, which are by sensor."""
     histories = config.encoder_histories or {}

@@ -26,6 +26,12 @@ Once the point was thinned, nobody reported it.
 
 The scripts heal in 6 rounds, and apply the order at all holders after 151 rounds of partition.
 
+## A regression of that fix
+
+An independent model that tested the fix found that the sequencer took its own, older point before any survey had answered the order (`revert_restores_older_point`).
+It now reverts at once only to the ordered point, also if a holder of 0.5.0 reports it, and otherwise takes the latest point of the sixth survey. An order for a point that a
+branch lacks is five entries later. `test_sequencer_without_the_ordered_point_waits_for_the_holder_that_has_it` shows it.
+
 ## Cost
 
 Two optional fields: a byte in each survey, and about 20 while an order is pending. The order's `point_round` is not signed, so that stored orders, the API and

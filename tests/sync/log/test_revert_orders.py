@@ -88,10 +88,12 @@ def cut_off_node(simulation, index):
 
 
 def list_restored_rounds(simulation, index, end_round):
-    """Run until `end_round`, and return the round of each point that node `index` restores."""
+    """Run until `end_round`, and return the round of each restored point on the branch of node `index`."""
     rounds = {}
     while simulation.time < end_round:
-        points = get_holder(simulation, index)._weights.points
+        has_ancestor = get_holder(simulation, index)._follower.chain.has_ancestor
+        all_points = (point for other in simulation.hosts for point in get_holder(simulation, other)._weights.points)
+        points = tuple(point for point in all_points if has_ancestor(point.entry_id))
         run_round(simulation, int(simulation.time) + 1)
         for entry in get_holder(simulation, index)._follower.chain.entries:
             if restored_index := entry.fields.checks.restored_index:
@@ -126,6 +128,22 @@ def test_winning_branch_applies_an_order_for_a_point_that_it_lacks(point_index):
     assert list_applied_rounds(simulation) == [order.round] * 3
     assert len(set(get_digests(simulation).values())) == 1
     assert count_events(simulation, "ordered_reverts") == 2
+
+
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+def test_sequencer_without_the_ordered_point_waits_for_the_holder_that_has_it(is_earlier_release):
+    simulation = create_fleet(2, "line")
+    run_round(simulation, 18)
+    sequencer_index = get_sequencer_index(simulation)
+    index, replay = 1 - sequencer_index, get_holder(simulation, sequencer_index)._weights.trained
+    order, voter = create_order(simulation, index, point_index=2), get_holder(simulation, index).voter
+    object.__setattr__(replay, "points", replay.points[:1])
+    if is_earlier_release:
+        create_tally = voter.create_tally
+        voter.create_tally = lambda *arguments: replace(create_tally(*arguments), order_target=None)
+    simulation.hosts[sequencer_index].node.log_engine.add_revert_order(order)
+
+    assert list_restored_rounds(simulation, index, 22) == [order.point_round]
 
 
 def test_status_reports_an_order_that_no_holder_can_apply():

@@ -309,21 +309,21 @@ class CheckParameters:
     vote_interval: int = 4
     max_point_interval: int = 64
     max_point_count: int = 10
-    # A holder is harmed if its error is this multiple of that at the good entry. That fraction of voters reverts.
+    # A holder is harmed if its error over that at the good entry exceeds this plus the freshness.
+    # That fraction of voters reverts.
     harmful_error_ratio: float = 1.05
     revert_vote_fraction: float = 2 / 3
     # The geometric mean of that multiple over the voters' labels must exceed this too. One voter's part is bounded.
     harmful_mean_error_ratio: float = 1.25
     max_error_ratio: float = 4.0
     max_vote_label_count: int = 1024
-    # No holder counts as worse while the freshness exceeds that at the good entry by more than this.
-    max_freshness_rise: float = 0.1
     # A revert needs the votes of half the holders, within this range. A few sites can all get worse by chance.
     min_voter_count: int = 12
     max_vote_quorum: int = 100
     # A converged fleet gets slightly worse for most holders, so an old good entry advances unless it must revert.
     max_good_age_intervals: int = 4
     order_lifetime_rounds: int = 1024
+    order_survey_count: int = 6  # A sequencer takes an earlier point if none of these surveys has the ordered one.
     order_timeout_rounds: int = 60  # After this, the status reports an order that the head has not applied.
 
     trace_entry_count: int = 32

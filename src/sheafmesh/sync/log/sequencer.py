@@ -7,12 +7,12 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.sync.log.builder import EntryBuilder
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.election import Election
-from sheafmesh.sync.log.messages import SubtreeStatistics
+from sheafmesh.sync.log.messages import RevertOrder, SubtreeStatistics
 from sheafmesh.sync.log.parameters import CHECKS, ELECTION, FLOOD
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.route import extend_path
 from sheafmesh.sync.log.state import Role
-from sheafmesh.sync.log.tally import Revert, Tally, is_revert_due
+from sheafmesh.sync.log.tally import OrderTarget, Revert, Tally, is_revert_due
 from sheafmesh.sync.log.voter import Voter
 
 
@@ -24,6 +24,8 @@ class Sequencer:
     ) -> None:
         self._relay, self._follower, self._voter = relay, follower, voter
         self._replaced_until = -inf
+        self._order: RevertOrder | None = None
+        self._order_survey_count = 0
         self._was_quarantined = False  # When it began its latest entry.
         self._remaining_poll_count = self._deferred_count = 0
         self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
@@ -112,17 +114,29 @@ class Sequencer:
             self._known_statistics, self._outage_entry_count = statistics, 0
         return self._outage_entry_count > 0
 
+    def _choose_order_target(self, order: RevertOrder, tally: Tally) -> OrderTarget | None:
+        """Return the ordered point once a holder has it, or an earlier one after `CHECKS.order_survey_count` surveys.
+
+        Only the present survey counts, since the holders may have thinned the point of an earlier one.
+        """
+        self._order_survey_count = self._order_survey_count + 1 if order == self._order else 1
+        self._order = order
+        targets = [tally.order_target] if tally.order_target else []
+        if tally.restorable_order == order.round and all(item.entry_id != order.entry_id for item in targets):
+            targets.insert(0, OrderTarget(order.round, order.point_round, order.entry_id))  # Of an earlier release.
+        retraining_round = self._relay.state.position.head.fields.progress.retraining_round
+        for target in targets:
+            # A late survey may name a point of another branch, or one that a retraining has since dropped.
+            is_current = self._follower.chain.has_ancestor(target.entry_id) and target.point_round >= retraining_round
+            is_due = target.entry_id == order.entry_id or self._order_survey_count >= CHECKS.order_survey_count
+            if target.order_round == order.round and is_current and is_due:
+                return target
+        return None
+
     def _choose_revert(self, tally: Tally, time: float) -> Revert | None:
         """Return the revert that an operator's order or the votes demand, if a holder can compute it."""
         head, order = self._relay.state.position.head, self._relay.revert_orders.get_pending(time)
-        # A late survey may name a point of another branch, or one that a retraining has since dropped.
-        if (
-            order is not None
-            and (target := tally.order_target) is not None
-            and target.order_round == order.round
-            and self._follower.chain.has_ancestor(target.entry_id)
-            and target.point_round >= head.fields.progress.retraining_round
-        ):
+        if order is not None and (target := self._choose_order_target(order, tally)):
             return self._voter.create_revert(target.entry_id[2], order.round)
         return self._voter.create_revert(head.fields.checks.good_index) if is_revert_due(head, tally.votes) else None
 

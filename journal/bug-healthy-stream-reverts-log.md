@@ -4,7 +4,7 @@
 - Rank: 2
 - Scripts: `healthy_stream_reverts_log`
 - Found by: an independent model that tested the core
-- Tests: `tests/sync/log/test_faulty_nodes.py::test_errors_that_rise_with_the_freshness_revert_nothing_until_a_later_point_is_approved`
+- Tests: `tests/sync/log/test_faulty_nodes.py::test_votes_revert_only_errors_beyond_the_noise_of_the_freshness`
 
 ## How it showed
 
@@ -17,15 +17,23 @@ from a lower freshness. In the simulator, their mean squared error rose by 26 to
 
 ## Fix
 
-A holder counts as no worse while the freshness exceeds the approved point's by over 0.1. The next point is then approved, and later votes compare weights of equal
-rates. A restarted schedule already suspends the votes in that way. The same simulation has no revert, and its highest mean ratio is 1.08.
+The log's freshness adds to the error ratios from which a holder counts as worse and as harmed. At a freshness of 1, its error must double. In the same simulation,
+at most 2 of 13 voters are then harmed, where a revert takes 9.
 
 ## Cost
 
-No vote reverts a fault during such a rise, and the point that is then approved may have its damage. Each node's checks of its own results still apply.
-A holder knows the freshness only of the points that its process has seen, and otherwise votes as before.
+In a fleet with fresh labels, a fault that less than doubles the errors between two approved points is left to the nodes' own checks and to the operator.
 
 ## Attempts that failed
 
 The finder suspected memorised rows. But in a simulation with a freshness of 1, the small holders' errors on held-out rows rose as much as on trained ones:
 by 60% against 41% at the peak. The lower of the two ratios avoided the revert only because the minimum of two noisy values is biased.
+
+These rules were also run against a night shift at the large holder, which does harm the small ones from a score of 96:
+
+| rule | healthy stream | night |
+| --- | --- | --- |
+| Nobody is worse while the freshness exceeds the approved point's by 0.1 | no revert | Harmed points were approved. Real processes stayed at 80 to 87. |
+| The same, up to a ratio of 1.75 | no revert, but 11 of 13 harmed at a mean ratio of 1.20, with a limit of 1.25 | reverts to 97 |
+| The freshness raises only the limit for harm | no revert, but 7 of 13 harmed, since the old point stays approved | reverts to 97 |
+| **It raises both limits** | no revert, at most 2 of 13 harmed | reverts to 96 |

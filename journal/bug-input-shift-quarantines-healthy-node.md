@@ -17,7 +17,6 @@ The trace took a contribution that opposes the rest for a wrong computation. Lab
 ## Fix
 
 A node is not named for its own contribution while its latest check found that its update lowers its loss more than the negated update. A check covers four updates.
-[The first reverts](bug-healthy-stream-reverts-log.md) after such a shift are gone too.
 
 ## Cost
 
@@ -25,5 +24,5 @@ A trace finds a holder's wrong updates only if its own check finds no descent or
 
 ## What remains
 
-The harm to the small holders is real. In the simulator, one of them fell from 96 to between 78 and 86 after 30 to 55 rounds of night labels at the large one, and the log reverted twice.
-No node was quarantined.
+The harm to the small holders is real, so the log still reverts, and `SheafmeshEncoderReverted` fires in a fleet without a faulty node. The shared encoder then does not
+learn the night. With [later reverts](bug-healthy-stream-reverts-log.md), the small holders fell from 96 to 80.

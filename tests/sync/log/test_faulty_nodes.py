@@ -218,18 +218,16 @@ def test_trace_names_no_holder_whose_verified_updates_oppose_the_others(monkeypa
     assert count_events(simulation, "quarantines") == 0
 
 
-@pytest.mark.parametrize("is_freshness_rising", [False, True])
-def test_errors_that_rise_with_the_freshness_revert_nothing_until_a_later_point_is_approved(is_freshness_rising):
+@pytest.mark.parametrize(("novelty", "error_ratio", "expected_count"), [(0, 1.5, 1), (0.8, 1.5, 0), (0.8, 3, 1)])
+def test_votes_revert_only_errors_beyond_the_noise_of_the_freshness(novelty, error_ratio, expected_count):
     simulation = create_fleet(13)
     run_round(simulation, 9)
     for host in simulation.hosts.values():
         trainer = host.node._learner._trainer
-        trainer._verifier.compare_weights = lambda update, *_: dataclasses.replace(update, error_ratio=2.0)
-        trainer._novelty = 0.8 * is_freshness_rising
+        trainer._verifier.compare_weights = lambda update, *_: dataclasses.replace(update, error_ratio=error_ratio)
+        trainer._novelty = novelty
     run_round(simulation, 14)
-    assert count_events(simulation, "reverts") == (not is_freshness_rising)
-    run_round(simulation, 24)
-    assert count_events(simulation, "reverts") > 0
+    assert count_events(simulation, "reverts") == expected_count
 
 
 def test_two_holders_against_two_report_a_dispute():

@@ -68,11 +68,14 @@ class VoteTally(msgspec.Struct, array_like=True, frozen=True):
     log_ratio_sum: int = 0
 
     @classmethod
-    def create(cls, entry_index: int, error_ratio: float, label_count: int) -> "VoteTally":
-        """Return the vote of a holder whose error is `error_ratio` times that at the good entry."""
+    def create(cls, entry_index: int, error_ratio: float, label_count: int, freshness: float = 0.0) -> "VoteTally":
+        """Return the vote of a holder whose error is `error_ratio` times that at the good entry.
+
+        Fresh labels raise the rates, and with them the noise in the served weights. So `freshness` raises both limits.
+        """
         label_count = min(label_count, CHECKS.max_vote_label_count)
         log_ratio = math.log2(min(max(error_ratio, 1 / CHECKS.max_error_ratio), CHECKS.max_error_ratio))
-        is_worse, is_harmed = error_ratio > 1, error_ratio > CHECKS.harmful_error_ratio
+        is_worse, is_harmed = error_ratio > 1 + freshness, error_ratio > CHECKS.harmful_error_ratio + freshness
         return cls(entry_index, 1, int(is_worse), int(is_harmed), label_count, round(label_count * log_ratio))
 
     def merge(self, other: "VoteTally") -> "VoteTally":

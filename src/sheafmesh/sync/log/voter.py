@@ -14,7 +14,6 @@ from sheafmesh.sync.log.ranges import compute_update_size
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.restore_points import RestorePoints, find_point, select_current_points
 from sheafmesh.sync.log.tally import DigestTally, OrderTarget, Revert, Tally, VoteTally, encode_size
-from sheafmesh.sync.progress import Progress
 from sheafmesh.sync.snapshot import decode_snapshot
 
 
@@ -25,7 +24,7 @@ class Voter:
         self._relay = relay
         self._digests, self._votes = DigestTally(), VoteTally()
         self._size_level: int | None = None
-        self._point_progress: dict[int, Progress] = {}  # By entry index, for the points that this process has seen.
+        self._point_step_counts: dict[int, int] = {}  # By entry index, for the points that this process has seen.
         self._order_key = f"{sensor}/revert"
         if record := records.get(self._order_key):
             relay.revert_orders.latest = msgspec.msgpack.decode(record, type=RevertOrder)
@@ -41,21 +40,18 @@ class Voter:
         """Take a round's weights and update, and count the checks that they have failed."""
         tip = replay.chain.tip
         self._digests = DigestTally.create(tip, replay.replica.digest)
-        known = self._point_progress | {tip.index: tip.fields.progress}
-        known.setdefault(tip.fields.checks.point_index, tip.fields.progress)
+        known = self._point_step_counts | {tip.index: tip.fields.progress.step_count}
+        known.setdefault(tip.fields.checks.point_index, tip.fields.progress.step_count)
         indices = (point.entry_index for point in replay.points)
-        self._point_progress = {index: known[index] for index in indices if index in known}
+        self._point_step_counts = {index: known[index] for index in indices if index in known}
         if update is None:
             return
         size = compute_update_size(update.delta, self._relay.store.codec.layout)
         self._size_level = encode_size(size) if size else None
         self._relay.inspector.is_own_update_descending = update.is_descending
-        if (error_ratio := update.error_ratio) is not None:
-            # Fresh labels raise the rates, and with them the noise in the served weights. That is no harm.
-            good_progress = self._point_progress.get(tip.fields.checks.good_index, tip.fields.progress)
-            if tip.fields.progress.freshness > good_progress.freshness + CHECKS.max_freshness_rise:
-                error_ratio = min(error_ratio, 1.0)
-            self._votes = VoteTally.create(tip.index, error_ratio, update.label_count)
+        if update.error_ratio is not None:
+            freshness = tip.fields.progress.freshness
+            self._votes = VoteTally.create(tip.index, update.error_ratio, update.label_count, freshness)
         if update.verdict is UpdateVerdict.FAULTY:
             self._relay.quarantine.record_failure(Fault.HARMFUL_UPDATE, time)
 
@@ -83,8 +79,7 @@ class Voter:
 
     def create_revert(self, point_index: int, order_round: int = 0) -> Revert:
         """Return the revert to a restore point, with that point's step count if this process has seen it."""
-        progress = self._point_progress.get(point_index)
-        return Revert(point_index, order_round, None if progress is None else progress.step_count)
+        return Revert(point_index, order_round, self._point_step_counts.get(point_index))
 
     def take_records(self) -> dict[str, bytes | None]:
         """Return the record of the latest order if that has changed."""

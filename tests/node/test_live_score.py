@@ -315,3 +315,11 @@ def test_huge_regression_labels_do_not_stop_a_node(fill_value):
         node.run_rounds(1)
 
     assert 50 < node.get_status().live_score <= 100
+
+
+@pytest.mark.parametrize(("later_row_count", "expected"), [(20, True), (300, False)])
+def test_shift_ends_once_its_sensor_has_long_been_silent(later_row_count, expected):
+    sketches = np.random.default_rng(0).normal(size=(1000, 8))
+    sketches[-24:] += 10
+
+    assert has_input_shift(np.vstack([sketches, np.full((later_row_count, 8), np.nan)])) == expected

@@ -34,6 +34,7 @@ from sheafmesh.tasks import SCORE_METRIC, Task, find_labelled_rows, get_tasks
 LIVE_SCORE_RECORD = "live_score"
 MAX_WINDOW_ROW_COUNT = 256
 MIN_WINDOW_ROW_COUNT = 8
+MIN_SILENT_ROW_COUNT = 256
 MIN_DOUBTING_ROW_COUNT = 12  # Fewer rows contradict an estimate only by a significant difference.
 # Each node tests for a drop in each round. So the intervals must be this far apart, and in proportion further on
 # fewer rows than these (journal/bug-false-live-score-drop.md).
@@ -213,7 +214,13 @@ def update_reference(
 
 
 def has_input_shift(sketches: NDArray[np.float64]) -> bool:
-    """Return whether all of the newest readings are outliers among the rows of one sensor's `sketches`."""
+    """Return whether all of the newest readings are outliers among the rows of one sensor's `sketches`.
+
+    A sensor that has had no reading for longer than those span, and than `MIN_SILENT_ROW_COUNT`, has no shift.
+    """
+    ages = np.flatnonzero(~np.isnan(sketches[::-1, :1]).all(axis=1))[:MIN_DOUBTING_ROW_COUNT]
+    if len(ages) and ages[0] > max(ages[-1] - ages[0], MIN_SILENT_ROW_COUNT):
+        return False
     return count_shifted_rows(sketches, MIN_DOUBTING_ROW_COUNT) == MIN_DOUBTING_ROW_COUNT
 
 

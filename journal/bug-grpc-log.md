@@ -4,7 +4,7 @@
 - Rank: 3
 - Scripts: `grpc_handshake_log_blocks_predictions`, `malformed_grpc_metadata_logs_token`
 - Found by: an independent model that tested guards
-- Tests: `tests/runtime/test_transport_limits.py::test_malformed_grpc_metadata_is_not_logged`
+- Tests: `tests/runtime/test_transport_limits.py::test_malformed_grpc_metadata_is_not_logged`, `tests/runtime/test_grpc.py::test_failed_handshakes_write_nothing_to_stderr`
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 """The gRPC form of the inference protocol, through its reference client."""
 
 import socket
-from contextlib import closing
+from contextlib import closing, suppress
 
 import grpc
 import numpy as np
@@ -126,3 +126,19 @@ def test_new_server_keeps_the_certificate_during_a_renewal(tmp_path):
         (tmp_path / "nodes/n0/tls.crt").unlink()
         with server.run_on_thread(), closing(triton.InferenceServerClient(config.grpc_address, **options)) as client:
             assert poll_until(client.is_server_live, 60, (InferenceServerException,))
+
+
+def test_failed_handshakes_write_nothing_to_stderr(tmp_path, capfd):
+    enroll_addresses(tmp_path, [find_free_address()], "--tls")
+    config = replace(load_node_config(tmp_path / "nodes/n0/node.toml"), grpc_address=find_free_address())
+    options = {"ssl": True, "root_certificates": next(tmp_path.rglob("ca.crt"))}
+    with closing(server := Server(config)), server.run_on_thread():
+        with closing(triton.InferenceServerClient(config.grpc_address, **options)) as client:
+            assert poll_until(client.is_server_live, 60, (InferenceServerException,))
+        capfd.readouterr()
+        for _ in range(20):
+            with socket.create_connection(parse_address(config.grpc_address), 60) as connection:
+                connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
+                with suppress(ConnectionError), connection.makefile("rb") as stream:
+                    stream.read()
+        assert "handshake" not in capfd.readouterr().err.lower()

@@ -25,6 +25,7 @@ the rollout does not take it.
 
 A node that is restored from a backup made during the rollout serves its retained encoder for 10 more rounds.
 
-## What has returned
+## In release 0.5.0
 
-The shortcut still needs a comparison in 0.5.0, but a disk that has served in the rollout takes it again. See [the review](test-review.md#weaker).
+The rewrite of the selection [dropped a part of this fix](test-review.md#weaker). It is back, and
+`tests/mixture/test_rollout_limits.py::test_reboot_does_not_shorten_a_rollout_in_which_the_node_has_served` requires it.

@@ -44,6 +44,7 @@ A gain takes 29 bytes of a hello, in place of about 19.
 These were replayed on the first 14 lines, of which 13 ended before. The bound on the points alone left 5 more wholly open. Waiting for the evidence
 alone kept losses of over 4 points in 3. A blend across the switch was not built: the losses in those 3 were still there 25 to 70 rounds later.
 
-## What has returned
+## In release 0.5.0
 
-Gains have no margins since 0.5.0. Rows that relays return still do not count, but 100 distinct rows end a rollout whatever their variance. See [the review](test-review.md#weaker).
+The rewrite of the selection [dropped a part of this fix](test-review.md#weaker). It is back, and
+`tests/mixture/test_rollout_limits.py::test_lower_bound_must_exclude_a_loss` requires it.

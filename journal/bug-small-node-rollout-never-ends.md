@@ -30,6 +30,7 @@ A node that adds a sensor reports two more gains. A small node whose only large 
 still needs `promote` or a `validation_file`: their gain can be 0 for a useless encoder, as `second_sensor_hides_worse_encoder` shows.
 P141 also keeps a rollout open whose gain stays just under 0: in the failing run, one node stayed at -0.05 on a weight of 2,470.
 
-## What has returned
+## In release 0.5.0
 
-The supplement for an added sensor is gone in 0.5.0, so the case that showed this bug needs `promote` again. See [the review](test-review.md#weaker).
+The rewrite of the selection [dropped a part of this fix](test-review.md#weaker). It is back, and
+`tests/mixture/test_rollout_limits.py::test_node_that_adds_the_same_sensor_to_others_confirms_a_gain` requires it.

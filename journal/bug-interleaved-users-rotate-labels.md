@@ -1,7 +1,7 @@
 # The interleaved frames of two users make the drift correction overwrite correct labels
 
 - State: fixed for up to 12 users; open for about 16 or more fast ones
-- Rank: 1
+- Rank: 2 for what remains; the fixed case had rank 1
 - Promises: C92 to C94
 - Scripts: `simultaneous_drives_rotate_labels`
 - Found by: an independent model that tested learning

@@ -1,6 +1,6 @@
 # A machine that is restored with its clock while cut off reports an older round
 
-- State: open
+- State: given up: the node cannot tell the two cases apart, and another model has checked that argument
 - Rank: 2
 - Scripts: `restored_machine_reports_older_round`
 - Found by: an independent model that tested the known issues

@@ -1,57 +1,88 @@
 # Bugs since 0.3.0
 
-Of 366 bugs, 346 are fixed, 7 are closed otherwise, and 13 remain. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
-hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
+Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious hole or a crash loop; rank 2 is the rarer or smaller of those;
+rank 3 is any other broken promise. A bug that is fixed in part counts as open.
+
+| state | rank 1 | rank 2 | rank 3 |
+| --- | --- | --- | --- |
+| open | 0 | 12 | 6 |
+| given up | 0 | 1 | 3 |
+| closed as a limit | 0 | 1 | 6 |
+| fixed | 122 | 218 | 168 |
 
 | rank | bug | state |
 | --- | --- | --- |
+| 2 | [A change from powers to beam indices fires the accuracy alert](bug-index-labels-raise-alert.md) | open |
+| 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for drives in recorded order; open for three or more shuffled drives |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 183 small fleets, a node still falls 2.1 to 2.5 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
 | 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open: A wiped node can score up to 2.3 points less than before. While beam indices keep arriving, a node with only a linear head can dip by 3 points, and by 5 if all nodes are late. |
-| 2 | [A node's score falls while a narrow encoder trains](bug-narrow-encoder-displaces-readings.md) | open: An encoder with one hidden unit can displace a better head on the readings, which cost a node 9.6 points in one random fault schedule. |
+| 2 | [A survey counts a smaller deletion twice](bug-survey-counts-deletion-twice.md) | open: With more than eight holders that have deleted since a retraining, a survey can count one of the smaller deletions twice, and retrain the log early. |
+| 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed for stored models; open for a new node under another PyTorch |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
-| 2 | [A lost branch leaves on noise: the last of five failing fault seeds](bug-five-fault-seeds-fail.md) | open: A fork's loser can drop its lost branch too early, and then score less: by 7 points in one of about 1,000 random fault schedules. |
+| 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | open |
+| 2 | [The interleaved frames of two users make the drift correction overwrite correct labels](bug-interleaved-users-rotate-labels.md) | fixed for up to 12 users; open for about 16 or more fast ones |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
+| 2 | [The live score of a slow drive overstates the accuracy elsewhere](bug-live-score-overstates-new-site.md) | open |
 | 3 | [A busy node needs more CPU than in 0.4.0](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
-| 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
+| 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | open |
+| 3 | [Another node's export collides with a recording of the same path](bug-exports-of-two-nodes-collide.md) | fixed for new sources; open for those of 0.5.0 |
+| 3 | [Independent frames with one background and one label count as one scene](bug-independent-rows-count-as-scene.md) | open |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
 | 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | open: If the labels are beam indices, a turned antenna is corrected only after about 12 new ones; after a neighbour's report 3 to 6 suffice, if the task declares `is_numbered_by_angle`. |
+| 2 | [A machine that is restored with its clock while cut off reports an older round](bug-restored-machine-reports-older-round.md) | given up: the node cannot tell the two cases apart, and another model has checked that argument |
+| 3 | [A sensor that alternates between two units trains on both](bug-alternating-units.md) | given up |
+| 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 83% of its gap to central training, where `drift-small` expects 90%. |
-| 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | open: A wiped node with few labels follows a small neighbour to a rollout's worse encoder: with a one-unit encoder it lost 14 to 23 points. |
-| 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | closed as a limit: an encoder must suit the format of `torch.export`. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | a limit, stated in docs/guarantees.md: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
 | 3 | [A fork's loser answers with `encoders_in_sync` false long after the heal](bug-fork-loser-reports-no-sync.md) | not a bug: the flag says that part of the answer comes from a lost branch. |
 | 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | closed: the first answer is fixed; late commits and heals are a limit, which docs/guarantees.md states. |
 | 3 | [A relabelling succeeds before its erasure if the disk fails in between](bug-relabelling-outlasts-disk.md) | closed: it is a limit, which docs/api.md states. |
 | 3 | [A valid CSV file with a column of `None` is refused](bug-none-column-refuses-csv.md) | closed as a limit: a short row does not show which cell it lacks, so every ragged row is refused. |
 | 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bug-export-waits-for-refit.md) | a limit, stated in docs/models.md: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`. |
+| 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | closed as a limit: an encoder must suit the format of `torch.export`. |
+| 1 | [64 labels of a stuck receiver replace 1,000 correct ones](bug-stuck-receiver-replaces-labels.md) | fixed |
+| 1 | [A backup with read-only access exits with 0, and is corrupt](bug-unlocked-backup-is-corrupt.md) | fixed |
 | 1 | [A branch that loses to a log with four times its evidence is discarded uncompared](bug-lost-fork-skips-blend.md) | fixed |
 | 1 | [A change of the fleet discards the better half of a served blend](bug-change-discards-blend.md) | fixed |
 | 1 | [A class that is added after another was removed inherits its samples](bug-added-class-inherits-labels.md) | fixed |
 | 1 | [A client changes whichever node answers at the address](bug-request-reaches-another-node.md) | fixed |
+| 1 | [A command during a restart of the trainer ends the node](bug-command-during-trainer-restart.md) | fixed |
 | 1 | [A deletion in progress removes samples that were restored and acknowledged meanwhile](bug-deletion-loses-restored-samples.md) | fixed |
 | 1 | [A deletion or a pin that was refused for a failed sync takes effect after a restart](bug-refused-write-applied-after-restart.md) | fixed |
+| 1 | [A deletion that a full disk refuses leaves a database that no start accepts](bug-refused-deletion-marks-database-corrupt.md) | fixed |
 | 1 | [A failed export destroys the earlier file, and exports are readable by all users](bug-export-overwrites-in-place.md) | fixed |
+| 1 | [A few blockages keep a node on a far worse shared encoder](bug-rare-task-blocks-local.md) | fixed |
 | 1 | [A gain from another comparison ends a node's rollout to a worse encoder](bug-gains-of-other-comparisons.md) | fixed |
 | 1 | [A moving average in a parameter without gradients is neither stored nor kept apart](bug-frozen-parameter-state-is-lost.md) | fixed |
 | 1 | [A neighbour could rebuild a node's static scenes from its sections](bug-sections-reveal-static-scenes.md) | fixed |
+| 1 | [A neighbour's rows end the rollout of a node with many consecutive frames](bug-neighbor-ends-rollout.md) | fixed |
+| 1 | [A node guesses the input scaling of an inherited encoder](bug-node-guesses-input-scaling.md) | fixed |
 | 1 | [A node loses points that release 0.4.0 kept](bug-mixture-loses-points.md) | fixed |
+| 1 | [A node of 0.3.0 in a rollout crashes at every start after the upgrade](bug-open-rollout-prevents-start.md) | fixed |
 | 1 | [A node that has deleted all its samples wins a fork](bug-emptied-node-wins-fork.md) | fixed |
 | 1 | [A node that is wiped during a rollout serves the rejected encoder, or never answers](bug-wiped-node-in-rollout.md) | fixed |
 | 1 | [A node that keeps a window of samples erases what absent holders taught](bug-sample-window.md) | fixed |
 | 1 | [A node's own export erases labels or is refused](bug-export-unreadable-after-change.md) | fixed |
 | 1 | [A null, a repeated parameter or a truncated body widens a deletion](bug-request-widens-deletion.md) | fixed |
 | 1 | [A parameter of size 0 crashes the node at every start](bug-empty-parameter-crashes-node.md) | fixed |
+| 1 | [A partial sweep restores a deleted row, or refuses its file](bug-partial-sweep-undoes-corrections.md) | fixed |
+| 1 | [A promotion ends the rollout of an encoder that the canary did not change](bug-promotion-forces-unrelated-rollout.md) | fixed |
 | 1 | [A reboot ends a rollout without a comparison](bug-restart-adopts-trial-encoder.md) | fixed |
 | 1 | [A recording at 100 Hz gives wrong beams](bug-fast-recording-loses-beams.md) | fixed |
+| 1 | [A reload repeats a deletion, which removes acknowledged samples](bug-reload-repeats-deletion.md) | fixed |
+| 1 | [A removed `evict_oldest` is reported as applied and stays](bug-removed-setting-stays-in-force.md) | fixed |
 | 1 | [A repeated ingest brings back deleted samples and removed labels after a late label or a change of tasks](bug-repeated-ingest-undoes-corrections.md) | fixed |
 | 1 | [A request was answered from other clients' rows (K11)](bug-requests-share-rows.md) | fixed |
 | 1 | [A request with some of a node's sensors gets a head that was not fitted for them](bug-sensor-subsets.md) | fixed |
 | 1 | [A restart undoes the correction of an antenna turn](bug-restart-discards-correction.md) | fixed |
+| 1 | [A revert from a partition stalls the fleet's log, or is dropped](bug-revert-order-names-foreign-point.md) | fixed |
 | 1 | [A revoked node's token and certificate stay valid after a reissue](bug-reissue-keeps-credentials.md) | fixed |
 | 1 | [A row got another answer alone than in a batch](bug-single-row-changes-hidden-layer.md) | fixed |
+| 1 | [A run of equal labels, or two interleaved users, discard the history](bug-constant-labels-discard-history.md) | fixed |
 | 1 | [A sequencer with three leaves sends 7% of its sections](bug-entries-starve-sections.md) | fixed |
 | 1 | [A slowly drifting altitude ruins the model for later drives](bug-drifting-altitude.md) | fixed |
+| 1 | [A small sensor that alone shows a rare class is not fused](bug-small-sensor-of-rare-class.md) | fixed; no release had it |
 | 1 | [A start loads unusable rows in place of usable ones, or decodes the whole store](bug-loaded-rows.md) | fixed |
 | 1 | [A substitute stops training when it begins to serve](bug-substitute-frozen-on-first-labels.md) | fixed |
 | 1 | [A successful ingest leaves a node that can neither commit nor delete](bug-ingest-fills-disk-with-log.md) | fixed |
@@ -60,6 +91,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [A trace with its coordinates on the first axis is normalised to a constant](bug-channels-first.md) | fixed |
 | 1 | [A trained node that restarts while cut off neither answers nor commits for 6 rounds](bug-cut-off-restart-refuses.md) | fixed |
 | 1 | [A vehicle that parks for minutes erases the model, while the status says 100](bug-parked-vehicle.md) | fixed |
+| 1 | [A wiped node that served its local model answers from a far worse one](bug-wipe-discards-local.md) | fixed |
 | 1 | [A wiped node with few labels serves its substitute in place of a trained log](bug-substitute-displaces-trained-log.md) | fixed |
 | 1 | [A wiped or restored node reports an earlier round, or reuses a number](bug-round-goes-back.md) | fixed |
 | 1 | [After `round_seconds` is raised, nodes misjudge the age of their disks](bug-disk-age-after-longer-round.md) | fixed |
@@ -67,6 +99,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [After a turned antenna is turned back, the correction rewrites the right labels](bug-repaired-antenna.md) | fixed |
 | 1 | [An adapter or encoder that works in place changed the node's own readings](bug-user-code-writes-to-readings.md) | fixed |
 | 1 | [An adapter that pads with NaN fails every request](bug-padding-adapter-fails-requests.md) | fixed |
+| 1 | [An earlier client's rows without ids are dropped, doubled or restored](bug-earlier-client-loses-rows.md) | fixed |
 | 1 | [An empty node with slow jobs never becomes ready](bug-slow-empty-node-never-ready.md) | fixed |
 | 1 | [An encoder gets raw readings that it cannot learn from, or normalised tokens](bug-encoder-gets-wrong-input-scale.md) | fixed |
 | 1 | [An encoder that takes the logarithm of powers far from 1 stops learning, and the score disappears](bug-uncentred-logarithm-collapses.md) | fixed |
@@ -74,6 +107,8 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [An encoder's random constants differ in each process](bug-random-constants-differ-by-process.md) | fixed |
 | 1 | [An export from before a reordering of classes is read with swapped labels](bug-export-lacks-class-order.md) | fixed |
 | 1 | [An export or a listing silently leaves samples out](bug-partial-sample-pages.md) | fixed |
+| 1 | [An unread or quantised buffer prevents a start](bug-unread-buffer-prevents-restart.md) | fixed; no release had it |
+| 1 | [Beam sets miss their coverage if feedback is late or batched](bug-late-feedback-lowers-coverage.md) | fixed |
 | 1 | [Boolean labels are stored inverted](bug-booleans-become-class-indices.md) | fixed |
 | 1 | [CSV rows are shifted, dropped, or made from summaries](bug-csv-rows-misread.md) | fixed |
 | 1 | [Class and horizon columns are stored in another order](bug-columns-in-wrong-order.md) | fixed |
@@ -84,19 +119,24 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [Encoders that trained on wrong labels keep them after a relabelling](bug-private-copy-keeps-wrong-labels.md) | fixed |
 | 1 | [Entries are too large for the worst relay or uplink](bug-hub-leaves-never-catch-up.md) | fixed |
 | 1 | [Failed commits, a crash loop, a wipe or a restore renewed the privacy budget (K15, part of K14)](bug-privacy-budget-renewed.md) | fixed |
+| 1 | [Full sweeps after a rotation rotate the current partial sweeps again](bug-current-partial-sweeps-rotated.md) | fixed |
 | 1 | [Heads serve without one of the sensors for which they were fitted](bug-unfitted-heads-serve.md) | fixed |
 | 1 | [Holders keep their own log although a trained one is three relays away](bug-fetch-of-winning-branch-restarts.md) | fixed |
 | 1 | [Independent readings with heavy tails count as one static scene](bug-heavy-tails-count-as-scene.md) | fixed |
+| 1 | [Linear labels without their marker are read as dB](bug-linear-labels-read-as-decibels.md) | fixed |
 | 1 | [MATLAB struct matrices lose samples, and flat rows are permuted](bug-matlab-order-and-count.md) | fixed |
+| 1 | [New classes or a second road stop all earlier rows from training](bug-new-classes-count-as-new-unit.md) | fixed |
 | 1 | [Night frames count as one scene](bug-night-frames-count-as-one-scene.md) | fixed |
 | 1 | [One stored reading on which an adapter raises crashed the node at every start](bug-adapter-exception-crashes-node.md) | fixed |
 | 1 | [One task's samples destroy another task's head](bug-busy-task.md) | fixed |
 | 1 | [Outliers, or rows that have just begun to train, change all labels of an unchanged site](bug-false-drift-correction.md) | fixed |
 | 1 | [Positions from a depot, or lost fixes, rescale the route](bug-distant-positions.md) | fixed |
 | 1 | [Random new labels change the older labels](bug-memorised-random-labels.md) | fixed |
+| 1 | [Regression labels of 1e20 end the node](bug-huge-labels-end-node.md) | fixed |
 | 1 | [Reordering a task's classes swaps the meaning of the stored labels](bug-reordered-classes-swap-labels.md) | fixed |
 | 1 | [Repeated readings lose their label frequencies](bug-label-frequencies.md) | fixed |
 | 1 | [Replayed link requests take a node's whole budget](bug-replays-exhaust-budget.md) | fixed |
+| 1 | [Requests for a paused trainer block all predictions](bug-paused-trainer-blocks-predictions.md) | fixed |
 | 1 | [Requests without a token stop predictions, and small compressed ones count as large](bug-decompression-before-token.md) | fixed |
 | 1 | [Restored samples count as the newest, which reverses a drift correction](bug-restored-samples-count-as-newest.md) | fixed |
 | 1 | [Rows that are kept for a missing output or sensor decide answers with outdated labels](bug-outdated-labels.md) | fixed |
@@ -104,17 +144,28 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [Setting `power_unit` to `db` makes a repeated ingest restore deleted rows and duplicate the others](bug-power-unit-restores-deleted-rows.md) | fixed |
 | 1 | [Some changes of classes restore deleted samples or swap labels](bug-class-changes-misread-labels.md) | fixed |
 | 1 | [Squared errors are compared in different units](bug-regression-rollout-never-ends.md) | fixed |
+| 1 | [Sweeps on a fixed grid of beams outvote the full sweeps](bug-coarse-sweeps-override-full-sweeps.md) | fixed |
 | 1 | [The API without a token serves web pages' requests](bug-api-accepts-web-pages.md) | fixed |
 | 1 | [The changelog's step for misread CSV files leaves a node without samples](bug-upgrade-step-loses-samples.md) | fixed |
 | 1 | [The client stores masked values as data](bug-client-ignores-masks.md) | fixed |
+| 1 | [The equal frames of an empty road train as one row](bug-frequent-state-counts-as-copy.md) | fixed |
 | 1 | [The labels of a retired or wiped holder keep the shared encoder from learning new ones](bug-lost-labels-mask-new-ones.md) | fixed |
 | 1 | [The recorded program gave other answers than the module, and passed its check](bug-recorded-program-gives-wrong-answers.md) | fixed |
 | 1 | [The shared encoder does not learn the largest site if its holder starts a few rounds late](bug-largest-site-loses-weight.md) | fixed |
 | 1 | [The shared encoder never learns a site whose labels arrive late](bug-late-site.md) | fixed |
 | 1 | [Two equal branches across a slow path stay forked](bug-equal-branches-never-converge.md) | fixed |
 | 1 | [Two holders report different weights for one entry](bug-replicas-differ.md) | fixed |
+| 1 | [Undoing a change during a rollout deletes the good model](bug-undo-forces-unproven-encoder.md) | fixed |
 | 1 | [Undoing a rollout replaces a `local` model with the worse `shared` one](bug-reversal-drops-local-model.md) | fixed |
+| 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed |
+| 1 | [`ingest --url` converts labels with a unit that a manifest has replaced](bug-remote-ingest-ignores-published-unit.md) | fixed |
+| 1 | [`publish` from a backup undoes the nodes' keys](bug-missing-node-directory-undoes-changes.md) | fixed |
 | 1 | [`retained` and `local` models ignore a neighbour's report of an antenna turn](bug-rotation-reports-skip-candidates.md) | fixed |
+| 1 | [`rollout abort` exits with 0 and the group stays on the canary](bug-abort-rejected-after-added-sensor.md) | fixed |
+| 1 | [systemd would discard every notification for its watchdog](bug-watchdog-wrong-process.md) | fixed |
+| 2 | [2 MB of gRPC messages without a token take 800 MiB](bug-grpc-messages-exhaust-memory.md) | fixed |
+| 2 | [A CSV file that is saved again with 15 digits brings back its deleted rows](bug-rounded-copy-restores-deleted-rows.md) | fixed |
+| 2 | [A backup from before a finished rollout cannot start](bug-restore-after-finished-rollout-prevents-start.md) | fixed |
 | 2 | [A backup that is restored while its node is cut off can bring the deleted labels' branch back](bug-cut-off-backup-undoes-deletion.md) | fixed |
 | 2 | [A bus asks a candidate only at the address to which it last followed it](bug-candidate-keeps-obsolete-address.md) | fixed |
 | 2 | [A bystander's backup, or a holder that leaves at a deletion, brings the deleted labels' branch back](bug-backup-undoes-deletion.md) | fixed |
@@ -122,10 +173,12 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A change that leaves one best beam for all users is not corrected](bug-constant-new-labels.md) | fixed |
 | 2 | [A cleared inventory cell keeps its value](bug-enroll-keeps-cleared-cells.md) | fixed |
 | 2 | [A copy from an earlier release gets every label wrong after classes were reordered](bug-migration-ignores-class-order.md) | fixed |
+| 2 | [A custom task removes all of a node's programs](bug-custom-task-disables-programs.md) | fixed |
 | 2 | [A database that lost acknowledged writes is used without an error (K2)](bug-unsynced-watermark.md) | fixed |
 | 2 | [A deleted row is skipped although its missing reading has been filled in](bug-corrected-reading-is-skipped.md) | fixed |
 | 2 | [A deletion moves the held-out blocks onto trained rows](bug-deletion-inflates-score.md) | fixed |
-| 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed |
+| 2 | [A disk fault during a reordering of classes ends the node, and prevents every start](bug-failed-reordering-ends-node.md) | fixed |
+| 2 | [A failed `publish` or `rollout` command changes what the next one does](bug-failed-rollout-command-takes-effect.md) | fixed |
 | 2 | [A failed erasure makes an answer false, is not retried, or holds up a start](bug-erasure-failures.md) | fixed |
 | 2 | [A false turn after a report outlasts the next labels](bug-outlier-outlasts-next-label.md) | fixed |
 | 2 | [A faulty node serves the updates that its own check has rejected](bug-rejected-update-enters-stepped-weights.md) | fixed |
@@ -139,69 +192,108 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A fork's loser ends its blend although the winning branch is worse for it](bug-blend-ends-on-worse-branch.md) | fixed |
 | 2 | [A frozen parameter that only large batches or late steps change is not stored](bug-probe-misses-frozen-state.md) | fixed |
 | 2 | [A holder that deleted samples and left hides another holder's deletion](bug-departed-holder.md) | fixed |
+| 2 | [A holder that missed a large deletion loses 3 to 5 points](bug-absent-holder-loses-after-deletion.md) | fixed |
 | 2 | [A joining node never answers beside a holder with a one-way link](bug-one-way-link-blocks-joining-node.md) | fixed |
+| 2 | [A key that is added to `revoked_keys` and published stays valid](bug-publish-ignores-revoked-keys.md) | fixed |
 | 2 | [A link counts as up although one direction is lost, or all its datagrams are stale](bug-link-up-without-delivery.md) | fixed |
 | 2 | [A log's new idle rows are taken for samples that it no longer has](bug-new-rows-replace-trimmed-samples.md) | fixed |
 | 2 | [A long drive far from the site rescales its route](bug-distant-drive.md) | fixed |
 | 2 | [A long scene takes nearly all centres of the kernel heads](bug-parked-scene-takes-kernel-centres.md) | fixed |
+| 2 | [A lost branch leaves on noise: the last of five failing fault seeds](bug-five-fault-seeds-fail.md) | fixed |
+| 2 | [A manifest that splits the mesh stays applied](bug-splitting-manifest-is-not-reverted.md) | fixed |
+| 2 | [A mask that changes from 0/255 to 0/1 is not adopted as a new unit](bug-mask-unit-is-not-adopted.md) | fixed; no release had it |
 | 2 | [A missing reading fails a request if the encoder refuses zeros](bug-missing-reading-fails-request.md) | fixed |
 | 2 | [A model that is exported after a deletion holds the deleted positions (K18)](bug-export-holds-deleted-readings.md) | fixed |
 | 2 | [A module with both a task and an encoder is imported without a seed](bug-task-import-is-unseeded.md) | fixed |
 | 2 | [A new district that wins a fork answers 503 at the heal](bug-fork-winner-stops-answering.md) | fixed |
+| 2 | [A new node on a retired node's machine runs that node's keys](bug-new-node-runs-other-nodes-keys.md) | fixed |
 | 2 | [A node in a rollout refuses requests when it reaches the fleet's log](bug-catch-up-interrupts-rollout.md) | fixed |
+| 2 | [A node leaves a better local model when the comparison becomes undecided](bug-undecided-comparison-drops-local.md) | fixed |
+| 2 | [A node that applies a manifest before its neighbours rejects it permanently](bug-early-node-rejects-manifest-permanently.md) | fixed |
 | 2 | [A node that deleted samples under an earlier release reports a false score after the upgrade](bug-upgrade-keeps-inflated-score.md) | fixed |
 | 2 | [A node that is down turns a report's checks off](bug-absent-nodes-disable-checks.md) | fixed |
 | 2 | [A node that is wiped during a rollout does not regain the fleet's training of the retained encoder](bug-wiped-node-loses-fleet-training.md) | fixed |
 | 2 | [A node that left with a wrong file wins a fork while the fleet's main holder is down](bug-briefly-shared-deletion-wins-fork.md) | fixed |
+| 2 | [A node that misses an abort keeps serving the aborted encoder](bug-missed-abort-keeps-canary.md) | fixed |
+| 2 | [A node that misses two manifests answers `tram` for every bicycle](bug-missed-manifest-renames-removed-class.md) | fixed |
 | 2 | [A node that was promoted on trial keeps the rejected encoder after the change is undone](bug-undone-trial-keeps-rejected-encoder.md) | fixed |
+| 2 | [A node whose link moves while it is down stays isolated](bug-relinked-node-never-gets-manifest.md) | fixed |
+| 2 | [A node with 6,000 revoked keys does not start](bug-many-revoked-keys.md) | fixed |
+| 2 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | fixed |
 | 2 | [A node writes an earlier definition that stops its later starts](bug-node-writes-invalid-earlier-fleet.md) | fixed |
+| 2 | [A node's score falls while a narrow encoder trains](bug-narrow-encoder-displaces-readings.md) | fixed |
+| 2 | [A parked vehicle or a period without blockage fires the accuracy alert](bug-steady-labels-raise-alert.md) | fixed |
 | 2 | [A party without a key moves a working link to its own address](bug-replay-moves-link.md) | fixed |
 | 2 | [A paused node, or a host whose guests have left, answers with encoders_in_sync true](bug-sync-flag-outlives-links.md) | fixed |
+| 2 | [A pin is acknowledged while the replaced model answers](bug-pin-before-it-serves.md) | fixed |
 | 2 | [A promotion just after a deletion hangs, blocks pins and applies later](bug-promotion-hangs.md) | fixed |
 | 2 | [A refused relabelling or ingest has applied its first requests](bug-refused-command-applies-a-part.md) | fixed |
+| 2 | [A reinstalled machine spends a second privacy budget on the same readings](bug-reinstalled-machine-renews-budget.md) | fixed |
+| 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed |
+| 2 | [A reload forgets a revocation that the disk refused](bug-reload-drops-revocation.md) | fixed |
 | 2 | [A repeated enroll returns a node to earlier pretrained weights](bug-weights-filename-reused.md) | fixed |
 | 2 | [A report passes although part of the run was not observed](bug-incomplete-record-passes.md) | fixed |
 | 2 | [A restart leaves an output with only its few recent labels](bug-restart-drops-sparse-output.md) | fixed |
 | 2 | [A restarted host answers from an outdated disk before its guest has linked](bug-outdated-host-answers-before-guest.md) | fixed |
+| 2 | [A restore undoes deletions and relabellings, and the node learns them again](bug-restore-undoes-corrections.md) | fixed |
 | 2 | [A resumed shard blames a node for the testbed's wipe](bug-resume-forgets-wipe.md) | fixed |
 | 2 | [A retained model never regains a sensor that the node had lost meanwhile](bug-undone-change-loses-sensor.md) | fixed |
+| 2 | [A retired node that still runs returns to its installed settings](bug-retired-node-loses-published-keys.md) | fixed |
 | 2 | [A reversed `round_seconds` leaves marks that block a link](bug-marks-of-another-round-length.md) | fixed |
+| 2 | [A rollback of one sensor forces a worse new encoder of another](bug-rollback-forces-other-sensor.md) | fixed |
 | 2 | [A rollout ends on weaker evidence than in release 0.4.0](bug-rollout-rule-is-weaker.md) | fixed |
 | 2 | [A row of 0.1.0 that 0.3.0 extended and then corrected returns after the upgrade](bug-rounded-part-is-not-recognised.md) | fixed |
+| 2 | [A row without readings gets two answers from one mixture](bug-mixture-prior-depends-on-row-count.md) | fixed |
 | 2 | [A scene that is repeated beside many distinct rows stands out in a node's updates (K14)](bug-repeated-scene-stands-out.md) | fixed |
 | 2 | [A sensor that only buses with over three candidates hold is never in sync](bug-bus-sensor-never-in-sync.md) | fixed |
+| 2 | [A sensor's older rows from another part of the site get wrong targets](bug-other-part-of-site-counts-as-change.md) | fixed |
 | 2 | [A sequencer behind a failing link keeps its role, and the fleet settles far below its level](bug-failing-leaf-keeps-sequencer-role.md) | fixed |
 | 2 | [A small node keeps earlier models that had barely trained, or had trained on deleted labels](bug-earlier-models-withhold-gain.md) | fixed |
+| 2 | [A smaller `input_shape` removes the programs](bug-changed-shape-disables-programs.md) | fixed |
+| 2 | [A start migrates copies of the database before the database itself](bug-start-migrates-database-repeatedly.md) | fixed |
 | 2 | [A stored peer list returns after it has ended, or prevents the start](bug-stored-peer-lists.md) | fixed |
+| 2 | [A stream of correct labels makes a healthy fleet revert its log](bug-healthy-stream-reverts-log.md) | fixed |
 | 2 | [A substitute keeps its own rollout open after the fleet's has ended](bug-finished-rollout-reopens.md) | fixed |
 | 2 | [A suspended machine's clock stands still, and sets a neighbour's round back](bug-suspended-clock.md) | fixed |
 | 2 | [A trace with an axis of size 1 is normalised to a constant](bug-singleton-axis-trace.md) | fixed |
 | 2 | [A turned antenna is not corrected on drives in recorded order](bug-turn-on-recorded-drives.md) | fixed |
+| 2 | [A validation file hides the loss of one sensor](bug-validation-file-hides-sensor-loss.md) | fixed |
+| 2 | [A validation file with only an added sensor ends the node at every start](bug-validation-file-stops-node.md) | fixed |
 | 2 | [A validation file with sparse labels, or one failing row, is ignored](bug-validation-rows.md) | fixed |
 | 2 | [A wipe erases a small node's earlier models, and its score falls](bug-wipe-erases-earlier-models.md) | fixed |
 | 2 | [A wiped holder does not catch up beside a quarantined one](bug-quarantined-holder-stalls-log.md) | fixed |
 | 2 | [A wiped holder never contributes again, even with new samples](bug-wiped-holder-keeps-spent-budget.md) | fixed |
 | 2 | [A wiped node answers 503 throughout a rollout that `enroll` has not recorded](bug-upgraded-rollout-blocks-wiped-node.md) | fixed |
+| 2 | [A wiped node keeps serving a withdrawn encoder](bug-wiped-node-ignores-rollback.md) | fixed |
 | 2 | [A wiped node that then receives a worse encoder never answers](bug-wiped-node-lacks-replaced-definition.md) | fixed |
 | 2 | [A zero-initialised branch from a hook in frozen layers never trains](bug-frozen-cache-hides-side-branch.md) | fixed |
+| 2 | [Abandoned unpins block every pin for as many rounds](bug-abandoned-pins.md) | fixed |
 | 2 | [Adding a missing label counts as a withdrawal](bug-added-labels-count-as-withdrawn.md) | fixed |
 | 2 | [After a class is added, relabelled samples stop training](bug-corrected-labels-keep-old-size.md) | fixed |
+| 2 | [After a neighbour's rotation, two outliers rotate all labels](bug-outliers-after-report-rotate-labels.md) | fixed |
 | 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | fixed |
 | 2 | [After a second deletion, a backup from before the first brings the deleted labels' branch back](bug-second-deletion-lets-backup-win.md) | fixed |
+| 2 | [After a short disk fault, a deletion's retry gets 200, and the deleted samples still answer](bug-failed-reload-keeps-deleted-samples.md) | fixed |
 | 2 | [After a swap of all sensors and a new `embedding_size`, every prediction gets 500](bug-sensor-swap-keeps-old-fusion-size.md) | fixed |
 | 2 | [After a task is removed, a node refuses its own files](bug-archive-with-removed-task.md) | fixed |
+| 2 | [After an input shift, 3,000 independent samples count as two scenes](bug-input-shift-counts-as-two-scenes.md) | fixed |
 | 2 | [After an outage of one sensor, its requests get 503](bug-sensor-outage.md) | fixed |
+| 2 | [After an unrelated change, an added sensor's rollout is not compared](bug-added-sensor-counts-as-rollback.md) | fixed |
 | 2 | [After an upgrade, a file from before an appended class is stored again](bug-migration-assumes-one-label-size.md) | fixed |
 | 2 | [After one edit, a log of exact laps is taken for a rolling log](bug-edited-laps-restore-deleted-rows.md) | fixed |
+| 2 | [After the disk fills during a trial, every start fails](bug-full-disk-in-trial-prevents-start.md) | fixed |
 | 2 | [After the upgrade, a file whose ids are now read differently is stored twice](bug-upgrade-changes-file-ids.md) | fixed |
 | 2 | [After two rejected definitions, a trial node keeps a rejected encoder when the original is restored](bug-second-trial-keeps-rejected-encoder.md) | fixed |
 | 2 | [An acknowledged promotion leaves the rollout open](bug-promotion-leaves-rollout-open.md) | fixed |
+| 2 | [An altitude that decides a rare task is ignored](bug-altitude-of-rare-task.md) | fixed |
 | 2 | [An empty bus with many candidates answers from its own log](bug-candidate-search-outlasts-timeout.md) | fixed |
+| 2 | [An encoder of angles or differences silently gets normalised readings](bug-periodic-encoder-gets-wrong-scale.md) | fixed |
 | 2 | [An encoder that derives tensors from its weights in evaluation mode served outdated ones](bug-evaluation-cache-is-outdated.md) | fixed |
 | 2 | [An encoder that divides by a trainable scale gets normalised readings](bug-trainable-scale-gets-normalised-readings.md) | fixed |
 | 2 | [An encoder whose last layer starts at zero answers at chance](bug-zero-output-layer-never-learns.md) | fixed |
 | 2 | [An encoder's threshold in physical units is applied to normalised readings](bug-threshold-gets-normalised.md) | fixed |
 | 2 | [An ingest across a slow link always times out](bug-slow-link-ingest.md) | fixed |
+| 2 | [An input shift quarantines a healthy node](bug-input-shift-quarantines-healthy-node.md) | fixed |
 | 2 | [An output without recent labels is answered as 0](bug-output-without-recent-labels.md) | fixed |
 | 2 | [An unchanged site's labels are rotated by half a beam](bug-narrow-confusion-rotates-labels.md) | fixed |
 | 2 | [An unusable pin of release 0.2.0 prevents the start after the upgrade](bug-legacy-pin-prevents-start.md) | fixed |
@@ -209,24 +301,36 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [An upgraded node exits at every start if its encoder has a buffer that training reshapes](bug-upgrade-changes-encoder-layout.md) | fixed |
 | 2 | [An upgraded node exits at every start if its encoder has an empty buffer that training fills](bug-earlier-layout-prevents-start.md) | fixed |
 | 2 | [An upgraded node refuses linear powers or an adapter that release 0.3.0 took](bug-upgrade-refuses-validation-file.md) | fixed |
+| 2 | [At the least budget that `enroll` accepts, a hub's leaves never heal](bug-minimum-budget-starves-leaves.md) | fixed |
 | 2 | [Beam powers in positive dB are read as linear](bug-positive-decibels.md) | fixed |
 | 2 | [Blockage horizons that are 10 ms apart are smoothed into a line](bug-close-horizons.md) | fixed |
 | 2 | [Buses that fill their slots with each other never link to the fleet again](bug-bus-group-never-rejoins.md) | fixed |
 | 2 | [Buses that list each other leave a later one without a link](bug-mutual-candidates-isolate-node.md) | fixed |
+| 2 | [By default, any local user can export, relabel or delete samples](bug-local-users-change-samples.md) | fixed |
 | 2 | [Columns x0, y0, z0, ... are stored transposed](bug-point-columns-transposed.md) | fixed |
 | 2 | [Copies of fewer than 16 samples train as independent rows](bug-few-copied-samples.md) | fixed |
+| 2 | [Deleting all of one sensor's samples never reaches that sensor's log](bug-deleted-sensor-is-never-unlearned.md) | fixed |
 | 2 | [Each new sample replaces most centres of a kernel head, which moves the score by over 2 points](bug-new-rows-redraw-kernel-centres.md) | fixed |
+| 2 | [Each reload keeps the previous node in memory](bug-reload-leaks-node.md) | fixed |
 | 2 | [Empty buses that fill each other's slots report being in sync](bug-depot-buses-verify-each-other.md) | fixed |
 | 2 | [Encoders that await their retraining become earlier models](bug-earlier-models-keep-wrong-labels.md) | fixed |
+| 2 | [Evicted samples keep training, and cannot be deleted](bug-evicted-samples-keep-training.md) | fixed |
+| 2 | [Feedback for a second task reloads all samples](bug-late-label-reloads-all-samples.md) | fixed |
+| 2 | [Frames with a small object count as repeats of the empty road](bug-small-objects-count-as-scene.md) | fixed |
 | 2 | [Holders that spent their privacy budgets on a lost branch count as evidence of the winner](bug-spent-holders-inflate-evidence.md) | fixed |
+| 2 | [Idle gRPC connections use up the descriptors, and stop HTTP too](bug-idle-grpc-connections.md) | fixed |
 | 2 | [Ids from Parquet, MATLAB and savetxt are lost or changed](bug-file-ids-changed.md) | fixed |
+| 2 | [Just past a million evictions, a repeated `ingest` stores every row again](bug-forgotten-rows-restore-evicted-rows.md) | fixed |
 | 2 | [Labels from one small area mislead the correction for an obstacle](bug-local-labels-mislead-correction.md) | fixed |
 | 2 | [Labels from the strip beside an obstacle cancel its correction](bug-adjacent-rows-cancel-correction.md) | fixed |
 | 2 | [Lossy leaves of one hub lower the level of nodes on lossless links](bug-endless-congestion.md) | fixed |
 | 2 | [MATLAB files of one sample, or with complex readings, are misread or refused](bug-matlab-misread.md) | fixed |
 | 2 | [Malformed requests flood the log, and can put the token there](bug-malformed-http-in-log.md) | fixed |
 | 2 | [New frames of noisy static scenes renew the privacy budget](bug-noisy-scenes-renew-budget.md) | fixed |
+| 2 | [No node starts with the lowest PyTorch that the package allows](bug-lowest-torch-cannot-start.md) | fixed |
 | 2 | [Noisy repeats of many static scenes earn a privacy budget (K14)](bug-unrecognised-static-scenes.md) | fixed |
+| 2 | [On a full Btrfs volume, the trainer dies of SIGBUS, and a start cannot commit](bug-full-btrfs-refuses-overwrites.md) | fixed |
+| 2 | [On a full XFS volume, a start never uses its reserve](bug-full-xfs-leaves-reserve-unused.md) | fixed |
 | 2 | [On a nearly full disk, a large deletion takes effect but never removes its rows](bug-deletion-cannot-free-full-disk.md) | fixed |
 | 2 | [One deletion stops the commits of a node with a costly encoder](bug-deletion-recomputes-embeddings.md) | fixed |
 | 2 | [One extreme label ruins a regression head](bug-extreme-regression-label.md) | fixed |
@@ -237,26 +341,42 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [One restart on a cut-off side makes its own deletion count against the fleet](bug-restart-in-partition-shares-deletion.md) | fixed |
 | 2 | [Rare spikes keep a clamped logarithm from being centred](bug-spikes-prevent-logarithm-unit.md) | fixed |
 | 2 | [Repeats of a few exact states of 24 or more values train once](bug-few-wide-states.md) | fixed |
+| 2 | [Restoring a backup from before the first link renews a spent privacy budget](bug-restore-renews-privacy-budget.md) | fixed |
 | 2 | [Rows that get the bias in a rollout are not counted](bug-prior-row-count-ignores-rollout.md) | fixed |
 | 2 | [Rows without ids that an earlier release deleted return after a task is removed](bug-old-tombstones-hash-whole-rows.md) | fixed |
+| 2 | [Scenes with 2 to 5 noisy frames count as distinct samples](bug-few-noisy-frames-count-as-distinct.md) | fixed |
 | 2 | [Sections give away the head of a node that has all of an area's labels (K16)](bug-sections-reveal-only-head.md) | fixed |
 | 2 | [Setting `power_unit` makes pinned and saved models unusable](bug-power-unit-disables-pin.md) | fixed |
 | 2 | [Shuffled copies of samples degrade the model, while the status says 100](bug-shuffled-duplicates.md) | fixed |
+| 2 | [Stalled gRPC calls without a token block all gRPC predictions](bug-stalled-grpc-calls.md) | fixed |
 | 2 | [Stored models depend on the path and the presence of a weights file](bug-stored-models-need-weights-files.md) | fixed |
+| 2 | [Sweeps of an outage calibrate beam sets as hits](bug-outage-sweeps-calibrate.md) | fixed |
+| 2 | [The built-in model fails its program check](bug-default-model-has-no-program.md) | fixed |
 | 2 | [The client pads a short reading, and refuses valid ones](bug-client-guesses-shapes.md) | fixed |
 | 2 | [The exported model differed from the node, or could not be written](bug-export-differs-from-node.md) | fixed |
 | 2 | [The idle timeout closes connections with a request in progress](bug-idle-timeout-closes-requests.md) | fixed |
+| 2 | [The initial weights depend on `compute.thread_count`](bug-thread-count-changes-initial-weights.md) | fixed |
+| 2 | [The live score skips one of two interleaved users](bug-live-score-skips-users.md) | fixed |
+| 2 | [The migration needs free space for a second copy of the database](bug-migration-needs-second-copy.md) | fixed |
 | 2 | [The reserve does not cover an outdated start, or one beside another writer](bug-reserve-does-not-cover-start.md) | fixed |
 | 2 | [The sections of a fork's losers lower the winners' scores](bug-losers-sections-misdirect-winners.md) | fixed |
 | 2 | [The status scores only one half of a served blend](bug-status-scores-half-of-blend.md) | fixed |
 | 2 | [The unit of a logarithm moves a radar's peaks into the encoder's clamp](bug-logarithm-unit-reaches-clamp.md) | fixed |
+| 2 | [The unit of one task's labels decides the rules for all tasks](bug-label-unit-blocks-unit-change.md) | fixed |
+| 2 | [The upgrade step for a growing log loses its new rows](bug-growing-log-step-loses-rows.md) | fixed |
 | 2 | [Token ids are normalised if another branch has the first layer](bug-later-tokens-get-normalised.md) | fixed |
+| 2 | [Two holders against two report no dispute](bug-even-split-is-not-reported.md) | fixed |
 | 2 | [Two outdated nodes answer before the timeout, under rounds that are long past](bug-outdated-pair-serves-early.md) | fixed |
 | 2 | [Two recordings with different sensors are merged if their common reading is constant](bug-constant-reading-merges-recordings.md) | fixed |
 | 2 | [Under a steady stream of corrections no model is saved](bug-steady-corrections-stop-model-saving.md) | fixed |
+| 2 | [Under steady relabelling, a kill of the trainer ends the model at once](bug-steady-corrections.md) | fixed |
+| 2 | [With 40 or more sensor types, a published change ends nodes](bug-large-readiness-report-ends-trainer.md) | fixed |
+| 2 | [With `inf` in `arguments`, every start after a publication fails](bug-infinite-argument-prevents-restart.md) | fixed |
+| 2 | [With five sensors, a pair answers worse than either sensor](bug-five-sensors-lack-subset-heads.md) | fixed |
 | 2 | [Without ids, rows of files with different arrays can be paired wrongly](bug-rows-without-ids-are-ambiguous.md) | fixed |
 | 2 | [`evaluate` and `export` use a head in its earlier class order](bug-stored-head-ignores-class-order.md) | fixed |
 | 2 | [`export` and `evaluate` use a model that the node does not serve](bug-export-writes-untrained-model.md) | fixed |
+| 2 | [`rollout status` shows the replaced model's score for a canary](bug-canary-shows-replaced-score.md) | fixed |
 | 2 | [`sheafmesh_ready` is 1 while a task answers 503](bug-ready-metric-ignores-tasks.md) | fixed |
 | 2 | [`status --fleet` calls healthy nodes late after `round_seconds` was raised](bug-round-lead-reports-nodes-late.md) | fixed |
 | 2 | [enroll undoes a revocation](bug-enroll-forgets-revocation.md) | fixed |
@@ -264,16 +384,26 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [--external-partitions puts two areas on one machine](bug-external-partition-shares-host.md) | fixed |
 | 3 | [A CSV row with a surplus cell is stored shifted if its last cell is empty](bug-empty-last-cell-hides-shift.md) | fixed |
 | 3 | [A MATLAB file of single points can become one sample](bug-matlab-single-points-become-one-cloud.md) | fixed |
+| 3 | [A TLS client's disconnect ends the idle timeout for good](bug-tls-disconnect-ends-idle-timeout.md) | fixed |
 | 3 | [A backup that is copied over a killed node's directory is refused as corrupt](bug-stale-log-after-restore.md) | fixed |
 | 3 | [A budget under about 5,800 bytes silently turns beam sections off](bug-small-budget-disables-sheaf.md) | fixed |
 | 3 | [A bus's second node without candidates counts as stationary](bug-bus-leaf-stops-search.md) | fixed |
+| 3 | [A client's timeout is logged as a stopped trainer](bug-client-timeout-logged.md) | fixed |
 | 3 | [A column of only empty labels is refused for a task with several values](bug-empty-label-column-refused.md) | fixed |
+| 3 | [A deeply nested label, or an invalid code point, gets 500](bug-nested-label-gets-500.md) | fixed |
 | 3 | [A deletion during a rollout lowers a small node's score](bug-deletion-in-rollout-lowers-score.md) | fixed |
+| 3 | [A deletion of many ids fails for good if a later id is already deleted](bug-large-deletion-cannot-be-repeated.md) | fixed |
+| 3 | [A factory that is added to an imported module is never found](bug-updated-factory-is-never-retried.md) | fixed |
 | 3 | [A fast clock that restarts during a conflict moves its neighbours](bug-restarted-fast-clock-moves-fleet.md) | fixed |
+| 3 | [A file of 3.5 kB takes 1.4 GiB of the trainer's memory](bug-long-sample-id.md) | fixed |
 | 3 | [A filtered log that grows brings its deleted rows back](bug-filtered-log-restores-deleted-rows.md) | fixed |
 | 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | fixed |
+| 3 | [A fork's loser can keep a restore point of its lost branch](bug-foreign-restore-point-is-kept.md) | fixed |
 | 3 | [A frozen model keeps its weight after a catch-up](bug-slot-outlasts-catch-up.md) | fixed |
+| 3 | [A further `.npy` file gets the repeated ingest refused](bug-added-npy-file-changes-source.md) | fixed |
 | 3 | [A healthy node reports a drop of its live score](bug-false-live-score-drop.md) | fixed |
+| 3 | [A kill of the server during a certificate's renewal ends the node](bug-server-restart-during-renewal.md) | fixed |
+| 3 | [A killed `samples export` or `backup` leaves a hidden copy of the samples](bug-killed-export-leaves-samples.md) | fixed |
 | 3 | [A label that is corrected to a class added before 0.4.0 can be taken for the old one](bug-correction-looks-like-inserted-class.md) | fixed |
 | 3 | [A log of up to 6 entries loses to any older log, even one without labels](bug-new-log-loses-to-empty-log.md) | fixed |
 | 3 | [A log whose thinned copy was ingested first stores those rows again](bug-thinned-log-is-stored-twice.md) | fixed |
@@ -288,10 +418,14 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [A node whose address changes keeps its default HTTP port](bug-moved-node-keeps-http-port.md) | fixed |
 | 3 | [A node whose peer list was emptied reports being in sync](bug-empty-peer-list-in-sync.md) | fixed |
 | 3 | [A node whose samples often lack a sensor logs a traceback and predicts slowly](bug-sensor-gaps-disable-program.md) | fixed |
+| 3 | [A node with a closed standard descriptor exits with 1](bug-closed-standard-descriptor.md) | fixed |
+| 3 | [A paused trainer leaves deleted labels in service](bug-paused-trainer-serves-deleted-labels.md) | fixed |
 | 3 | [A peer's host name with several addresses is tried only at the first](bug-host-name-uses-first-address.md) | fixed |
+| 3 | [A pin during a reload gets 400 from a node that answers](bug-pin-during-reload.md) | fixed |
 | 3 | [A pin, an unpin or a revocation on a full disk gets 503, not 507](bug-pin-on-full-disk-gets-503.md) | fixed |
 | 3 | [A promotion times out in the client, and applies later](bug-timed-out-promotion-applies.md) | fixed |
 | 3 | [A relabelling exceeds the sample limit, and a stopped node refuses where a running one evicts](bug-sample-limit-not-applied.md) | fixed |
+| 3 | [A reload reads the wall clock again](bug-reload-reads-wall-clock.md) | fixed |
 | 3 | [A reordering of classes stops a start on a full disk](bug-reordering-needs-free-space.md) | fixed |
 | 3 | [A repeat of a short discrete file can store rows that its first ingest skipped](bug-chance-matches-are-not-remembered.md) | fixed |
 | 3 | [A report counts the documented wait for the epoch as a stall](bug-epoch-wait-counts-as-stall.md) | fixed |
@@ -301,42 +435,71 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [A restart into a rollout stalls commits for about 3 rounds](bug-restart-into-rollout-stalls.md) | fixed |
 | 3 | [A restart returns dropped earlier models from a stale backup](bug-stale-backup-returns-earlier-models.md) | fixed |
 | 3 | [A reused id with another sensor and an equal label is merged in place of a conflict](bug-reused-id-merges-samples.md) | fixed |
+| 3 | [A revert subtracts entries from the step count, and relearns nothing](bug-revert-restarts-schedule.md) | fixed |
 | 3 | [A revocation whose write fails gets an error, but applies](bug-failed-revocation-applies.md) | fixed |
 | 3 | [A rollout ends although requests with only the replaced sensor get worse](bug-rollout-hides-single-sensor-loss.md) | fixed |
 | 3 | [A rollout ends on rows that cannot exclude a loss](bug-rollout-ends-on-few-rows.md) | fixed |
+| 3 | [A running node refuses times before 1973 and after 2286](bug-running-node-refuses-far-times.md) | fixed |
 | 3 | [A sensor or task named `file` cannot be exported or sent](bug-array-named-file.md) | fixed |
+| 3 | [A sensor that reports only zeros lowers the score of another](bug-constant-sensor-lowers-others.md) | fixed |
 | 3 | [A sequencer whose link fails for two rounds at a time keeps its role](bug-short-outages-delay-handover.md) | fixed |
+| 3 | [A single site sends the table of its own code head](bug-single-site-sends-label-section.md) | fixed |
 | 3 | [A slow sensor's log that spans two earlier files is stored again](bug-log-spans-two-files.md) | fixed |
+| 3 | [A stopped node on a full disk cannot be backed up, listed or exported](bug-full-disk-prevents-backup.md) | fixed |
+| 3 | [A stopping trainer keeps a model with deleted samples in service](bug-stopping-trainer-extends-deleted-model.md) | fixed |
 | 3 | [A task whose `compute_targets` fails for a single row never served](bug-task-fails-on-single-rows.md) | fixed |
 | 3 | [A task whose number of targets depends on the rows trains on only some of them](bug-task-with-varying-target-count.md) | fixed |
 | 3 | [A wiped node can overwrite the copy of its earlier models before they return](bug-wiped-node-overwrites-earlier-models.md) | fixed |
+| 3 | [After 1,000 revocations, a revoked node's link lasts 60 rounds](bug-many-revocations-delay-link-end.md) | fixed |
+| 3 | [After `models revert`, the undone weights keep answering](bug-revert-keeps-serving-undone-weights.md) | fixed |
+| 3 | [After `upgrade`, undoing an encoder's edit starts an untrained log](bug-restored-definition-starts-new-log.md) | fixed |
 | 3 | [After a restart into a rollout, the round after a deletion is fitted to the deleted samples](bug-early-job-ignores-deletion.md) | fixed |
+| 3 | [After an added class and one new label, a node cannot export its samples](bug-added-class-prevents-export.md) | fixed |
 | 3 | [After an added class, a one-row ingest without ids loads every sample with the same position](bug-one-row-ingest-loads-all-histories.md) | fixed |
+| 3 | [After an early deletion no restore point is approved again](bug-retraining-ends-approvals.md) | fixed |
+| 3 | [After root deletes samples, the node's own deletions get 503](bug-root-deletion-blocks-erasures.md) | fixed |
+| 3 | [An IPv6 wildcard `http_address` refuses IPv4 clients](bug-ipv6-wildcard-refuses-ipv4.md) | fixed |
 | 3 | [An added task lowers the earlier task's score on a node that serves `local` encoders](bug-added-task-lowers-earlier-task.md) | fixed |
+| 3 | [An empty CSV row shifts a rolling log](bug-empty-row-shifts-rolling-log.md) | fixed |
 | 3 | [An encoder whose time is not in matrix products made the node skip commits](bug-uncounted-cost-skips-commits.md) | fixed |
 | 3 | [An encoder with a trainable complex or float64 layer never serves](bug-complex-layers-never-serve.md) | fixed |
 | 3 | [An encoder with an attribute dictionary is refused, and a weak reference points at the original](bug-module-copy-fails-on-options.md) | fixed |
 | 3 | [An export refuses long readings if its encoder uses `int` as a dtype](bug-export-limits-length-with-int-dtype.md) | fixed |
 | 3 | [An exported file accepts only the sizes of its example](bug-export-fixes-sizes.md) | fixed |
 | 3 | [An infinite buffer or a reentrant checkpoint stops training, and a sparse buffer is refused](bug-encoder-state-stops-training.md) | fixed |
+| 3 | [An intermittent sensor is never shifted](bug-intermittent-sensor-hides-shift.md) | fixed |
 | 3 | [An interrupted enroll leaves an empty secret](bug-empty-secret.md) | fixed |
+| 3 | [Another node's numbered sensor is read as the node's own](bug-other-nodes-columns-are-misread.md) | fixed |
+| 3 | [As process 1, a starting node ignores SIGTERM](bug-early-sigterm.md) | fixed |
 | 3 | [Buses with a wired peer do not rejoin through a node that has candidates](bug-equal-roots-stay-apart.md) | fixed |
+| 3 | [Calls that expire are counted as successes](bug-expired-calls-count-as-successes.md) | fixed |
+| 3 | [Causal attention gets no program](bug-causal-attention-has-no-program.md) | fixed |
 | 3 | [Class names in a `StringDType` array are refused](bug-variable-width-strings-refused.md) | fixed |
+| 3 | [Deleted rows without ids are not restored with their corrected labels](bug-corrected-rows-are-not-restored.md) | fixed |
+| 3 | [Deleting samples of one sensor retrains the logs of the others](bug-deletion-retrains-other-sensors-log.md) | fixed |
 | 3 | [Deletions beside a writer that keeps the disk full use up the reserve](bug-deletions-drain-reserve.md) | fixed |
 | 3 | [Distinct rows that resemble white noise lift the limit on a scene's weight](bug-isotropic-rows-hide-scene-weight.md) | fixed |
+| 3 | [During a reload, a prediction without a program waits for the new model](bug-reload-delays-predictions-without-programs.md) | fixed |
 | 3 | [During an erasure, an export takes a running node for a stopped one](bug-export-takes-node-for-stopped.md) | fixed |
 | 3 | [Each ingest on a node without labels sends the sections again](bug-unlabelled-ingest-floods-sections.md) | fixed |
 | 3 | [Equal rows without ids in different files are stored once (K21)](bug-equal-rows-of-two-files.md) | fixed |
+| 3 | [Feedback with an index for one row and powers for another gets 400](bug-feedback-mixed-label-forms.md) | fixed |
 | 3 | [New rows that replace the end of a log are taken for the removed ones](bug-replaced-end-loses-rows.md) | fixed |
 | 3 | [No alert fires for an isolated node that has only guests](bug-guest-host-isolation-alert.md) | fixed |
 | 3 | [Numbered columns of lists are stored transposed if the reading is square](bug-list-columns-transposed.md) | fixed |
 | 3 | [One NaN discards a whole reading or power vector without a note](bug-nan-discards-values-silently.md) | fixed |
 | 3 | [One failing row makes the client's `evaluate` score nothing](bug-client-evaluation-fails-for-one-row.md) | fixed |
+| 3 | [One gRPC request of 2 MB stops all answers for 10 s](bug-grpc-request-expands.md) | fixed |
 | 3 | [One label after a neighbour's report gives an imprecise turn](bug-one-label-gives-imprecise-turn.md) | fixed |
 | 3 | [One large response delays all small ones](bug-large-response-blocks-loop.md) | fixed |
 | 3 | [One node's fast clock moves the fleet's round after it is corrected](bug-unconfirmed-round-moves-fleet.md) | fixed |
+| 3 | [One promotion also promotes sensors that are added later](bug-earlier-promotion-forces-later-rollout.md) | fixed |
 | 3 | [One unreadable token or certificate aborts status --fleet](bug-one-file-aborts-fleet-status.md) | fixed |
+| 3 | [Over 400 kbps, `publish` never uploads a weights file](bug-slow-link-weights-upload.md) | fixed |
+| 3 | [Predictions for deleted rows stay in the database and in backups](bug-deleted-rows-stay-in-live-score.md) | fixed |
 | 3 | [Repeated starts on a disk that stays full use up the reserve (K19)](bug-reserve-runs-out.md) | fixed |
+| 3 | [Replacing random labels costs more than keeping them](bug-replaced-labels-are-blurred.md) | fixed |
+| 3 | [Restored models report the time of the backup](bug-restore-changes-model-times.md) | fixed |
 | 3 | [Revocation messages take more than 15% of the budget](bug-revocations-exceed-share.md) | fixed |
 | 3 | [SIGTERM waits for a name server that does not answer](bug-dns-outage-delays-sigterm.md) | fixed |
 | 3 | [SIGTERM waits for all queued writes, and refuses a pin that it then commits](bug-stop-during-requests.md) | fixed |
@@ -344,30 +507,45 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [The attack on image encoders raises an exception](bug-image-attack-raises.md) | fixed |
 | 3 | [The availability checker requires an old copy on a full disk to answer](bug-checker-requires-old-copy-to-serve.md) | fixed |
 | 3 | [The checkers excuse failures that the promises do not](bug-lenient-availability-checks.md) | fixed |
+| 3 | [The client refuses a `range` of ids across 2^63](bug-range-of-large-ids.md) | fixed |
 | 3 | [The client refuses a list of 64-bit hashes as ids](bug-client-refuses-large-ids.md) | fixed |
+| 3 | [The client stores only a part of a recording in which a sensor is missing](bug-client-refuses-sensor-outage.md) | fixed |
 | 3 | [The default adapter averages coordinates with intensity](bug-adapter-mixes-columns.md) | fixed |
 | 3 | [The encoder of a sensor without readings makes the heads start anew](bug-unused-sensor-resets-heads.md) | fixed |
 | 3 | [The migration to format 4 needs more free space than the changelog stated](bug-migration-needs-more-space.md) | fixed |
 | 3 | [The only holder of a sensor is ready after 6 rounds, not 3 to 4](bug-sole-holder-slow-readiness.md) | fixed |
 | 3 | [The outer of two nested restore_disk events restores the inner one's copy](bug-nested-restores.md) | fixed |
+| 3 | [The report page hides a small breach, and names the wrong cause or budget](bug-report-hides-small-breach.md) | fixed |
 | 3 | [The report page shows figures that were not measured](bug-report-page-misleads.md) | fixed |
 | 3 | [The rollout of a node with few labels and a rare set of sensors never ends](bug-small-node-rollout-never-ends.md) | fixed |
+| 3 | [The status after a reload is the stopped driver's](bug-status-after-reload.md) | fixed |
 | 3 | [The status reports encoders in sync while commits fail](bug-status-in-sync-without-commits.md) | fixed |
 | 3 | [The status scores a blend that the node does not serve](bug-status-scores-declined-blend.md) | fixed |
 | 3 | [The thinned first laps of a log of exact laps are stored again](bug-thinned-laps-are-stored-again.md) | fixed |
 | 3 | [Threads overwrote each other's activations in a hook's global table](bug-global-hook-table-races.md) | fixed |
 | 3 | [Three valid CSV files are refused](bug-valid-csv-refused.md) | fixed |
+| 3 | [Training steps fail without a counter](bug-failed-steps-are-not-counted.md) | fixed |
 | 3 | [User code that needs long readings of variable length is refused](bug-minimum-length-refused.md) | fixed |
+| 3 | [With only the mesh job, no alert fires when the whole fleet is down](bug-no-alert-for-blackout.md) | fixed |
 | 3 | [Without ids, a new file that could be a version of an earlier one loses its equal rows](bug-equal-files-are-one-recording.md) | fixed |
 | 3 | [Without ids, deleted rows of a discrete sensor return in a file that is unlike their own](bug-subset-of-discrete-file-returns.md) | fixed |
 | 3 | [`POST /v1/revocations` takes more than 1 MiB of JSON](bug-revocations-ignore-json-limit.md) | fixed |
+| 3 | [`backup` fails if its output is an empty mount point](bug-backup-to-mount-point.md) | fixed |
 | 3 | [`encoders_in_sync` is true while a model from `local` or a lost branch gives part of the answer](bug-sync-flag-ignores-earlier-models.md) | fixed |
+| 3 | [`enroll --tls` leaves the gRPC host out of the certificate](bug-certificate-omits-grpc-host.md) | fixed |
+| 3 | [`evaluate` scores rows that the server refuses](bug-evaluate-scores-refused-rows.md) | fixed |
+| 3 | [`export` and `evaluate` use a backup's model while the node catches up](bug-restored-model-is-evaluated.md) | fixed |
 | 3 | [`export` fails for a task that predicts an integer index](bug-export-fails-for-index-task.md) | fixed |
+| 3 | [`export` refuses a pooling over a variable length](bug-export-refuses-pooling.md) | fixed |
 | 3 | [`export` refuses a running node after a deletion, and a pin that predates the deleted sample](bug-export-refused-after-deletion.md) | fixed |
 | 3 | [`export` writes no file for an encoder that reads a size or a value in Python](bug-export-cannot-trace-python-reads.md) | fixed |
 | 3 | [`held_out_score` is too high for samples that trained under release 0.1.0](bug-score-after-first-release.md) | fixed |
 | 3 | [`held_out_score` stays too high after an upgrade from 0.1.0 through a later release](bug-score-after-indirect-upgrade.md) | fixed |
 | 3 | [`holder_count` stays up to 2 too high after holders leave](bug-holder-count-stays-high.md) | fixed |
+| 3 | [`ingest` prints a file's terminal escape sequences](bug-ingest-prints-escape-sequences.md) | fixed |
+| 3 | [`samples list`, `export` and `relabel --since` do not reach a node by `--url`](bug-samples-commands-ignore-url.md) | fixed |
+| 3 | [`status --mesh` counts 4 nodes in a fleet of 3](bug-restarted-node-counts-twice.md) | fixed |
 | 3 | [`status --watch` calls a node down after its certificate is renewed](bug-watch-keeps-old-certificate.md) | fixed |
 | 3 | [`sys.exit` in an encoder stopped the node for one request](bug-encoder-exit-stops-node.md) | fixed |
+| 3 | [grpcio's log blocks predictions, and quotes the token](bug-grpc-log.md) | fixed |
 | 3 | [status --fleet calls a node cut off in an intact mesh](bug-false-cut-off.md) | fixed |

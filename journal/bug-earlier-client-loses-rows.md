@@ -17,11 +17,11 @@ Clients of 0.2.0 and 0.3.0 always send such ids, and they change with the node's
 
 ## Fix
 
-The route answers 410, so that client stops before it sends a row. `SampleInserter._check_digest_id` refuses a new id of that form if a sample with
+The route answers 410, so that client stops before it sends a row. `SampleInserter._check_digest_id` refuses a new id that such a client has derived if a sample with
 the row's readings is deleted, belongs to a source, or has other arrays. Both messages say to upgrade the client.
 
 ## Cost
 
-A client of 0.4.0 cannot send rows without ids. An export with such ids is refused by another node that has the same readings from a file.
+A client of 0.4.0 cannot send rows without ids. An export with such ids is refused by another node that has the same readings from a file, unless the current client sends it.
 Samples with such ids now enter the index of readings. A refusal of a client of 0.2.0 or 0.3.0 covers one request, and not its whole file.
 A client of 0.1.0 rounds its rows to float32. `find_rounded_copy` refuses those, but only for a file of about 12 positions or more that this release has stored.

@@ -16,7 +16,7 @@ Deleted keys and replaced labels existed only in `node.sqlite`.
 
 ## Fix
 
-`identity.key.corrections` is a second SQLite database with the latest state of each corrected key. The store's
+`identity.key.corrections` is a second SQLite database with the latest state of each corrected sample. The store's
 transaction raises a version and notes the sequences, and the erasure copies them before the answer. So the file is
 never ahead of the store that wrote it, and a store with a lower version is an old copy. It applies the later records
 when a node or a command opens it. A deleted key that the copy lacks gets a history, and a relabelled one gets its

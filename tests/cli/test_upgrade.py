@@ -129,6 +129,14 @@ def test_sensor_without_readings_has_no_choice_and_follows_the_declaration(run_c
     assert get_scaling(node_path) == ("auto", 4)
 
 
+def test_readings_that_needed_no_change_declare_no_scaling_for_other_nodes(run_command):
+    node_path = enroll_fleet(run_command, SCALE, format_version=4)
+    store_earlier_model(node_path, None, reading_scale=1)
+    assert get_scaling(node_path) == ("none", None)
+
+    assert "--normalization radar=auto|none" in run_command("upgrade fleet", 2)
+
+
 def test_raw_readings_that_release_0_5_0_gave_a_plain_encoder_are_normalised_again(run_command):
     node_path = enroll_fleet(run_command, PLAIN, format_version=4)
     store_earlier_model(node_path, None, 1000, {"normalization": "none"})

@@ -11,7 +11,9 @@ from typer.testing import CliRunner
 from sheafmesh.cli import app, ingest
 from sheafmesh.runtime import client as client_module
 from sheafmesh.runtime.client import NodeClient, NodeRequestError, SampleSelection
+from sheafmesh.runtime.ingestion import open_node
 from tests.runtime.support import NodeProcess, build_config
+from tests.storage.old_formats import validate_old_samples
 
 
 def create_rows(numbers):
@@ -53,6 +55,26 @@ def test_ingest_refuses_an_ambiguous_file_whole_and_names_the_option(config, tmp
             ("ids", range(412, 400, -2), "--id-column frame", "Stored 2 "),
         ]:
             assert expected in ingest_file(name, numbers, *options.split()), (name, numbers, options)
+
+
+def test_only_the_first_part_of_a_file_is_checked_for_a_miscounted_index(config):
+    with NodeProcess(config) as node:
+        assert node.client.ingest(create_rows([*range(5)] * 3), source="laps")["added_count"] == 15
+        node.client.ingest(create_rows(range(10, 17)), source="log")
+        assert node.client.ingest(create_rows([*range(10, 17)] * 2), source="log")["added_count"] == 7
+        node.client.ingest(create_rows(range(20, 30)), source="rolling")
+        with pytest.raises(NodeRequestError, match="pass --first-row-index=7,"):
+            node.client.ingest(create_rows(range(27, 50)), source="rolling", first_row_index=10)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_export_with_digest_ids_is_stored_although_a_deleted_sample_has_its_readings(config, is_running):
+    sample_ids, batch = validate_old_samples(config, create_rows([1] * 6))
+    with NodeProcess(config) if is_running else nullcontext(), open_node(config) as node:
+        node.add_samples(sample_ids[:1], batch.select_rows([0]))
+        node.delete_samples(SampleSelection())
+
+        assert node.add_samples(sample_ids, batch)["added_count"] == 5
 
 
 def test_clients_and_requests_follow_the_same_rules(config):

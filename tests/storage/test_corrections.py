@@ -2,6 +2,7 @@
 
 import shutil
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -15,10 +16,13 @@ from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage import disk
 from sheafmesh.storage.correction_file import CorrectionFile
 from sheafmesh.storage.errors import StorageFullError
+from sheafmesh.storage.fingerprints import hash_values
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.sources import Source
-from sheafmesh.storage.types import SampleSelection
+from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.runtime.support import NodeProcess, build_config
+from tests.storage.old_formats import derive_old_ids, validate_repeated_samples
+from tests.storage.test_earlier_files import record_log, store_under_version_3
 from tests.storage.test_repeated_ingest import build_class_config
 from tests.support import create_samples
 
@@ -76,6 +80,164 @@ def test_files_that_are_ingested_again_undo_no_correction(tmp_path, keys, is_wip
         assert load_beams(config) == expected
 
 
+def wipe_store(config):
+    shutil.rmtree(config.data_directory)
+
+
+def add_rows(config, keys, rows=slice(None), batch=SAMPLES, restore_deleted=False):
+    with open_node(config) as node:
+        return node.add_samples(keys, batch.select_rows(rows), restore_deleted)
+
+
+def correct_samples(config, deleted_rows=(), relabelled_rows=()):
+    """Return the labels of all samples afterwards."""
+    sample_ids = list(load_beams(config))
+    with open_node(config) as node:
+        node.delete_samples(SampleSelection(ids=[sample_ids[row] for row in deleted_rows]))
+        for row in relabelled_rows:
+            node.relabel_samples([sample_ids[row]], {"beam": NEW_LABEL})
+    return list(load_beams(config).values())
+
+
+@pytest.mark.parametrize("keys", [SAMPLE_IDS[:10], Source("drive")], ids=["ids", "source"])
+def test_correction_of_other_readings_under_the_same_key_leaves_the_backup_alone(tmp_path, keys):
+    add_rows(config := build_config(tmp_path), keys, slice(10))
+    expected = load_beams(config)
+    write_backup(config, tmp_path / "backup")
+    wipe_store(config)
+    add_rows(config, keys, slice(10, 20))
+    correct_samples(config, range(5), range(5, 10))
+    restore_backup(config)
+    assert load_beams(config) == expected
+
+
+def test_correction_reaches_a_backup_that_has_the_row_under_another_key(tmp_path):
+    add_rows(config := build_config(tmp_path), Source("drive"))
+    write_backup(config, tmp_path / "backup")
+    wipe_store(config)
+    add_rows(config, Source("moved"))
+    expected = correct_samples(config, [1], [2])
+    restore_backup(config)
+    assert list(load_beams(config).values()) == expected
+
+
+def test_deletion_of_a_later_equal_row_leaves_the_backup_alone(tmp_path):
+    add_rows(config := build_config(tmp_path), Source("drive"))
+    write_backup(config, tmp_path / "backup")
+    add_rows(config, Source("lap", True, equal_rows="store"))
+    expected = correct_samples(config, range(20, 40))
+    restore_backup(config)
+    assert list(load_beams(config).values()) == expected
+
+
+def test_row_that_was_restored_with_a_corrected_label_stays_stored(tmp_path):
+    add_rows(config := build_config(tmp_path), Source("drive"))
+    write_backup(config, tmp_path / "backup")
+    correct_samples(config, range(20))
+    corrected = SampleBatch(SAMPLES.inputs, {"beam": NEW_LABEL.repeat(20, axis=0)})
+    add_rows(config, Source("drive", equal_rows="skip"), batch=corrected, restore_deleted=True)
+    expected = correct_samples(config, [3])
+    restore_backup(config)
+    assert list(load_beams(config).values()) == expected == NEW_LABEL.repeat(19, axis=0).tolist()
+
+
+@pytest.mark.parametrize("lose_store", [restore_backup, wipe_store])
+def test_id_that_was_restored_with_other_readings_takes_those_again_but_not_the_deleted_ones(config, lose_store):
+    correct_samples(config, range(10))
+    add_rows(config, SAMPLE_IDS[:10], slice(10, 20), restore_deleted=True)
+    lose_store(config)
+    assert add_rows(config, SAMPLE_IDS[:10], slice(10))["sample_count"] == 0
+    assert add_rows(config, SAMPLE_IDS[:10], slice(10, 20))["sample_count"] == 10
+
+
+def test_running_node_records_a_restoration_before_it_answers(config):
+    correct_samples(config, range(10))
+    with disk.DiskStore(config) as store:
+        store.attach_corrections(get_external_path(config, "corrections"))
+        store.add_samples(SAMPLE_IDS[:10], SAMPLES.select_rows(slice(10)), restores_deleted=True)
+    restore_backup(config)
+    assert len(load_beams(config)) == 10
+
+
+@pytest.mark.parametrize("lose_store", [restore_backup, wipe_store])
+def test_later_source_of_a_path_keeps_its_corrections(config, lose_store):
+    add_rows(config, Source("drive"), slice(10, 13))
+    add_rows(config, Source("drive"), slice(13, 20))
+    expected = correct_samples(config, [14], [16])[-6:]
+    lose_store(config)
+    add_rows(config, Source("drive"), slice(13, 20))
+    assert list(load_beams(config).values())[-6:] == expected
+
+
+@pytest.mark.parametrize("equal_rows", ["refuse", "skip"])
+def test_moved_file_with_a_recurring_reading_keeps_its_rows_and_corrections(tmp_path, equal_rows):
+    batch = SampleBatch({"position": np.ones((20, 2))}, {"beam": BEAMS})
+    add_rows(config := build_config(tmp_path), Source("drive"), batch=batch)
+    expected = correct_samples(config, [15] * (equal_rows == "skip"), [4, 7])
+    wipe_store(config)
+    add_rows(config, Source("moved", equal_rows=equal_rows), batch=batch)
+    assert sorted(load_beams(config).values()) == sorted(expected)
+
+
+@pytest.mark.parametrize("is_resumed_first", [False, True])
+def test_resumed_log_keeps_its_corrections_over_a_wipe(tmp_path, is_resumed_first):
+    add_rows(config := build_config(tmp_path), derive_old_ids(SAMPLES))
+    if is_resumed_first:
+        add_rows(config, Source("drive", equal_rows="resume"))
+    expected = correct_samples(config, [1, 15], [2, 16])
+    add_rows(config, Source("drive", equal_rows="resume"))
+    for _ in range(2):
+        wipe_store(config)
+        add_rows(config, Source("drive"))
+        assert list(load_beams(config).values()) == expected
+
+
+def test_deletion_of_release_0_3_0_outlasts_a_wipe(tmp_path):
+    config, arrays = build_config(tmp_path, sensors=("position",), tasks=("beam",)), record_log(20, "parked")
+    store_under_version_3(config, arrays, [3, 5])
+    load_beams(config)
+    wipe_store(config)
+    with open_node(config) as node:
+        assert node.add_samples(*validate_repeated_samples(config, arrays))["sample_count"] == 18
+
+
+def test_source_of_release_0_5_0_keeps_its_id_over_a_wipe(tmp_path):
+    config, source = build_config(tmp_path), Source("day", True, equal_rows="store")
+    add_rows(config, replace(source, source_id=hash_values("day") % 2**63))
+    correct_samples(config, range(10, 20), [2])
+    expected = load_beams(config)
+    wipe_store(config)
+    add_rows(config, source)
+    assert load_beams(config) == expected
+
+
+@pytest.mark.parametrize(
+    ("lose_store", "class_lists"),
+    [
+        (wipe_store, [["bicycle", "car", "bus", "van"]] * 2),
+        (restore_backup, [["car", "bus", "van"], ["car", "coach", "van"], ["car", "coach", "van", "bicycle"]]),
+    ],
+)
+def test_relabelling_outlasts_changes_of_the_classes(tmp_path, lose_store, class_lists):
+    def add_car(config):
+        arrays = {"id": np.arange(1), "position": np.ones((1, 2)), "kind": np.array(["car"])}
+        with open_node(config) as node:
+            node.add_samples(*validate_samples(config, arrays))
+
+    add_car(config := build_class_config(tmp_path / "data", ["car", "bus", "van"]))
+    write_backup(config, tmp_path / "backup")
+    first, *_, last = configs = [build_class_config(tmp_path / "data", names) for names in class_lists]
+    with open_node(first) as node:
+        node.relabel_samples(["0"], {"kind": np.array(["bus"])})
+    for config in configs:
+        with open_node(config):
+            pass
+    lose_store(last)
+    add_car(last)
+    with open_reader(tmp_path / "data") as reader:
+        assert reader.load_samples().labels["kind"].tolist() == [np.eye(4)[class_lists[0].index("bus")].tolist()]
+
+
 def test_restored_sample_is_not_deleted_again(config):
     with open_node(config) as node:
         node.delete_samples(SampleSelection())
@@ -97,10 +259,10 @@ def test_lost_file_is_written_again(config, damage):
 
 @pytest.mark.parametrize("is_disk_full", [False, True])
 def test_file_holds_no_withdrawn_label(config, monkeypatch, is_disk_full):
-    def write_only_known_keys(file, corrections, version, write=CorrectionFile.write_corrections):
-        if len(file.load_corrections(item.id_hash for item in corrections)) < len(corrections):
+    def write_only_known_keys(file, corrections, manifest, write=CorrectionFile.write_corrections):
+        if len(file.load_corrections(item.history.get_record_id() for item in corrections)) < len(corrections):
             raise StorageFullError("the disk is full")
-        write(file, corrections, version)
+        write(file, corrections, manifest)
 
     path = get_external_path(config, "corrections")
     with open_node(config) as node:

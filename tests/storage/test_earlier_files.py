@@ -101,6 +101,21 @@ def test_growing_log_keeps_all_rows_but_the_deleted_ones(config, sensor, steps):
     assert list_rows(stored.inputs["position"], stored.labels["beam"].argmax(axis=1)) == list_rows(*expected)
 
 
+def test_resumed_log_pairs_full_sweeps_before_the_samples_whose_partial_sweep_was_discarded(config):
+    sweeps = np.random.default_rng(0).uniform(-60, -30, (40, config.beam_count))
+    sweeps[3::4, -1] = np.nan
+    positions = np.r_[POSITIONS[:1], np.full((39, 2), 0.3)]
+    discarded = np.where(np.isnan(sweeps).any(axis=1, keepdims=True), np.nan, sweeps)
+    store_under_version_3(config, {"position": positions[:20], "beam": discarded[:20]}, [0])
+
+    with open_store(config) as store:
+        store._update_manifest(digest_layouts=[("beam", "position"), ("position",)])  # As from format version 2.
+        source, batch = validate_samples(config, {"position": positions, "beam": sweeps}, Source(equal_rows="resume"))
+        store.add_samples(source, batch)
+
+        np.testing.assert_equal(store.load_samples().labels["beam"], batch.labels["beam"][1:])
+
+
 def test_joined_copies_of_an_earlier_file_are_skipped(config):
     store_under_version_3(config, arrays := record_log(30, "parked"), [3, 25])
     joined = {name: np.concatenate([array, array]) for name, array in arrays.items()}
@@ -151,6 +166,15 @@ def test_digest_ids_of_known_readings_are_refused(config, difference):
         with pytest.raises(AmbiguousSampleError, match="upgrade the client"):
             store.add_samples(*validate_old_samples(config, arrays))
         assert store.load_manifest().sample_count == sample_count
+
+
+def test_ids_that_only_have_the_form_of_digests_are_not_compared_by_readings(config):
+    arrays = {"position": np.ones((3, 2)), "beam": np.zeros(3, int)}
+    with DiskStore(config) as store:
+        for digit in "abc":
+            sample_ids = np.array([f"{digit * 32}-{number}" for number in (1, 2, 3)])
+            assert len(store.add_samples(*validate_samples(config, arrays | {"id": sample_ids})).added) == 3
+            store.delete_samples(SampleSelection())
 
 
 def test_export_with_digest_ids_and_recurring_readings_fills_another_node(config):

@@ -44,6 +44,23 @@ def test_repeated_route_and_parking_are_new_although_float32_cannot_tell_their_r
         assert len(store.add_samples(Source(f"day {day}"), build_file(positions)).added) == 400
 
 
+def test_overlapping_traces_of_a_parked_vehicle_are_new():
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    for day in range(5):
+        positions = np.array([33.42, -111.93]) + rng.normal(0, 1e-6, (607, 2))
+        traces = np.stack([positions[index : index + 8] for index in range(600)])
+        assert len(store.add_samples(Source(f"day {day}"), build_file(traces)).added) == 600
+
+
+def test_recurring_positions_with_other_integer_readings_are_new():
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    for day in range(2):
+        inputs = {"position": POSITIONS, "camera": rng.integers(256, size=(100, 16), dtype=np.uint8)}
+        assert (
+            len(store.add_samples(Source(f"day {day}"), SampleBatch(inputs, build_file(POSITIONS).labels)).added) == 100
+        )
+
+
 @pytest.mark.parametrize(("row_count", "is_copy"), [(20, False), (24, True)])
 def test_run_between_differing_rows_must_be_longer(row_count, is_copy):
     store, positions = MemoryStore(), POSITIONS + 1

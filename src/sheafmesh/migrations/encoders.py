@@ -39,6 +39,7 @@ class UpgradedEncoder(msgspec.Struct, frozen=True):
     has_chosen_scaling: bool
     evident_normalization: str | None = None
     zero_weight: str | None = None
+    has_logarithm: bool = False  # Of its readings, which therefore no release has centred.
 
     def describe_neutral_scaling(self) -> dict[str, object]:
         """Return a scaling for a node whose readings, if it has any, reach the encoder unchanged."""
@@ -120,6 +121,11 @@ def _upgrade_encoder(cache_key: bytes, version: int, has_empty_slots: bool, _: s
         buffers |= dict.fromkeys(prototypes.list_undeclared_state(definition, prototype, example), "reset")
         has_choice = is_user_code and is_normalized
         normalization = encoder_probes.find_evident_normalization(prototype.module, example) if has_choice else None
+        has_logarithm = (
+            has_choice
+            and not normalization
+            and Dependence.LOGARITHM in find_unit_dependences(prototype.module, example)
+        )
         if has_choice and zero_weight:  # No model has learned from a choice, so the module decides for the new log.
             dependences = find_unit_dependences(prototype.module, example).keys() - {Dependence.THRESHOLD}
             normalization = normalization or ("none" if dependences else "auto")
@@ -133,4 +139,5 @@ def _upgrade_encoder(cache_key: bytes, version: int, has_empty_slots: bool, _: s
         has_choice,
         normalization,
         zero_weight,
+        has_logarithm,
     )

@@ -30,21 +30,26 @@ _NEW_KEYS = (
 _logger = logging.getLogger(__name__)
 
 
-def upgrade_fleet(fleet: FleetDefinition, scalings: Scalings) -> FleetDefinition:
+def upgrade_fleet(fleet: FleetDefinition, scalings: Scalings, is_for_all_nodes: bool = False) -> FleetDefinition:
     """Return `fleet` in the current format. `scalings`, by sensor or by digest, are those that its nodes had chosen.
 
-    Raise `InputError` if an encoder cannot be built, or if its scaling is not evident and not given.
+    Raise `InputError` if an encoder cannot be built, or if its scaling is not evident and not given. An empty scaling
+    suits only the node that has it, so with `is_for_all_nodes` it counts as given only for a logarithm.
     """
     if fleet.format_version == FLEET_FORMAT_VERSION:
         return fleet
     try:
-        encoders = {sensor: _upgrade_fleet_encoder(fleet, sensor, scalings) for sensor in fleet.encoders}
+        encoders = {
+            sensor: _upgrade_fleet_encoder(fleet, sensor, scalings, is_for_all_nodes) for sensor in fleet.encoders
+        }
     except ValueError as error:
         raise InputError(str(error)) from error
     return replace(fleet, encoders=encoders, format_version=FLEET_FORMAT_VERSION)
 
 
-def _upgrade_fleet_encoder(fleet: FleetDefinition, sensor: str, scalings: Scalings) -> EncoderDefinition:
+def _upgrade_fleet_encoder(
+    fleet: FleetDefinition, sensor: str, scalings: Scalings, is_for_all_nodes: bool
+) -> EncoderDefinition:
     source = EncoderSource(sensor, fleet.encoders[sensor], fleet.embedding_size, fleet.seed)
     for key in _NEW_KEYS:
         if getattr(source.definition, key) is not None:
@@ -53,11 +58,13 @@ def _upgrade_fleet_encoder(fleet: FleetDefinition, sensor: str, scalings: Scalin
     scaling = scalings.get(sensor, scalings.get(upgraded.log_digest))
     if upgraded.zero_weight:  # Its log has never had a gradient. The new one's name must not depend on a node's choice.
         scaling = scalings.get(sensor) or {"normalization": upgraded.evident_normalization}
-    if upgraded.has_chosen_scaling and scaling is None and upgraded.evident_normalization is None:
+    is_unknown = scaling is None or (is_for_all_nodes and not scaling and not upgraded.has_logarithm)
+    if upgraded.has_chosen_scaling and is_unknown and upgraded.evident_normalization is None:
         raise ValueError(
             f"encoders.{sensor}: the encoder changes its readings before its first layer, and only a trained node "
-            "records which readings it got; run `sheafmesh upgrade` on the directory of one and copy its fleet.toml, "
-            f"or run `sheafmesh upgrade --normalization {sensor}=auto|none --input-scale {sensor}=FACTOR`"
+            "with readings outside unit range records which it needs; run `sheafmesh upgrade` on the directory of one "
+            "and copy its fleet.toml, or run "
+            f"`sheafmesh upgrade --normalization {sensor}=auto|none --input-scale {sensor}=FACTOR`"
         )
     scaling = (scaling or upgraded.describe_neutral_scaling()) if upgraded.has_chosen_scaling else {}
     definition = upgraded.declare_scaling(**scaling)

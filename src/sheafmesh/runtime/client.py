@@ -56,6 +56,7 @@ from sheafmesh.serving import advice
 from sheafmesh.storage.errors import AmbiguousSampleError
 from sheafmesh.storage.ragged import get_lengths, is_ragged, iterate_dense_groups, pad_readings
 from sheafmesh.storage.reader import ALL_SAMPLES
+from sheafmesh.storage.sample_ids import is_digest_id
 from sheafmesh.storage.sources import EqualRows, RowComparison, SampleKeys, Source, resolve_source
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
 from sheafmesh.tasks import get_tasks
@@ -407,6 +408,8 @@ class NodeClient:
         check_source_options(arrays, source)
         query = urlencode({"restore_deleted": restore_deleted, **encode_class_order(self.config, arrays, is_converted)})
         if "id" in arrays:
+            if any(is_digest_id(str(sample_id)) for sample_id in arrays["id"].ravel().tolist()):
+                query += "&has_given_ids=true"
             return self._send_rows("POST", f"/v1/samples?{query}", arrays)
         source, max_row_count = self._resolve_source(f"/v1/samples/compare?{query}", arrays, source)
         return self._send_rows("POST", f"/v1/samples?{query}", arrays, source, max_row_count)
@@ -417,6 +420,8 @@ class NodeClient:
 
         def compare_part(start: int, part: Mapping[str, NDArray[Any]]) -> None:
             query = _encode_source(replace(source, name=comparisons[0].name) if start else source, start)
+            if source.first_row_index and not start:
+                query += "&is_first_part=true"
             comparisons[start] = RowComparison(**self._send_part("POST", path + query, start, part, is_stored=False))
 
         _send_in_parts(compare_part, arrays, MAX_SAMPLE_ROWS, is_addition=True)

@@ -110,7 +110,7 @@ class StoppedNode:
             part, part_keys = batch.select_rows(slice(start, stop)), slice_keys(keys, start, stop)
             try:
                 receipt = self._store.add_samples(
-                    part_keys, part, settings, time.time(), restore_deleted, evicts_added=True
+                    part_keys, part, settings, time.time(), restore_deleted, evicts_added=True, has_given_ids=True
                 )
             except StorageError as error:
                 if isinstance(error, DatabaseGrowthError) and row_count > 1:

@@ -1,6 +1,6 @@
 """The file beside `identity_file` that carries deletions and relabellings over a restore or a wipe of the store.
 
-It is an SQLite database with the latest state of each corrected key. Of a deleted sample it has only hashes.
+It is an SQLite database with the latest state of each corrected sample. Of a deleted sample it has only hashes.
 
 Invariant: a record is written after the store's transaction, and has the store's `correction_version` of that time. So
 only an old copy of the store has a lower version than the file, and it lacks exactly the records above its own.
@@ -22,32 +22,50 @@ from sheafmesh.storage.reader import connect_database
 from sheafmesh.storage.sample_encoding import StoredArray
 from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.scrubbing import scrub_table
+from sheafmesh.storage.types import ClassList
 
 logger = logging.getLogger(__name__)
 
 CORRECTIONS_EXTENSION = "corrections"
 _CREATE_TABLES = (
-    "CREATE TABLE IF NOT EXISTS header (owner TEXT NOT NULL, version INTEGER NOT NULL)",
-    "CREATE TABLE IF NOT EXISTS corrections "
-    "(id_hash INTEGER PRIMARY KEY, version INTEGER NOT NULL, checksum INTEGER NOT NULL, value BLOB NOT NULL)",
+    "CREATE TABLE IF NOT EXISTS header (owner TEXT NOT NULL, version INTEGER NOT NULL, "
+    "checksum INTEGER NOT NULL, value BLOB NOT NULL)",
+    "CREATE TABLE IF NOT EXISTS corrections (record_id INTEGER PRIMARY KEY, version INTEGER NOT NULL, "
+    "sequence INTEGER NOT NULL, checksum INTEGER NOT NULL, value BLOB NOT NULL)",
 )
+_SELECT_RECORD = "SELECT rowid, checksum, value FROM corrections WHERE rowid = ?"
+# The fields of the manifest without which an empty store cannot compare rows with the records' hashes.
+HASH_PARAMETERS = ("class_lists", "digest_layouts", "digest_label_sizes", "id_formats", "has_unknown_ids")
 
 
 class Correction(msgspec.Struct, array_like=True):
-    """A deleted sample, or a relabelled or restored one with its `labels` and the names of their classes."""
+    """A deleted sample, or a relabelled or restored one with its `labels` and their `classes`.
+
+    `name_hash` is the name of the sample's source, if that was the latest source of its name. With
+    `has_unique_readings`, it is a source's row, and its store had no other sample with its readings.
+    """
 
     id_hash: int
     history: SampleHistory
+    name_hash: int | None = None
+    has_unique_readings: bool = False
     labels: dict[str, StoredArray] = {}
-    class_names: dict[str, tuple[str, ...]] = {}
+    classes: dict[str, ClassList] = {}
+
+    def list_id_hashes(self) -> list[int]:
+        """Return the hashes of all keys of the sample, that of its id first."""
+        return list(dict.fromkeys([self.id_hash, *self.history.other_id_hashes]))
 
 
 class CorrectionFile:
-    """`version` is 0 while the file has no records of `owner`. It is created with the user of `database_path`."""
+    """`version` is 0 while the file has no records of `owner`. It is created with the user of `database_path`.
+
+    `parameters` has the `HASH_PARAMETERS` of the store that last wrote the file before it was opened.
+    """
 
     def __init__(self, path: Path, owner: str, database_path: Path) -> None:
         self._path, self._owner, self._database_path = path.absolute(), owner, database_path
-        self.version = 0
+        self.version, self.parameters = 0, schema.Manifest(owner)
         if not path.exists():
             return
         try:
@@ -55,31 +73,33 @@ class CorrectionFile:
                 if (problem := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
                     raise CorruptStorageError(" ".join(problem.split()))
                 if connection.execute("SELECT 1 FROM sqlite_master").fetchone():
-                    for row in connection.execute("SELECT id_hash, checksum, value FROM corrections"):
+                    for row in connection.execute("SELECT rowid, checksum, value FROM corrections"):
                         schema.verify_row("corrections", *row)
-                    query = "SELECT coalesce(max(version), 0) FROM header WHERE owner = ?"
-                    (self.version,) = connection.execute(query, (owner,)).fetchone()
+                    query = "SELECT version, checksum, value FROM header WHERE owner = ?"
+                    for row in connection.execute(query, (owner,)):
+                        value = schema.verify_row("header", *row)
+                        self.version, self.parameters = row[0], msgspec.msgpack.decode(value, type=schema.Manifest)
         except CorruptStorageError as error:
             logger.error("%s; the store's own corrections replace it", error)
 
     def iterate_corrections(self, after_version: int) -> Iterator[Correction]:
-        """Yield the records that a store of `after_version` lacks."""
+        """Yield the records that a store of `after_version` lacks, oldest first."""
         with self._connect() as connection:
-            query = "SELECT id_hash, checksum, value FROM corrections WHERE version > ?"
+            query = "SELECT rowid FROM corrections WHERE version > ? ORDER BY version, sequence"
             for row in connection.execute(query, (after_version,)):
-                yield _decode_row(row)
+                yield _decode_row(connection.execute(_SELECT_RECORD, row).fetchone())
 
-    def load_corrections(self, id_hashes: Iterable[int]) -> dict[int, Correction]:
-        """Return the records of those of `id_hashes` that have one."""
+    def load_corrections(self, record_ids: Iterable[int]) -> dict[int, Correction]:
+        """Return the records of those of `record_ids` that have one."""
         if not self.version:
             return {}
         with self._connect() as connection:
             connection.execute("BEGIN")
-            query = "SELECT id_hash, checksum, value FROM corrections WHERE id_hash = ?"
-            return {row[0]: _decode_row(row) for key in id_hashes for row in connection.execute(query, (key,))}
+            return {key: _decode_row(row) for key in record_ids for row in connection.execute(_SELECT_RECORD, (key,))}
 
-    def write_corrections(self, corrections: Iterable[Correction], version: int) -> None:
-        """Replace the records of their keys, in one durable transaction."""
+    def write_corrections(self, corrections: Iterable[Correction], manifest: schema.Manifest) -> None:
+        """Replace the records of their samples, in one durable transaction. `manifest` is that of their store."""
+        version = manifest.correction_version
         if not self.version:
             with schema.translate_errors(str(self._path)):
                 self._path.unlink(missing_ok=True)
@@ -90,10 +110,14 @@ class CorrectionFile:
             for statement in _CREATE_TABLES:
                 connection.execute(statement)
             for item in corrections:
-                value = msgspec.msgpack.encode(item)
-                row = item.id_hash, version, schema.compute_checksum(str(item.id_hash), value), value
-                connection.execute("REPLACE INTO corrections VALUES (?, ?, ?, ?)", row)
-            connection.execute("REPLACE INTO header (rowid, owner, version) VALUES (1, ?, ?)", (self._owner, version))
+                record_id, value = item.history.get_record_id(), msgspec.msgpack.encode(item)
+                row = record_id, version, item.history.sequence, schema.compute_checksum(str(record_id), value), value
+                connection.execute("REPLACE INTO corrections VALUES (?, ?, ?, ?, ?)", row)
+            value = msgspec.msgpack.encode({name: getattr(manifest, name) for name in ("owner", *HASH_PARAMETERS)})
+            connection.execute(
+                "REPLACE INTO header (rowid, owner, version, checksum, value) VALUES (1, ?, ?, ?, ?)",
+                (self._owner, version, schema.compute_checksum(str(version), value), value),
+            )
             connection.commit()
         self.version = version
 

@@ -1,6 +1,12 @@
-"""Converts between the store's samples and the records of `correction_file.py`, inside one transaction."""
+"""Converts between the store's samples and the records of `correction_file.py`, inside one transaction.
+
+A record applies to a sample that has one of its keys and its readings. A row without an id gets other keys in another
+store, so its readings suffice if they are unique in both. A record without such a sample becomes a history with
+`is_imported`, which the inserters find by key or by readings, like that of any other removed sample.
+"""
 
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import islice
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,6 +16,7 @@ from sheafmesh.storage.correction_file import Correction
 from sheafmesh.storage.fingerprints import ClassNames, Fingerprint, hash_bytes
 from sheafmesh.storage.sample_encoding import StoredArray, decode_sample
 from sheafmesh.storage.sample_history import SampleHistory
+from sheafmesh.storage.sample_ids import NO_SOURCE
 from sheafmesh.storage.sample_writer import SampleWriter
 
 
@@ -18,23 +25,31 @@ class CorrectionWriter(SampleWriter):
 
     def iterate_corrections(self, first_sequence: int, last_sequence: int) -> Iterator[Correction]:
         """Yield a record for each sample in the range that is deleted, or is stored and has been corrected."""
-        for history in self._histories.iterate_originals(first_sequence - 1, last_sequence):
-            if history.id_hash is not None and history.is_deleted:
-                yield Correction(history.id_hash, history)
-            elif history.id_hash is None and (history.corrections or history.is_restored):
+        histories = [
+            history
+            for history in self._histories.iterate_originals(first_sequence - 1, last_sequence)
+            if history.is_deleted or (history.id_hash is None and (history.corrections or history.is_restored))
+        ]
+        name_hashes = self._histories.find_name_hashes({item.source_id for item in histories} - {0}, first_sequence)
+        for history in histories:
+            name_hash = name_hashes.get(history.source_id)
+            is_unique = bool(history.source_id) and self._list_equal_samples(history) == [history.sequence]
+            if history.id_hash is not None:
+                yield Correction(history.id_hash, history, name_hash, is_unique)
+            elif not self._is_pending(history):  # Its removal writes its record.
                 sample_id, value = schema.load_sample_row(self._connection, history.sequence)
                 labels = decode_sample(value).labels
-                class_names = {
-                    task: item.names
+                classes = {
+                    task: item
                     for task, label in labels.items()
                     for item in self._manifest.class_lists.get(task, ())
                     if label.shape == (len(item.names),)
                 }
-                yield Correction(hash_bytes(sample_id.encode()), history, labels, class_names)
+                yield Correction(hash_bytes(sample_id.encode()), history, name_hash, is_unique, labels, classes)
 
-    def map_id_hashes(self, after_sequence: int = 0) -> dict[int, int]:
-        """Return the sequences of the rows of `samples` after `after_sequence`, by the hashes of their ids."""
-        rows = self._execute("SELECT rowid, id FROM samples WHERE rowid > ?", (after_sequence,))
+    def map_id_hashes(self) -> dict[int, int]:
+        """Return the sequences of the rows of `samples`, by the hashes of their ids."""
+        rows = self._execute("SELECT rowid, id FROM samples")
         return {hash_bytes(sample_id.encode()): sequence for sequence, sample_id in rows}
 
     def apply_corrections(
@@ -45,34 +60,71 @@ class CorrectionWriter(SampleWriter):
         unsaved = manifest.correction_version, list(manifest.unsaved_corrections)
         for item in corrections:
             manifest.has_rounded_readings |= item.history.is_rounded
-            if (sequence := sequences.get(item.id_hash)) is None:
-                self._remember_absent_key(item)
-            elif not self._execute("SELECT 1 FROM pending_deletions WHERE rowid = ?", (sequence,)).fetchone():
-                self._correct_sample(self._histories.load_history(sequence), item, class_names)
+            history = self._find_sample(item, sequences)
+            if history is None or (history.eviction_index and item.history.is_deleted):
+                self._import_history(item)
+            elif not history.eviction_index:
+                self._correct_sample(history, item, class_names)
         manifest.correction_version, manifest.unsaved_corrections = unsaved
 
-    def correct_added_sample(self, sequence: int, correction: Correction, class_names: ClassNames) -> bool:
-        """Give a sample that has just arrived the labels that replaced its own before a restore. Return if any did."""
-        history = self._histories.load_history(sequence)
-        if correction.history.is_deleted or not _has_same_readings(history, correction.history):
-            return False
+    def correct_added_sample(self, history: SampleHistory, correction: Correction, class_names: ClassNames) -> bool:
+        """Give a sample that had `is_missing` the labels of its record, and return whether any has changed.
+
+        A label that the sample never had is the user's own correction, and stays.
+        """
         tasks = [
             task
-            for task in correction.history.corrections
+            for task in {*correction.history.corrections, *correction.labels}
             if not history.list_labels(task) or correction.history.has_label(task, history.list_labels(task)[-1])
         ]
         return self._replace_labels(history, correction, tasks, class_names, is_withdrawal=False)
 
+    def _is_pending(self, history: SampleHistory) -> bool:
+        return bool(self._execute("SELECT 1 FROM pending_deletions WHERE rowid = ?", (history.sequence,)).fetchone())
+
+    def _list_equal_samples(self, history: SampleHistory) -> list[int]:
+        """Return the sequences of up to two indexed samples that have the readings of `history`."""
+        if not any(history.inputs.values()):
+            return []
+        row = Fingerprint(history.inputs, {})
+        return list(islice(self._histories.find_equal_samples(row, self._manifest.sensor_sets, None), 2))
+
+    def _find_sample(self, correction: Correction, sequences: Mapping[int, int]) -> SampleHistory | None:
+        """Return the history of the record's sample: preferably a stored one, and last an evicted one."""
+        histories = []
+        for id_hash in correction.list_id_hashes():
+            stored = [self._histories.load_history(sequences[id_hash])] if id_hash in sequences else []
+            for history in stored + self._histories.find_by_id_hash(id_hash):
+                while history.original_sequence and self._histories.has_history(history.original_sequence):
+                    history = self._histories.load_history(history.original_sequence)
+                if not history.is_alias and _is_same_sample(history, correction.history):
+                    histories.append(history)
+        if not histories and correction.has_unique_readings:
+            equal = list(map(self._histories.load_history, self._list_equal_samples(correction.history)))
+            if len(equal) == 1 and equal[0].source_id and _is_same_sample(equal[0], correction.history):
+                return equal[0]
+        return min(histories, key=lambda item: (item.id_hash is not None, bool(item.eviction_index)), default=None)
+
     def _correct_sample(self, history: SampleHistory, correction: Correction, class_names: ClassNames) -> None:
-        if not correction.history.is_deleted and _has_same_readings(history, correction.history):
-            tasks = {*history.labels, *history.corrections, *correction.labels}
+        record = correction.history
+        history.record_id = record.get_record_id()
+        history.add_id_hashes(correction.list_id_hashes())
+        if history.id_hash is not None or self._is_pending(history):
+            history.is_missing = not record.is_deleted
+            self._manifest.has_absent_corrections |= history.is_missing
+            _merge_labels(history, record, record.corrections)
+        elif record.is_deleted:
+            self._execute("INSERT INTO pending_deletions (rowid) VALUES (?)", (history.sequence,))
+            value = schema.load_sample_row(self._connection, history.sequence)[1]
+            self._count_sample(history, len(value), sign=-1)
+            self._manifest.count_withdrawals(1, history.sequence)
+            self._manifest.attribute_withdrawals(1, decode_sample(value).inputs)
+        else:
+            history.is_restored |= record.is_restored
+            tasks = [*correction.labels, *filter(record.list_labels, {*history.labels, *history.corrections})]
             self._replace_labels(history, correction, tasks, class_names, is_withdrawal=True)
             return
-        self._execute("INSERT INTO pending_deletions (rowid) VALUES (?)", (history.sequence,))
-        value = schema.load_sample_row(self._connection, history.sequence)[1]
-        self._count_sample(history, len(value), sign=-1)
-        self._manifest.count_withdrawals(1, history.sequence)
-        self._manifest.attribute_withdrawals(1, decode_sample(value).inputs)
+        self._histories.save_history(history)
 
     def _replace_labels(
         self,
@@ -83,41 +135,63 @@ class CorrectionWriter(SampleWriter):
         is_withdrawal: bool,
     ) -> bool:
         labels = {task: self._convert_label(correction, task) for task in tasks}
-        for task in labels.keys() & correction.history.corrections.keys():
-            history.corrections[task] = list(correction.history.corrections[task])
-            own_hashes = history.labels.setdefault(task, [])
-            own_hashes += [item for item in correction.history.labels.get(task, ()) if item not in own_hashes]
+        _merge_labels(history, correction.history, labels.keys() & correction.history.corrections.keys())
         self._histories.save_history(history)
         sample_id = schema.load_sample_row(self._connection, history.sequence)[0]
         return self.relabel_sample(sample_id, labels, class_names, is_withdrawal)
 
     def _convert_label(self, correction: Correction, task: str) -> StoredArray | None:
         """Return the record's label in the present order of the classes, or None if its meaning is unknown."""
-        label, old_names = correction.labels.get(task), correction.class_names.get(task)
-        if label is None or not old_names or not self._manifest.class_lists.get(task):
+        label, old = correction.labels.get(task), correction.classes.get(task)
+        if label is None or old is None or not self._manifest.class_lists.get(task):
             return label
-        names = self._manifest.class_lists[task][-1].names
-        values = {name: value for name, value in zip(old_names, label.decode_values(), strict=True) if value}
-        if values.keys() <= set(names):
-            return StoredArray((len(names),), np.array([values.get(name, 0) for name in names], "<f4").tobytes())
-        is_renaming = len(names) == len(old_names) and all(
-            old == new or (old not in names and new not in old_names) for old, new in zip(old_names, names, strict=True)
+        current = self._manifest.class_lists[task][-1]
+        values = np.zeros(len(current.names), "<f4")
+        for name, key, value in zip(old.names, old.keys, label.decode_values(), strict=True):
+            if name in current.names:
+                values[current.names.index(name)] = value
+            elif key in current.keys and current.names[current.keys.index(key)] not in old.names:  # It is renamed.
+                values[current.keys.index(key)] = value
+            elif value:
+                return None
+        return StoredArray(values.shape, values.tobytes())
+
+    def _import_history(self, correction: Correction) -> None:
+        """Remember a sample that the store lacks, with its other keys and the name of its source."""
+        manifest, record = self._manifest, correction.history
+        history = replace(
+            record,
+            sequence=manifest.last_sequence + 1,
+            id_hash=correction.id_hash,
+            paired_source_id=NO_SOURCE,
+            record_id=record.get_record_id(),
+            is_imported=True,
+            is_missing=not record.is_deleted,
         )
-        return label if is_renaming else None
-
-    def _remember_absent_key(self, correction: Correction) -> None:
-        if not correction.history.is_deleted:
-            self._manifest.has_absent_corrections = True
-            return
-        query = "SELECT eviction_index FROM histories WHERE id_hash = ? ORDER BY rowid DESC LIMIT 1"
-        if self._execute(query, (correction.id_hash,)).fetchone() != (None,):
-            self._manifest.last_sequence += 1
-            self._manifest.unhashed_deletion_count += not correction.history.inputs
-            self._histories.save_history(replace(correction.history, sequence=self._manifest.last_sequence))
+        alias = replace(history, is_missing=False)
+        self._mark_alias(alias, history.sequence)
+        for item in (history, *(replace(alias, id_hash=id_hash) for id_hash in correction.list_id_hashes()[1:])):
+            manifest.last_sequence += 1
+            self._histories.save_history(replace(item, sequence=manifest.last_sequence))
+        manifest.has_absent_corrections = True
+        manifest.unhashed_deletion_count += history.is_deleted and not history.inputs
+        if correction.name_hash is not None:
+            self._histories.save_source(correction.name_hash, history.source_id, 0, manifest.last_sequence)
 
 
-def _has_same_readings(history: SampleHistory, other: SampleHistory) -> bool:
-    """An id can name other content after an eviction or a restoration."""
-    return history.matches_readings(
-        Fingerprint(other.inputs, {task: items[-1] for task, items in other.labels.items() if items})
+def _merge_labels(history: SampleHistory, record: SampleHistory, tasks: Iterable[str]) -> None:
+    for task in tasks:
+        history.corrections[task] = list(record.corrections[task])
+        own_hashes = history.labels.setdefault(task, [])
+        own_hashes += [item for item in record.labels.get(task, ()) if item not in own_hashes]
+
+
+def _is_same_sample(history: SampleHistory, record: SampleHistory) -> bool:
+    """A key can name other content after an eviction, a restoration or a wipe. A source's row includes its labels."""
+    row = Fingerprint(record.inputs, {task: items[-1] for task, items in record.labels.items() if items})
+    if history.is_rounded == record.is_rounded and not history.matches_readings(row):
+        return False
+    return not history.source_id or all(
+        any(record.has_label(task, label) for label in history.list_labels(task))
+        for task in history.list_changed_tasks(row)
     )

@@ -18,7 +18,7 @@ import logging
 import os
 import shutil
 import sqlite3
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from itertools import islice
@@ -26,7 +26,7 @@ from pathlib import Path
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
-from sheafmesh.storage.correction_file import CorrectionFile
+from sheafmesh.storage.correction_file import HASH_PARAMETERS, CorrectionFile
 from sheafmesh.storage.correction_writer import CorrectionWriter
 from sheafmesh.storage.errors import (
     ActiveReaderError,
@@ -53,6 +53,7 @@ from sheafmesh.storage.reader import (
     refuse_migration,
 )
 from sheafmesh.storage.reserve import STEP_BYTES, Reserve, ResultT
+from sheafmesh.storage.sample_history import HistoryTable
 from sheafmesh.storage.scrubbing import scrub_table
 from sheafmesh.storage.sources import RowComparison, Source
 from sheafmesh.storage.store import Store
@@ -85,6 +86,7 @@ class DiskStore(Store):
         self, config: NodeConfig, migrate: schema.Migration = refuse_migration, lock_descriptor: int | None = None
     ) -> None:
         self._path = Path(config.data_directory).resolve() / schema.DATABASE_FILENAME
+        self._config = config
         self._corrections: CorrectionFile | None = None
         self._unadopted_config: NodeConfig | None = None
         self._has_committed = self._has_failed_commit = self._uses_reserve = self._is_writable = False
@@ -237,6 +239,11 @@ class DiskStore(Store):
                 manifest.record_correction(1, manifest.last_sequence)
 
     def _import_corrections(self, file: CorrectionFile) -> None:
+        if not self.manifest.last_sequence:
+            parameters = {name: getattr(file.parameters, name) for name in HASH_PARAMETERS}
+            self._write_with_reserve(partial(self._update_manifest, **parameters))
+            self._unadopted_config = self._config
+            self._adopt_classes()
         with self._begin_transaction() as manifest:
             sequences = CorrectionWriter(self._connection, manifest).map_id_hashes()
 
@@ -249,15 +256,13 @@ class DiskStore(Store):
             self._write_with_reserve(apply_step)
         self._write_with_reserve(partial(self._update_manifest, correction_version=file.version))
 
-    def _correct_added_samples(self, manifest: schema.Manifest, after_sequence: int) -> bool:
-        if self._corrections is None or not manifest.has_absent_corrections:
+    def _correct_added_samples(self, manifest: schema.Manifest, sequences: Sequence[int]) -> bool:
+        if self._corrections is None or not sequences:
             return False
-        writer = CorrectionWriter(self._connection, manifest)
-        sequences = writer.map_id_hashes(after_sequence)
-        corrections = self._corrections.load_corrections(sequences).items()
-        return (
-            sum(writer.correct_added_sample(sequences[key], item, self._class_names) for key, item in corrections) > 0
-        )
+        writer, table = CorrectionWriter(self._connection, manifest), HistoryTable(self._connection)
+        stored = {item.get_record_id(): item for item in map(table.load_history, sequences) if item.id_hash is None}
+        corrections = self._corrections.load_corrections(stored).items()
+        return sum(writer.correct_added_sample(stored[key], item, self._class_names) for key, item in corrections) > 0
 
     def save_corrections(self) -> bool:
         """Copy some corrections to their file. Return False if none is left, or if a full disk postpones them."""
@@ -267,7 +272,7 @@ class DiskStore(Store):
         stop = min(first + CORRECTION_STEP_ROW_COUNT, last + 1)
         with self._begin_transaction() as manifest:
             corrections = list(CorrectionWriter(self._connection, manifest).iterate_corrections(first, stop - 1))
-        write = partial(self._corrections.write_corrections, corrections, manifest.correction_version)
+        write = partial(self._corrections.write_corrections, corrections, manifest)
         try:  # The file keeps the space that it takes, and a start needs the reserve.
             self._reserve.retry_write(write, kept_bytes=self._reserve.size_bytes * 3 // 4)
         except StorageFullError as error:  # A deletion must work on a full disk.
@@ -285,13 +290,18 @@ class DiskStore(Store):
             return
         with self._begin_transaction() as manifest:
             writer = CorrectionWriter(self._connection, manifest)
-            unsaved = (item for bounds in manifest.unsaved_corrections for item in writer.iterate_corrections(*bounds))
+            unsaved = (
+                item
+                for first, last in manifest.unsaved_corrections
+                for start in range(first, last + 1, CORRECTION_STEP_ROW_COUNT)
+                for item in writer.iterate_corrections(start, min(start + CORRECTION_STEP_ROW_COUNT - 1, last))
+            )
             outdated = []
-            while step := {item.id_hash: item for item in islice(unsaved, CORRECTION_STEP_ROW_COUNT)}:
+            while step := {item.history.get_record_id(): item for item in islice(unsaved, CORRECTION_STEP_ROW_COUNT)}:
                 outdated += [step[key] for key, item in file.load_corrections(step).items() if item.labels]
         if outdated:
             try:
-                self._reserve.retry_write(partial(file.write_corrections, outdated, manifest.correction_version))
+                self._reserve.retry_write(partial(file.write_corrections, outdated, manifest))
             finally:
                 self._reserve.allocate_space()
         file.erase_old_copies()

@@ -8,8 +8,9 @@ import msgspec
 import numpy as np
 
 from sheafmesh.storage import schema
-from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, round_sample
+from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample, round_sample
 from sheafmesh.storage.sample_history import HistoryTable
+from sheafmesh.storage.sample_ids import is_digest_id
 
 
 def find_digested_samples(
@@ -25,10 +26,20 @@ def find_digested_samples(
         labels = {task: label for task, label in sample.labels.items() if task not in discarded}
         values = _encode_variants(manifest, StoredSample(sample.inputs, labels)) - visited
         visited |= values
-        for value in sorted(values):
-            digest = hashlib.blake2b(value, digest_size=16).hexdigest()
+        # A layout that omits an array also gives the digest of other rows, so the most complete one comes first.
+        for value in sorted(values, key=lambda item: (-sum(map(len, decode_sample(item))), item)):
+            digest = _compute_digest(value)
             for histories in takewhile(bool, (table.find_all(f"{digest}-{number}") for number in count(1))):
                 yield histories[0].sequence
+
+
+def is_digest_of(sample_id: str, value: bytes) -> bool:
+    """Return whether a client before 0.5.0 derives `sample_id` for a row of `value`."""
+    return is_digest_id(sample_id) and sample_id[:32] in map(_compute_digest, (value, round_sample(value)))
+
+
+def _compute_digest(value: bytes) -> str:
+    return hashlib.blake2b(value, digest_size=16).hexdigest()
 
 
 def _encode_variants(manifest: schema.Manifest, sample: StoredSample) -> set[bytes]:

@@ -1,8 +1,8 @@
 """What the store remembers of each sample, also after its removal: its position in time, and hashes of its arrays."""
 
 import sqlite3
-from collections.abc import Iterator, Mapping, Sequence
-from itertools import cycle
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from itertools import cycle, islice
 
 import msgspec
 
@@ -41,11 +41,24 @@ class SampleHistory(msgspec.Struct, array_like=True):
     paired_source_id: int = NO_SOURCE  # The latest source with an alias of this sample.
     is_restored: bool = False  # It was stored again after a deletion.
     rounded_inputs: dict[str, int] = {}  # For `rounded_copies.py`: the float readings of a source's row, in float32.
+    # The remaining fields are for `correction_writer.py`.
+    record_id: int = 0  # Of its record, if that does not follow from `sequence` and `arrival_time`.
+    other_id_hashes: list[int] = []  # Of the keys that it has, or had, besides its id.
+    is_imported: bool = False  # It comes from a record, so the store may lack all other samples of its file.
+    is_missing: bool = False  # It was stored until a restore or a wipe, and a row with its readings stores it again.
 
     @property
     def is_deleted(self) -> bool:
-        """Whether the sample was removed, and not by an eviction."""
-        return self.id_hash is not None and not self.eviction_index
+        """Whether the sample was removed, and not by an eviction, a restore or a wipe."""
+        return self.id_hash is not None and not self.eviction_index and not self.is_missing
+
+    def get_record_id(self) -> int:
+        """Return the key of the sample in the corrections file. An id is no such key: it may name other content."""
+        return self.record_id or hash_values(self.sequence, self.arrival_time)
+
+    def add_id_hashes(self, id_hashes: Iterable[int]) -> None:
+        """Extend `other_id_hashes`."""
+        self.other_id_hashes = sorted({*self.other_id_hashes, *id_hashes})
 
     def mark_removed(self, sample_id: str, eviction_index: int | None) -> None:
         """Record an eviction, or for None a deletion. Of the id, only a hash remains."""
@@ -154,8 +167,12 @@ class HistoryTable:
 
     def find_removed(self, sample_id: str) -> list[SampleHistory]:
         """Return the histories of the removed samples that had `sample_id`, newest first."""
+        return self.find_by_id_hash(hash_bytes(sample_id.encode()))
+
+    def find_by_id_hash(self, id_hash: int) -> list[SampleHistory]:
+        """Like `find_removed`, for the hash of an id."""
         query = "SELECT rowid FROM histories WHERE id_hash = ? ORDER BY rowid DESC"
-        return [self.load_history(row[0]) for row in self._execute(query, (hash_bytes(sample_id.encode()),))]
+        return [self.load_history(row[0]) for row in self._execute(query, (id_hash,))]
 
     def find_all(self, sample_id: str) -> list[SampleHistory]:
         """Return the histories of all samples that have or had `sample_id`."""
@@ -216,6 +233,28 @@ class HistoryTable:
             (sequence, history.id_hash, history.eviction_index, schema.compute_checksum(str(sequence), value), value),
         )
 
+    def load_source(self, name_hash: int) -> tuple[int, int] | None:
+        """Return the id and the row count of the latest source of a name."""
+        row = self._execute("SELECT checksum, value FROM sources WHERE rowid = ?", (name_hash,)).fetchone()
+        return row and _decode_source(schema.verify_row("sources", name_hash, *row))
+
+    def save_source(self, name_hash: int, source_id: int, row_count: int, last_sequence: int) -> None:
+        """Make `source_id` the latest source of a name. Its row count never decreases."""
+        if (latest := self.load_source(name_hash)) and latest[0] == source_id:
+            row_count = max(row_count, latest[1])
+        value = msgspec.msgpack.encode((source_id, row_count))
+        self._execute(
+            "REPLACE INTO sources VALUES (?, ?, ?, ?)",
+            (name_hash, last_sequence, schema.compute_checksum(str(name_hash), value), value),
+        )
+
+    def find_name_hashes(self, source_ids: Collection[int], min_sequence: int) -> dict[int, int]:
+        """Return the names whose latest source is one of `source_ids`, and has a row from `min_sequence` on."""
+        query = "SELECT rowid, checksum, value FROM sources WHERE last_sequence >= ? ORDER BY last_sequence"
+        rows = self._execute(query, (min_sequence,))
+        sources = ((_decode_source(schema.verify_row("sources", *row))[0], row[0]) for row in rows)
+        return dict(islice((item for item in sources if item[0] in source_ids), len(source_ids)))
+
     def delete_evicted(self, last_eviction_index: int, max_count: int) -> None:
         """Delete all that remains of the first `max_count` samples that were evicted up to `last_eviction_index`."""
         query = "SELECT rowid FROM histories WHERE eviction_index <= ? ORDER BY eviction_index LIMIT ?"
@@ -227,3 +266,4 @@ class HistoryTable:
 
 
 _decode_history = msgspec.msgpack.Decoder(SampleHistory).decode
+_decode_source = msgspec.msgpack.Decoder(tuple[int, int]).decode

@@ -3,7 +3,6 @@
 A deleted key stays deleted, whatever the row's content, unless the batch restores it. No row replaces a label.
 """
 
-import math
 import sqlite3
 from collections.abc import Iterator, Sequence
 from enum import Enum, auto
@@ -22,9 +21,10 @@ from sheafmesh.storage.fingerprints import (
     Layout,
     hash_bytes,
     hash_rounded_readings,
+    hash_values,
 )
 from sheafmesh.storage.rounded_copies import RowHashes, find_rounded_copy
-from sheafmesh.storage.row_digests import find_digested_samples
+from sheafmesh.storage.row_digests import find_digested_samples, is_digest_of
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample, encode_samples
 from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.sample_ids import is_digest_id, list_spellings, parse_source_id
@@ -70,8 +70,7 @@ class Row(NamedTuple):
 
     def compute_hashes(self) -> RowHashes:
         """Return what `find_rounded_copy` compares."""
-        sizes = {name: math.prod(array.shape) for name, array in self.sample.inputs.items()}
-        return RowHashes(self.fingerprints[False].inputs, hash_rounded_readings(self.sample), sizes)
+        return RowHashes(self.fingerprints[False].inputs, hash_rounded_readings(self.sample))
 
     def is_repeat_of(self, history: SampleHistory) -> bool:
         """Return whether the sample has had the row's content, in the arrays that both have."""
@@ -80,7 +79,10 @@ class Row(NamedTuple):
 
 
 class SampleInserter(SampleWriter):
-    """Inserts the rows of `batch`. `inserted_sequences` are those of the added and the restored samples, in order."""
+    """Inserts the rows of `batch`. `inserted_sequences` are those of the added and the restored samples, in order.
+
+    `recovered_sequences` are the added samples that had a history with `is_missing`.
+    """
 
     def __init__(
         self,
@@ -100,6 +102,7 @@ class SampleInserter(SampleWriter):
         self._unpaired_samples: dict[int, Iterator[int]] = {}
         self._checked_readings: set[tuple[int, ...]] = set()
         self.inserted_sequences: list[int] = []
+        self.recovered_sequences: list[int] = []
 
     def iterate_rows(self) -> Iterator[Row]:
         """Yield the rows of the batch."""
@@ -108,10 +111,14 @@ class SampleInserter(SampleWriter):
             sample = decode_sample(value)
             yield Row(index, value, sample, {flag: self._layout.compute_fingerprint(sample, flag) for flag in flags})
 
-    def insert_samples(self, sample_ids: Sequence[str]) -> Iterator[Outcome]:
+    def insert_samples(self, sample_ids: Sequence[str], has_given_ids: bool) -> Iterator[Outcome]:
         """Insert each row under its id. Raise `SampleConflictError` if a stored sample has it with other content."""
-        if any(map(is_digest_id, sample_ids)):
-            self._manifest.has_rounded_readings = True
+        has_digest_form = any(map(is_digest_id, sample_ids))
+        self._manifest.has_rounded_readings |= has_digest_form
+        has_derived_ids = (
+            has_digest_form and not has_given_ids and any(map(is_digest_of, sample_ids, encode_samples(self._batch)))
+        )
+        if has_derived_ids:
             self.extend_reading_index(self._manifest.last_sequence)
             self._check_rounded_digests(sample_ids)
         for sample_id, row in zip(sample_ids, self.iterate_rows(), strict=True):
@@ -121,7 +128,7 @@ class SampleInserter(SampleWriter):
                 for history in filter(row.is_repeat_of, self._histories.find_all(spelling))
             ]
             histories = histories or self._pair_with_unknown_id(sample_id, row)
-            if not histories and is_digest_id(sample_id):
+            if not histories and has_derived_ids and is_digest_id(sample_id):
                 self._check_digest_id(sample_id, row)
             yield self._insert_known_key(sample_id, row, histories) if histories else self._add_sample(sample_id, row)
 
@@ -131,7 +138,7 @@ class SampleInserter(SampleWriter):
             row.compute_hashes() if is_digest_id(sample_id) and not self._histories.find_all(sample_id) else None
             for sample_id, row in zip(sample_ids, self.iterate_rows(), strict=True)
         ]
-        if (row_index := find_rounded_copy(self._histories, new_rows)) is not None:
+        if (row_index := find_rounded_copy(self._histories, new_rows, self._batch.inputs)) is not None:
             raise AmbiguousSampleError(
                 row_index,
                 "it and the adjacent rows are known samples in float32, as a client of 0.1.0 sends them; "
@@ -176,16 +183,22 @@ class SampleInserter(SampleWriter):
 
     def _add_alias(self, sample_id: str, row: Row, original: SampleHistory | None) -> SampleHistory:
         alias = self._create_history(sample_id)
-        alias.is_alias, alias.original_sequence = True, original.sequence if original else None
         alias.add_row(row.fingerprints[False])
-        alias.mark_removed(sample_id, self._manifest.evicted_sample_count + 1)  # It expires like the next eviction.
+        alias.id_hash = hash_bytes(sample_id.encode())
+        self._mark_alias(alias, original.sequence if original else None)
         self._histories.save_history(alias)
         return alias
 
     def _insert_known_key(self, sample_id: str, row: Row, histories: Sequence[SampleHistory]) -> Outcome:
         """`histories` are the samples that have had the key, the current one first."""
+        self._remove_if_pending(histories[0])
+        if histories[0].id_hash is not None:
+            for history in histories:
+                if history.is_missing and history.matches_readings(row.get_fingerprint(history)):
+                    return self._recover_sample(history, sample_id, row)
+        if not (histories := [history for history in histories if not history.is_missing]):
+            return self._add_sample(sample_id, row)
         history = histories[0]
-        self._remove_if_pending(history)
         fingerprint, is_repeat = row.get_fingerprint(history), row.is_repeat_of(history)
         if history.id_hash is None:
             if outcome := self._extend_sample(history, row.sample, fingerprint):
@@ -213,6 +226,8 @@ class SampleInserter(SampleWriter):
         if not row.is_repeat_of(original) and not (self._restores_deleted and original.is_deleted):
             return Outcome.DUPLICATE
         id_hash = original.id_hash
+        if id_hash is not None and self._restores_deleted:
+            original.add_id_hashes([id_hash])
         outcome = self._insert_known_key(sample_id, row, [original])
         if outcome == Outcome.RESTORED:  # Only a hash remained of its id, so the sample and the alias swap theirs.
             alias.id_hash, alias.eviction_index = id_hash, self._manifest.evicted_sample_count + 1
@@ -233,6 +248,23 @@ class SampleInserter(SampleWriter):
         self._insert_row(history, sample_id, row.value)
         self.inserted_sequences.append(history.sequence)
         return Outcome.ADDED
+
+    def _recover_sample(self, missing: SampleHistory, sample_id: str, row: Row) -> Outcome:
+        """Add `row` as the sample of a history with `is_missing`, which becomes its alias."""
+        self._remove_if_pending(missing)
+        assert missing.id_hash is not None
+        outcome = self._add_sample(sample_id, row)
+        history = self._histories.load_history(self.inserted_sequences[-1])
+        history.record_id, history.is_restored = missing.get_record_id(), True
+        history.add_id_hashes([missing.id_hash, *missing.other_id_hashes])
+        self._histories.save_history(history)
+        self._histories.unindex_readings(missing, missing.inputs)
+        missing.is_missing = False
+        self._mark_alias(missing, history.sequence)
+        self._histories.save_history(missing)
+        self._manifest.record_correction(history.sequence, history.sequence)
+        self.recovered_sequences.append(history.sequence)
+        return outcome
 
     def _extend_sample(self, history: SampleHistory, sample: StoredSample, row: Fingerprint) -> Outcome | None:
         """Add the arrays of `sample` that the stored one never had. Return None if it is another sample."""
@@ -278,10 +310,12 @@ class SampleInserter(SampleWriter):
 
     def _restore_sample(self, history: SampleHistory, sample_id: str, value: bytes, row: Fingerprint) -> Outcome:
         """Store a deleted sample with the content of its row, whose labels replace all others that it had."""
+        if not history.matches_readings(row):  # The record of the deleted readings stays.
+            history.record_id = hash_values(history.get_record_id(), row.inputs)
         for task in {*history.list_changed_tasks(row), *(history.corrections.keys() & row.labels.keys())}:
             history.corrections.setdefault(task, []).append(row.labels[task])
         self._remember_row(history, row)
-        history.is_restored = True
+        history.is_restored, history.is_imported = True, False
         self._insert_row(history, sample_id, value)
         self._manifest.record_correction(history.sequence, history.sequence)
         self.inserted_sequences.append(history.sequence)

@@ -146,6 +146,10 @@ class SampleWriter:
         self._manifest.sample_bytes += len(value) - len(old_value)
         self.replaced_sequences.append(sequence)
 
+    def _mark_alias(self, history: SampleHistory, original_sequence: int | None) -> None:
+        history.is_alias, history.original_sequence = True, original_sequence
+        history.eviction_index = self._manifest.evicted_sample_count + 1  # It expires like the next eviction.
+
     def _remove_if_pending(self, history: SampleHistory) -> int:
         """Remove the row of a deleted sample, and return its size. Return 0 for any other sample."""
         is_pending = self._execute("DELETE FROM pending_deletions WHERE rowid = ?", (history.sequence,)).rowcount

@@ -96,7 +96,7 @@ class Manifest(msgspec.Struct):
     # For `correction_file.py`: a counter of the corrections, and the ranges of sequences that the file may still lack.
     correction_version: int = 0
     unsaved_corrections: list[tuple[int, int]] = []
-    has_absent_corrections: bool = False  # The file has labels of samples that were missing after a restore.
+    has_absent_corrections: bool = False  # Some histories have had `is_imported`.
     # For `expire_histories`: a time with its `evicted_sample_count`, and the count of the checkpoint before it.
     eviction_checkpoint: tuple[float, int] = (0.0, 0)
     settled_eviction_count: int = 0

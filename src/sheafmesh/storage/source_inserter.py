@@ -1,12 +1,10 @@
 """Compares and stores rows without ids, by the rules of `sources.py`."""
 
+from collections import Counter
 from collections.abc import Iterator
 from functools import cached_property
 from itertools import chain, islice
 
-import msgspec
-
-from sheafmesh.storage import schema
 from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
 from sheafmesh.storage.fingerprints import hash_bytes, hash_values
 from sheafmesh.storage.rounded_copies import ROUNDED_COPY_REASON, RowHashes, find_rounded_copy
@@ -28,11 +26,17 @@ class SourceInserter(SampleInserter):
         """Compare the batch with the latest source of that name and with all other samples. Nothing is written."""
         name = source.name or f"{_compute_source_id(next(self.iterate_rows()).fingerprints[False].inputs):016x}"
         source_id, known_row_count = self._load_source(name)
-        new_source_id = _compute_source_id(name, self._manifest.last_sequence, self._manifest.owner)
+        if source.first_row_index and not source.may_be_later_part:
+            self._check_alignment(source, source_id, known_row_count)
+        # After a restore, only `correction_version` tells the store from the one that created an imported source.
+        manifest = self._manifest
+        new_source_id = _compute_source_id(name, manifest.last_sequence, manifest.correction_version, manifest.owner)
         different_row = appended_equal_row = equal_row = None
         new_rows: list[RowHashes | None] = [None] * len(self._batch)
         for row in self.iterate_rows():
             histories = self._histories.find_all(format_row_id(source_id, (source.first_row_index or 0) + row.number))
+            if histories and histories[0].id_hash is None:  # A missing sample needs another key.
+                histories[1:] = [history for history in histories[1:] if not history.is_missing]
             if not any(map(row.is_repeat_of, histories)):
                 self._check_comparable(source, row)
                 if source.equal_rows != "store":
@@ -44,7 +48,7 @@ class SourceInserter(SampleInserter):
             is_candidate = not histories and equal_row is not None and appended_equal_row is None
             if is_candidate and self._has_equal_sample(row, source_id):
                 appended_equal_row = row.number
-        if (row_index := find_rounded_copy(self._histories, new_rows)) is not None:
+        if (row_index := find_rounded_copy(self._histories, new_rows, self._batch.inputs)) is not None:
             raise AmbiguousSampleError(row_index, ROUNDED_COPY_REASON)
         return RowComparison(
             name, source_id, known_row_count, new_source_id, different_row, appended_equal_row, equal_row
@@ -55,7 +59,6 @@ class SourceInserter(SampleInserter):
         assert source.source_id is not None
         first_index, initial_sequence = source.first_row_index or 0, self._manifest.last_sequence
         self.extend_reading_index(initial_sequence)
-        self._check_alignment(source)
         for row in self.iterate_rows():
             sample_id = format_row_id(source.source_id, first_index + row.number)
             if histories := self._histories.find_all(sample_id):
@@ -66,17 +69,19 @@ class SourceInserter(SampleInserter):
                 yield outcome
             elif source.equal_rows == "refuse" and self._has_equal_sample(row, source.source_id):
                 raise AmbiguousSampleError(row.number, EQUAL_ROW_REASON)
+            elif source.equal_rows == "refuse" and (missing := self._pair_missing_sample(row, source.source_id)):
+                yield self._recover_sample(missing, sample_id, row)
             else:
                 yield self._add_sample(sample_id, row)
         if self._manifest.last_sequence > initial_sequence:
-            self._save_source(source, first_index + len(self._batch))
+            name_hash, row_count = _compute_source_id(source.name), first_index + len(self._batch)
+            self._histories.save_source(name_hash, source.source_id, row_count, self._manifest.last_sequence)
             self.extend_reading_index(self._manifest.last_sequence)
 
-    def _check_alignment(self, source: Source) -> None:
+    def _check_alignment(self, source: Source, source_id: int, known_row_count: int) -> None:
         """Refuse a batch that is declared to follow the known rows, but that starts with a copy of the last of them."""
-        source_id, known_row_count = self._load_source(source.name)
         gap = (source.first_row_index or 0) - known_row_count
-        if source.equal_rows == "store" or source_id != source.source_id or not known_row_count or gap < 0:
+        if source.equal_rows == "store" or not known_row_count or gap < 0:
             return
         # One equal row may be a held reading. A reading that recurs shows no position.
         first_row = next(self.iterate_rows())
@@ -114,21 +119,10 @@ class SourceInserter(SampleInserter):
         The first one's id differs between nodes, since exports keep it. Release 0.5.0 derived it from `name` alone.
         """
         key = _compute_source_id(name)
-        row = self._execute("SELECT checksum, value FROM sources WHERE rowid = ?", (key,)).fetchone()
-        if row is None:
-            is_imported = bool(self._histories.find_all(format_row_id(key, 0)))
-            return key if is_imported else _compute_source_id(name, self._manifest.owner), 0
-        return msgspec.msgpack.decode(schema.verify_row("sources", key, *row), type=tuple[int, int])
-
-    def _save_source(self, source: Source, row_count: int) -> None:
-        key, (latest_id, known_row_count) = _compute_source_id(source.name), self._load_source(source.name)
-        if latest_id == source.source_id:
-            row_count = max(row_count, known_row_count)
-        value = msgspec.msgpack.encode((source.source_id, row_count))
-        self._execute(
-            "REPLACE INTO sources VALUES (?, ?, ?, ?)",
-            (key, self._manifest.last_sequence, schema.compute_checksum(str(key), value), value),
-        )
+        if latest := self._histories.load_source(key):
+            return latest
+        is_exported = bool(self._histories.find_all(format_row_id(key, 0)))
+        return key if is_exported else _compute_source_id(name, self._manifest.owner), 0
 
     def _check_comparable(self, source: Source, row: Row) -> None:
         """Refuse a new row that lacks an array without which a deleted sample cannot be recognised."""
@@ -152,16 +146,27 @@ class SourceInserter(SampleInserter):
             yield from (item for item in sequences if self._histories.load_history(item).source_id != source_id)
 
     def _has_equal_sample(self, row: Row, source_id: int) -> bool:
-        """Return whether `row` has a reading, and a sample outside the source has the same readings."""
+        """Return whether `row` has a reading, and a sample outside the source, not a missing one, has its readings."""
         if not row.sample.inputs:
             return False
         if (key := (source_id, *row.fingerprints[False].inputs.values())) not in self._equality_cache:
-            self._equality_cache[key] = any(self._find_equal_samples(row, source_id))
+            self._equality_cache[key] = self._has_known_sample(self._find_equal_samples(row, source_id))
         if self._equality_cache[key] or not self._manifest.digest_layouts:
             return self._equality_cache[key]
         if (row_key := (source_id, row.value)) not in self._equality_cache:
-            self._equality_cache[row_key] = any(self._find_digested_samples(row, source_id))
+            self._equality_cache[row_key] = self._has_known_sample(self._find_digested_samples(row, source_id))
         return self._equality_cache[row_key]
+
+    def _has_known_sample(self, sequences: Iterator[int]) -> bool:
+        if not self._manifest.has_absent_corrections:
+            return any(sequences)
+        return not all(item.is_missing or item.is_alias for item in map(self._histories.load_history, sequences))
+
+    def _pair_missing_sample(self, row: Row, source_id: int) -> SampleHistory | None:
+        """Return the missing sample that `row` repeats under another key. No other sample may have its readings."""
+        if self._manifest.has_absent_corrections and row.sample.inputs:
+            return self._pair_row(row, source_id)
+        return None
 
     def _pair_row(self, row: Row, source_id: int) -> SampleHistory | None:
         """Return the first sample that `row` repeats and that is not paired with another row of the source."""
@@ -198,8 +203,11 @@ class SourceInserter(SampleInserter):
         self._histories.save_history(history)
         return history
 
-    def _adopt_sample(self, history: SampleHistory, source_id: int) -> None:
-        """Move a sample that has no source into one, so that further rows of that source may have its readings."""
+    def _adopt_sample(self, history: SampleHistory, source_id: int, sample_id: str) -> None:
+        """Move a sample into a source, as its row `sample_id`, so that further rows of it may have its readings."""
+        history.add_id_hashes([hash_bytes(sample_id.encode())])
+        if history.is_deleted or history.corrections or history.is_restored:
+            self._manifest.record_correction(history.sequence, history.sequence)
         is_indexed = bool(history.inputs) and not history.is_alias
         if is_indexed:
             self._histories.unindex_readings(history, history.inputs)
@@ -209,11 +217,24 @@ class SourceInserter(SampleInserter):
             self._histories.index_readings(history, self._manifest.sensor_sets)
         self._equality_cache.clear()
 
+    @cached_property
+    def _reading_counts(self) -> Counter[tuple[int, ...]]:
+        return Counter(tuple(row.fingerprints[False].inputs.values()) for row in self.iterate_rows())
+
     def _is_surplus_copy(self, row: Row, source_id: int) -> bool:
-        """A row without any reading is a copy only of a sample with its labels."""
-        if row.sample.inputs:
-            return self._has_equal_sample(row, source_id)
-        return any(map(row.is_repeat_of, map(self._histories.load_history, self._find_equal_samples(row, source_id))))
+        """A row without any reading is a copy only of a sample with its labels.
+
+        An imported sample stands for one row, since the store lacks the others with its readings.
+        """
+        histories = map(self._histories.load_history, self._find_equal_samples(row, source_id))
+        if not row.sample.inputs:
+            return any(row.is_repeat_of(history) and not history.is_imported for history in histories)
+        if not self._has_equal_sample(row, source_id):
+            return False
+        if not self._manifest.has_absent_corrections:
+            return True
+        is_unique = self._reading_counts[tuple(row.fingerprints[False].inputs.values())] == 1
+        return is_unique or any(not history.is_imported for history in histories)
 
     def _skip_if_equal(self, source: Source, sample_id: str, row: Row) -> Outcome | None:
         """Make `sample_id` an alias if a sample of another source has the row's readings."""
@@ -222,7 +243,9 @@ class SourceInserter(SampleInserter):
         original = self._pair_row(row, source_id) or self._pair_corrected_row(row, source_id)
         if original is None and not self._is_surplus_copy(row, source_id):
             return None
-        if original and source.equal_rows == "resume" and not original.source_id:
-            self._adopt_sample(original, source_id)
+        if original and original.is_missing:
+            return self._recover_sample(original, sample_id, row)
+        if original and (original.is_imported or (source.equal_rows == "resume" and not original.source_id)):
+            self._adopt_sample(original, source_id, sample_id)
         outcome = self._insert_known_key(sample_id, row, [self._add_alias(sample_id, row, original)])
         return Outcome.SKIPPED if outcome == Outcome.DUPLICATE else outcome

@@ -34,6 +34,7 @@ class Source:
     first_row_index: int | None = None
     equal_rows: EqualRows = "refuse"
     source_id: int | None = None  # Set by `resolve_source`.
+    may_be_later_part: bool = False  # `first_row_index` may count a client's earlier parts of the same file.
     # The paths of the other files that hold the rows' arrays. An earlier ingest of fewer files may have used one.
     other_names: tuple[str, ...] = field(default=(), compare=False)
 

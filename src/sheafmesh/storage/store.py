@@ -109,11 +109,13 @@ class Store(StoreReader):
         arrival_time: float = 0.0,
         restores_deleted: bool = False,
         evicts_added: bool = False,
+        has_given_ids: bool = False,
     ) -> SampleReceipt:
         """Store all rows of `batch` or none. Rows that are stored, or were evicted or deleted, are skipped.
 
         A stored sample gains the arrays that it lacks. A batch whose new rows alone exceed the limit is refused, unless
         `evicts_added` lets `evict_oldest` remove its first rows too. A part of a file needs a resolved source.
+        With `has_given_ids`, no client before 0.5.0 has derived `keys` from the rows, whatever their form.
         """
         if isinstance(keys, Source):
             keys = self.resolve_source(keys, batch) if len(batch) else []
@@ -124,8 +126,11 @@ class Store(StoreReader):
             inserter = SourceInserter(
                 self._connection, manifest, batch, self._class_names, arrival_time, restores_deleted
             )
-            outcomes, added_rows, evicted_count, initial_sequence = list[Outcome](), [], 0, manifest.last_sequence
-            for outcome in inserter.insert_rows(keys) if isinstance(keys, Source) else inserter.insert_samples(keys):
+            outcomes, added_rows, evicted_count = list[Outcome](), [], 0
+            rows = (
+                inserter.insert_rows(keys) if isinstance(keys, Source) else inserter.insert_samples(keys, has_given_ids)
+            )
+            for outcome in rows:
                 if self._is_stopping:
                     raise StorageError("the node is stopping")
                 if outcome in (Outcome.ADDED, Outcome.RESTORED):
@@ -133,9 +138,12 @@ class Store(StoreReader):
                 if outcome in (Outcome.ADDED, Outcome.RESTORED, Outcome.EXTENDED):
                     evicted_count += inserter.enforce_limit(settings, 1 if evicts_added else len(added_rows))
                 outcomes.append(outcome)
-            is_corrected = self._correct_added_samples(manifest, initial_sequence)
+            is_corrected = self._correct_added_samples(manifest, inserter.recovered_sequences)
             if evicted_count:
                 inserter.expire_histories(arrival_time, max_count=2 * (len(batch) + evicted_count))
+        with suppress(StorageError):  # The samples are stored, and the next erasure continues this.
+            while Outcome.RESTORED in outcomes and self.save_corrections():
+                pass
         added = batch if len(added_rows) == len(batch) else batch.select_rows(added_rows)
         sequences = np.array(inserter.inserted_sequences, np.int64)
         first_stored_sequence = inserter.min_sequence + 1 if evicted_count else 0
@@ -152,8 +160,12 @@ class Store(StoreReader):
             extended_sequences=inserter.replaced_sequences,
         )
 
-    def _correct_added_samples(self, manifest: schema.Manifest, after_sequence: int) -> bool:
-        """Apply earlier relabellings to the samples after `after_sequence`, and return whether any has changed."""
+    def _correct_added_samples(self, manifest: schema.Manifest, sequences: Sequence[int]) -> bool:
+        """Apply earlier relabellings to the samples of `sequences`, and return whether any has changed."""
+        return False
+
+    def save_corrections(self) -> bool:
+        """Copy some corrections out of the database. Return False if none is left."""
         return False
 
     def measure_samples(self, sequences: Sequence[int]) -> int:
@@ -280,7 +292,7 @@ class Store(StoreReader):
         row = self._connection.execute(f"SELECT {schema.IS_STORED} FROM samples WHERE id = ?", (sample_id,)).fetchone()
         if row is not None:
             return not row[0]
-        return any(not history.eviction_index for history in HistoryTable(self._connection).find_removed(sample_id))
+        return any(history.is_deleted for history in HistoryTable(self._connection).find_removed(sample_id))
 
     def _create_tables(self) -> None:
         self._connection.executescript(schema.CREATE_TABLES)

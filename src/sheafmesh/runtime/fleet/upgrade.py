@@ -124,7 +124,7 @@ class _Conversion:
 
     def _convert_fleet(self, old_fleet: FleetDefinition, path: Path) -> FleetDefinition:
         with prefix_input_errors(path):
-            fleet = upgrade_fleet(old_fleet, {**self._scalings, **self._declared})
+            fleet = upgrade_fleet(old_fleet, {**self._scalings, **self._declared}, is_for_all_nodes=True)
             if not (sensors := fleet.encoders.keys() & self._declared.keys()):
                 return fleet
             try:

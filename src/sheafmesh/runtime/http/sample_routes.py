@@ -35,6 +35,8 @@ class _AdditionQuery(Section, frozen=True, kw_only=True):
     source_id: Annotated[int, Meta(ge=1, le=2**63 - 1)] | None = None
     derive_ids: bool = False
     restore_deleted: bool = False
+    has_given_ids: bool = False
+    is_first_part: bool = False
     class_order: str = ""
 
     def build_source(self) -> Source:
@@ -97,7 +99,10 @@ class SampleRoutes:
 
         def store_samples(store: Store) -> tuple[dict[str, int], Any]:
             keys, batch = batches.decode_samples(self._config, body, source if has_source else None)
-            receipt = store.add_samples(keys, batch, self._config.settings.storage, time.time(), query.restore_deleted)
+            settings = self._config.settings.storage
+            receipt = store.add_samples(
+                keys, batch, settings, time.time(), query.restore_deleted, has_given_ids=query.has_given_ids
+            )
             samples = load_changed_samples(self._config, store, receipt)
             return batches.summarize_receipt(self._config, batch, receipt), samples
 
@@ -149,7 +154,7 @@ class SampleRoutes:
     async def compare_rows(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
         check_class_order(self._config, query.class_order)
-        source = query.build_source()
+        source = replace(query.build_source(), may_be_later_part=not query.is_first_part)
         await self._complete_reading_index(request)
 
         def compare_part(store: Store) -> RowComparison:

@@ -1,0 +1,29 @@
+# A file that is ingested after a restore or a wipe undoes corrections
+
+- State: fixed
+- Rank: 2
+- Scripts: `reingest_undoes_relabelling_without_ids`, `upgrade_and_wipe_restore_deleted_rows`, `wipe_restores_deleted_rows_of_resumed_log`, `wipe_undoes_relabelling_of_earlier_source`, `class_change_undoes_relabelling_after_wipe`
+- Found by: an independent model that tested the fixes of storage, and one that tested those of upgrades
+- Tests: `tests/storage/test_corrections.py::test_later_source_of_a_path_keeps_its_corrections`, `tests/storage/test_corrections.py::test_moved_file_with_a_recurring_reading_keeps_its_rows_and_corrections`, `tests/storage/test_corrections.py::test_resumed_log_keeps_its_corrections_over_a_wipe`, `tests/storage/test_corrections.py::test_deletion_of_release_0_3_0_outlasts_a_wipe`, `tests/storage/test_corrections.py::test_source_of_release_0_5_0_keeps_its_id_over_a_wipe`, `tests/storage/test_corrections.py::test_relabelling_outlasts_changes_of_the_classes`, `tests/storage/test_correction_model.py`
+
+## How it showed
+
+`ingest` exited with 0, and stored 200 deleted rows again, or gave 300 samples their withdrawn labels.
+
+## Cause
+
+A record was found only by its id. A source's id depends on the store's state and on the release that created it, and `resume` gives a sample a second key.
+The hashes of labels depend on the keys of the classes, which a wiped store assigned anew.
+
+## Fix
+
+- A record names its source, and the import makes that the latest source of the name. The same file then gets the same ids.
+- A relabelled sample that the store lacks becomes a history with `is_missing`. A row finds it by any of its keys, or by its readings and one of its labels.
+- A backup may have a source's row under another key. A record applies to it if its readings are unique in both stores. The seeded test found this case for 10 of 90 seeds; 180 seeds now pass.
+- An imported history pairs with one row under `skip`. It makes no other row with its readings a surplus copy, since the store lacks those samples too.
+- The file's header has the class keys and the layouts of old digests, and an empty store takes them. A renamed class is found by its key.
+
+## Cost
+
+A moved file that has a deleted row needs `--equal-rows skip`, as it does without a wipe. If its rows are equal in readings and labels, the first of them gets the correction.
+After a wipe, `skip` stores a deleted row of a moved file if the row has a new label and its reading recurs, or if the file holds it twice.

@@ -185,7 +185,7 @@ def test_new_samples_compare_the_models_too(monkeypatch):
 
     rollouts = fleet.get_rollouts()
     assert all(rollout.arrival_gain < -5 for rollout in rollouts)
-    assert sum(rollout.arrival_row_count for rollout in rollouts) >= MIN_ROLLOUT_ROW_COUNT
+    assert sum(rollout.arrival_row_count for rollout in rollouts) >= 3 * MIN_ROLLOUT_ROW_COUNT
 
 
 def test_promotion_survives_a_kill_before_the_new_encoder_is_ready(fleet):

@@ -640,3 +640,45 @@ For 13 of those commits it ran the added tests on the source from before the fix
 
 A faster ridge fit, b5650b2b, changed the outcome of `test_disk_that_is_restored_with_its_clock_...` and of tests in `test_few_labels.py`.
 A narrower assertion for the first was refused, and 48ebe7ee restores the arithmetic. Those tests therefore depend on rounding, and may fail on another CPU.
+
+## Changes since 48160976
+
+A model that wrote none of the code read every changed or removed line of `tests/`, `audit/`, `benchmarks/` and `testbed/`. No test file was deleted.
+Changes that only add a case or follow a new signature are not listed.
+
+### More lenient
+
+| check | was the original wrong? | verdict |
+| --- | --- | --- |
+| A reported rotation: four labels, from two sweeps or three indices. `test_drift.py`, `test_drift_durability.py`, `test_drift_filter.py`, `test_index_labels_after_report.py`, `test_outlier_after_report.py` | It required [the bug](bug-outliers-after-report-rotate-labels.md): two outliers are the same input. | **Weaker, as the cost of that fix,** and so are promises C92 and I116. The originals for sweeps and indices were run: they pass at 48160976, and fail now. The other limits are unchanged. Two unrelated outliers may now turn 0 of 40 sites, from 16. |
+| `test_one_best_beam_for_all_new_rows_...`, `test_receiver_that_works_again_...` | They required [the bug](bug-stuck-receiver-replaces-labels.md): a stuck receiver is the same input. | **The opposite assertion,** on exact labels. C93's obstacle from 56 observations is gone. [The cost](drift-filter.md#abstaining) is 92 to 27 points after 64 such labels. |
+| `test_node_without_a_privacy_budget_learns_...`: a mean of five draws against 0.75, from one against 0.5 | Yes. Of seeds 2 to 13, three exceed 0.5, by up to 0.9. Their mean gap is 0.27. | **Wider** for a true gap of 0.5 to about 0.9. Its five draws give 0.38, too near 0.5 to restore that limit. |
+| `test_round_with_an_estimate_...`: 17 of 20 histories, from one | Yes. Its one history was at the threshold. | Wider for that history, and stricter overall. All 20 must pass with 20 labels, and the count of encodings is checked 40 times. |
+| `test_disk_that_is_restored_with_its_clock_...` | Yes. The flag is false while a lost branch has a weight, as the manual says. | **Narrower:** nothing bounds when the flag becomes true. It gains the log's position, and a flag that equals the sources. The fourth review refused a narrower assertion, but the original fails under 6 of 12 perturbations. |
+| `test_members_return_to_a_wiped_node_...` | Yes. A later switch from `local` may take a slot. | It allows only that replacement, and checks every round after the return, not the last alone. |
+| Two comparisons in `test_model_routes.py`: 1e-4 of the largest score, from 1e-5 | Yes. The server accepts a program at 1e-4, and one run gave 1.1e-5. | **Up to ten times wider.** The originals pass here, but were not restored, since they depend on rounding. The served scores must still be bit-identical across the kill. |
+| `test_new_samples_compare_the_models_too`: no kernel heads, and 30 samples a round, from 10 | It required [the bug](bug-narrow-encoder-displaces-readings.md), that a narrow encoder costs its node points. It was run, and fails. | The higher rate had made its row count three times easier. **Tightened** to 300 rows, which passes under three perturbations. It no longer covers a model with kernel heads. |
+| `wait_for_programs` in `test_supervisor.py` accepts a null round after a reported one | No | It is a helper, and asserts nothing. It follows a **wider exception of I103:** the round is also null while a first model is published. |
+| `test_row_with_a_maximum_of_one_...` needs a marker | It required the bug: that row is also a linear label. | As strict under a changed rule. A file that was accepted is now refused, and two cases check that. |
+| The two tests of a guessed scaling in `test_encoders.py` | They required the guess, which was the bug. | As strict under a changed rule: 10 modules are refused, and 3 are evident. The module decides fewer cases than I112 had. |
+| `fleet_upgrade` expects a client of 0.4.0 to be refused rows without ids | No | It follows the new status 410, which needs that client's upgrade. |
+
+### As strict
+
+| check | was the original wrong? | verdict |
+| --- | --- | --- |
+| `test_head_takes_a_history_only_of_correlated_rows` | It required the loss of earlier classes. | Stricter: the same data, and the exact share of both cases. |
+| `(LOCAL, Comparison())` in `test_comparison.py` | It required dropping `local` without evidence. | The opposite outcome. `test_missing_evidence.py` keeps the original's for a log that was weaker. |
+| `(30, 0.99)` in `test_lost_branch_with_a_weight_leaves_...` | It required the early drop, against C47. | Stricter for the promise. A new case at 0.95 must leave. |
+| `test_rollback_withdraws_better_encoders_...` states the withdrawal | No | The same assertion. `test_undone_changes.py` and `test_change_sequences.py` cover its inference. |
+| `test_sections_cross_five_hops_...`: 1,000 labels, from 400 | It passed through the bug, a section of one site. | The same assertions, on the least fleet that may send one. |
+| The two tests of `limit_status` | Two expectations were the bug: a null round and a false `is_ready` beside a model that answers. | `test_status_describes_the_model_that_answers` has all five cases, and two more. |
+| `test_first_model_is_published_before_...` | It had a race. | The same assertions. |
+| `test_status_scores_the_served_model_in_every_round_...` | Its precondition depended on rounding. | The same assertion. A checked round must now have a mixture, which is stricter. |
+| `test_interrupted_reordering_...` | It required the start to fail, which was the bug. | The first write must raise the same error. |
+| "raw readings were chosen" in `test_upgrade.py` | No release chose raw readings for its input. | The same expectation on readings for which they did. Its old input is a new case. |
+| `test_inventory_as_users_save_it_...` removes `is_recreated` | No | Every other byte is still compared. |
+| The changelog's first heading may be `Unreleased` | No | The first release must still be the package's version. |
+| `NAMES_WITHOUT_PROGRAM` loses two tasks; `(20, 40, 0.4)` loses its mark | They recorded bugs. | Stricter. |
+| `checkers/reconvergence.py`, `report/expectations.py` | No | Only messages changed. The verdicts have the same conditions. |
+| `simulator/publisher.py` | It built manifests by its own rules. | Stricter. It uses the operator's transitions, and also checks undos and second canaries. |

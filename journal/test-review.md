@@ -671,7 +671,7 @@ Changes that only add a case or follow a new signature are not listed.
 | `(LOCAL, Comparison())` in `test_comparison.py` | It required dropping `local` without evidence. | The opposite outcome. `test_missing_evidence.py` keeps the original's for a log that was weaker. |
 | `(30, 0.99)` in `test_lost_branch_with_a_weight_leaves_...` | It required the early drop, against C47. | Stricter for the promise. A new case at 0.95 must leave. |
 | `test_rollback_withdraws_better_encoders_...` states the withdrawal | No | The same assertion. `test_undone_changes.py` and `test_change_sequences.py` cover its inference. |
-| `test_sections_cross_five_hops_...`: 1,000 labels, from 400 | It passed through the bug, a section of one site. | The same assertions, on the least fleet that may send one. |
+| `test_sections_cross_five_hops_...`: 1,000 labels, from 400 | It passed through the bug, a section of one site. | The same assertions, with three contributing sites. |
 | The two tests of `limit_status` | Two expectations were the bug: a null round and a false `is_ready` beside a model that answers. | `test_status_describes_the_model_that_answers` has all five cases, and two more. |
 | `test_first_model_is_published_before_...` | It had a race. | The same assertions. |
 | `test_status_scores_the_served_model_in_every_round_...` | Its precondition depended on rounding. | The same assertion. A checked round must now have a mixture, which is stricter. |

@@ -20,6 +20,8 @@ From 200 labels of a task on, a node needs a comparison and 10 independent held-
 `required_action`, and the neighbours' reports give the new model no weight. The same holds for a lost branch. With them, a pooled gain counts as 0 in the test for a
 loss, and for fewer rows the more labels the node has. Each task's own comparison can veto, where only the mean over the tasks could.
 
+A task whose labels are all equal, as at a site without blockage, needs no rows. A first version kept its rollout open, since no model has an error there.
+
 ## Cost
 
 A node with only consecutive frames needs a `validation_file` or a promotion to end any rollout, also to a better encoder.

@@ -20,6 +20,9 @@ The external record has the number of samples of a `local` that its score has se
 and answers 503 until it has had the updates of the samples that are back. A crash meanwhile keeps that state. If the rest of the samples come later, they train at the same rate.
 The weights are not copied to the backup, which holds only what the mesh has shared, and which no deletion of samples would reach.
 
+A first version also waited for the updates of samples that kept arriving, and for those of a restored disk that had `local`. The wait now covers only the lost model's samples,
+and such a disk serves while it trains on.
+
 ## Cost
 
 The node answers later: 1,000 samples earn 82 updates, which take at least 6 rounds, and 82 if every job is late. A machine that is set up again has no record, and starts like a new node.

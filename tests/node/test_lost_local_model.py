@@ -3,6 +3,7 @@
 import pytest
 
 from sheafmesh.mixture.selection import Source
+from sheafmesh.node import local_model
 from sheafmesh.testbed.scoring import score_model
 from tests.node.test_candidates import create_line, render_samples, untrained_log  # noqa: F401
 from tests.sync.log.support import run_round
@@ -35,3 +36,32 @@ def test_node_that_loses_its_local_model_retrains_it_before_it_answers(fault):
     assert all(Source.LOCAL in item.sources for item in served_models)
     first_points = score_model(host.config, served_models[0].model, samples).points
     assert first_points > (local_points + shared_points) / 2
+
+
+@pytest.mark.usefixtures("untrained_log")
+@pytest.mark.parametrize("fault", ["wipe_in_stream", "recent_backup"])
+def test_recovery_does_not_wait_for_the_updates_of_new_samples(fault, monkeypatch):
+    monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(max_recovery_update_count=8))
+    simulation = create_line(500)
+    host, samples = simulation.hosts[0], render_samples(simulation, 6000)
+    run_round(simulation, 1)
+    host.node.set_validation_samples(samples)
+    run_round(simulation, 60)
+    assert host.node.served.sources == (Source.LOCAL,)
+    if fault == "recent_backup":
+        host.store_samples(range(10_000, 16_000), samples)
+        run_round(simulation, 61)
+    image = host.store.copy_image() if fault == "recent_backup" else None
+    run_round(simulation, 64)
+
+    host.replace_disk(image)
+    host.start_process()
+    for index in range(12):
+        if image is None:
+            rows = range(400 * index, 400 * index + 400)
+            host.store_samples(
+                range(10_000 + rows.start, 10_000 + rows.stop), samples.select_rows(slice(rows.start, rows.stop))
+            )
+        run_round(simulation, 65 + index)
+
+    assert host.node.served

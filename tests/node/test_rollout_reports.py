@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.node.summary import summarize_status
-from tests.node.lone_node import change_encoder, fix_comparisons
+from sheafmesh.storage.types import SampleBatch
+from tests.node.lone_node import LONE_CONFIG, LoneNode, change_encoder, create_noisy_samples, fix_comparisons
 
 
 @pytest.mark.parametrize(("points", "expected"), [(-12, -12), (5, 0)])
@@ -30,3 +31,14 @@ def test_summary_has_the_score_of_the_new_encoder_and_not_that_of_the_replaced_o
 
     assert all(name.endswith(" in rollout") for name in points)
     assert list(points.values()) == pytest.approx([expected] * 2, abs=7)
+
+
+def test_task_with_equal_labels_needs_no_independent_rows():
+    lone = LoneNode(replace(LONE_CONFIG, tasks=("beam", "blockage")))
+    samples = create_noisy_samples(lone.config, 500, seed=0)
+    labels = {**samples.labels, "blockage": 0 * samples.labels["blockage"]}
+    lone.node.add_samples(SampleBatch(samples.inputs, labels, is_replacement=True), 500)
+
+    lone.run_rounds(2)
+
+    assert lone.node._committed_result.fitted.observation.label_counts == {"beam": 500, "blockage": 0}

@@ -6,6 +6,8 @@ from functools import partial
 from math import inf
 from typing import NamedTuple
 
+import numpy as np
+
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.mixture.acceptance import Comparison
@@ -20,7 +22,7 @@ from sheafmesh.node.local_model import LocalModel, SharedRound, count_earned_upd
 from sheafmesh.node.replaced_logs import ReplacedLogs, ServedLogs
 from sheafmesh.node.slots import SlotTable
 from sheafmesh.node.validation_set import ValidationSet, list_validated_cases
-from sheafmesh.storage.types import SampleBatch
+from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
 _FETCHED_SLOT_ID = 0
@@ -154,10 +156,11 @@ class CandidateTrainer:
         if self._expiring_comparisons and is_relearning and not is_log_weaker:
             source = previous  # The slot still serves, and a switch would displace the other one.
         if self._awaits_local:
-            # Failing steps give no update, so the wait ends after one round for each.
+            # New samples do not extend the wait. Failing steps give no update, so a round also counts as one.
             self._awaited_round_count += bool(local.model.private)
-            is_overdue = self._awaited_round_count > count_earned_updates(len(shared.buffer.samples))
-            self._awaits_local = self._local.is_recovering and not is_overdue
+            update_count = max(self._awaited_round_count, self._local.update_count)
+            required_count = count_earned_updates(min(len(shared.buffer.samples), self._local.lost_row_count))
+            self._awaits_local = self._local.is_recovering and update_count < required_count
             source = Source.LOCAL if self._awaits_local else source
         records = self._local.encode_records(local) if is_log_weaker or source is Source.LOCAL else {}
         return source, local if source is Source.LOCAL else result, records
@@ -203,13 +206,19 @@ class CandidateTrainer:
             current_tasks=tuple(task for task in self._tasks if task in current.model.private),
             has_readings=bool(current.model.private) and all(map(shared.buffer.count_distinct_samples, added_sensors)),
             validated_cases=frozenset(list_validated_cases(current)),
-            label_counts={task: int(find_labelled_rows(rows).sum()) for task, rows in labels.items()},
+            label_counts={task: _count_varying_labels(rows) for task, rows in labels.items()},
             baseline_gain=self._baseline_gain or Comparison(),
             awaits_local=self._awaits_local,
         )
 
     def _apply_validation(self, result: TrainingResult) -> TrainingResult:
         return self._validation.score_result(result) if self._validation else result
+
+
+def _count_varying_labels(labels: FloatArray) -> int:
+    """Return the number of labelled rows, or 0 if all are equal, since any encoder then predicts them."""
+    rows = labels[find_labelled_rows(labels)]
+    return len(rows) if len(rows) and (np.fmax.reduce(rows) > np.fmin.reduce(rows)).any() else 0
 
 
 def _list_expiring_comparisons(observation: Observation, shared: SharedRound) -> list[Comparison]:

@@ -169,6 +169,7 @@ class LocalModel:
     """Only the worker thread calls it. `required_evidence` has the sensors whose logs have less than that.
 
     `lost_row_count` is the number of samples of a lost LOCAL, until this one has trained on as many, and else 0.
+    It has taken `update_count` updates since the start.
     """
 
     def __init__(self, config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes]) -> None:
@@ -189,7 +190,7 @@ class LocalModel:
         self._optimizer = _OuterOptimizer(config)
         self._row_stop: int | None = None
         self._missing_update_count = inf
-        self.lost_row_count = 0
+        self.lost_row_count = self.update_count = 0
 
     @property
     def is_recovering(self) -> bool:
@@ -223,7 +224,7 @@ class LocalModel:
             if not ((self.is_recovering or is_urgent) and result and result.updates) or shared.is_late():
                 break
         has_all_rows = len(shared.buffer.samples) >= LOCAL.min_recovered_fraction * self.lost_row_count
-        if has_all_rows and not self.is_recovering:
+        if has_all_rows and (not self.is_recovering or self.update_count >= count_earned_updates(self.lost_row_count)):
             self.lost_row_count = 0
         return result
 
@@ -259,6 +260,7 @@ class LocalModel:
         if result.updates:
             self._due_update_count -= 1
             self._missing_update_count -= 1
+            self.update_count += 1
             self._weights |= self._optimizer.apply_updates(own, result.updates, len(buffer.samples))
         return result
 

@@ -118,7 +118,8 @@ class Selector:
     def recover_local_model(self, history: CommitHistory) -> None:
         """Retrain LOCAL if the node has lost it with its disk. Call it before the first job."""
         if (choice := history.local_choice) and choice.is_lost:
-            is_awaited = self.selection.awaits_local or not history.is_disk_intact
+            has_stored_local = history.is_disk_intact or self.selection.trained_source is Source.LOCAL
+            is_awaited = self.selection.awaits_local or not has_stored_local
             self.trainer.recover_local_model(choice.row_count, is_awaited)
 
     def get_prepared_backup(self) -> bytes | None:

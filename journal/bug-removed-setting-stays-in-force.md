@@ -22,5 +22,5 @@ Links remain differences, and `enroll` records each link key that has ever chang
 
 ## Cost
 
-Each manifest grows by at least 6 bytes per node: 87 kB for 12,000 synthetic nodes with 800 different uplinks. Edits that were made only on a node's machine are replaced.
+Each manifest grows by at least 6 bytes per node: 87 kB for 12,000 synthetic nodes with 800 different uplinks. Edits that were made only on a node's machine are replaced, unless an earlier release has enrolled it (bug-upgrade-drops-installed-settings.md).
 A link that is edited by hand, installed and edited back, with no command in between, is still missed.

@@ -12,7 +12,7 @@ import pytest
 import safetensors.torch
 from msgspec.structs import replace
 
-from sheafmesh.config import load_node_config, read_toml
+from sheafmesh.config import format_toml, load_node_config, read_toml
 from sheafmesh.config.overlay import OverlayState, get_overlay_path
 from sheafmesh.control.manifest import FleetManifest, compute_node_tag, group_node_keys, sign_manifest
 from sheafmesh.mesh.blobs import store_content
@@ -127,6 +127,78 @@ def test_older_copy_of_the_directory_does_not_roll_back_an_encoder(offline_fleet
     shutil.move("backup", "fleet")
 
     assert "is older than the fleet's manifest" in fleet.publish_fleet(expected_status=2)
+
+
+def restore_copy_from_before(fleet, change_fleet):
+    """Publish `change_fleet`'s edits, and restore the directory from before those."""
+    shutil.copytree("fleet", "backup")
+    change_fleet()
+    fleet.publish_fleet()
+    shutil.rmtree("fleet")
+    shutil.move("backup", "fleet")
+
+
+@pytest.mark.parametrize("old_settings", [None, EVICTING])
+@pytest.mark.parametrize("options", ["", "--group test"])
+def test_edited_older_copy_of_the_directory_undoes_no_setting_of_the_fleet(offline_fleet, old_settings, options):
+    fleet, edit = offline_fleet, {"sheaf": {"mode": "off"}}
+    fleet.edit_fleet(settings=old_settings or {})
+    fleet.publish_fleet()
+    restore_copy_from_before(fleet, lambda: fleet.edit_fleet(settings=LARGE))
+
+    fleet.edit_fleet(settings=(old_settings or {}) | edit)
+    assert "changes to settings in fleet.toml" in fleet.publish_fleet(options, expected_status=2)
+
+    fleet.edit_fleet(settings=LARGE | edit)
+    fleet.publish_fleet(options)
+
+
+def test_abort_from_an_older_copy_of_the_directory_leaves_it_older(offline_fleet):
+    fleet = offline_fleet
+    fleet.publish_fleet()
+    shutil.copytree("fleet", "backup")
+    fleet.edit_fleet(settings=LARGE)
+    fleet.publish_fleet()
+    fleet.set_hidden_size(24)
+    fleet.publish_fleet("--group test")
+    shutil.rmtree("fleet")
+    shutil.move("backup", "fleet")
+    fleet.end_canary("abort")
+
+    assert "changes to settings in fleet.toml" in fleet.publish_fleet(expected_status=2)
+    for settings in (LARGE, {}):
+        fleet.edit_fleet(settings=settings)
+        fleet.publish_fleet()
+
+
+@pytest.mark.parametrize("old_settings", [None, EVICTING])
+def test_edited_older_copy_of_a_nodes_file_keeps_both_changes(offline_fleet, old_settings):
+    fleet = offline_fleet
+    fleet.edit_node("b", settings=old_settings)
+    fleet.install_nodes()
+    fleet.publish_fleet()
+    restore_copy_from_before(fleet, lambda: fleet.edit_node("b", settings=LARGE))
+    fleet.edit_node("b", settings=(old_settings or {}) | {"sheaf": {"mode": "off"}})
+
+    fleet.publish_fleet()
+
+    assert fleet.get_overlay("b").node["settings"] == LARGE | {"sheaf": {"mode": "off"}}
+
+
+@pytest.mark.parametrize("has_baselines", [False, True])
+def test_node_of_an_earlier_release_keeps_its_own_files_keys_until_they_are_published(offline_fleet, has_baselines):
+    fleet, path = offline_fleet, Path("fleet/baselines.json")
+    fleet.install_nodes()
+    Path("b/node.toml").write_text(format_toml(read_toml(Path("b/node.toml")) | {"settings": LARGE}))
+    path.write_text(path.read_text().replace(', "has_all_keys": true', ""))
+    if not has_baselines:
+        path.unlink()
+
+    for settings, expected_limit in ((None, 2**30), (None, 2**30), (EVICTING, 2**20), (None, 2**28)):
+        fleet.edit_node("b", settings=settings)
+        fleet.enroll_nodes()
+        fleet.publish_fleet()
+        assert fleet.get_config("b").settings.storage.sample_limit_bytes == expected_limit
 
 
 def test_keys_of_12000_nodes_with_long_ids_and_different_uplinks_fit(offline_fleet):

@@ -7,16 +7,17 @@ from typing import Any
 
 from sheafmesh.config import InputError, convert_table, read_toml
 from sheafmesh.config.tables import convert_to_table
-from sheafmesh.runtime.fleet.revisions import LINK_KEYS
+from sheafmesh.runtime.fleet.revisions import LINK_KEYS, PUBLISHED_NODE_KEYS
 from sheafmesh.storage.files import replace_file
 
 BASELINES_FILENAME = "baselines.json"
-# In a baseline: the `LINK_KEYS` that have had another value, with which the node may have been installed.
+# In a baseline: the keys outside `node_groups` that have had another value, which the node may have installed.
 CHANGED_KEYS = "changed_keys"
 # In a baseline: `enroll` has written a lost `node.toml` again, which lacks the operator's edits.
 IS_RECREATED = "is_recreated"
-# In a baseline: no manifest had those edits, so the node's own file may be the only one that has them.
-HAS_UNKNOWN_KEYS = "has_unknown_keys"
+# In a baseline: a key that the directory's `node.toml` lacks is removed from the node. Without this, the node's own
+# file may be the only one that has it, since the directory's was lost, or since releases up to 0.5.0 allowed that.
+HAS_ALL_KEYS = "has_all_keys"
 # `enroll` always writes these from the inventory.
 _ENROLLED_KEYS = ("sensors", "tasks", *LINK_KEYS)
 
@@ -51,9 +52,11 @@ def keep_baselines(
         path = directory / "nodes" / node_id / node_filename
         stored = convert_to_table(read_toml(path)) if path.exists() else None
         first = table if stored is None else {key: stored[key] for key in _ENROLLED_KEYS if key in stored}
-        baseline = baselines.setdefault(node_id, first)
+        is_new = stored is None and node_id not in installed_ids
+        baseline = baselines.setdefault(node_id, first | {HAS_ALL_KEYS: True} if is_new else first)
+        tracked_keys = LINK_KEYS if baseline.get(HAS_ALL_KEYS) else PUBLISHED_NODE_KEYS
         changed_keys = {
-            key for key in LINK_KEYS for item in (table, stored or table) if item.get(key) != baseline.get(key)
+            key for key in tracked_keys for item in (table, stored or table) if item.get(key) != baseline.get(key)
         }
         if changed_keys:
             baseline[CHANGED_KEYS] = sorted(changed_keys.union(baseline.get(CHANGED_KEYS, ())))

@@ -28,12 +28,13 @@ from sheafmesh.node.limits import verify_peers
 from sheafmesh.runtime.fleet import enrollment
 from sheafmesh.runtime.fleet.baselines import (
     CHANGED_KEYS,
-    HAS_UNKNOWN_KEYS,
+    HAS_ALL_KEYS,
     IS_RECREATED,
     NodeTables,
     keep_baselines,
     write_baselines,
 )
+from sheafmesh.runtime.fleet.merging import is_equal, merge_values
 from sheafmesh.runtime.fleet.revisions import GROUPED_KEYS, PUBLISHED_NODE_KEYS, list_node_keys
 from sheafmesh.storage.files import replace_file
 
@@ -67,14 +68,14 @@ class EnrolledNodes:
 
     def restore_lost_keys(self, own: FleetManifest | None, latest: FleetManifest) -> None:
         """Write to the nodes' files what `latest` has published without them. `own` is the directory's manifest."""
-        own_tables, grouped = self.resolve_tables(own) if own else self.baselines, latest.index_node_groups()
+        own_tables = self.resolve_tables(own) if own else self.baselines
         for node_id, keys in list_node_keys(latest, self.tables).items():
             table, known, baseline = self.tables[node_id], own_tables[node_id], self.baselines[node_id]
-            lost = {key: value for key, value in keys.items() if table.get(key) == known.get(key) != value}
+            merged = {key: merge_values(table.get(key), known.get(key), value) for key, value in keys.items()}
+            lost = {key: value for key, value in merged.items() if not is_equal(value, table.get(key))}
             if baseline.pop(IS_RECREATED, False):
                 lost |= {key: value for key, value in keys.items() if key not in table and value is not None}
-                if compute_node_tag(node_id) not in grouped:
-                    baseline[HAS_UNKNOWN_KEYS] = True
+                baseline.pop(HAS_ALL_KEYS, None)
             if lost:
                 self.tables[node_id] = table = convert_to_table(table | lost)
                 replace_file(self._get_path(node_id), format_toml(table).encode())
@@ -85,7 +86,8 @@ class EnrolledNodes:
         """Return `manifest` with the keys of the nodes' files, and with those of `previous` for the other nodes.
 
         A key that was once in `nodes` stays there, since a node may have been installed with that value. A node
-        that is retired may still run, so it keeps its keys too.
+        that is retired may still run, so it keeps its keys too. A node whose own file may have further keys is in no
+        group, and so gets only those that have changed.
         """
         nodes, grouped = dict(previous.nodes), previous.index_node_groups()
         for node_id, table in self.tables.items():
@@ -95,8 +97,8 @@ class EnrolledNodes:
                 key for key in PUBLISHED_NODE_KEYS if key in earlier_keys or table.get(key) != baseline.get(key)
             ]:
                 nodes[node_id] = {key: table.get(key) for key in keys}
-            if not baseline.get(HAS_UNKNOWN_KEYS):
-                grouped[compute_node_tag(node_id)] = {key: table[key] for key in GROUPED_KEYS if key in table}
+            if (tag := compute_node_tag(node_id)) in grouped or baseline.get(HAS_ALL_KEYS):
+                grouped[tag] = {key: table[key] for key in GROUPED_KEYS if key in table}
         return replace(manifest, nodes=nodes, node_groups=group_node_keys(grouped))
 
     def _get_path(self, node_id: str) -> Path:

@@ -17,12 +17,15 @@ from sheafmesh.migrations.fleets import upgrade_fleet
 from sheafmesh.model.encoders import verify_declarations
 from sheafmesh.runtime.control_client import ControlClient
 from sheafmesh.runtime.fleet import enrollment, transitions
+from sheafmesh.runtime.fleet.merging import list_undone_keys
 from sheafmesh.runtime.fleet.node_keys import EnrolledNodes, list_stable_keys, validate_nodes, verify_connected
 from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS, describe_revision
 from sheafmesh.storage.files import lock_directory, replace_file, sync_path
 
 # A signed manifest whose arrival no node has confirmed.
 UNCONFIRMED_FILENAME = "unconfirmed.manifest"
+# The manifest of the directory's `fleet.toml`, once a `rollout` command has built on a later one.
+BASE_FILENAME = "base.manifest"
 
 
 def publish_fleet(
@@ -38,10 +41,11 @@ def publish_fleet(
             if (value := revision.table[key]) != (running_value := previous.stable.table[key]):
                 raise InputError(f"{key} = {value!r} cannot be published; the fleet runs with {running_value!r}")
         own = publication.get_own_manifest()
-        if own and revision in own.list_revisions() and revision not in previous.list_revisions():
+        if own and (keys := list_undone_keys(revision, publication.read_base_manifest() or own, previous)):
             raise InputError(
-                f"{directory} is older than the fleet's manifest, whose changes to fleet.toml this would undo; "
-                f"use the current directory, or delete {enrollment.MANIFEST_FILENAME} to publish this one"
+                f"{directory} is older than the fleet's manifest, whose changes to {', '.join(keys)} in fleet.toml "
+                f"this would undo; use the current directory, or delete {enrollment.MANIFEST_FILENAME} to publish "
+                "this one"
             )
         if groups:
             manifest = transitions.start_canary(previous, revision, *_resolve_groups(directory, groups))
@@ -55,6 +59,7 @@ def publish_fleet(
             verify_connected(old_tables, tables, publication.list_removed_ids())
         gaining_ids = [i for i, table in tables.items() if not set(table["sensors"]) <= set(old_tables[i]["sensors"])]
         manifest = _add_stable_keys(transitions.expire_promotions(manifest, gaining_ids), previous, nodes)
+        (directory / BASE_FILENAME).unlink(missing_ok=True)
         signed = publication.send_manifest(manifest, previous)
     for encoder in fleet.encoders.values():
         if encoder.pretrained_weights is not None:
@@ -66,6 +71,7 @@ def end_canary(directory: Path, client: ControlClient, is_promoted: bool) -> Sig
     """Publish the canary's revision for all nodes, or return the canary's nodes to the stable one."""
     with _open_publication(directory, client) as publication:
         previous = _decode_manifest(publication.latest)
+        publication.keep_base_manifest()
         if previous is None or previous.canary is None:
             return publication.repeat_canary_end(is_promoted)
         if is_promoted:
@@ -102,7 +108,17 @@ class _Publication:
 
     def get_own_manifest(self) -> FleetManifest | None:
         """Return the last manifest that was built from this directory, and that has reached a node."""
-        return _decode_manifest(self._unconfirmed if self._is_unconfirmed_delivered() else self._published)
+        return _decode_manifest(self._get_own_document())
+
+    def keep_base_manifest(self) -> None:
+        """Record that `fleet.toml` is older than the latest manifest, if it is."""
+        own, path = self._get_own_document(), self._directory / BASE_FILENAME
+        if own and own != self.latest and not path.exists():
+            replace_file(path, own.encode_document())
+
+    def read_base_manifest(self) -> FleetManifest | None:
+        """Return the manifest that `keep_base_manifest` has recorded."""
+        return _decode_manifest(self._read_file(BASE_FILENAME))
 
     def list_removed_ids(self) -> set[str]:
         """Return the nodes that have left the inventory, and keep their links until a manifest ends those."""
@@ -146,6 +162,9 @@ class _Publication:
     def _confirm_manifest(self) -> None:
         (self._directory / UNCONFIRMED_FILENAME).replace(self._directory / enrollment.MANIFEST_FILENAME)
         sync_path(self._directory)
+
+    def _get_own_document(self) -> SignedManifest | None:
+        return self._unconfirmed if self._is_unconfirmed_delivered() else self._published
 
     def _is_unconfirmed_delivered(self) -> bool:
         return self._unconfirmed is not None and self._unconfirmed == self._remote

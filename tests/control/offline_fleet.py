@@ -5,8 +5,9 @@ from pathlib import Path
 
 from sheafmesh.config import format_toml, load_node_config, read_toml
 from sheafmesh.config.loading import load_with_overlay
-from sheafmesh.control.manifest import verify_document
+from sheafmesh.control.manifest import FleetManifest, sign_manifest, verify_document
 from sheafmesh.runtime.client import NodeRequestError
+from sheafmesh.runtime.fleet.enrollment import MANIFEST_FILENAME, load_authority
 from sheafmesh.runtime.fleet.revisions import build_overlay, describe_revision
 from sheafmesh.runtime.fleet.revocations import decode_revocations
 from tests.control.fleet import RunningFleet
@@ -73,6 +74,15 @@ class OfflineFleet(RunningFleet):
 
     def get_manifest(self):
         return verify_document(self.client.document, self.client.config.fleet.authority_key)
+
+    def remove_histories(self):
+        """Replace the latest manifest with the one that release 0.5.0 would have signed."""
+        signed, directory = self.get_manifest(), Path("fleet")
+        content = signed.decode_content()
+        manifest = FleetManifest(stable=content.stable, nodes=content.nodes, is_promoted=content.is_promoted)
+        authority = load_authority(directory, self.client.config.fleet)
+        self.client.document = sign_manifest(manifest, signed.header.version, authority).encode_document()
+        (directory / MANIFEST_FILENAME).write_bytes(self.client.document)
 
     def get_overlay(self, node_id):
         return build_overlay(self.get_manifest(), load_with_overlay(Path(node_id, "node.toml"), None))[0]

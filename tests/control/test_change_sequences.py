@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import load_fleet_definition, load_node_config
+from sheafmesh.config.encoder_history import EncoderHistory
 from sheafmesh.config.loading import list_earlier_fleet_paths
 from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.records import SLOT_RECORD_PREFIX, decode_selection
@@ -26,10 +27,10 @@ FIRST_SIZE = 16
 class ServingNode:
     """Runs the encoder and the histories that a node's configuration has. Encoders are named by their hidden size."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, sensors=("position",)):
         self._sizes = {}
         self.directory = Path(tempfile.mkdtemp(dir=directory)).absolute()
-        self.lone = LoneNode(self.build_config(FIRST_SIZE))
+        self.lone = LoneNode(self.build_config(FIRST_SIZE, sensors))
         self.lone.run_rounds(3)
 
     def build_config(self, hidden_size, sensors=("position",), **fields):
@@ -46,9 +47,9 @@ class ServingNode:
         return self.add_earlier_fleets(config)
 
     def add_earlier_fleets(self, config):
-        return replace(
-            config, earlier_fleets=tuple(map(load_fleet_definition, list_earlier_fleet_paths(self.directory)))
-        )
+        published = config.earlier_fleets[: config.published_fleet_count]
+        files = map(load_fleet_definition, list_earlier_fleet_paths(self.directory))
+        return replace(config, earlier_fleets=(*published, *files))
 
     def restart_node(self, config, is_rollout_won=False):
         self.lone.restart_node(config)
@@ -61,13 +62,19 @@ class ServingNode:
         self.lone = LoneNode(self.lone.config)
         self.lone.run_rounds(3)
 
+    def get_size(self, digest):
+        return self._sizes[digest]
+
     def get_served_size(self):
-        """Return the encoder that serves once the node has trained long enough, if it loses all comparisons."""
+        return self.get_size(self.get_served_digests()["position"])
+
+    def get_served_digests(self):
+        """Return the encoders that serve once the node has trained long enough, if it loses all comparisons."""
         records = self.lone.store.load_checkpoint().records
         selection, digests = decode_selection(records), decode_definition(records).digests
         if selection.is_rollout_open and selection.rollback_evidence is None:
             digests = selection.slots[selection.replaced_id].digests
-        return self._sizes[digests["position"]]
+        return digests
 
 
 @pytest.fixture
@@ -82,21 +89,31 @@ def fleet(offline_fleet, monkeypatch):
     return offline_fleet
 
 
-def apply_manifest(fleet, node, is_rollout_won=False):
-    """Give `node` the latest configuration of node b."""
-    published = fleet.get_config("b")
-    (hidden_size,) = published.fleet.encoders["position"].arguments["hidden_sizes"]
-    config = node.build_config(hidden_size, encoder_histories=published.encoder_histories)
+def get_hidden_size(definition):
+    return definition.encoders["position"].arguments["hidden_sizes"][0]
+
+
+def apply_manifest(fleet, node, is_rollout_won=False, node_id="b"):
+    """Give `node` the latest configuration of the node `node_id`."""
+    published = fleet.get_config(node_id)
+    earlier_sizes = map(get_hidden_size, published.earlier_fleets[: published.published_fleet_count])
+    config = node.build_config(
+        get_hidden_size(published.fleet),
+        encoder_histories=published.encoder_histories,
+        earlier_fleets=tuple(node.build_config(hidden_size).fleet for hidden_size in earlier_sizes),
+        published_fleet_count=published.published_fleet_count,
+    )
     config = node.keep_running_definition(config)
     assert compute_encoder_digest(config.fleet, "position") == compute_encoder_digest(published.fleet, "position")
-    node.restart_node(config, is_rollout_won or fleet.get_overlay("b").is_promoted)
+    node.restart_node(config, is_rollout_won or fleet.get_overlay(node_id).is_promoted)
 
 
-def run_steps(fleet, steps):
+def run_steps(fleet, steps, node_id="b"):
     """Return the encoder that a node serves in the end.
 
     A step is a command or a hidden size, which `c` publishes as a canary. The node misses it with `?`, and wins its
-    rollout with `!`.
+    rollout with `!`. `wipe` empties its machine, and `reset` only its data directory. `upgrade` makes the manifest one
+    of a release without histories.
     """
     node = ServingNode("b")
     for step in steps.split():
@@ -104,13 +121,17 @@ def run_steps(fleet, steps):
             for path in list_earlier_fleet_paths(node.directory):
                 path.unlink()
             node.wipe_node()
+        elif name == "reset":
+            node.wipe_node()
+        elif name == "upgrade":
+            fleet.remove_histories()
         elif name.isdigit():
             fleet.set_hidden_size(int(name))
             fleet.publish_fleet("--group test" * step.startswith("c"))
         else:
             fleet.end_canary(name)
         if "?" not in step:
-            apply_manifest(fleet, node, "!" in step)
+            apply_manifest(fleet, node, "!" in step, node_id)
     return node.get_served_size()
 
 
@@ -128,11 +149,30 @@ def run_steps(fleet, steps):
         ("1! 2 16? 2", 2),
         ("c1! abort? 2", 2),
         ("c1! c2 abort", FIRST_SIZE),
+        ("1! reset 16", FIRST_SIZE),
+        ("1! 2! reset 1", 1),
+        ("c1! c2", 1),
+        ("c1 c2! c1", 2),
+        ("c1! c2! c1", 1),
+        ("c1 c2 promote 1", 2),
+        ("c1! c2 promote 1", 2),
+        ("1 upgrade 16 c2 promote 1", 2),
+        ("1 upgrade 16 2! 1", 2),
+        ("1 upgrade 16 2! 1 16", FIRST_SIZE),
+        ("1! upgrade 2! 1", 1),
+        ("1! upgrade 2! reset 1", 1),
     ],
 )
 def test_rollout_skips_its_comparison_only_for_a_withdrawn_encoder(fleet, steps, expected_size, monkeypatch):
     monkeypatch.setattr("sheafmesh.mixture.selection._has_evidence", lambda *_: False)  # Rollbacks stay open.
     assert run_steps(fleet, steps) == expected_size
+
+
+@pytest.mark.parametrize("steps", ["c1 c2 promote 1", "c1 c2 abort c1 c2 promote c1 promote? 3?"])
+def test_replaced_canary_is_no_earlier_encoder_of_a_node_outside_its_group(fleet, steps, monkeypatch):
+    monkeypatch.setattr("sheafmesh.mixture.selection._has_evidence", lambda *_: False)
+    assert run_steps(fleet, steps, "a") == 2
+    assert not fleet.get_config("a").encoder_histories["position"].withdrawn
 
 
 @pytest.mark.parametrize(
@@ -198,6 +238,29 @@ def test_node_starts_without_the_factory_of_an_encoder_that_a_manifest_has_repla
     assert node.get_served_size() == 1
 
 
+@pytest.mark.parametrize(
+    ("changes", "expected_sizes"),
+    [
+        ([(2, 1), (FIRST_SIZE, 1)], (2, 4)),
+        ([(2, 1), (FIRST_SIZE, 1), (3, 1)], (2, 4)),
+        ([(FIRST_SIZE, 1), (3, 1)], (2, 4)),
+        ([(2, 1), (FIRST_SIZE, 1), (FIRST_SIZE, 4)], (FIRST_SIZE, 4)),
+    ],
+)
+def test_withdrawal_ends_no_open_comparison_of_another_sensor(fleet, changes, expected_sizes, monkeypatch):
+    """Each change has the hidden sizes of position and radar. The node serves (2, 4), and new encoders lose."""
+    monkeypatch.setattr("sheafmesh.mixture.selection._has_evidence", lambda *_: False)
+    sensors, digests = ("position", "radar"), {}
+    node, histories = ServingNode("b", sensors), dict.fromkeys(sensors, EncoderHistory())
+    for index, sizes in enumerate([(FIRST_SIZE, 4), (2, 4), *changes]):
+        config = change_encoder(node.build_config(sizes[0], sensors), "radar", arguments={"hidden_sizes": [sizes[1]]})
+        digests[sizes] = {sensor: compute_encoder_digest(config.fleet, sensor) for sensor in sensors}
+        histories = {sensor: histories[sensor].add_digests([digests[sizes][sensor]]) for sensor in sensors}
+        node.restart_node(replace(config, encoder_histories=histories), is_rollout_won=index == 1)
+
+    assert node.get_served_digests() == digests[expected_sizes]
+
+
 def test_added_sensor_is_no_rollback_after_a_change_of_another_encoder(fleet):
     node = ServingNode("b")
     config = node.build_config(FIRST_SIZE, ("position", "radar"))
@@ -209,10 +272,13 @@ def test_added_sensor_is_no_rollback_after_a_change_of_another_encoder(fleet):
 
 
 class FleetModel:
-    """The stack of definitions that node b has had, and its open canary's first index in that."""
+    """The stack of definitions that led to that of node b, and its open canary's index in that.
+
+    The operator has neither withdrawn nor kept the `replaced` canaries.
+    """
 
     def __init__(self):
-        self.stack, self.canary_index, self.aborted = [FIRST_SIZE], None, set()
+        self.stack, self.canary_index, self.aborted, self.replaced = [FIRST_SIZE], None, set(), set()
 
     def change_encoder(self, hidden_size):
         index = self.stack.index(hidden_size) if hidden_size in self.stack else len(self.stack)
@@ -233,8 +299,10 @@ class FleetModel:
                 fleet.publish_fleet("--group test" * (kind == "canary"), int(bool(failure)))
         if kind == "abort":
             self.aborted.add(self.stack[-1])
-            self.stack = stable
+            self.stack, self.replaced = stable, set()
         elif kind != "promote":
+            self.replaced = self.replaced.union(self.stack[len(stable) :]) - {hidden_size}
+            self.stack = list(stable)
             self.change_encoder(hidden_size)
             self.aborted.discard(hidden_size)
         self.canary_index = len(stable) if kind == "canary" else None
@@ -243,9 +311,10 @@ class FleetModel:
 
 @pytest.mark.parametrize("seed", range(8))
 def test_random_commands_replace_a_served_encoder_only_if_it_is_withdrawn_or_has_lost(fleet, seed, monkeypatch):
-    """The second node misses manifests and is wiped. Each rollback ends before the next command."""
+    """The second node misses manifests and is wiped, and a third is in no group. Each rollback ends at once."""
     monkeypatch.setattr("sheafmesh.mixture.selection._has_evidence", lambda *_: True)
     rng, model, nodes = random.Random(seed), FleetModel(), [ServingNode("b") for _ in range(2)]
+    outside_node = ServingNode("a")
     for step_index in range(8):
         settings = rng.choice([None, {"storage": {"sample_limit_bytes": 2**20 + step_index}}])
         if is_edited := model.canary_index is None:
@@ -268,4 +337,14 @@ def test_random_commands_replace_a_served_encoder_only_if_it_is_withdrawn_or_has
             elif earlier_size in model.stack:
                 assert node.get_served_size() == earlier_size
             else:
-                assert node.get_served_size() in model.stack
+                assert node.get_served_size() in {*model.stack, *model.replaced}
+        earlier_size, stable = outside_node.get_served_size(), model.stack[: model.canary_index]
+        apply_manifest(fleet, outside_node, node_id="a")
+        if fleet.get_overlay("a").is_promoted:
+            assert outside_node.get_served_size() == stable[-1]
+        else:
+            assert outside_node.get_served_size() in ([earlier_size] if earlier_size in stable else stable)
+        sizes = [
+            outside_node.get_size(digest) for digest in outside_node.lone.config.encoder_histories["position"].digests
+        ]
+        assert sizes == stable

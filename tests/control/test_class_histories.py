@@ -31,7 +31,7 @@ def list_label_names(config):
 
 @pytest.fixture
 def fleet(offline_fleet):
-    """Nodes a and b have one sample of each of `FIRST_CLASSES`."""
+    """Each node has one sample of each of `FIRST_CLASSES`."""
     set_classes(offline_fleet, FIRST_CLASSES)
     for node_id, neighbours in zip("abc", ["", "a", "b"], strict=True):
         offline_fleet.set_row(node_id, neighbours=neighbours, group="test" * (node_id != "c"), tasks="vehicle")
@@ -39,7 +39,7 @@ def fleet(offline_fleet):
     offline_fleet.install_nodes()
     offline_fleet.client.config = load_node_config("a/node.toml")
     readings = np.arange(3, dtype=np.float32).repeat(2).reshape(3, 2)
-    for node_id in "ab":
+    for node_id in "abc":
         with open_store(load_node_config(f"{node_id}/node.toml")) as store:
             store.add_samples(
                 list("xyz"), SampleBatch({"position": readings}, {"vehicle": np.eye(3, dtype=np.float32)})
@@ -66,6 +66,20 @@ def test_class_of_a_canary_after_a_missed_abort_gets_no_labels(fleet):
     fleet.publish_fleet("--group test")
 
     assert "tram" not in list_label_names(fleet.get_config("b")).values()
+
+
+@pytest.mark.parametrize("observed_ids", ["", "b", "c", "bc"])
+def test_replaced_canary_renames_no_class(fleet, observed_ids):
+    """Node b is in the canary's group, and c is not. Those of `observed_ids` apply each manifest."""
+    for classes in (["car", "tram", "bicycle"], ["car", "bus", "tram"]):
+        set_classes(fleet, classes)
+        fleet.publish_fleet("--group test")
+        for node_id in observed_ids:
+            list_label_names(fleet.get_config(node_id))
+    fleet.end_canary("promote")
+
+    for node_id in "bc":
+        assert list_label_names(fleet.get_config(node_id)) == {0: "car", 1: "bus", 2: "tram"}
 
 
 @pytest.mark.parametrize("seed", range(12))

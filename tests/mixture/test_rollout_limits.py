@@ -85,6 +85,14 @@ def test_rollback_of_one_sensor_does_not_force_a_worse_new_encoder_of_another(ra
     assert select_mixture(selection, observation, MESH).is_rollout_open != expected
 
 
+@pytest.mark.parametrize(("row_count", "subsets"), [(200, {"position": 2}), (3, {"radar": 1, "position": 2})])
+def test_rollback_of_one_sensor_does_not_force_an_unmeasured_encoder_of_another(row_count, subsets):
+    observation = observe(row_count, 1.5, OLD, NEW, subsets=subsets)
+    selection = change_encoders(Selection(), NEW, observation.slots[1], True, ("radar",))
+
+    assert select_mixture(selection, replace(observation, slots=selection.slots), MESH).is_rollout_open
+
+
 def test_new_encoders_get_no_weight_for_a_gain_within_its_standard_error():
     assert run_rounds(observe(30, 0.9, deviation=150))[-1].sources == (Source.RETAINED,)
 

@@ -86,6 +86,7 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
         fleet=add_relayed_logs(config.fleet, config.sensors, directory),
         tls=tls,
         earlier_fleets=(*earlier_fleets, *map(load_fleet_definition, earlier_paths)),
+        published_fleet_count=len(earlier_fleets),
         data_directory=str(directory / config.data_directory),
         identity_file=str(directory / config.identity_file),
         token_file=None if config.token_file is None else str(directory / config.token_file),

@@ -3,6 +3,7 @@
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 from sheafmesh.config.encoder_history import EncoderHistory
 
@@ -250,11 +251,17 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     settings: Settings = field(default_factory=Settings)
     # Not a key of `node.toml`: the replaced definitions, oldest first, from the files beside it.
     earlier_fleets: tuple[FleetDefinition, ...] = ()
+    # Not a key of `node.toml`: the number of the first `earlier_fleets` that are the manifest's, and have no file.
+    published_fleet_count: int = 0
     # Not a key of `node.toml`: what the applied manifest says about each of the node's sensors, and each task.
     encoder_histories: dict[str, EncoderHistory] | None = None
     class_histories: dict[str, ClassHistory] | None = None
     # Not a key of `node.toml`: the `settings` of the node's own file, if a manifest replaces them.
     replaced_settings: dict[str, Any] | None = None
+
+    def omit_published_fleets(self) -> "NodeConfig":
+        """Return this with only those of `earlier_fleets` whose order is that of the node's own past."""
+        return replace(self, earlier_fleets=self.earlier_fleets[self.published_fleet_count :], published_fleet_count=0)
 
     def get_input_shape(self, sensor: str) -> tuple[int, ...]:
         """Return the shape of one reading of `sensor` on this node."""

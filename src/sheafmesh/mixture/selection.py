@@ -360,6 +360,16 @@ def _has_larger_error(task: str, own: Gain, pooled: Gain, observation: Observati
     return combine_gains([own, pooled]).error_gain < MIN_ERROR_GAIN
 
 
+def _may_lose_alone(sensor: str, pairs: Mapping[Case, tuple[Gain, Gain]], observation: Observation) -> bool:
+    """Return whether requests with only `sensor` have a larger error in a task, or too few rows to show that."""
+    sensor_pairs = {task: pair for (task, subset), pair in pairs.items() if subset == sensor}
+    return not sensor_pairs or any(
+        _has_larger_error(task, *pair, observation)
+        or ((task, sensor) not in observation.validated_cases and _add_other_rows(*pair).row_count < MIN_OWN_ROW_COUNT)
+        for task, pair in sensor_pairs.items()
+    )
+
+
 def _is_vetoed(slot_id: int, task: str, observation: Observation) -> bool:
     """Return whether the own rows show a probable loss against that slot, in `task` or in the mean over all tasks."""
     comparison = observation.comparisons.get(slot_id, Comparison())
@@ -444,12 +454,8 @@ def _advance_rollout(selection: Selection, slot_id: int, observation: Observatio
     # The logs of a restored definition may be lost, or on holders that the node cannot reach.
     evidence = slot.evidence if slot.digests == observation.digests else selection.rollback_evidence
     pairs = _list_rollout_gains(slot_id, observation, mesh)
-    has_unproven_loss = any(
-        _has_larger_error(task, *pair, observation)
-        for (task, subset), pair in pairs.items()
-        if subset in selection.unproven_sensors
-    )
-    is_restored = evidence is not None and _has_evidence(observation, evidence, 0.5) and not has_unproven_loss
+    may_lose = any(_may_lose_alone(sensor, pairs, observation) for sensor in selection.unproven_sensors)
+    is_restored = evidence is not None and _has_evidence(observation, evidence, 0.5) and not may_lose
     if mesh.is_catching_up or not (observation.current_tasks and (selection.is_promoted or is_proved or is_restored)):
         return replace(selection, passed_round_count=passed_round_count, has_served_in_rollout=has_served)
     final_gains = {

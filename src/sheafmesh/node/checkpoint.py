@@ -341,16 +341,19 @@ def _update_rollout(
 
     A superseded model leaves at once. The last trained one takes its slot. Without that the disk counts as outdated, so
     that the node fetches the model that other holders retain, and serves no unproven encoder meanwhile.
+    A withdrawal ends no comparison that is open for another sensor, whose better encoder only the slot has.
     """
     stored, slot, changes, superseded = decode_definition(records), None, dict[str, bytes](), None
     has_changed = not digests.items() <= stored.digests.items()
     if selection.replaced_id is not None and (has_changed or config.encoder_histories):
         served = selection.slots[selection.replaced_id].digests
         withdrawal = find_withdrawal(config, digests, selection, served, stored.digests)
+        unproven = list_unproven_sensors(config, digests, selection, served, stored.digests)
+        if any(stored.digests.get(sensor) != served[sensor] for sensor in unproven):
+            withdrawal = Withdrawal.NONE
         if withdrawal is not Withdrawal.SUPERSEDED:
             is_rollback = withdrawal is Withdrawal.ROLLED_BACK
             if has_changed or (is_rollback and selection.rollback_evidence is None):
-                unproven = list_unproven_sensors(config, digests, selection, served, stored.digests)
                 selection = change_encoders(selection, digests, None, is_rollback, unproven)
             return selection, {}
         selection, superseded = _remove_all_slots(selection), served

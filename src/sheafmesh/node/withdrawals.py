@@ -71,15 +71,22 @@ def is_withdrawn_by_manifest(config: NodeConfig, digests: Mapping[str, str]) -> 
 
 
 def _is_ordered_by_manifest(config: NodeConfig, sensor: str, published: EncoderHistory, digest: str) -> bool:
-    """A manifest knows nothing of the time before its first encoder, and takes a return to that time for a change."""
+    """A manifest knows nothing of the time before its first encoder, and takes a return to that time for a change.
+
+    After such a return, it takes a further change to its first encoder for a rollback.
+    """
     if digest not in published.withdrawn:
         return digest in published.digests[1:]
     file_digests, first_digest = _list_file_digests(config, sensor), published.digests[0]
-    return first_digest not in file_digests or digest not in file_digests[: file_digests.index(first_digest)]
+    earlier_digests = set(file_digests[: file_digests.index(first_digest)] if first_digest in file_digests else ())
+    if published.withdrawn[digest] == first_digest:
+        return earlier_digests.isdisjoint([*published.digests, *published.withdrawn])
+    return digest not in earlier_digests
 
 
 def _list_file_digests(config: NodeConfig, sensor: str) -> list[str]:
-    return _list_sensor_digests([item.digests for item in reversed(list_earlier_definitions(config))], sensor)
+    definitions = list_earlier_definitions(config.omit_published_fleets())
+    return _list_sensor_digests([item.digests for item in reversed(definitions)], sensor)
 
 
 def _list_sensor_digests(models: Sequence[Mapping[str, str]], sensor: str) -> list[str]:

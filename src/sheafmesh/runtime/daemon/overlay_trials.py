@@ -164,6 +164,7 @@ def _describe_behaviour(config: NodeConfig) -> object:
         config,
         fleet=plain_fleet,
         earlier_fleets=(),
+        published_fleet_count=0,
         encoder_histories=None,
         class_histories=None,
         replaced_settings=None,

@@ -35,7 +35,7 @@ def keep_definition(config: NodeConfig, definition: ModelDefinition) -> None:
     # A removed sensor's name may now be a task's, which `validate_fleet` would refuse.
     kept_encoders = {sensor: item for sensor, item in definition.encoders.items() if sensor not in config.fleet.tasks}
     fleet = build_fleet(config.fleet, definition, kept_encoders)
-    is_known = is_earlier_fleet_known(config, fleet)
+    is_known = is_earlier_fleet_known(config.omit_published_fleets(), fleet)
     digests = compute_encoder_digests(config.fleet)
     if not is_known and any(digests.get(sensor, digest) != digest for sensor, digest in definition.digests.items()):
         _write_definition(config, fleet)

@@ -39,11 +39,15 @@ def replace_stable(previous: FleetManifest, revision: FleetRevision) -> FleetMan
 def start_canary(
     previous: FleetManifest, revision: FleetRevision, groups: Sequence[str], node_ids: Sequence[str]
 ) -> FleetManifest:
-    """The canary's encoders count as withdrawn for all other nodes, among them those that leave its groups."""
+    """The canary's encoders count as withdrawn for all other nodes, among them those that leave its groups.
+
+    A canary follows the stable revision, and not the canary that it replaces, which most nodes have never had.
+    """
     if revision == previous.stable:
         raise InputError("--group: fleet.toml is what the fleet already runs")
     previous = _add_histories(previous)
     digests = {log.digest for log in revision.logs.values()}
+    class_histories = _add_classes(previous.canary_class_histories or previous.class_histories, previous.stable)
     return replace(
         previous,
         canary=revision,
@@ -51,8 +55,8 @@ def start_canary(
         canary_ids=tuple(node_ids),
         aborted_digests=tuple(digest for digest in previous.aborted_digests if digest not in digests),
         histories=_withdraw_revision(previous.histories, revision),
-        canary_histories=_add_revision(previous.canary_histories or previous.histories, revision),
-        canary_class_histories=_add_classes(previous.canary_class_histories or previous.class_histories, revision),
+        canary_histories=_add_revision(_omit_replaced_canaries(previous, revision), revision),
+        canary_class_histories=_add_classes(class_histories, revision),
     )
 
 
@@ -112,6 +116,17 @@ def _list_replaced_revisions(previous: FleetManifest, revision: FleetRevision) -
     """Return `replaced` for the manifest in which `revision` follows the stable one of `previous`."""
     revisions = (*previous.replaced, previous.stable)
     return tuple(item for item in revisions if revision.list_new_logs(item))[-MAX_REPLACED_REVISION_COUNT:]
+
+
+def _omit_replaced_canaries(previous: FleetManifest, revision: FleetRevision) -> Histories:
+    """Return `histories` for the canary `revision`, which withdraws an open canary only by restoring an encoder."""
+    histories = dict(previous.histories)
+    for sensor in revision.logs.keys() & histories.keys() & previous.canary_histories.keys():
+        history, kept = histories[sensor], previous.canary_histories[sensor].withdrawn
+        if revision.logs[sensor].digest not in history.digests:
+            withdrawn = {digest: restored for digest, restored in history.withdrawn.items() if digest in kept}
+            histories[sensor] = replace(history, withdrawn=withdrawn)
+    return histories
 
 
 def _list_canary_digests(manifest: FleetManifest) -> list[str]:

@@ -20,6 +20,13 @@ def test_client_user_is_found_while_its_socket_is_open(host):
         assert local_users.find_client_user_id(*addresses) is None
 
 
+def test_client_user_is_found_for_a_socket_that_is_bound_to_the_loopback_interface():
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.socket() as client:
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
+        client.connect(server.getsockname())
+        assert local_users.find_client_user_id(server.getsockname(), client.getsockname()) == os.geteuid()
+
+
 @pytest.mark.parametrize("user_id", [os.geteuid() + 1, None])
 def test_another_user_gets_403_for_samples_and_changes(tmp_path, user_id):
     refused = [

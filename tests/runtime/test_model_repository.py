@@ -141,6 +141,24 @@ def test_model_with_withdrawn_samples_outlasts_its_deadline_only_while_the_train
     asyncio.run(pause_trainer())
 
 
+@pytest.mark.parametrize("has_request", [False, True])
+@pytest.mark.parametrize(("ready_round", "has_model"), [(1, True), (3, False)])
+def test_model_that_ended_for_withdrawn_samples_stays_ended(mailbox, monkeypatch, has_request, ready_round, has_model):
+    async def reload_trainer():
+        repository = TimedRepository(mailbox, monkeypatch)
+        repository.publish(0, DELETED)
+        repository.publish(0, STARTING._replace(withdrawn_count=1))
+        if has_request:
+            assert repository.has_model(ready_round) == has_model
+        for _ in range(2):
+            repository.publish(ready_round, DELETED)
+            assert repository.has_model(ready_round) == has_model
+        repository.publish(4, REFITTED._replace(withdrawn_count=2))
+        assert repository.has_model(4)
+
+    asyncio.run(reload_trainer())
+
+
 ANSWERING = READY._replace(
     model=READY.model._replace(
         sensors_by_task=dict.fromkeys(CONFIG.tasks, frozenset()), status_fields={"served_sources": ["local"]}

@@ -12,8 +12,10 @@ import uvloop
 from sheafmesh.runtime.client import encode_inference_request
 from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER
+from sheafmesh.runtime.server import predictions
 from sheafmesh.runtime.server.batching import MAX_PENDING_REQUESTS
 from sheafmesh.runtime.server.channels import Mailbox
+from sheafmesh.runtime.server.link import ModelUnavailableError
 from sheafmesh.runtime.server.models import ModelRepository
 from sheafmesh.runtime.server.predictions import PredictionService, Submission
 from sheafmesh.runtime.server.publication import LoadedModel, ModelDescription, Publication
@@ -114,3 +116,28 @@ def test_user_code_gets_one_request_in_each_pass(program):
     run_after_warm_up(lambda client: client.send_rows(ROWS), DESCRIPTION._replace(user_code_names=frozenset({"radar"})))
 
     assert {len(call.args[0]["radar"]) for call in program.run_steps.call_args_list} == {1}
+
+
+@pytest.mark.parametrize("change", ["model", "link"])
+def test_request_that_waits_for_the_trainer_is_decoded_once_and_repeated_only_after_a_change(change, monkeypatch):
+    monkeypatch.setattr(predictions, "RETRY_INTERVAL_SECONDS", 0.001)
+
+    async def check(client):
+        for name in ("get_program", "find_substitute"):
+            monkeypatch.setattr(LoadedModel, name, lambda *_: None)
+        decoder, call_trainer = client.models.schema.decoder, client.link.request_prediction
+        decoder.decode_request = Mock(wraps=decoder.decode_request)
+        call_trainer.side_effect = lambda *arguments: arguments[-1](ModelUnavailableError())
+        replies = asyncio.create_task(client.send_rows(ROWS[:1], may_use_row_format=False))
+        await asyncio.sleep(0.1)
+
+        call_trainer.side_effect = lambda *arguments: arguments[-1](np.ones((1, 4), np.float32))
+        if change == "model":
+            client.publish_model(DESCRIPTION._replace(round=DESCRIPTION.round + 1))
+        else:
+            client.link.get_state.return_value = (2, False, False)
+
+        assert (await asyncio.wait_for(replies, 10))[0].status == 200
+        assert (decoder.decode_request.call_count, call_trainer.call_count <= 2) == (1, True)
+
+    run_after_warm_up(check)

@@ -33,7 +33,7 @@ TOKEN = "0123456789abcdef"
 REPLY_BODY = b'{"outputs": [], "parameters": {}}'
 REPLY = Reply(200, REPLY_BODY, ((JSON_LENGTH_HEADER, str(len(REPLY_BODY))),))
 MESSAGE = b"\x0a\x04beam"
-DATA, HEADERS, RST_STREAM, SETTINGS = 0, 1, 3, 4
+DATA, HEADERS, RST_STREAM, SETTINGS, WINDOW_UPDATE = 0, 1, 3, 4, 8
 # SETTINGS_INITIAL_WINDOW_SIZE = 0, with which the server can send no message.
 CLOSED_WINDOW = b"\0\4\0\0\0\0"
 
@@ -343,3 +343,21 @@ def test_ipv6_socket_accepts_ipv4_clients():
         listening_socket.listen()
         with socket.create_connection(("127.0.0.1", listening_socket.getsockname()[1])) as connection:
             assert connection.getpeername()[1] == listening_socket.getsockname()[1]
+
+
+def test_grpc_client_may_send_many_messages_within_one_round_trip():
+    call_count, headers = 100, {"authorization": f"Bearer {TOKEN}"}
+    message = MESSAGES["InferRequest"](model_name="beam", id="a" * 40_000).SerializeToString()
+    data = b"\0" + len(message).to_bytes(4) + message
+
+    async def send_burst(server):
+        reader, window_bytes = await server.open_connection("grpc", encode_preface()), 2**16 - 1
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while window_bytes < call_count * len(data):
+                head = await reader.readexactly(9)
+                payload = await reader.readexactly(int.from_bytes(head[:3]))
+                window_bytes += int.from_bytes(payload) if (head[3], head[5:]) == (WINDOW_UPDATE, bytes(4)) else 0
+        server.writers[0].write(b"".join(encode_call(headers, data, 2 * index + 1) for index in range(call_count)))
+        assert await server.take_statuses(call_count) == {200: call_count}
+
+    run_scenario(send_burst)

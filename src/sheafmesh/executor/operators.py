@@ -55,6 +55,13 @@ def _compute_spread(function: Any, *arguments: Any, correction: float = 1, **opt
     return _reduce_axes(function, *arguments, ddof=correction, **options)
 
 
+def _verify_indices(indices: Array) -> Array:
+    """Return `indices`. NumPy would count a negative one from the end, where PyTorch raises."""
+    if (indices < 0).any():
+        raise IndexError(f"index {indices.min()} is negative")
+    return indices
+
+
 def _compute_erf(values: Array) -> Any:
     ratio = 1 / (1 + _ERF_SCALE * np.abs(values))
     series = reduce(lambda total, coefficient: (total + coefficient) * ratio, _ERF_COEFFICIENTS, 0 * ratio)
@@ -194,12 +201,12 @@ NUMPY_OPERATORS: dict[str, Callable[..., Any]] = {
     "_log_softmax": _compute_log_softmax,
     "_softmax": lambda *arguments: np.exp(_compute_log_softmax(*arguments)),
     "_scaled_dot_product_flash_attention_for_cpu": _compute_attention,
-    "index_select": lambda x, axis, indices: x.take(indices, axis),
+    "index_select": lambda x, axis, indices: x.take(_verify_indices(indices), axis),
     "index_copy": lambda x, axis, indices, source: np.insert(
-        np.delete(x, indices, axis), indices - np.arange(len(indices)), source, axis
+        np.delete(x, _verify_indices(indices), axis), indices - np.arange(len(indices)), source, axis
     ),
-    "gather": lambda x, axis, indices: np.take_along_axis(x, indices, axis),
-    "embedding": lambda table, indices, *_: table[np.where(indices < 0, len(table), indices)],
+    "gather": lambda x, axis, indices: np.take_along_axis(x, _verify_indices(indices), axis),
+    "embedding": lambda table, indices, *_: table[_verify_indices(indices)],
     "repeat": np.tile,
     "constant_pad_nd": _pad_values,
     "convolution": _convolve_images,

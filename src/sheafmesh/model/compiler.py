@@ -21,10 +21,12 @@ import torch
 from torch import Tensor, nn
 
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE
+from sheafmesh.data.tensors import get_address
 from sheafmesh.executor.native import LIBRARY, Array
 from sheafmesh.executor.program import MemoryLayout, Program, ProgramCode, Recording, Signature
 from sheafmesh.model.kernel_head import KernelHead, set_kernel_dtype
 from sheafmesh.model.network import NodeModel
+from sheafmesh.model.pass_audit import PassAudit, list_container_items
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.recording import WeightStore, record_pass
 from sheafmesh.model.state import ModelState
@@ -55,15 +57,30 @@ class _Variant(NamedTuple):
 class _RecordedTask:
     """Stands for a user's task during a recording. Its failure costs no other task its program."""
 
-    def __init__(self, task: GuardedTask) -> None:
-        self._task, self.failure = task, ""
+    def __init__(self, task: GuardedTask, audit: PassAudit) -> None:
+        self._task, self._audit, self.failure = task, audit, ""
 
     def convert_outputs(self, outputs: Tensor) -> Tensor:
+        refusals, start_index, state = self._audit.refusals, len(self._audit.refusals), self._list_state()
         try:
-            return self._task.convert_tensor(outputs.clone())
+            predictions = self._task.convert_tensor(outputs.clone())
+            with torch._C.DisableTorchFunction():
+                if get_address(predictions) not in self._audit.input_dependent:
+                    refusals.append("no operator derives the result of convert_outputs from its argument")
+            if list(map(id, state)) != list(map(id, self._list_state())):
+                refusals.append("convert_outputs changes an attribute of the task")
         except USER_ERRORS as error:
-            self.failure = describe_error(error)
-            return outputs
+            refusals.append(describe_error(error))
+        if len(refusals) == start_index:
+            return predictions
+        self.failure = refusals[start_index]
+        del refusals[start_index:]
+        return outputs
+
+    def _list_state(self) -> list[object]:
+        return [
+            item for value in self._task.get_attributes().values() for item in (value, *list_container_items(value))
+        ]
 
 
 @dataclass
@@ -97,15 +114,15 @@ class _Family:
 
     def _record_variant(self, module: NodeModel, tensors: list[Tensor], variant: _Variant) -> Recording | None:
         """Record on random values, so that the check also shows whether a program reads its inputs."""
-        signature, tasks = variant.signature, module.tasks
+        signature, tasks, audit = variant.signature, module.tasks, PassAudit()
         user_tasks: dict[str, Any] = {
-            name: _RecordedTask(task) for name, task in tasks.items() if isinstance(task, GuardedTask)
+            name: _RecordedTask(task, audit) for name, task in tasks.items() if isinstance(task, GuardedTask)
         }
         function = partial(_list_results, module, signature.is_complete)
         set_kernel_dtype(module, variant.kernel_dtype)
         module.tasks = tasks | user_tasks
         try:
-            recording = record_pass(function, _draw_rows(signature, signature.capacity), tensors, self.store)
+            recording = record_pass(function, _draw_rows(signature, signature.capacity), tensors, self.store, audit)
         except USER_ERRORS as error:  # The layers are the user's choice.
             _log_refusal(tuple(module.sensors), describe_error(error))
             return None

@@ -5,6 +5,7 @@ runs once for each model, and may use PyTorch. journal/serving.md has the altern
 
 Invariant: a run reads only its inputs, the weights, constants, and what it has written itself. A pass is refused if it
 writes to the weights, or to a storage whose earlier values a step needs and no step of the same run restores.
+`pass_audit.py` refuses one whose constants may differ in another pass.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -14,14 +15,14 @@ from typing import Any
 
 import torch
 from torch import Tag, Tensor
-from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from sheafmesh.data.tensors import get_address, index_tensors, list_tensors
+from sheafmesh.data.tensors import get_address, index_tensors, list_dense_tensors, list_tensors
 from sheafmesh.executor.kernels import KERNEL_BUILDERS, build_copy
 from sheafmesh.executor.native import Array, Call, PanelCache, Step, bind_instructions, encode_steps
 from sheafmesh.executor.operators import NUMPY_OPERATORS, Operation
 from sheafmesh.executor.program import Recording
+from sheafmesh.model.pass_audit import PassAudit
 from sheafmesh.storage.types import Readings
 
 _VALUE_DEPENDENT_TAGS = frozenset({Tag.data_dependent_output, Tag.dynamic_output_shape})
@@ -34,8 +35,8 @@ _CONSTANT_OPERATORS = frozenset(
 )
 # The recorded result already has these properties.
 _RESULT_OPTIONS = frozenset({"dtype", "layout", "device", "pin_memory", "non_blocking", "memory_format", "out"})
-# These hand a tensor's values to other code without an operator.
-_EXPORT_METHODS = frozenset({"numpy", "tolist", "data_ptr", "untyped_storage", "__array__", "__dlpack__"})
+# It has the tag of a random operator for its dropout, which it refuses on the CPU.
+_ATTENTION_OPERATOR = "_scaled_dot_product_flash_attention_for_cpu"
 
 
 class WeightStore:
@@ -59,6 +60,7 @@ def record_pass(
     examples: Mapping[str, Readings],
     tensors: list[Tensor],
     store: WeightStore,
+    audit: PassAudit | None = None,
 ) -> Recording:
     """Record `function` for inputs in the formats of `examples`, or raise `ValueError` if it cannot be repeated.
 
@@ -66,8 +68,9 @@ def record_pass(
     """
     arrays = {name: readings.copy() for name, readings in examples.items()}
     inputs = {name: torch.from_numpy(readings) for name, readings in arrays.items()}
-    recorder = _Recorder(list(inputs.values()), dict(zip(map(id, tensors), store.copies, strict=True)))
-    with torch.no_grad(), recorder, _ExportGuard():
+    audit = audit or PassAudit()
+    recorder = _Recorder(list(inputs.values()), dict(zip(map(id, tensors), store.copies, strict=True)), audit)
+    with torch.no_grad(), recorder, audit.observe_pass():
         outputs = function(inputs)
     steps, packing = encode_steps(recorder.input_steps, store.panel_cache)
     weight_steps, weight_packing = encode_steps(recorder.weight_steps, {})
@@ -77,23 +80,18 @@ def record_pass(
     return Recording(arrays, [values.numpy() for values in outputs], steps)
 
 
-class _ExportGuard(TorchFunctionMode):
-    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if func.__name__ in _EXPORT_METHODS:
-            raise ValueError(f"the result of Tensor.{func.__name__} may select a code path by the inputs' values")
-        return func(*args, **(kwargs or {}))
-
-
 class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
     """Tracks by address which storages depend on the inputs, and which on the weights alone. It keeps those alive."""
 
-    def __init__(self, inputs: list[Tensor], weights_by_id: dict[int, Tensor]) -> None:
+    def __init__(self, inputs: list[Tensor], weights_by_id: dict[int, Tensor], audit: PassAudit) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self.input_steps: list[Any] = []
         self.weight_steps: list[Step | Call] = []
-        self._weights_by_id = weights_by_id
-        self._input_dependent = index_tensors(inputs)
-        self._weight_dependent = index_tensors(list(weights_by_id.values()))
+        self._audit = audit
+        self._weights_by_id = audit.weights_by_id = weights_by_id
+        self._input_dependent = audit.input_dependent = index_tensors(inputs)
+        self._weight_dependent = audit.weight_dependent = index_tensors(list(weights_by_id.values()))
+        self._temporary_addresses = set(self._input_dependent)
         self._weight_addresses = set(self._weight_dependent)
         self._read_by_input_steps: dict[int, Tensor] = {}
         self._read_by_weight_steps: dict[int, Tensor] = {}
@@ -104,6 +102,18 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         args, kwargs = _map_tensors(lambda tensor: self._weights_by_id.get(id(tensor), tensor), [args, kwargs or {}])
+        try:
+            result = self._record_operator(func, args, kwargs)
+        except ValueError as error:
+            self._audit.refuse_pass(str(error))
+        if _get_name(func) == "lift_fresh" or not any(item.alias_info for item in func._schema.returns):
+            with torch._C.DisableTorchFunction():  # `torch.from_numpy` leaves the audit active.
+                self._temporary_addresses.update(map(get_address, list_dense_tensors(result)))
+        return result
+
+    def _record_operator(self, func: Any, args: Any, kwargs: Any) -> Any:
+        if Tag.nondeterministic_seeded in func.tags and _get_name(func) != _ATTENTION_OPERATOR:
+            raise ValueError(f"{func} draws random numbers, so it is not known to be a pure function")
         if func.is_view:
             return func(*args, **kwargs)
         arguments, written = index_tensors([args, list(kwargs.values())]), _index_written_tensors(func, args, kwargs)
@@ -111,6 +121,8 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
             raise ValueError(f"{func} writes to a tensor of the module")
         if Tag.inplace_view in func.tags and "resize" not in func.__name__ and "set_" not in func.__name__:
             return func(*args, **kwargs)
+        if not self._temporary_addresses >= written.keys() - {0}:  # An empty storage has the address 0.
+            raise ValueError(f"{func} writes to a tensor that outlives the pass")
         if not arguments.keys().isdisjoint(self._input_dependent):
             variables, steps, read = self._input_dependent, self.input_steps, self._read_by_input_steps
         elif not arguments.keys().isdisjoint(self._weight_dependent):

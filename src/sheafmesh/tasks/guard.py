@@ -49,6 +49,10 @@ class GuardedTask(Task):
         """The user's class."""
         return type(self._task)
 
+    def get_attributes(self) -> dict[str, Any]:
+        """Return a shallow copy of the attributes of the user's object."""
+        return dict(vars(self._task))
+
     @property
     def label_size(self) -> int:
         return self._label_size

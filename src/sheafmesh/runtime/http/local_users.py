@@ -8,8 +8,10 @@ from aiohttp import web
 
 _NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST = 4, 20, 1
 _ALL_STATES, _NO_COOKIE = 2**32 - 1, b"\xff" * 8
+# It matches a socket that is bound to `lo`, and one that is bound to no interface.
+_LOOPBACK_INTERFACE_INDEX = 1
 # `nlmsghdr` and `inet_diag_req_v2`. Ports and addresses are big-endian.
-_REQUEST = struct.Struct("=IHH8xBB2xI2s2s16s16s4x8s")
+_REQUEST = struct.Struct("=IHH8xBB2xI2s2s16s16sI8s")
 # The `nlmsghdr`'s type, and `idiag_uid` and `idiag_inode` of `inet_diag_msg`.
 _RESPONSE = struct.Struct("=4xH10x64xII")
 
@@ -22,7 +24,7 @@ def find_client_user_id(server_address: tuple[str, int], client_address: tuple[s
     header = _REQUEST.size, _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST, family, socket.IPPROTO_TCP, _ALL_STATES
     try:
         with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _NETLINK_SOCK_DIAG) as netlink:
-            netlink.send(_REQUEST.pack(*header, *fields, _NO_COOKIE))
+            netlink.send(_REQUEST.pack(*header, *fields, _LOOPBACK_INTERFACE_INDEX, _NO_COOKIE))
             response = netlink.recv(4096, socket.MSG_DONTWAIT).ljust(_RESPONSE.size)
     except OSError:
         return None

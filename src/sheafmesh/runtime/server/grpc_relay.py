@@ -4,6 +4,9 @@ grpcio cannot adopt a socket, and a port of its own would refuse connections bet
 a message's size until it holds the whole message, and keeps a response for as long as the client does not read it. So
 `HttpListener` accepts each connection and ends its TLS, and this relay tracks each stream as a `Call`. It passes every
 frame on, and appends `CALL_HEADER` to a request's headers, by which the handler finds its `Call`.
+
+grpcio has one setting for the flow-control windows of streams and of connections, and a stream's must be small. So the
+relay enlarges the client's connection window, and stops reading while grpcio's is exhausted.
 """
 
 import asyncio
@@ -22,8 +25,9 @@ CALL_HEADER = "sheafmesh-call"
 DESCRIPTORS_PER_CONNECTION = 3
 MAX_FRAME_BYTES = 2**14
 CHUNK_BYTES = 2**18
+EXTRA_CONNECTION_WINDOW_BYTES = 2**24
 
-_PREFACE_BYTES = 24
+_PREFACE_BYTES, _INITIAL_WINDOW_BYTES = 24, 2**16 - 1
 # The length and type, the flags, and the stream id (RFC 9113, 4.1).
 _FRAME_HEAD = struct.Struct(">IBI")
 _MESSAGE_PREFIX = struct.Struct(">?I")
@@ -36,6 +40,7 @@ class _FrameType(IntEnum):
     DATA = 0
     HEADERS = 1
     RST_STREAM = 3
+    WINDOW_UPDATE = 8
     CONTINUATION = 9
 
 
@@ -129,6 +134,8 @@ class _Connection:
         self.descriptor: int = -1 if client.is_closing() else client.get_extra_info("socket").fileno()
         self.calls: dict[int, Call] = {}
         self._last_stream_id = 0
+        self._window_bytes, self._has_window_update = _INITIAL_WINDOW_BYTES, asyncio.Event()  # Of grpcio's connection.
+        self._is_window_enlarged = False
         self._loop = asyncio.get_running_loop()
 
     def close(self) -> None:
@@ -136,6 +143,7 @@ class _Connection:
             self._remove_call(stream_id)
         for writer in self._writers:
             writer.close()
+        self._has_window_update.set()
 
     def reset_call(self, call: Call, error_code: int) -> None:
         """End `call` for both the client and grpcio."""
@@ -154,18 +162,31 @@ class _Connection:
         buffer = b""
         with closing(self), suppress(OSError):
             while (data := await reader.read(CHUNK_BYTES)) and not writer.is_closing():
-                buffer, offset, frames = buffer + data, 0, []
+                buffer, offset, frames = buffer + data, 0, list[bytes]()
                 while (start := offset + _FRAME_HEAD.size) <= len(buffer):
                     length_and_type, flags, stream_id = _FRAME_HEAD.unpack_from(buffer, offset)
                     if length_and_type >> 8 > MAX_FRAME_BYTES and writer is self._writers[1]:
                         return
                     if (end := start + (length_and_type >> 8)) > len(buffer):
                         break
+                    if length_and_type & 0xFF == _FrameType.DATA and writer is self._writers[1]:
+                        await self._reserve_window(end - start, frames)
                     frames.append(convert_frame(length_and_type & 0xFF, flags, stream_id % 2**31, buffer[start:end]))
                     offset = end
                 buffer = buffer[offset:]
                 writer.write(b"".join(frames))
                 await writer.drain()
+
+    async def _reserve_window(self, size_bytes: int, frames: list[bytes]) -> None:
+        """Wait until grpcio's connection window has `size_bytes`. A wait first sends and clears `frames`."""
+        while size_bytes > self._window_bytes:
+            if self._writers[1].is_closing():
+                raise ConnectionResetError("the connection to grpcio is closed")
+            self._writers[1].write(b"".join(frames))
+            frames.clear()
+            self._has_window_update.clear()
+            await self._has_window_update.wait()
+        self._window_bytes -= size_bytes
 
     def convert_request_frame(self, frame_type: int, flags: int, stream_id: int, payload: bytes) -> bytes:
         if frame_type == _FrameType.RST_STREAM:
@@ -190,7 +211,14 @@ class _Connection:
             self._remove_call(stream_id)
         elif call := self.calls.get(stream_id):
             call.last_sent_time = self._loop.time()
-        return _encode_frame(frame_type, flags, stream_id, payload)
+        elif frame_type == _FrameType.WINDOW_UPDATE and stream_id == 0:
+            self._window_bytes += int.from_bytes(payload)
+            self._has_window_update.set()
+        frame = _encode_frame(frame_type, flags, stream_id, payload)
+        if not self._is_window_enlarged:  # The first frame must be grpcio's SETTINGS.
+            self._is_window_enlarged = True
+            frame += _encode_frame(_FrameType.WINDOW_UPDATE, 0, 0, EXTRA_CONNECTION_WINDOW_BYTES.to_bytes(4))
+        return frame
 
     def _remove_call(self, stream_id: int) -> None:
         if call := self.calls.pop(stream_id, None):

@@ -126,6 +126,11 @@ class TrainerLink:
         self._call_queues = _CallQueue(MAX_SMALL_REQUESTS, MAX_SMALL_FLOPS), _CallQueue(MAX_LARGE_REQUESTS, math.inf)
         self._numbers = count(step=2)
         self._demand: ProgramDemand | None = None
+        self._connection_count = 0
+
+    def get_state(self) -> tuple[int, ...]:
+        """Return a value that changes when a trainer connects, stalls or resumes."""
+        return self._connection_count, *(queue.is_stalled for queue in self._call_queues)
 
     async def run_until_cancelled(self) -> None:
         """Keep the link connected, and pass on the trainer's replies."""
@@ -136,6 +141,7 @@ class TrainerLink:
                     reader, self._writer = await open_trainer_stream(self._queue)
                 finally:
                     timer.cancel()
+                self._connection_count += 1
                 with closing(self._writer):
                     await self._read_replies(reader)
             self._writer = None

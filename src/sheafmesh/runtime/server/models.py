@@ -50,6 +50,7 @@ class ModelRepository:
         self._withdrawal_deadlines: dict[int, float] = {}
         self.has_withdrawal = asyncio.Event()
         self._silence_deadline = -math.inf
+        self._ended_withdrawn_count = -1  # Of the last model that ended after its withdrawal deadline.
         self.schema: ServedSchema | None = None
         self.feedback = FeedbackState()
         self._references = ReferenceCache(lambda: model.load_sketches() if (model := self._model) else {})
@@ -159,6 +160,11 @@ class ModelRepository:
 
     def _apply_publication(self, publication: Publication, descriptor: int | None) -> None:
         is_first_publication = self._latest is None
+        self.get_model()  # The model may have expired.
+        if (model := publication.model) and model.withdrawn_count < min(
+            self._ended_withdrawn_count + 1, publication.withdrawn_count
+        ):
+            publication = publication._replace(model=None)  # A new trainer serves the stored model until it commits.
         self._latest, self.batch_interval_seconds = publication, publication.batch_interval_seconds
         self.feedback.request_log.remove_expired_requests(now := read_node_seconds())
         if is_first_publication and publication.previous_model:
@@ -191,6 +197,8 @@ class ModelRepository:
     def _set_model(self, model: LoadedModel | None) -> None:
         latest = self._latest
         assert latest is not None
+        if model is None and self._model and read_node_seconds() >= self._withdrawal_deadline:
+            self._ended_withdrawn_count = self._model.description.withdrawn_count
         self._model, self._expiry_time = model, math.inf
         self.on_model_change()
         if not self.schema or (self.schema.config, self.schema.tasks) != (latest.config, latest.tasks):

@@ -43,6 +43,7 @@ class Submission(Struct, frozen=True):
     callback: ReplyCallback
     version: str | None = None
     retry_deadline: float | None = None
+    decoded: tuple[ServedSchema, tensors.InferenceRequest] | None = None  # A retry under the same schema reuses it.
 
 
 class PredictionService:
@@ -105,7 +106,11 @@ class PredictionService:
 
     def _start_prediction(self, submission: Submission) -> None:
         schema, now = self._models.get_schema(task := submission.task), read_node_seconds()
-        request = schema.decoder.decode_request(task, submission.body, submission.json_length)
+        if submission.decoded and submission.decoded[0] is schema:
+            request = submission.decoded[1]
+        else:
+            request = schema.decoder.decode_request(task, submission.body, submission.json_length)
+            submission = replace(submission, decoded=(schema, request))
         # A request that finds no model is logged too, so that a new node can learn from feedback alone.
         entry = self._feedback.request_log.add_request(request.id, request.inputs, now) if request.id else None
         if submission.retry_deadline is None:
@@ -175,12 +180,21 @@ class PredictionService:
         return partial(advice.compute_advice, schema.config, options, threshold, references, request.inputs)
 
     def _schedule_retry(self, submission: Submission, model: LoadedModel) -> None:
-        """A request that needs PyTorch waits for a trainer that has the served model."""
+        """A request that needs PyTorch waits for a trainer that has the served model.
+
+        It is repeated only after a change of the model or of the link, since nothing else changes its result.
+        """
+        assert submission.decoded is not None
         self._models.load_publication()
-        now, size_bytes = read_node_seconds(), len(submission.body)
+        now, link_state = read_node_seconds(), self._link.get_state()
+        size_bytes = len(submission.body) + sum(rows.nbytes for rows in submission.decoded[1].inputs.values())
         deadline = submission.retry_deadline or now + TRAINER_TIMEOUT_SECONDS
 
         def retry_request() -> None:
+            is_unchanged = self._models.get_model() is model and self._link.get_state() == link_state
+            if is_unchanged and read_node_seconds() < deadline:
+                self._loop.call_later(RETRY_INTERVAL_SECONDS, retry_request)
+                return
             self._waiting_count, self._waiting_bytes = self._waiting_count - 1, self._waiting_bytes - size_bytes
             self.submit_request(replace(submission, retry_deadline=deadline))
 

@@ -1,0 +1,130 @@
+"""Finds what a recording would store as a constant, although it differs between passes.
+
+Such a value has left PyTorch's operators, or comes from a random generator or a clock outside PyTorch.
+"""
+
+import os
+import random
+import sys
+from collections import deque
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from functools import cache, partial
+from inspect import getattr_static
+from types import BuiltinFunctionType, FrameType, MethodType, ModuleType
+from typing import Any, NoReturn
+
+import numpy as np
+from torch import Tensor
+from torch.overrides import TorchFunctionMode
+
+from sheafmesh.data.tensors import get_address
+
+# These hand a tensor's memory to other code without an operator.
+_EXPORT_METHODS = frozenset(
+    {"numpy", "tolist", "data_ptr", "const_data_ptr", "storage", "untyped_storage", "apply_", "map_", "map2_"}
+    | {"__array__", "__dlpack__", "__deepcopy__", "__reduce_ex__"}
+)
+# A caller such as `torch.FloatTensor(list)` hides their operators from the recorder.
+_CONVERSION_METHODS = frozenset(
+    {"item", "__bool__", "__complex__", "__float__", "__format__", "__index__", "__int__", "__repr__"}
+)
+# These read the tensors in a sequence without an operator. So does an index that contains a sequence.
+_CONSTRUCTORS = frozenset({"tensor", "as_tensor", "asarray", "new", "new_tensor", "sparse_coo_tensor"})
+_INDEX_METHODS = frozenset({"__getitem__", "__setitem__"})
+_TRUSTED_PACKAGES = frozenset({"torch", "numpy", "sheafmesh", *sys.stdlib_module_names})
+_NONDETERMINISTIC_MODULES = frozenset({"random", "numpy.random", "secrets", "uuid", "time", "datetime"})
+_GENERATOR_TYPES = (random.Random, np.random.Generator, np.random.RandomState, np.random.BitGenerator)
+
+
+class PassAudit(TorchFunctionMode):
+    """`refusals` has each reason for which one pass cannot be repeated, even if a user's code caught its exception.
+
+    The recorder fills the two dictionaries by address, and `weights_by_id` with the copy of each tensor of the module.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.refusals: list[str] = []
+        self.input_dependent: dict[int, Tensor] = {}
+        self.weight_dependent: dict[int, Tensor] = {}
+        self.weights_by_id: dict[int, Tensor] = {}
+        self._import_depth = 0
+
+    def refuse_pass(self, reason: str) -> NoReturn:
+        """Note `reason`, and raise it as a `ValueError`."""
+        self.refusals.append(reason)
+        raise ValueError(reason)
+
+    @contextmanager
+    def observe_pass(self) -> Iterator[None]:
+        """Observe the current thread, and raise `ValueError` at the end if `refusals` has an entry."""
+        previous_profiler = sys.getprofile()
+        sys.setprofile(self._inspect_frame)
+        try:
+            with self:
+                yield
+        finally:
+            sys.setprofile(previous_profiler if callable(previous_profiler) else None)
+        if self.refusals:
+            raise ValueError(self.refusals[0])
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        name, kwargs = func.__name__, kwargs or {}
+        if name in _CONSTRUCTORS:
+            read = [item for item in (*args, *kwargs.values()) if isinstance(item, Sequence)]
+        elif name in _INDEX_METHODS:
+            indices = args[1] if isinstance(args[1], tuple) else args[1:2]
+            read = [item for item in indices if isinstance(item, Sequence)]
+        else:
+            read = args[:1] if name in _CONVERSION_METHODS else []
+        if name in _EXPORT_METHODS or self._has_variable(read):
+            self.refuse_pass(f"{name} reads without an operator, and may select a code path by the inputs' values")
+        return func(*args, **kwargs)
+
+    def _has_variable(self, value: Any) -> bool:
+        if isinstance(value, Tensor):
+            address = get_address(self.weights_by_id.get(id(value), value))
+            return address in self.input_dependent or address in self.weight_dependent
+        return isinstance(value, Sequence) and not isinstance(value, str) and any(map(self._has_variable, value))
+
+    def _inspect_frame(self, frame: FrameType, event: str, _: object) -> None:
+        """Inspect each function of a user when it returns, so that its local variables are set."""
+        if frame.f_code.co_name == "_find_and_load":
+            self._import_depth += (event == "call") - (event == "return")
+        elif event == "return" and not self._import_depth and not _is_trusted(frame.f_globals.get("__name__", "")):
+            names = frame.f_code.co_names
+            roots = [*frame.f_locals.values(), *map(frame.f_globals.get, names)]
+            if any(map(_is_nondeterministic, _list_reachable_objects(roots, names))):
+                self.refusals.append(f"{frame.f_code.co_qualname} refers to a random generator or a clock")
+
+
+@cache
+def _is_trusted(module_name: str) -> bool:
+    return module_name.partition(".")[0] in _TRUSTED_PACKAGES
+
+
+def list_container_items(value: object) -> list[Any]:
+    """Return the values in a built-in container, or an empty list for any other object."""
+    return list(value.values() if isinstance(value, dict) else value if isinstance(value, list | tuple | deque) else ())
+
+
+def _list_reachable_objects(roots: list[Any], names: Sequence[str]) -> list[Any]:
+    """Return `roots`, and all that their items and their attributes among `names` lead to. No property runs."""
+    objects: dict[int, Any] = {}
+    while roots:
+        if id(value := roots.pop()) in objects or isinstance(value, Tensor | int | float | str | None):
+            continue
+        objects[id(value)] = value
+        roots += [getattr_static(value, name, None) for name in names] + list_container_items(value)
+        if isinstance(value, MethodType | BuiltinFunctionType):
+            roots.append(value.__self__)
+        elif isinstance(value, partial):
+            roots += [value.func, value.args]
+    return list(objects.values())
+
+
+def _is_nondeterministic(value: object) -> bool:
+    module_name = value.__name__ if isinstance(value, ModuleType) else getattr(value, "__module__", None)
+    is_in_module = ".".join(str(module_name).split(".")[:2]) in _NONDETERMINISTIC_MODULES
+    return is_in_module or isinstance(value, _GENERATOR_TYPES) or value is os.urandom

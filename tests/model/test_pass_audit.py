@@ -1,0 +1,152 @@
+"""A program holds no value that a user's code computed from the readings or at random."""
+
+import copy
+import random
+import time
+from collections import deque
+from contextlib import suppress
+from functools import cache
+from unittest import mock
+
+import numpy as np
+import pytest
+import torch
+from numpy.random import rand
+from torch.nn import functional
+
+from sheafmesh.model.recording import WeightStore, record_pass
+from tests.model import idioms
+from tests.model.compiled import Compilation, run_recording
+from tests.model.support import create_encoders, create_trainer, run_rounds
+
+TABLE, STATE, GENERATORS = torch.arange(5.0), torch.zeros(1), {"exploration": np.random.default_rng(0)}
+
+
+def list_flags(values):
+    """Return a tensor for each row, which is 0 for all readings of a recording or a check."""
+    return [(row.amax() > 1e6).long() for row in values]
+
+
+def read_flag_or_default(values):
+    with suppress(ValueError):
+        return float(list_flags(values)[0].numpy())
+    return 0
+
+
+def draw_with_local_import(_):
+    from random import random as draw
+
+    return draw() < 0
+
+
+# Each gives zeros, so no comparison of results reveals it.
+VARYING_TERMS = {
+    "tensor": lambda x: torch.tensor(list_flags(x))[:, None],
+    "nested as_tensor": lambda x: torch.as_tensor([[flag] for flag in list_flags(x)]),
+    "keyword": lambda x: torch.tensor(data=deque(list_flags(x)))[:, None],
+    "asarray": lambda x: torch.asarray(list_flags(x))[:, None],
+    "new_tensor": lambda x: x.new_tensor(list_flags(x))[:, None],
+    "new": lambda x: x.new(list_flags(x))[:, None],
+    "FloatTensor": lambda x: torch.FloatTensor(list_flags(x))[:, None],
+    "LongTensor": lambda x: torch.LongTensor(list_flags(x))[:, None],
+    "list as an index": lambda x: TABLE[list_flags(x), None],
+    "text": lambda x: "1" in str(list_flags(x)[0]),
+    "deepcopy": lambda x: copy.deepcopy(list_flags(x)[0]),
+    "apply_": lambda x: torch.stack(list_flags(x)).apply_(abs)[:, None],
+    "caught refusal": read_flag_or_default,
+    "state of earlier readings": lambda x: STATE.add_(list_flags(x)[0]),
+    "torch.rand": lambda x: torch.rand(len(x), 1) < 0,
+    "bernoulli_": lambda x: torch.empty(len(x), 1).bernoulli_(0),
+    "random": lambda _: random.random() < 0,
+    "numpy.random": lambda _: np.random.rand() < 0,
+    "imported function": lambda _: rand() < 0,
+    "generator": lambda _: GENERATORS["exploration"].random() < 0,
+    "local import": draw_with_local_import,
+    "clock": lambda _: time.time() < 0,
+}
+
+
+def record_function(function, readings):
+    return record_pass(lambda inputs: [function(inputs["x"])], {"x": readings}, [], WeightStore([]))
+
+
+@pytest.mark.parametrize("name", VARYING_TERMS)
+def test_pass_with_a_varying_constant_is_refused(name):
+    with pytest.raises(ValueError, match=r"without an operator|random|outlives the pass"):
+        record_function(lambda x: x + VARYING_TERMS[name](x), np.ones((2, 3), np.float32))
+
+
+@pytest.mark.filterwarnings("ignore:To copy construct")
+@pytest.mark.parametrize("function", [torch.tensor, torch.as_tensor, lambda x: x * torch.tensor([TABLE[1]])])
+def test_constructor_that_hides_no_variable_is_recorded(function):
+    recording, readings = record_function(function, np.ones((1, 3), np.float32)), np.float32([[4, 5, 6]])
+
+    np.testing.assert_array_equal(run_recording(recording, {"x": readings}), readings)
+
+
+def test_pass_that_reads_a_weight_without_an_operator_is_refused():
+    weight, examples = torch.ones(()), {"x": np.ones((1, 3), np.float32)}
+    with pytest.raises(ValueError, match="without an operator"):
+        record_pass(lambda inputs: [inputs["x"] * torch.tensor([weight])], examples, [weight], WeightStore([weight]))
+
+
+class HookTask(idioms.TensorTask):
+    def convert_outputs(self, outputs):
+        return outputs
+
+
+class HookEncoder(idioms.Plain):
+    def forward(self, readings):
+        return self.convert_outputs(super().forward(readings))
+
+    def convert_outputs(self, outputs):
+        return outputs
+
+
+@cache
+def train_model():
+    config = idioms.build_config(HookEncoder, task=HookTask)
+    trainer = create_trainer(config, idioms.draw_samples(config, 40))
+    return config, run_rounds(trainer, create_encoders(config), 1)[-1].model
+
+
+def has_program(owner, convert_outputs):
+    config, model = train_model()
+    with mock.patch.object(owner, "convert_outputs", convert_outputs):
+        return Compilation(config).get_program(model, "beam", idioms.draw_samples(config, 1).inputs) is not None
+
+
+@pytest.mark.parametrize("owner", [HookTask, HookEncoder])
+@pytest.mark.parametrize("name", ["tensor", "torch.rand", "generator", "caught refusal", None])
+def test_task_or_encoder_with_a_varying_constant_gets_no_program(owner, name):
+    compute_term = VARYING_TERMS.get(name, torch.zeros_like)
+
+    assert has_program(owner, lambda _, outputs: outputs + compute_term(outputs)) == (name is None)
+
+
+def test_task_that_keeps_earlier_readings_gets_no_program():
+    def convert_outputs(task, outputs):
+        previous_flag, task.flag = getattr(task, "flag", 0), list_flags(outputs)[0]
+        return outputs + previous_flag
+
+    assert not has_program(HookTask, convert_outputs)
+
+
+def test_task_whose_result_no_operator_derives_from_the_readings_gets_no_program():
+    assert not has_program(HookTask, lambda _, outputs: torch.ones(outputs.shape))
+
+
+@pytest.mark.parametrize(
+    "select_values",
+    [
+        lambda indices: TABLE.index_select(0, indices),
+        lambda indices: TABLE.gather(0, indices),
+        lambda indices: functional.embedding(indices, TABLE[:, None])[:, 0],
+    ],
+)
+def test_program_refuses_a_negative_index(select_values):
+    recording = record_function(lambda x: select_values(x[:, 0].long())[:, None], np.ones((1, 1), np.float32))
+
+    assert run_recording(recording, {"x": np.float32([[3]])}) == 3
+    with pytest.raises(IndexError):
+        run_recording(recording, {"x": np.float32([[-1]])})

@@ -21,6 +21,6 @@ None is possible from what `ingest` can see. A log that has grown from 40 to 140
 bytes. If `rsync` delivers it, it also has a new inode and new times, while a logger that truncates its file keeps the
 inode for a new recording. The right totals are 140 and 180, so any answer is wrong for one, and a refusal would stop
 the periodic `ingest` of each log that begins with a stop. The skipped rows equal stored ones in every array. Ids, or a
-`--source` for each recording, avoid the case.
+`--source` for each recording with `--equal-rows store`, avoid the case.
 
 Another model checked the argument. It holds for the right total. Refusing such a file is possible, though, at the price of refusing a grown log, so the bug stays open.

@@ -179,6 +179,14 @@ def test_moved_file_with_a_recurring_reading_keeps_its_rows_and_corrections(tmp_
     assert sorted(load_beams(config).values()) == sorted(expected)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-undoes-corrections-without-ids.md")
+def test_second_copy_of_a_deleted_row_in_a_joined_file_is_skipped_after_a_wipe(tmp_path):
+    add_rows(config := build_config(tmp_path), Source("drive"))
+    correct_samples(config, range(20))
+    wipe_store(config)
+    assert add_rows(config, Source("joined", equal_rows="skip"), [*range(20)] * 2)["sample_count"] == 0
+
+
 @pytest.mark.parametrize("is_resumed_first", [False, True])
 def test_resumed_log_keeps_its_corrections_over_a_wipe(tmp_path, is_resumed_first):
     add_rows(config := build_config(tmp_path), derive_old_ids(SAMPLES))
@@ -214,7 +222,7 @@ def test_source_of_release_0_5_0_keeps_its_id_over_a_wipe(tmp_path):
 @pytest.mark.parametrize(
     ("lose_store", "class_lists"),
     [
-        (wipe_store, [["bicycle", "car", "bus", "van"]] * 2),
+        (wipe_store, [["bicycle", "tram", "car", "bus", "van"]]),
         (restore_backup, [["car", "bus", "van"], ["car", "coach", "van"], ["car", "coach", "van", "bicycle"]]),
     ],
 )
@@ -226,16 +234,17 @@ def test_relabelling_outlasts_changes_of_the_classes(tmp_path, lose_store, class
 
     add_car(config := build_class_config(tmp_path / "data", ["car", "bus", "van"]))
     write_backup(config, tmp_path / "backup")
-    first, *_, last = configs = [build_class_config(tmp_path / "data", names) for names in class_lists]
-    with open_node(first) as node:
+    configs = [build_class_config(tmp_path / "data", names) for names in class_lists]
+    with open_node(configs[0]) as node:
         node.relabel_samples(["0"], {"kind": np.array(["bus"])})
     for config in configs:
         with open_node(config):
             pass
-    lose_store(last)
-    add_car(last)
+    lose_store(configs[-1])
+    add_car(configs[-1])
+    expected = np.eye(len(class_lists[-1]))[class_lists[0].index("bus")]
     with open_reader(tmp_path / "data") as reader:
-        assert reader.load_samples().labels["kind"].tolist() == [np.eye(4)[class_lists[0].index("bus")].tolist()]
+        assert reader.load_samples().labels["kind"].tolist() == [expected.tolist()]
 
 
 def test_restored_sample_is_not_deleted_again(config):

@@ -164,9 +164,10 @@ class SourceInserter(SampleInserter):
 
     def _pair_missing_sample(self, row: Row, source_id: int) -> SampleHistory | None:
         """Return the missing sample that `row` repeats under another key. No other sample may have its readings."""
-        if self._manifest.has_absent_corrections and row.sample.inputs:
-            return self._pair_row(row, source_id)
-        return None
+        if not self._manifest.has_absent_corrections or not row.sample.inputs:
+            return None
+        history = self._pair_row(row, source_id)
+        return history if history and history.is_missing else None
 
     def _pair_row(self, row: Row, source_id: int) -> SampleHistory | None:
         """Return the first sample that `row` repeats and that is not paired with another row of the source."""

@@ -21,7 +21,7 @@ and answers 503 until it has had the updates of the samples that are back. A cra
 The weights are not copied to the backup, which holds only what the mesh has shared, and which no deletion of samples would reach.
 
 A first version also waited for the updates of samples that kept arriving, and for those of a restored disk that had `local`. The wait now covers only the lost model's samples,
-and such a disk serves while it trains on.
+and such a disk serves while it trains on. The wait also ends once the lower bound of each task's score has reached the lost model's score.
 
 ## Cost
 

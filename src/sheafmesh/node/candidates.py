@@ -23,7 +23,7 @@ from sheafmesh.node.replaced_logs import ReplacedLogs, ServedLogs
 from sheafmesh.node.slots import SlotTable
 from sheafmesh.node.validation_set import ValidationSet, list_validated_cases
 from sheafmesh.storage.types import FloatArray, SampleBatch
-from sheafmesh.tasks import find_labelled_rows, get_tasks
+from sheafmesh.tasks import SCORE_METRIC, find_labelled_rows, get_tasks
 
 _FETCHED_SLOT_ID = 0
 _MIN_MISSED_ROUND_COUNT = 6  # A holder that learns of a retraining this much later has been absent.
@@ -68,11 +68,12 @@ class CandidateTrainer:
         self._cache = IdentityCache()
         self._validation: ValidationSet | None = None
         self._awaits_local, self._awaited_round_count = False, 0
+        self._lost_choice = LocalChoice(0)
         self._expiring_comparisons: list[Comparison] = []
 
-    def recover_local_model(self, row_count: int, is_awaited: bool) -> None:
-        """Retrain a lost LOCAL of `row_count` samples. If it `is_awaited`, nothing may serve before it is trained."""
-        self._local.lost_row_count, self._awaits_local = row_count, is_awaited
+    def recover_local_model(self, choice: LocalChoice, is_awaited: bool) -> None:
+        """Retrain the lost LOCAL of `choice`. If it `is_awaited`, nothing may serve before it is trained."""
+        self._local.lost_row_count, self._awaits_local, self._lost_choice = choice.row_count, is_awaited, choice
 
     def set_validation_samples(self, batch: SampleBatch) -> None:
         """Score the candidates on `batch`."""
@@ -120,14 +121,17 @@ class CandidateTrainer:
             logs.required_logs,
             logs.is_fetching,
             logs.tolerated_loss_points,
-            self._describe_local_choice(source, shared),
+            self._describe_local_choice(source, current, shared),
         )
 
-    def _describe_local_choice(self, source: Source, shared: SharedRound) -> LocalChoice | None:
+    def _describe_local_choice(
+        self, source: Source, current: TrainingResult, shared: SharedRound
+    ) -> LocalChoice | None:
         if self._local.lost_row_count:
-            return LocalChoice(self._local.lost_row_count, is_lost=True)
+            return self._lost_choice
         is_selected_by_score = source is Source.LOCAL and not self._local.required_evidence
-        return LocalChoice(len(shared.buffer.samples)) if is_selected_by_score else None
+        points = {task: score.metrics[SCORE_METRIC] for task, score in current.task_scores.items()}
+        return LocalChoice(len(shared.buffer.samples), task_points=points) if is_selected_by_score else None
 
     def _compare_models(self, key: Source | int, first: TrainingResult, second: TrainingResult) -> Comparison:
         compare_models = partial(compare_candidates, self._tasks, first, second)
@@ -161,6 +165,7 @@ class CandidateTrainer:
             update_count = max(self._awaited_round_count, self._local.update_count)
             required_count = count_earned_updates(min(len(shared.buffer.samples), self._local.lost_row_count))
             self._awaits_local = self._local.is_recovering and update_count < required_count
+            self._awaits_local &= not _has_regained_scores(local, self._lost_choice)
             source = Source.LOCAL if self._awaits_local else source
         records = self._local.encode_records(local) if is_log_weaker or source is Source.LOCAL else {}
         return source, local if source is Source.LOCAL else result, records
@@ -213,6 +218,12 @@ class CandidateTrainer:
 
     def _apply_validation(self, result: TrainingResult) -> TrainingResult:
         return self._validation.score_result(result) if self._validation else result
+
+
+def _has_regained_scores(local: TrainingResult, lost: LocalChoice) -> bool:
+    """Return whether the lower bound of each task's score has reached the score of the `lost` LOCAL."""
+    bounds = {task: score.metrics[SCORE_METRIC] - score.margin for task, score in local.task_scores.items()}
+    return bool(lost.task_points) and all(bounds.get(task, -inf) >= points for task, points in lost.task_points.items())
 
 
 def _count_varying_labels(labels: FloatArray) -> int:

@@ -23,10 +23,14 @@ class HostTime(NamedTuple):
 
 
 class LocalChoice(NamedTuple):
-    """The node has selected LOCAL by its score, on `row_count` samples. It `is_lost` until it has been retrained."""
+    """The node has selected LOCAL by its score, on `row_count` samples. It `is_lost` until it has been retrained.
+
+    `task_points` has each task's held-out score of that LOCAL.
+    """
 
     row_count: int
     is_lost: bool = False
+    task_points: dict[str, float] = {}
 
 
 class ExternalRecord(msgspec.Struct, frozen=True, kw_only=True):

@@ -120,7 +120,7 @@ class Selector:
         if (choice := history.local_choice) and choice.is_lost:
             has_stored_local = history.is_disk_intact or self.selection.trained_source is Source.LOCAL
             is_awaited = self.selection.awaits_local or not has_stored_local
-            self.trainer.recover_local_model(choice.row_count, is_awaited)
+            self.trainer.recover_local_model(choice, is_awaited)
 
     def get_prepared_backup(self) -> bytes | None:
         """Return the backup for the latest `prepare_commit`, or None while the stored one must remain."""

@@ -22,6 +22,8 @@ A `local` that its score has selected stays until `shared` is significantly bett
 A `local` that only stood in for a weak log still needs half of the margin when that log catches up.
 A model whose features stay correlated keeps its held-out predictions. It has no score, but is compared on the rows that the other model has scored.
 
+As good means no lower in score, or within 2 points or two rows at no larger squared error. Without the two rows, a node with 30 held-out rows stayed on an equal `local`.
+
 ## Cost
 
 A node that has selected `local` and then has no scored rows for either model keeps it, with `encoders_in_sync` false, even if `shared` later becomes better. A `validation_file` decides then.

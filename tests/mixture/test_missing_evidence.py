@@ -37,6 +37,13 @@ def test_undecided_comparison_keeps_only_a_local_model_that_its_score_has_select
     assert select_trained_source(Source.LOCAL, gain, False, was_log_weaker) is expected
 
 
+@pytest.mark.parametrize(("error_gain", "expected"), [(3, Source.SHARED), (-3, Source.LOCAL)])
+def test_difference_of_two_rows_does_not_keep_a_local_model_with_a_larger_error(error_gain, expected):
+    gain = combine_tasks(beam=Comparison(0, 13, 30, 1, 11), blockage=Comparison(-6.3, 27, 30, error_gain, 18))
+
+    assert select_trained_source(Source.LOCAL, gain, False) is expected
+
+
 @pytest.mark.parametrize(("row_count", "is_compared"), [(1, False), (1, True), (40, False)])
 def test_neighbor_does_not_replace_the_model_of_a_node_with_many_correlated_rows(row_count, is_compared):
     observation = observe(row_count, 1.02, label_counts={"beam": 1500})

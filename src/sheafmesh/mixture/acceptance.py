@@ -12,6 +12,7 @@ from sheafmesh.mixture.stacking import Gain
 MIN_ROLLOUT_ROW_COUNT = 100  # Pooled rows on which new encoders must be as good as the replaced ones.
 MIN_ERROR_GAIN = -0.1  # A loss is relevant below this `Gain.error_gain`,
 MIN_GAIN_POINTS = -2.0  # or below this score.
+TOLERATED_ROW_COUNT = 2  # On few rows, two equal models differ by this many for as long as the rows stay the same.
 ONE_SIDED_FRACTION = 0.82  # This fraction of a margin gives a lower bound with a confidence of 95%.
 
 
@@ -47,10 +48,13 @@ class Comparison(NamedTuple):
 
     @property
     def is_as_good(self) -> bool:
-        """Whether the score is significantly higher, or every task has rows and shows no relevant loss on them."""
+        """Whether the score is significantly higher, or every task has rows and shows no relevant loss on them.
+
+        With a squared error that is no larger, a loss of `TOLERATED_ROW_COUNT` rows is not relevant either.
+        """
         significant = self.select_significant_tasks()
         return significant.points > significant.margin or all(
-            item.row_count and item.points >= (MIN_GAIN_POINTS if item.error_gain >= 0 else 0)
+            item.row_count and item.points >= (_compute_min_points(item.row_count) if item.error_gain >= 0 else 0)
             for item in self.list_tasks()
         )
 
@@ -69,6 +73,10 @@ class Comparison(NamedTuple):
         """Whether the squared error is significantly lower, and the score not lower by more than a standard error."""
         error_bound = self.error_gain - ONE_SIDED_FRACTION * self.error_margin
         return self.points >= min(MIN_GAIN_POINTS, -self.margin / 2) and error_bound >= 0
+
+
+def _compute_min_points(row_count: float) -> float:
+    return min(MIN_GAIN_POINTS, -100 * TOLERATED_ROW_COUNT / row_count)
 
 
 def average_comparisons(items: Collection[Comparison]) -> Comparison:

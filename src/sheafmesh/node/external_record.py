@@ -4,6 +4,7 @@ Invariant: the driver makes the record of a commit durable before that commit. S
 round that the node has served, and a checkpoint with neither of the record's commit ids is an old copy.
 """
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -30,7 +31,7 @@ class LocalChoice(NamedTuple):
 
     row_count: int
     is_lost: bool = False
-    task_points: dict[str, float] = {}
+    task_points: Mapping[str, float] = {}
 
 
 class ExternalRecord(msgspec.Struct, frozen=True, kw_only=True):

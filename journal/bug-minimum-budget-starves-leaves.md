@@ -40,6 +40,12 @@ The formula's constants are from such runs, with up to 16 leaves and with one or
 `enroll` asks for more: 5,425 bytes in place of 2,900 for the script's hub. The default budget suffices for 15 peers with the four default encoders.
 A saturated relay costs the fleet three entries in four while holders lag behind it.
 
+## A regression of that fix
+
+An independent model that tested the fix found that `enroll --revoke` failed in an upgraded fleet with a hub of 17 peers (`upgraded_hub_blocks_revocation`). The new minimum now applies only to a node
+that is new, or has further links or sensors or other byte limits than at its last enrolment. A larger encoder for the same sensor is checked only against the old minimum.
+`test_enroll_revokes_in_a_fleet_that_an_earlier_release_enrolled_with_a_smaller_budget` shows it.
+
 ## Attempts that failed
 
 - A limit of 40% without the datagram also took a hub of 16 leaves at the default budget for saturated, and changed when it takes snapshots.

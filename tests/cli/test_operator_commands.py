@@ -81,6 +81,23 @@ def test_enroll_refuses_a_budget_with_which_a_node_would_start_but_not_heal(run_
     run_command("enroll fleet inventory.csv")
 
 
+def test_enroll_revokes_in_a_fleet_that_an_earlier_release_enrolled_with_a_smaller_budget(run_command, monkeypatch):
+    run_command("enroll fleet inventory.csv")
+    budget_bytes, definition = compute_healing_budget_bytes(load_config("roof"), 1) - 1, Path("fleet/fleet.toml")
+    text = re.sub(r"(?m)^budget_bytes = .*\n", "", definition.read_text())
+    definition.write_text(f"budget_bytes = {budget_bytes}\n{text}")
+    with monkeypatch.context() as context:
+        context.setattr("sheafmesh.node.limits.verify_healing_budget", lambda config: None)
+        run_command("enroll fleet inventory.csv")
+
+    run_command("enroll fleet inventory.csv --reissue pole")
+    run_command("enroll fleet inventory.csv --revoke bus")
+
+    assert [peer.id for peer in load_config("roof").peers] == ["pole"]
+    Path("inventory.csv").write_text(INVENTORY + "mast,127.0.0.1:7404,position,beam,roof,4,\n")
+    assert "'roof' with 2 peers needs at least" in run_command("enroll fleet inventory.csv", 2)
+
+
 def test_enroll_marks_the_nodes_of_a_large_fleet(run_command, monkeypatch):
     run_command("enroll fleet inventory.csv")
     assert "is_fleet_large" not in Path("fleet/nodes/pole/node.toml").read_text()

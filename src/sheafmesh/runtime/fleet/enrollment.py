@@ -152,7 +152,11 @@ def _enroll_nodes(
             table.setdefault("tls", tls_table)
         if len(tables) >= LARGE_FLEET_NODE_COUNT and fleet.format_version == FLEET_FORMAT_VERSION:
             table.setdefault("is_fleet_large", True)
-    configs = [_validate_node_table(table, fleet, inventory) for table in tables]
+    fleet_table = read_toml(directory / FLEET_FILENAME) | {"revoked_keys": fleet.revoked_keys}
+    configs = [
+        _validate_node_table(table, fleet, inventory, _has_new_load(directory / "nodes", table, fleet_table))
+        for table in tables
+    ]
     changes = describe_changes(directory / "nodes", configs)
     removed_ids = sorted(registry.issued_keys.keys() - inventory.nodes.keys())
     if newly_removed_ids := sorted(set(removed_ids) - registry.list_retired_ids()):
@@ -175,7 +179,6 @@ def _enroll_nodes(
     if registry.revoked_keys:
         write_revoked_keys(directory, registry, authority)
     sync_path(directory)
-    fleet_table = read_toml(directory / FLEET_FILENAME) | {"revoked_keys": fleet.revoked_keys}
     keep_earlier_fleets([directory / "nodes" / node_id / FLEET_FILENAME for node_id in node_ids], fleet)
     keep_baselines(directory, {table["id"]: table for table in tables}, NODE_FILENAME, set(node_ids) - set(issued_ids))
     for table, config in zip(tables, configs, strict=True):
@@ -334,7 +337,24 @@ def _get_default_http_address(address: str) -> str:
     return f"127.0.0.1:{configuration.parse_address(address)[1]}"
 
 
-def _validate_node_table(table: dict[str, Any], fleet: FleetDefinition, inventory: Inventory) -> NodeConfig:
+def _has_new_load(nodes_directory: Path, table: dict[str, Any], fleet_table: dict[str, Any]) -> bool:
+    """Return whether a node is new, or has further links or sensors or other byte limits than at its last enrolment.
+
+    Only then must it have the budget for a heal, so that no revocation fails for what an earlier release accepted.
+    """
+    paths = [nodes_directory / table["id"] / name for name in (FLEET_FILENAME, NODE_FILENAME)]
+    if not all(path.exists() for path in paths):
+        return True
+    old, new = read_toml(paths[0]) | read_toml(paths[1]), fleet_table | table
+    limit_keys = "budget_bytes", "round_seconds", "max_stale_rounds", "uplink_kbps", "max_candidate_links"
+    return any(old.get(key) != new.get(key) for key in limit_keys) or any(
+        len(new.get(key, ())) > len(old.get(key, ())) for key in ("peers", "candidates", "encoders")
+    )
+
+
+def _validate_node_table(
+    table: dict[str, Any], fleet: FleetDefinition, inventory: Inventory, has_new_load: bool
+) -> NodeConfig:
     from sheafmesh.migrations.fleets import upgrade_fleet
     from sheafmesh.node.limits import verify_healing_budget, verify_peers  # `create_fleet` needs no PyTorch.
     from sheafmesh.tasks import get_tasks
@@ -344,7 +364,8 @@ def _validate_node_table(table: dict[str, Any], fleet: FleetDefinition, inventor
         configuration.validate_node_config(config)
         get_tasks(config)
         upgraded = replace(config, fleet=upgrade_fleet(fleet, {key: {} for key in fleet.encoders}))
-        verify_healing_budget(upgraded)
+        if has_new_load:
+            verify_healing_budget(upgraded)
         verify_peers(upgraded, config.peers)
     except ValueError as error:
         raise InputError(f"node {table['id']} (line {inventory.nodes[table['id']].line_number}): {error}") from error

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Scripts: `device_bound_client_gets_403`
-- Found by: an independent model that tested the day's fixes to processes
+- Found by: an independent model that tested the server's and the trainer's fixes
 - Tests: `tests/runtime/test_local_users.py::test_client_user_is_found_for_a_socket_that_is_bound_to_the_loopback_interface`
 
 ## How it showed

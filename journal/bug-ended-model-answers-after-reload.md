@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Scripts: none (history seeds 48731 and 48977)
-- Found by: an independent model that tested the day's fixes to processes
+- Found by: an independent model that tested the server's and the trainer's fixes
 - Tests: `tests/runtime/test_model_repository.py::test_model_that_ended_for_withdrawn_samples_stays_ended`
 
 ## How it showed

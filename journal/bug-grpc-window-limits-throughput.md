@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Scripts: `grpc_window_limits_throughput`
-- Found by: an independent model that tested the day's fixes to processes
+- Found by: an independent model that tested the server's and the trainer's fixes
 - Tests: `tests/runtime/test_transport_limits.py::test_grpc_client_may_send_many_messages_within_one_round_trip`
 
 ## How it showed

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Scripts: `program_freezes_task_result`, `program_freezes_random_numbers`
-- Found by: an independent model that tested the day's fixes to processes
+- Found by: an independent model that tested the server's and the trainer's fixes
 - Tests: `tests/model/test_pass_audit.py`
 
 ## How it showed

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Scripts: `program_wraps_negative_index`
-- Found by: an independent model that tested the day's fixes to processes
+- Found by: an independent model that tested the server's and the trainer's fixes
 - Tests: `tests/model/test_pass_audit.py::test_program_refuses_a_negative_index`
 
 ## How it showed

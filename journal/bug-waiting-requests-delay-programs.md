@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Scripts: `waiting_requests_delay_programs`
-- Found by: an independent model that tested the day's fixes to processes
+- Found by: an independent model that tested the server's and the trainer's fixes
 - Tests: `tests/runtime/test_row_format.py::test_request_that_waits_for_the_trainer_is_decoded_once_and_repeated_only_after_a_change`
 
 ## How it showed

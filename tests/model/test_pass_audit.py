@@ -20,6 +20,8 @@ from tests.model.compiled import Compilation, run_recording
 from tests.model.support import create_encoders, create_trainer, run_rounds
 
 TABLE, STATE, GENERATORS = torch.arange(5.0), torch.zeros(1), {"exploration": np.random.default_rng(0)}
+LAYERS = torch.nn.Sequential(torch.nn.Identity())
+LAYERS[0].generator = np.random.default_rng(0)
 
 
 def list_flags(values):
@@ -61,6 +63,7 @@ VARYING_TERMS = {
     "numpy.random": lambda _: np.random.rand() < 0,
     "imported function": lambda _: rand() < 0,
     "generator": lambda _: GENERATORS["exploration"].random() < 0,
+    "generator of a submodule": lambda _: LAYERS[0].generator.random() < 0,
     "local import": draw_with_local_import,
     "clock": lambda _: time.time() < 0,
 }
@@ -122,6 +125,18 @@ def test_task_or_encoder_with_a_varying_constant_gets_no_program(owner, name):
     compute_term = VARYING_TERMS.get(name, torch.zeros_like)
 
     assert has_program(owner, lambda _, outputs: outputs + compute_term(outputs)) == (name is None)
+
+
+@pytest.mark.parametrize("name", ["tensor", "torch.rand", "generator", None])
+def test_adapter_with_a_varying_constant_gets_no_program(name):
+    config = idioms.build_config(adapter=idioms.InPlaceAdapter, shape=(2,))
+    samples, compute_term = idioms.draw_samples(config, 40), VARYING_TERMS.get(name, torch.zeros_like)
+    model = run_rounds(create_trainer(config, samples), create_encoders(config), 1)[-1].model
+
+    with mock.patch.object(idioms.InPlaceAdapter, "forward", lambda _, readings: readings + compute_term(readings)):
+        program = Compilation(config).get_program(model, "beam", {"sensor": samples.inputs["sensor"][:1]})
+
+    assert (program is not None) == (name is None)
 
 
 def test_task_that_keeps_earlier_readings_gets_no_program():

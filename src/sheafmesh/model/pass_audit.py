@@ -15,7 +15,7 @@ from types import BuiltinFunctionType, FrameType, MethodType, ModuleType
 from typing import Any, NoReturn
 
 import numpy as np
-from torch import Tensor
+from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
 from sheafmesh.data.tensors import get_address
@@ -119,6 +119,8 @@ def _list_reachable_objects(roots: list[Any], names: Sequence[str]) -> list[Any]
         roots += [getattr_static(value, name, None) for name in names] + list_container_items(value)
         if isinstance(value, MethodType | BuiltinFunctionType):
             roots.append(value.__self__)
+        elif isinstance(value, nn.Module):
+            roots += value.children()
         elif isinstance(value, partial):
             roots += [value.func, value.args]
     return list(objects.values())

@@ -8,8 +8,9 @@ from typing import Annotated
 from aiohttp import web
 from msgspec import Meta
 
-from sheafmesh.config import Section, convert_table
+from sheafmesh.config import InputError, Section, convert_table
 from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.publisher import ModelPublisher
 from sheafmesh.runtime.daemon.reverts import RevertRequest
 from sheafmesh.runtime.errors import OverloadError
@@ -45,10 +46,23 @@ class ModelRoutes:
     async def pin_model(self, request: web.Request) -> web.Response:
         body = await read_body(request)
         query = convert_table(tensors.parse_json(body) if body else {}, _PinRequest, "request")
-        if query.round is None:
+        if query.round is None or await self._needs_served_model(query.round):
             await _wait_for_change(request, self._publisher.wait_for_overlap())
         pinned_round = await self._apply_change(request, partial(self._driver.pin_model, query.round))
         return build_json_response({"pinned_round": pinned_round})
+
+    async def _needs_served_model(self, round_number: int) -> bool:
+        """Return whether the node serves no model yet, and no saved one of `round_number` has every task's head."""
+        driver = self._driver
+        if driver.node.served:
+            return False
+        try:
+            pinned = await driver.run_on_node_loop(
+                driver.run_on_storage_thread(lambda: ModelArchive(driver.config).load_model(round_number, None))
+            )
+        except InputError:
+            return True
+        return any(task not in pinned.model.private for task in driver.config.tasks)
 
     async def remove_pin(self, request: web.Request) -> web.Response:
         await self._apply_change(request, self._driver.remove_pin)

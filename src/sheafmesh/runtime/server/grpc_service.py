@@ -144,7 +144,7 @@ class _Methods:
                     _STATUS_CODES.get(status, grpc.StatusCode.INTERNAL), json.loads(body)["error"]
                 )
             finally:
-                has_client = call is not None and call.is_open and context.time_remaining() != 0
+                has_client = call is not None and _has_client(call, context)
                 self._guard.record_outcome(route, status, start_time, has_client)
 
         # A unary handler would start only once grpcio holds the whole message. On the wire, both are the same.
@@ -179,12 +179,26 @@ class _Methods:
         return _convert_reply(result)
 
 
+def _has_client(call: Call, context: Any) -> bool:
+    return call.is_open and context.time_remaining() != 0
+
+
+def _verify_call(call: Call, context: Any) -> None:
+    if not _has_client(call, context):
+        raise web.HTTPRequestTimeout(text="the call has expired or was cancelled within its message")
+
+
 async def _read_message(call: Call, context: Any, slot: BodySlot) -> bytes:
     """Return the call's first message. Until `slot` has room for it, flow control keeps it at the client."""
     async with guard_body_read():
-        is_compressed, size_bytes = await call.read_prefix()
+        try:
+            is_compressed, size_bytes = await call.read_prefix()
+        except EOFError:
+            _verify_call(call, context)
+            raise
         slot.reserve_bytes(size_bytes)
         if not isinstance(data := await context.read(), bytes):
+            _verify_call(call, context)
             raise EOFError(f"the call ended within its message of {size_bytes} bytes")
         encoding = "gzip" if data.startswith(_GZIP_MAGIC) else "deflate"
         return await decompress_body(data, encoding, slot) if is_compressed else data

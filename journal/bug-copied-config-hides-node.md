@@ -1,10 +1,11 @@
 # With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node
 
-- State: fixed
+- State: fixed if the node answers, or the fleet directory places it on another machine; open for `ingest` with any other copy
 - Rank: 1
 - Scripts: `ingest_writes_beside_copied_config`
 - Found by: an independent model that tested the known issues
 - Tests: `tests/cli/test_copied_config.py`
+- Expected to fail: `tests/cli/test_undetected_config_copy.py`, for a stopped node on the same machine
 
 ## How it showed
 

@@ -6,6 +6,7 @@
 - Scripts: none
 - Found by: the fault search (K6)
 - Tests: `tests/simulator/test_few_labels.py::test_fault_schedule_with_few_labels_has_no_failure`, `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_while_the_shared_encoder_gets_worse_for_it`, `tests/node/test_slots.py`, `tests/simulator/test_few_labels.py::test_no_node_falls_below_its_best_in_fault_free_fleets`, `tests/simulator/test_fault_search.py::test_fault_schedule_of_an_open_bug_breaks_no_promise`
+- Expected to fail: `tests/simulator/test_fault_free_losses.py`
 
 ## How it showed
 
@@ -92,3 +93,9 @@ In recorded fleets of real processes, a small node's F1 fell from 81 to 16, and 
 with 83. The records are gone. Their clients delete and invert labels at random. In nine simulations of such clients, the drops of over
 20 points that we read were on nodes with 3 to 18 samples left, and F1 fell to 0 with one blocked sample or none. On such a node `local` was
 mostly within 10 points of `shared`, and once 29 F1 points below it. So the node's own labels are the likely cause.
+
+## The expected failure
+
+The small fleets' losses depend on rounding. Fleets 62073 and 210114 lose 3.0 and 2.5 points, and pass with `--perturb-weights` 1, 2 and 3. Fleets 34, 71026 and 170065 pass.
+So the test has a larger node: it is unlinked, and has 1,000 labels and an encoder with two hidden units. Its first seed loses 2.8 to 5.1 points under five kinds of rounding, and its second 2.1 to 2.7.
+That breaks the same promise. Its cause is not diagnosed, and may differ from the small nodes'.

@@ -1,11 +1,12 @@
 # Up to three beam indices do not correct a reported turn
 
-- State: open: If the labels are beam indices, a turned antenna is corrected only after about 12 new ones; after a neighbour's report 3 to 6 suffice, if the task declares `is_numbered_by_angle`.
+- State: open: If the labels are beam indices, a turned antenna is corrected only after about 12 new ones; after a neighbour's report 4 to 6 suffice, if the task declares `is_numbered_by_angle`.
 - Rank: 3
 - Promises: P113
 - Scripts: none
 - Found by: a lead of an independent model
 - Tests: `tests/tasks/test_index_labels_after_report.py`
+- Expected to fail: `tests/tasks/test_few_index_labels.py`. Without a report, 5 indices correct the turn on none of 10 seeds, also with `is_numbered_by_angle`.
 
 ## How it showed
 

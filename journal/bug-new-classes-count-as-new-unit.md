@@ -1,10 +1,11 @@
 # New classes or a second road stop all earlier rows from training
 
-- State: fixed
+- State: fixed for new classes, other beams and world coordinates; open for a second road with the same beams, over 8 deviations away in a local frame
 - Rank: 1
 - Scripts: `new_classes_discard_earlier_samples`
 - Found by: an independent model that tested learning
 - Tests: `tests/data/test_units.py::test_other_classes_displace_no_reading`, `tests/data/test_units.py::test_second_road_with_other_beams_displaces_no_reading`, `tests/data/test_units.py::test_second_road_in_degrees_with_the_same_beams_displaces_no_reading`, `tests/data/test_units.py::test_dark_8_bit_frames_displace_no_reading`
+- Expected to fail: `tests/data/test_second_road.py`, in which none of the first road's 600 rows trains
 
 ## How it showed
 
@@ -33,3 +34,6 @@ Training on both origins, up to a larger offset. With 1,000 earlier rows and 150
 
 A tester broke the first version twice. World coordinates within 1% are 37 km, so a change of datum was not adopted (`coordinate_offset_is_not_adopted`). A task whose
 earlier labels were constant vetoed the other tasks' verdict (`second_task_prevents_new_origin`); it now abstains. A change of datum under 330 m is still taken for a second road.
+
+The expected failure has the same rows as `tests/data/test_units.py::test_readings_train_again_when_their_unit_returns` with an offset of 30, which expects a new origin.
+So a fix needs an input beyond the rows, such as a declared frame, and must give it to one of the two tests.

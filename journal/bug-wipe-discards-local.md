@@ -1,10 +1,11 @@
 # A wiped node that served its local model answers from a far worse one
 
-- State: fixed
+- State: fixed for a wiped or restored node; open for a new or reinstalled node whose site the shared encoders do not explain
 - Rank: 1
 - Scripts: `wipe_discards_local_model`
 - Found by: an independent model that tested the core
 - Tests: `tests/node/test_lost_local_model.py`
+- Expected to fail: `tests/node/test_unexplained_site.py`. Fifteen rounds after its start, a new node with 1,000 labels scores 62 beside a neighbour with another site, and 84 alone.
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 ## How it showed
 
 Twenty simulated nodes start with 10 to 30 labels, and get 0.2 to 5 more a round. Three seeds closed 59, 74 and 72% by round 20.
-The test has six such nodes with one sensor, and closes 72% on seed 711, or 81% with another CPU's kernels. Nine close 85%.
+The test has six such nodes with one sensor, and closes 72% on seed 711, or 81% with another CPU's kernels. Seeds 712 and 713 close 68 and 99%. Nine nodes close 85% on seed 711.
 
 ## Cause
 

@@ -193,6 +193,19 @@ def test_copied_files_withdraw_the_same_encoders(fleet, steps, expected_size, mo
     assert node.get_served_size() == expected_size
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-enrolled-draft-counts-as-rollback.md")
+def test_draft_that_no_node_has_run_is_compared_without_a_manifest(fleet, monkeypatch):
+    """`enroll` has kept the first definition and a draft of hidden size 1, and then one of size 2 that has won."""
+    monkeypatch.setattr("sheafmesh.mixture.selection._has_evidence", lambda *_: False)
+    node = ServingNode("b")
+    earlier_fleets = tuple(node.build_config(hidden_size).fleet for hidden_size in (FIRST_SIZE, 1, 2))
+    node.restart_node(node.build_config(2, earlier_fleets=earlier_fleets[:2]), is_rollout_won=True)
+
+    node.restart_node(node.build_config(1, earlier_fleets=earlier_fleets))
+
+    assert node.get_served_size() == 2
+
+
 def test_encoder_from_before_the_first_manifest_is_not_withdrawn_by_a_change_to_a_later_one(fleet):
     node = ServingNode("b")
     earlier_fleets = tuple(node.build_config(hidden_size).fleet for hidden_size in (FIRST_SIZE, 1))

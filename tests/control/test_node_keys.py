@@ -65,6 +65,30 @@ def test_inventory_can_return_to_its_first_values(offline_fleet):
     assert list_peer_ids(fleet.get_config("a")) == ["b"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unseen-edit-stays-in-force.md")
+def test_link_with_which_a_node_was_installed_can_be_removed(offline_fleet):
+    fleet, peers = offline_fleet, read_toml(Path("fleet/nodes/c/node.toml"))["peers"]
+    fleet.edit_node("c", peers=[*peers, {"id": "a", "address": "127.0.0.1:7397"}])
+    fleet.install_nodes()
+    fleet.edit_node("c", peers=peers)
+
+    fleet.publish_fleet()
+
+    assert list_peer_ids(fleet.get_config("c")) == ["b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-published-port-moves-http-address.md")
+def test_directory_has_the_http_address_of_a_node_whose_port_is_published(offline_fleet):
+    fleet = offline_fleet
+    fleet.install_nodes()
+    fleet.rows["c"] = fleet.rows["c"].replace(":7399", ":7500")
+    fleet.enroll_nodes()
+
+    fleet.publish_fleet()
+
+    assert load_node_config("fleet/nodes/c/node.toml").http_address == fleet.get_config("c").http_address
+
+
 def test_node_that_is_newer_than_the_manifest_keeps_its_own_keys(offline_fleet):
     fleet = offline_fleet
     fleet.publish_fleet()

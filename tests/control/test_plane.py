@@ -69,6 +69,18 @@ def test_manifest_reaches_a_peer_that_only_the_manifest_links_to_the_node(was_li
     assert network.nodes["leaf"].control.distributor.manifest == manifest
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-relinked-node-without-guests.md")
+def test_manifest_reaches_a_relinked_peer_that_accepts_no_guests():
+    network, manifest = Network(), sign_links({"leaf": ["roof"]})
+    network.start_node("roof", ["leaf"])
+    network.start_node("leaf", ["relay"], max_guest_links=0)
+    network.nodes["roof"].control.add_manifest(manifest, network.now)
+
+    network.run_rounds(10)
+
+    assert network.nodes["leaf"].control.distributor.manifest == manifest
+
+
 def test_peer_that_the_manifest_does_not_link_to_the_node_stays_unlinked():
     network = Network()
     network.start_node("retired", ["roof"])

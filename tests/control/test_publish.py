@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 import safetensors.torch
 
-from sheafmesh.config import load_fleet_definition, load_node_config
+from sheafmesh.config import Peer, format_toml, load_fleet_definition, load_node_config, read_toml
 from sheafmesh.control.manifest import FleetManifest, sign_manifest, verify_document
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.model.encoders import build_mlp_encoder
@@ -172,6 +172,48 @@ def test_change_that_cuts_a_node_off_reverts(fleet):
     fleet.wait_for_manifest(1, "b", "rejected")
     assert "no link was up" in fleet.get_status("b")["manifest"]["detail"]
     wait_until(lambda: fleet.get_mesh_status("a")["problems"].get("manifest rejected") == 1)
+
+
+def publish_peers(fleet, node_id, peers):
+    path = Path("fleet/nodes", node_id, "node.toml")
+    path.write_text(format_toml(read_toml(path) | {"peers": peers}))
+    fleet.run_command("publish fleet --via a/node.toml --allow-split")
+
+
+def test_only_an_accepted_trial_of_other_peers_ends_the_list_of_put_peers(fleet):
+    def list_peer_ids():
+        return [link["peer_id"] for link in fleet.get_status("b")["links"]]
+
+    fleet.start_line(dict.fromkeys("ab", "position"))
+    peers, absent_peer = load_node_config("b/node.toml").peers, Peer(id="absent", address=find_free_address())
+    fleet.connect("b").set_peers([*peers, absent_peer])
+
+    publish_peers(fleet, "b", [Peer(id="wrong", address=find_free_address())])
+    fleet.wait_for_manifest(1, "b", "rejected")
+    wait_until(lambda: "absent" in list_peer_ids())
+
+    for version, published in enumerate(([*peers, Peer(id="other", address=find_free_address())], peers), 2):
+        publish_peers(fleet, "b", published)
+        fleet.wait_for_manifest(version, "b")
+        assert "absent" not in list_peer_ids()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wrong-address-splits-mesh.md")
+def test_wrong_addresses_that_split_the_mesh_are_reverted(fleet):
+    fleet.start_line(dict.fromkeys("abcd", "position"))
+    for node_id, other_id in ("bc", "cb"):
+        path = Path("fleet/nodes", node_id, "node.toml")
+        address = load_node_config(f"{other_id}/node.toml").listen_address
+        path.write_text(path.read_text().replace(address, find_free_address()))
+
+    fleet.run_command("publish fleet --via a/node.toml")
+
+    def has_decided(node_id):
+        manifest = fleet.get_status(node_id)["manifest"]
+        return manifest["version"] == 1 and manifest["state"] in ("applied", "rejected")
+
+    wait_until(lambda: all(map(has_decided, "bc")))
+    assert "rejected" in {fleet.get_status(node_id)["manifest"]["state"] for node_id in "bc"}
 
 
 def test_address_that_cannot_be_bound_reverts(fleet):

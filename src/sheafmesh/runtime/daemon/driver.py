@@ -20,6 +20,7 @@ from typing import TypeVar
 import msgspec
 
 from sheafmesh.config import InputError, NodeConfig, Peer, validate_peers
+from sheafmesh.config.overlay import read_overlay_state
 from sheafmesh.config.schema import PROMOTION_WAIT_ROUNDS
 from sheafmesh.data.adapters import get_adapter
 from sheafmesh.data.loading import load_samples_in_steps, load_training_samples
@@ -453,19 +454,31 @@ class NodeDriver:
             await asyncio.wait([self.stopped], timeout=POLL_INTERVAL_SECONDS)
 
     def _restore_peers(self) -> None:
-        """Use the list of the last `set_peers`. End it if the configured peers have changed, or if it is unusable."""
+        """Use the list of the last `set_peers`. End it if the configured peers have changed, or if it is unusable.
+
+        It stays stored in the trial of a manifest, which may be reverted.
+        """
         peers = self._store.load_peers(self.config.peers)
         try:
             verify_peers(self.config, peers)
         except ValueError as error:
             logger.error("the list of PUT /v1/peers is discarded, and the configured peers apply: %s", error)
             peers = self.config.peers
+        if read_overlay_state(self.config.identity_file).trial is None:
+            self._end_peer_override(peers)
+        self._apply_peers(peers)
+
+    async def finish_trial(self) -> None:
+        """End the list of `set_peers` if the accepted manifest has changed the configured peers."""
+        if not self.stopped.done():
+            await self.run_on_storage_thread(lambda: self._end_peer_override(self._store.load_peers(self.config.peers)))
+
+    def _end_peer_override(self, peers: tuple[Peer, ...]) -> None:
         if peers == self.config.peers and self.manifest.peer_override is not None:
             try:
                 self._store.save_peers(peers, peers)
             except StorageError as error:
                 logger.warning("the ended list of PUT /v1/peers stays stored until the next start: %s", error)
-        self._apply_peers(peers)
 
     def _apply_peers(self, peers: tuple[Peer, ...]) -> None:
         self.peers = peers

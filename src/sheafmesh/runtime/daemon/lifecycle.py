@@ -90,7 +90,7 @@ class NodeLifecycle:
             driver = NodeDriver(config, self._identity, store, udp_socket, self._driver.node if self._driver else None)
             self._driver = resources.enter_context(closing(driver))
             self._nodes.add(driver.node)
-            agent = ManifestAgent(driver, self._trials)
+            agent = ManifestAgent(driver, self._trials, on_trial_accepted=driver.finish_trial)
             if self._api is None:
                 await self._start_serving(driver, agent)
             else:

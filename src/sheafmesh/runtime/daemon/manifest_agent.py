@@ -67,7 +67,14 @@ class AgentEnvironment(NamedTuple):
 class ManifestAgent:
     """Belongs to one driver. When the overlay changes, it requests that driver's successor."""
 
-    def __init__(self, driver: AgentDriver, trials: OverlayTrials, environment: AgentEnvironment | None = None) -> None:
+    def __init__(
+        self,
+        driver: AgentDriver,
+        trials: OverlayTrials,
+        environment: AgentEnvironment | None = None,
+        on_trial_accepted: Callable[[], Awaitable[None]] | None = None,
+    ) -> None:
+        self._on_trial_accepted = on_trial_accepted
         self._read_seconds, self._run_blocking, self._rng = environment or AgentEnvironment()
         self._driver = driver
         self._trials = trials
@@ -203,6 +210,8 @@ class ManifestAgent:
         assert applied is not None
         if (has_links or not had_links) and self._driver.node.get_status(self._read_seconds()).counters.get("commits"):
             await self._run_blocking(self._trials.accept_overlay, applied)
+            if self._on_trial_accepted:
+                await self._on_trial_accepted()
         elif had_links and not has_links and self._get_age_rounds() > AGENT.trial_timeout_rounds:
             reason = f"no link was up for {AGENT.trial_timeout_rounds:g} rounds under it"
             await self._run_blocking(self._trials.revert_trial, reason, True)

@@ -682,3 +682,23 @@ Changes that only add a case or follow a new signature are not listed.
 | `NAMES_WITHOUT_PROGRAM` loses two tasks; `(20, 40, 0.4)` loses its mark | They recorded bugs. | Stricter. |
 | `checkers/reconvergence.py`, `report/expectations.py` | No | Only messages changed. The verdicts have the same conditions. |
 | `simulator/publisher.py` | It built manifests by its own rules. | Stricter. It uses the operator's transitions, and also checks undos and second canaries. |
+
+### Tests that were added and then changed
+
+| check | was the first version wrong? | verdict |
+| --- | --- | --- |
+| The model of `test_random_commands_replace_a_served_encoder_...` | Yes. It stacked a canary on the one that it replaced, as the product wrongly did. | A node may now still serve a replaced canary, as the manual says. The seeds are unchanged, and a node outside the group is checked too. |
+| `list_restored_rounds` looks for the point at every holder | Yes, once the sequencer waits for a holder that has it. | As strict. The point must be an ancestor of the winner's head. |
+| The stub of `test_file_holds_no_withdrawn_label` | No | It follows a new signature, with the same assertions. |
+
+### Expected failures
+
+The 31 tests that gained a mark up to 3c68e5aa were run with `--runxfail`. Each fails on its bug's own symptom, and none in its setup.
+
+| test | caveat |
+| --- | --- |
+| `test_unlinked_node_with_a_narrow_encoder_keeps_its_best_score` | Its margin is the least: 2.8 points against 2. Its cause is undiagnosed, and may differ from that of its journal file. |
+| `test_new_fleet_with_streamed_labels_...` | It closes 72% against 90%. It trains in a subprocess, which `--perturb-weights` does not reach. |
+
+No test refers to an outside reproduction. A comparison of the added lines with those scripts found at most seven equal ones in a file, such as signatures and seeds.
+`test_random_upgrades.py` is skipped in a checkout that lacks the earlier releases' commits.

@@ -41,3 +41,6 @@ order waits until the sequencer, or a holder behind upgraded relays, has a point
 ## Attempts that failed
 
 The first test cut off the sequencer of three equal holders, whose branch then won. With a small holder it passed without the fix, since both branches had points at the same indices.
+
+With the wait, `revert_restores_earlier_point` still restored entry 4 for entry 36 at its eleventh order of one run. A point could be thinned between the order and its entry, which
+`test_point_that_is_ordered_just_before_its_thinning_is_restored` shows. A holder now keeps the point of a pending order.

@@ -1,9 +1,11 @@
+import dataclasses
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.mesh.identity import Authority, encode_revert_claim
+from sheafmesh.sync.log import restore_points
 from sheafmesh.sync.log.chain import Chain
 from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.messages import RevertOrder
@@ -197,3 +199,23 @@ def test_holder_keeps_points_from_before_the_known_terms_only_on_its_own_branch(
 
     assert weights.points
     assert list(weights.start_replay(chain)().points) == expected
+
+
+def test_point_that_is_ordered_just_before_its_thinning_is_restored(monkeypatch):
+    monkeypatch.setattr(restore_points, "CHECKS", dataclasses.replace(CHECKS, max_point_count=3))
+
+    def run_fleet(end_round):
+        run_round(simulation := create_fleet(2, "line"), end_round)
+        return simulation
+
+    def list_points(simulation):
+        return get_holder(simulation, 0)._weights.points
+
+    simulation, last_round = run_fleet(10), 10
+    while list_points(simulation)[1].entry_index == 2 * CHECKS.vote_interval:
+        run_round(simulation, last_round := last_round + 1)
+    simulation = run_fleet(last_round - 1)
+    index = 1 - get_sequencer_index(simulation)
+    simulation.hosts[index].node.log_engine.add_revert_order(order := create_order(simulation, index, point_index=1))
+
+    assert list_restored_rounds(simulation, index, last_round + 12) == [order.point_round]

@@ -164,6 +164,8 @@ class Holder(Participant):
     def finish_training(self, weights: Replay, update: EncoderUpdate | None, time: float) -> None:
         """Take the round's `weights`, and contribute its update."""
         previous = self._weights.trained
+        if order := self._relay.revert_orders.get_pending(time):
+            weights = self._weights.keep_point(weights, order.entry_id)
         if weights.is_repaired or (weights.is_diverged and (previous is None or previous.rejected != weights.rejected)):
             self._relay.channel.port.count_event("replica_drifts")
         if weights.is_miscomputed:

@@ -62,7 +62,7 @@ def add_point(points: RestorePoints, point: RestorePoint, good_index: int) -> Re
     The good one stays, and so does the oldest, so that an order from a long partition still finds a point.
     """
     kept = [*(item for item in points if item.entry_index < point.entry_index), point]
-    if len(kept) > CHECKS.max_point_count:
+    while len(kept) > CHECKS.max_point_count:
         indices = [0, *(item.entry_index for item in kept)]
         gaps = {
             position: (indices[position + 2] - indices[position]) / (point.entry_index - indices[position])

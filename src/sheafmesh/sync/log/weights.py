@@ -6,8 +6,15 @@ from functools import partial
 
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
+from sheafmesh.sync.log.entry import EntryId
 from sheafmesh.sync.log.parameters import CHECKS
-from sheafmesh.sync.log.restore_points import RestorePoints, decode_points, encode_point_changes
+from sheafmesh.sync.log.restore_points import (
+    RestorePoints,
+    decode_points,
+    encode_point_changes,
+    find_point,
+    select_current_points,
+)
 from sheafmesh.sync.lowrank import FactorCodec
 
 
@@ -36,6 +43,15 @@ class HolderWeights:
         if served.hash not in chain.offsets and not chain.has_proven_ancestor(served.id):
             points = tuple(point for point in points if chain.has_proven_ancestor(point.entry_id))
         return partial(self._replay_chain, chain, self.trained, points)
+
+    def keep_point(self, replay: Replay, entry_id: EntryId) -> Replay:
+        """Return `replay` with the present point `entry_id`, if it has only thinned that."""
+        tip = replay.chain.tip
+        points = select_current_points(tuple(item for item in self.points if item.entry_id == entry_id), tip)
+        has_ancestor = replay.chain.has_proven_ancestor if self.has_lost_fork(replay) else replay.chain.has_ancestor
+        if not points or find_point(replay.points, entry_id[2]) or not has_ancestor(entry_id):
+            return replay
+        return replace(replay, points=tuple(sorted(replay.points + points, key=lambda point: point.entry_index)))
 
     def has_lost_fork(self, replay: Replay) -> bool:
         """Return whether `replay` is on another branch than the last round's."""

@@ -1,6 +1,6 @@
 # A node's score dips while labels keep arriving
 
-- State: open: A wiped node can score up to 2.8 points less than before. While beam indices keep arriving, a node with only a linear head can dip by 3 points, and by 7 if all nodes are late.
+- State: open: A wiped node can score up to 3.6 points less than before. While beam indices keep arriving, a node with only a linear head can dip by 3 points, and by 7 if all nodes are late.
 - Rank: 2
 - Promises: P63
 - Found by: [the audit](audit.md), check `node_regression`

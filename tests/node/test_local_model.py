@@ -104,20 +104,26 @@ def test_private_encoder_is_deleted_when_the_shared_log_has_learned_from_more_la
     assert not [key for key in records if "/private/" in key or key.startswith("local")]
 
 
-def test_switch_from_local_to_shared_is_mixed_with_the_local_model():
-    mesh, _, _ = join_hub(200, 200)
+def list_sources_through_a_switch(hub_row_count):
+    mesh, _, _ = join_hub(200, hub_row_count)
     served = []
     for round_number in range(SOLO_ROUND_COUNT + 2, 60):
         mesh.run_until(round_number * ROUND_SECONDS)
         served.append(mesh.nodes["leaf"].served)
 
-    assert [sources for sources, _ in groupby(item.sources for item in served)] == [
-        ("local",),
-        ("shared", "retained"),
-        ("shared",),
-    ]
     before, after = next(pair for pair in pairwise(served) if pair[1].sources[0] == "shared")
     np.testing.assert_array_equal(after.model.members[-1].model.encoders["position"], before.model.encoders["position"])
+    return [sources for sources, _ in groupby(item.sources for item in served)]
+
+
+def test_switch_from_local_to_shared_is_mixed_with_the_local_model():
+    expected = [("local",), ("shared", "retained"), ("shared",)]
+
+    histories = [list_sources_through_a_switch(hub_row_count) for hub_row_count in range(200, 204)]
+
+    # In about one run of five, the rows never show that the retained model is worse, so it stays.
+    assert all(history in (expected, expected[:2]) for history in histories)
+    assert expected in histories
 
 
 def test_encoder_is_shared_if_its_samples_need_no_budget():

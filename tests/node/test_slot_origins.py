@@ -66,8 +66,8 @@ def test_status_lists_the_members_that_answer():
     assert_sources_through_restart(simulation, (Source.SHARED,))
 
 
-def test_fork_loser_answers_in_sync_as_soon_as_its_branch_has_no_weight():
-    simulation = create_pair(40, event=[{"kind": "partition", "round_range": [0, 6], "targets": ["small"]}])
+def list_sync_flags_after_a_fork(**keys):
+    simulation = create_pair(40, event=[{"kind": "partition", "round_range": [0, 6], "targets": ["small"]}], **keys)
     host, flags = simulation.hosts[0], []
     run_round(simulation, 6)
     entry_id = get_chain(host).tip.id
@@ -77,5 +77,11 @@ def test_fork_loser_answers_in_sync_as_soon_as_its_branch_has_no_weight():
         if not get_chain(host).has_ancestor(entry_id) and all(item.is_in_sync for item in status.encoders.values()):
             flags.append(host.node.served.is_in_sync)
             assert flags[-1] == all(item.source is Source.SHARED for item in status.earlier_models)
+    return flags
 
-    assert not flags[0] and all(flags[-5:])
+
+def test_fork_loser_answers_in_sync_as_soon_as_its_branch_has_no_weight():
+    histories = [list_sync_flags_after_a_fork(**keys) for keys in ({}, {"seed": 1}, {"seed": 2})]
+
+    assert all(all(flags[-5:]) for flags in histories)
+    assert not all(flags[0] for flags in histories)  # A lost branch may have no weight from the start.

@@ -26,6 +26,6 @@ The hashes of labels depend on the keys of the classes, which a wiped store assi
 ## Cost
 
 Deleting 50,000 rows without ids took 3.7 s of CPU time instead of 2.5, and importing their records 3.2 s instead of 1.3 (one run on a loaded machine).
-A moved file that has a deleted row needs `--equal-rows skip`, as it does without a wipe. If its rows are equal in readings and labels, the first of them gets the correction.
+A moved file that has a deleted row needs `--equal-rows skip`, as it does without a wipe. If its rows are equal in readings and labels, none of them gets the correction ([bug-wipe-corrects-other-recordings.md](bug-wipe-corrects-other-recordings.md)).
 After a wipe, `skip` stores a deleted row of a moved file if the row has a new label and its reading recurs, or if the file holds it twice.
 Such a row cannot be told from one that the wipe has lost; `test_second_copy_of_a_deleted_row_in_a_joined_file_is_skipped_after_a_wipe` is expected to fail.

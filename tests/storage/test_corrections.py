@@ -171,12 +171,13 @@ def test_later_source_of_a_path_keeps_its_corrections(config, lose_store):
 
 @pytest.mark.parametrize("equal_rows", ["refuse", "skip"])
 def test_moved_file_with_a_recurring_reading_keeps_its_rows_and_corrections(tmp_path, equal_rows):
-    batch = SampleBatch({"position": np.ones((20, 2))}, {"beam": BEAMS})
+    labels = np.c_[np.random.default_rng(0).random((20, 3), np.float32), np.ones(20, np.float32)]
+    batch = SampleBatch({"position": np.ones((20, 2))}, {"beam": labels})
     add_rows(config := build_config(tmp_path), Source("drive"), batch=batch)
     expected = correct_samples(config, [15] * (equal_rows == "skip"), [4, 7])
     wipe_store(config)
     add_rows(config, Source("moved", equal_rows=equal_rows), batch=batch)
-    assert sorted(load_beams(config).values()) == sorted(expected)
+    assert list(load_beams(config).values()) == expected
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-undoes-corrections-without-ids.md")
@@ -307,3 +308,80 @@ def test_relabelling_keeps_its_class_over_a_restore_and_a_reordering(tmp_path):
         open_reader(tmp_path / "data") as reader,
     ):
         assert reader.load_samples().labels["kind"].tolist() == [[1, 0, 0]]
+
+
+@pytest.mark.parametrize("sensor", ["position", "radar"])
+def test_deletion_before_a_wipe_skips_no_other_recording_with_the_same_ids(tmp_path, sensor):
+    add_rows(config := build_config(tmp_path, sensors=("position", "radar")), SAMPLE_IDS)
+    correct_samples(config, range(20))
+    wipe_store(config)
+    other = SampleBatch({sensor: SAMPLES.inputs["position"] + 1}, SAMPLES.labels)
+    assert add_rows(config, SAMPLE_IDS, batch=other)["sample_count"] == 20
+    add_rows(config, SAMPLE_IDS)
+    with open_reader(config.data_directory) as reader:
+        np.testing.assert_array_equal(reader.load_samples().inputs[sensor], other.inputs[sensor])
+
+
+@pytest.mark.parametrize("equal_rows", ["refuse", "skip"])
+def test_corrections_of_one_lap_leave_an_equal_lap_alone_after_a_wipe(tmp_path, equal_rows):
+    config, sources = build_config(tmp_path), [Source("first", equal_rows=equal_rows), Source("2", True, None, "store")]
+    for source in sources:
+        add_rows(config, source)
+    expected = correct_samples(config, range(20, 25), range(25, 30))
+    for _ in range(2):
+        wipe_store(config)
+        for source in sources:
+            add_rows(config, source)
+        assert list(load_beams(config).values()) == expected
+    add_rows(config, sources[1], restore_deleted=True)
+    assert len(load_beams(config)) == 40
+
+
+PARKED = SampleBatch({"position": np.ones((20, 2))}, {"beam": BEAMS[:1].repeat(20, axis=0)})
+
+
+@pytest.mark.parametrize(
+    "path",
+    [
+        "other",
+        pytest.param(
+            "drive",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-wipe-corrects-other-recordings.md"
+            ),
+        ),
+    ],
+)
+def test_correction_of_a_recurring_row_leaves_a_new_recording_alone_after_a_wipe(tmp_path, path):
+    add_rows(config := build_config(tmp_path), Source("drive"), batch=PARKED)
+    correct_samples(config, [3], [5])
+    wipe_store(config)
+    batch = SampleBatch({"position": np.r_[np.ones((10, 2)), SAMPLES.inputs["position"][10:]]}, PARKED.labels)
+    add_rows(config, Source(path), batch=batch)
+    assert list(load_beams(config).values()) == PARKED.labels["beam"].tolist()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-corrects-other-recordings.md")
+def test_moved_file_keeps_the_deletion_of_a_recurring_row_after_a_wipe(tmp_path):
+    add_rows(config := build_config(tmp_path), Source("drive"), batch=PARKED)
+    correct_samples(config, [3])
+    wipe_store(config)
+    assert add_rows(config, Source("moved", equal_rows="skip"), batch=PARKED)["sample_count"] == 19
+
+
+@pytest.mark.parametrize("row_counts", [(4, 8, 12, 16, 20), (20,)])
+@pytest.mark.parametrize("is_declared", [False, True])
+@pytest.mark.parametrize("is_parked", [False, True])
+def test_new_log_grows_past_the_corrected_rows_of_its_name_after_a_wipe(tmp_path, is_parked, is_declared, row_counts):
+    inputs = PARKED.inputs if is_parked else SAMPLES.inputs
+    add_rows(
+        config := build_config(tmp_path), source := Source("log", is_declared), batch=SampleBatch(inputs, PARKED.labels)
+    )
+    correct_samples(config, [9, 17], [13, 18])
+    wipe_store(config)
+    labels = PARKED.labels["beam"].copy()
+    labels[[9, 13]] = np.roll(labels[0], 1)  # If `is_parked`, rows 17 and 18 equal the corrected ones.
+    batch = SampleBatch({"position": inputs["position"] + (not is_parked)}, {"beam": labels})
+    for row_count in row_counts:
+        add_rows(config, source, slice(row_count), batch)
+    assert list(load_beams(config).values()) == labels.tolist()

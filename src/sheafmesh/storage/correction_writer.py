@@ -2,7 +2,8 @@
 
 A record applies to a sample that has one of its keys and its readings. A row without an id gets other keys in another
 store, so its readings suffice if they are unique in both. A record without such a sample becomes a history with
-`is_imported`, which the inserters find by key or by readings, like that of any other removed sample.
+`is_imported`, which the inserters find by key or by readings, like that of any other removed sample. With
+`is_ambiguous`, they find it only by key.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
@@ -19,6 +20,9 @@ from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.sample_ids import NO_SOURCE
 from sheafmesh.storage.sample_writer import SampleWriter
 
+# Bounds the cost of a record. A sample whose readings recur more often has `is_ambiguous`, whatever its labels.
+MAX_EQUAL_SAMPLE_COUNT = 32
+
 
 class CorrectionWriter(SampleWriter):
     """Applying a record twice has the effect of applying it once."""
@@ -33,7 +37,10 @@ class CorrectionWriter(SampleWriter):
         name_hashes = self._histories.find_name_hashes({item.source_id for item in histories} - {0}, first_sequence)
         for history in histories:
             name_hash = name_hashes.get(history.source_id)
-            is_unique = bool(history.source_id) and self._list_equal_samples(history) == [history.sequence]
+            equal = self._list_equal_samples(history)
+            if equal != [history.sequence]:
+                history.is_ambiguous = history.is_ambiguous or self._is_ambiguous(history)
+            is_unique = bool(history.source_id) and equal == [history.sequence] and not history.is_ambiguous
             if history.id_hash is not None:
                 yield Correction(history.id_hash, history, name_hash, is_unique)
             elif not self._is_pending(history):  # Its removal writes its record.
@@ -88,6 +95,16 @@ class CorrectionWriter(SampleWriter):
             return []
         row = Fingerprint(history.inputs, {})
         return list(islice(self._histories.find_equal_samples(row, self._manifest.sensor_sets, None), 2))
+
+    def _is_ambiguous(self, history: SampleHistory) -> bool:
+        """Return whether another sample has the readings of `history`, and either its labels or another source."""
+        row = Fingerprint(history.inputs, {task: items[-1] for task, items in history.labels.items() if items})
+        sequences = self._histories.find_equal_samples(row, self._manifest.sensor_sets, None)
+        others = (self._histories.load_history(item) for item in sequences if item != history.sequence)
+        return any(
+            count == MAX_EQUAL_SAMPLE_COUNT or other.source_id != history.source_id or not other.list_changed_tasks(row)
+            for count, other in enumerate(others)
+        )
 
     def _find_sample(self, correction: Correction, sequences: Mapping[int, int]) -> SampleHistory | None:
         """Return the history of the record's sample: preferably a stored one, and last an evicted one."""

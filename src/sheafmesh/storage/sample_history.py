@@ -46,6 +46,7 @@ class SampleHistory(msgspec.Struct, array_like=True):
     other_id_hashes: list[int] = []  # Of the keys that it has, or had, besides its id.
     is_imported: bool = False  # It comes from a record, so the store may lack all other samples of its file.
     is_missing: bool = False  # It was stored until a restore or a wipe, and a row with its readings stores it again.
+    is_ambiguous: bool = False  # Its content may be another sample's, so only its keys find its imported history.
 
     @property
     def is_deleted(self) -> bool:
@@ -75,6 +76,10 @@ class SampleHistory(msgspec.Struct, array_like=True):
         has_common_label = any(label.size and self.has_label(name, label) for name, label in row.labels.items())
         has_readings = any(row.inputs.values()) and any(self.inputs.values())
         return not has_readings or has_common_label
+
+    def shares_reading(self, row: Fingerprint) -> bool:
+        """Return whether `row` has a reading of the sample, and none that differs."""
+        return any(value and self.inputs.get(name) for name, value in row.inputs.items()) and self.matches_readings(row)
 
     def list_labels(self, task: str) -> list[LabelHash]:
         """Return every label of `task` that the sample has had."""
@@ -214,6 +219,8 @@ class HistoryTable:
 
     def index_readings(self, history: SampleHistory, sensor_sets: list[tuple[str, ...]]) -> None:
         """Let `find_equal_samples` find the sample, and add its set of sensors to `sensor_sets`."""
+        if history.is_imported and history.is_ambiguous:
+            return
         if (sensors := _list_sensors(history.inputs)) not in sensor_sets:
             sensor_sets.append(sensors)
         for key in _compute_index_keys(sensors, history.inputs) + _list_anchor_keys(history):

@@ -1,6 +1,7 @@
 """Stores what is new in rows whose keys are known: a whole sample, or the arrays that a stored one lacks.
 
 A deleted key stays deleted, whatever the row's content, unless the batch restores it. No row replaces a label.
+A history with `is_imported` applies only to its own content, since the key may be another recording's after a wipe.
 """
 
 import sqlite3
@@ -77,6 +78,14 @@ class Row(NamedTuple):
         fingerprint = self.get_fingerprint(history)
         return history.matches_readings(fingerprint) and not history.list_changed_tasks(fingerprint)
 
+    def is_unrelated_to(self, history: SampleHistory) -> bool:
+        """Return whether `history` is imported, and its hashes do not show that it is the row's sample."""
+        if not history.is_imported:
+            return False
+        if self.sample.inputs or any(history.inputs.values()):
+            return not history.shares_reading(self.get_fingerprint(history))
+        return not self.is_repeat_of(history)
+
 
 class SampleInserter(SampleWriter):
     """Inserts the rows of `batch`. `inserted_sequences` are those of the added and the restored samples, in order.
@@ -127,6 +136,8 @@ class SampleInserter(SampleWriter):
                 for spelling in list_spellings(sample_id, 1, self._manifest.id_formats)
                 for history in filter(row.is_repeat_of, self._histories.find_all(spelling))
             ]
+            if not is_digest_id(sample_id):  # A digest identifies the content, also of a history without hashes.
+                histories = [history for history in histories if not row.is_unrelated_to(history)]
             histories = histories or self._pair_with_unknown_id(sample_id, row)
             if not histories and has_derived_ids and is_digest_id(sample_id):
                 self._check_digest_id(sample_id, row)
@@ -256,6 +267,7 @@ class SampleInserter(SampleWriter):
         outcome = self._add_sample(sample_id, row)
         history = self._histories.load_history(self.inserted_sequences[-1])
         history.record_id, history.is_restored = missing.get_record_id(), True
+        history.is_ambiguous = missing.is_ambiguous
         history.add_id_hashes([missing.id_hash, *missing.other_id_hashes])
         self._histories.save_history(history)
         self._histories.unindex_readings(missing, missing.inputs)
@@ -315,7 +327,10 @@ class SampleInserter(SampleWriter):
         for task in {*history.list_changed_tasks(row), *(history.corrections.keys() & row.labels.keys())}:
             history.corrections.setdefault(task, []).append(row.labels[task])
         self._remember_row(history, row)
+        is_unindexed = history.is_imported and history.is_ambiguous
         history.is_restored, history.is_imported = True, False
+        if is_unindexed and history.sequence <= self._manifest.indexed_sequence:
+            self._histories.index_readings(history, self._manifest.sensor_sets)
         self._insert_row(history, sample_id, value)
         self._manifest.record_correction(history.sequence, history.sequence)
         self.inserted_sequences.append(history.sequence)

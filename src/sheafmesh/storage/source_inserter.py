@@ -19,6 +19,13 @@ def _compute_source_id(*values: object) -> int:
     return hash_values(*values) % 2**63
 
 
+def _is_other_row(history: SampleHistory, row: Row) -> bool:
+    """Return whether `history` is imported, and belongs to another row that had the key of `row` before a wipe."""
+    if not history.is_imported or row.is_repeat_of(history):
+        return False
+    return history.is_ambiguous or row.is_unrelated_to(history)
+
+
 class SourceInserter(SampleInserter):
     """Handles one batch, inside one transaction."""
 
@@ -33,8 +40,11 @@ class SourceInserter(SampleInserter):
         new_source_id = _compute_source_id(name, manifest.last_sequence, manifest.correction_version, manifest.owner)
         different_row = appended_equal_row = equal_row = None
         new_rows: list[RowHashes | None] = [None] * len(self._batch)
+        first_index = source.first_row_index or 0
+        # An imported source without rows gives way to a new one instead, unless the user has declared it.
+        is_other = bool(known_row_count or source.is_declared) and self._is_other_recording(source_id, first_index)
         for row in self.iterate_rows():
-            histories = self._histories.find_all(format_row_id(source_id, (source.first_row_index or 0) + row.number))
+            histories = self._find_histories(format_row_id(source_id, first_index + row.number), row, is_other)
             if histories and histories[0].id_hash is None:  # A missing sample needs another key.
                 histories[1:] = [history for history in histories[1:] if not history.is_missing]
             if not any(map(row.is_repeat_of, histories)):
@@ -59,9 +69,10 @@ class SourceInserter(SampleInserter):
         assert source.source_id is not None
         first_index, initial_sequence = source.first_row_index or 0, self._manifest.last_sequence
         self.extend_reading_index(initial_sequence)
+        is_other = self._is_other_recording(source.source_id, first_index)
         for row in self.iterate_rows():
             sample_id = format_row_id(source.source_id, first_index + row.number)
-            if histories := self._histories.find_all(sample_id):
+            if histories := self._find_histories(sample_id, row, is_other):
                 if not any(map(row.is_repeat_of, histories)):
                     raise SampleConflictError(row.number, sample_id)
                 yield self._insert_known_row(source, sample_id, row, histories)
@@ -77,6 +88,23 @@ class SourceInserter(SampleInserter):
             name_hash, row_count = _compute_source_id(source.name), first_index + len(self._batch)
             self._histories.save_source(name_hash, source.source_id, row_count, self._manifest.last_sequence)
             self.extend_reading_index(self._manifest.last_sequence)
+
+    def _is_other_recording(self, source_id: int, first_index: int) -> bool:
+        """Return whether the batch differs from an imported history of the source, as a new log may after a wipe."""
+        return self._manifest.has_absent_corrections and any(
+            _is_other_row(history, row)
+            for row in self.iterate_rows()
+            for history in self._histories.find_all(format_row_id(source_id, first_index + row.number))
+        )
+
+    def _find_histories(self, sample_id: str, row: Row, is_other_recording: bool) -> list[SampleHistory]:
+        """In another recording, a row may equal an imported history with `is_ambiguous` by chance."""
+        histories = self._histories.find_all(sample_id)
+        if not is_other_recording:
+            return histories
+        return [
+            item for item in histories if not ((item.is_imported and item.is_ambiguous) or _is_other_row(item, row))
+        ]
 
     def _check_alignment(self, source: Source, source_id: int, known_row_count: int) -> None:
         """Refuse a batch that is declared to follow the known rows, but that starts with a copy of the last of them."""

@@ -8,7 +8,9 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from msgspec import structs
 
+from sheafmesh.config import TaskDefinition
 from sheafmesh.runtime.backup import write_backup
 from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.ingestion import open_node
@@ -385,3 +387,27 @@ def test_new_log_grows_past_the_corrected_rows_of_its_name_after_a_wipe(tmp_path
     for row_count in row_counts:
         add_rows(config, source, slice(row_count), batch)
     assert list(load_beams(config).values()) == labels.tolist()
+
+
+@pytest.mark.parametrize("is_wiped_first", [False, True])
+def test_relabelling_from_before_the_classes_had_names_keeps_its_class_over_a_wipe(tmp_path, is_wiped_first):
+    def add_row(config, label):
+        with open_node(config) as node:
+            node.add_samples(
+                *validate_samples(config, {"id": np.arange(1), "position": np.ones((1, 2)), "kind": label})
+            )
+
+    named = build_class_config(tmp_path / "data", ["car", "bus", "van"])
+    task = TaskDefinition(factory="classification", arguments={"class_count": 3})
+    add_row(unnamed := structs.replace(named, fleet=structs.replace(named.fleet, tasks={"kind": task})), np.r_[1])
+    with open_node(unnamed) as node:
+        node.relabel_samples(["0"], {"kind": np.r_[0]})
+    if is_wiped_first:
+        wipe_store(unnamed)
+    for config in (named, build_class_config(tmp_path / "data", ["van", "bus", "car"])):
+        with open_node(config):
+            pass
+    wipe_store(config)
+    add_row(config, np.array(["bus"]))
+    with open_reader(tmp_path / "data") as reader:
+        assert reader.load_samples().labels["kind"].tolist() == [[0, 0, 1]]

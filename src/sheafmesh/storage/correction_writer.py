@@ -19,6 +19,7 @@ from sheafmesh.storage.sample_encoding import StoredArray, decode_sample
 from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.sample_ids import NO_SOURCE
 from sheafmesh.storage.sample_writer import SampleWriter
+from sheafmesh.storage.types import ClassList
 
 # Bounds the cost of a record. A sample whose readings recur more often has `is_ambiguous`, whatever its labels.
 MAX_EQUAL_SAMPLE_COUNT = 32
@@ -160,9 +161,13 @@ class CorrectionWriter(SampleWriter):
     def _convert_label(self, correction: Correction, task: str) -> StoredArray | None:
         """Return the record's label in the present order of the classes, or None if its meaning is unknown."""
         label, old = correction.labels.get(task), correction.classes.get(task)
-        if label is None or old is None or not self._manifest.class_lists.get(task):
+        if label is None or not self._manifest.class_lists.get(task):
             return label
         current = self._manifest.class_lists[task][-1]
+        if old is None:  # The record is older than the names, so its order is that of the first list of its size.
+            if label.shape != (len(current.keys),):
+                return label
+            old = ClassList(("",) * len(current.keys), current.first_keys, current.first_keys)
         values = np.zeros(len(current.names), "<f4")
         for name, key, value in zip(old.names, old.keys, label.decode_values(), strict=True):
             if name in current.names:

@@ -234,6 +234,8 @@ class DiskStore(Store):
             self._import_corrections(file)
         self._corrections = file
         is_file_old = file.version < initial.correction_version and not initial.unsaved_corrections
+        # Without a task's first list of classes, a wiped store would give the records' class indices another meaning.
+        is_file_old |= bool(file.version and self.manifest.class_lists.keys() - file.parameters.class_lists.keys())
         if is_file_old or (initial.withdrawn_sample_count and not (file.version and initial.correction_version)):
             with suppress(StorageError), self._begin_write() as manifest:  # The next start tries again.
                 manifest.record_correction(1, manifest.last_sequence)

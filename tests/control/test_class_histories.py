@@ -8,7 +8,8 @@ import pytest
 from sheafmesh.config import load_node_config
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.migrations.database import open_store
-from sheafmesh.storage.types import SampleBatch
+from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.types import SampleBatch, SampleSelection
 
 FIRST_CLASSES = ["car", "bus", "bicycle"]
 
@@ -80,6 +81,75 @@ def test_replaced_canary_renames_no_class(fleet, observed_ids):
 
     for node_id in "bc":
         assert list_label_names(fleet.get_config(node_id)) == {0: "car", 1: "bus", 2: "tram"}
+
+
+RENAMED_AND_MOVED = [
+    (["auto", "articulated", "bicycle"], ["articulated", "auto", "bicycle"]),
+    (["auto", "bus", "bicycle"], ["ambulance", "auto", "bus", "bicycle"]),
+]
+
+
+def list_exported_names(config):
+    """Return the classes of the fixture's samples. One label of the present size gives all others that size."""
+    classes = config.fleet.tasks["vehicle"].arguments["classes"]
+    label = np.eye(len(classes), dtype=np.float32)[:1]
+    with open_store(config) as store:
+        store.add_samples(["w"], SampleBatch({"position": np.full((1, 2), 3, np.float32)}, {"vehicle": label}))
+    with open_reader(config.data_directory, config) as reader:
+        _, batch = reader.export_samples(SampleSelection())
+    return [classes[index] for index in batch.labels["vehicle"].argmax(1)[batch.inputs["position"][:, 0].argsort()][:3]]
+
+
+def publish_canaries(fleet, class_lists, applied_indices):
+    """Node b applies the canaries at `applied_indices` of `class_lists`."""
+    for index, classes in enumerate(class_lists):
+        set_classes(fleet, classes)
+        fleet.publish_fleet("--group test")
+        if index in applied_indices:
+            list_label_names(fleet.get_config("b"))
+
+
+@pytest.mark.parametrize("class_lists", RENAMED_AND_MOVED)
+@pytest.mark.parametrize("applied_indices", [(0,), (1,), (0, 1)])
+@pytest.mark.parametrize("command", [None, "promote", "abort"])
+def test_labels_follow_a_renamed_class_that_a_second_canary_moves(fleet, class_lists, applied_indices, command):
+    publish_canaries(fleet, class_lists, applied_indices)
+    if command:
+        fleet.end_canary(command)
+
+    expected = FIRST_CLASSES if command == "abort" else class_lists[0]
+    assert list_exported_names(fleet.get_config("b")) == expected
+
+
+def test_node_that_misses_the_correction_of_a_canary_undoes_the_renaming(fleet):
+    publish_canaries(fleet, (["car", "tram", "bicycle"], ["car", "bus", "tram"]), (0,))
+    fleet.end_canary("promote")
+
+    assert list_label_names(fleet.get_config("b")) == {0: "car", 1: "bus", 2: "tram"}
+
+
+@pytest.mark.parametrize("is_added_to_canary", [False, True])
+def test_node_outside_the_group_replays_no_replaced_canary(fleet, is_added_to_canary):
+    fleet.set_row("c", neighbours="b", group="other", tasks="vehicle")
+    fleet.enroll_nodes()
+    publish_canaries(fleet, [["car", "bus"]], ())
+    set_classes(fleet, ["car", "bus", "cycle"])
+    fleet.publish_fleet("--group test" + " --group other" * is_added_to_canary)
+    if not is_added_to_canary:
+        fleet.end_canary("promote")
+
+    assert list_label_names(fleet.get_config("c")) == {0: "car", 1: "bus", 2: "cycle"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a node outside the group gets the renaming and the move as one change"
+)
+@pytest.mark.parametrize("class_lists", RENAMED_AND_MOVED)
+def test_all_nodes_agree_on_a_renamed_class_that_a_second_canary_moves(fleet, class_lists):
+    publish_canaries(fleet, class_lists, (0, 1))
+    fleet.end_canary("promote")
+
+    assert list_exported_names(fleet.get_config("c")) == list_exported_names(fleet.get_config("b"))
 
 
 @pytest.mark.parametrize("seed", range(12))

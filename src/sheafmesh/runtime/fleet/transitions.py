@@ -1,6 +1,6 @@
 """The revisions and the histories of the manifest that follows another. Each keeps the nodes' keys."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -8,6 +8,7 @@ from sheafmesh.config import InputError, TaskDefinition, convert_table
 from sheafmesh.config.encoder_history import EncoderHistory
 from sheafmesh.config.schema import ClassHistory
 from sheafmesh.control.manifest import FleetManifest, FleetRevision
+from sheafmesh.runtime.fleet.class_histories import add_direct_change, extend_canary_history, undo_canary_history
 from sheafmesh.storage.fingerprints import list_class_names
 
 Histories = dict[str, EncoderHistory]
@@ -41,13 +42,19 @@ def start_canary(
 ) -> FleetManifest:
     """The canary's encoders count as withdrawn for all other nodes, among them those that leave its groups.
 
-    A canary follows the stable revision, and not the canary that it replaces, which most nodes have never had.
+    Its encoders follow the stable revision's, and not those of the canary that it replaces, which most nodes have never
+    had. Its classes follow the replaced canary's on the nodes that have those.
     """
     if revision == previous.stable:
         raise InputError("--group: fleet.toml is what the fleet already runs")
     previous = _add_histories(previous)
     digests = {log.digest for log in revision.logs.values()}
-    class_histories = _add_classes(previous.canary_class_histories or previous.class_histories, previous.stable)
+    class_histories = previous.class_histories | previous.canary_class_histories
+    for task, names in _list_classes(revision).items():
+        stable_history = previous.class_histories.get(task, ())
+        history = extend_canary_history(stable_history, class_histories.get(task, ()), names)
+        has_new_nodes = not set(node_ids) <= set(previous.canary_ids)
+        class_histories[task] = add_direct_change(stable_history, history) if has_new_nodes else history
     return replace(
         previous,
         canary=revision,
@@ -56,7 +63,7 @@ def start_canary(
         aborted_digests=tuple(digest for digest in previous.aborted_digests if digest not in digests),
         histories=_withdraw_revision(previous.histories, revision),
         canary_histories=_add_revision(_omit_replaced_canaries(previous, revision), revision),
-        canary_class_histories=_add_classes(class_histories, revision),
+        canary_class_histories=class_histories,
     )
 
 
@@ -68,7 +75,7 @@ def promote_canary(previous: FleetManifest) -> FleetManifest:
         stable=previous.canary,
         replaced=_list_replaced_revisions(previous, previous.canary or previous.stable),
         histories=previous.canary_histories,
-        class_histories=previous.canary_class_histories,
+        class_histories=_merge_class_histories(previous, add_direct_change),
         is_promoted=True,
         promoted_digests=tuple(dict.fromkeys([*previous.promoted_digests, *digests])),
         expired_promotions={
@@ -89,7 +96,7 @@ def abort_canary(previous: FleetManifest) -> FleetManifest:
         nodes=previous.nodes | nodes,
         aborted_digests=aborted_digests,
         is_promoted=False,
-        class_histories=_add_classes(previous.canary_class_histories, previous.stable),
+        class_histories=_merge_class_histories(previous, undo_canary_history),
     )
 
 
@@ -179,11 +186,24 @@ def _add_revision(histories: Mapping[str, EncoderHistory], revision: FleetRevisi
 
 
 def _add_classes(histories: Mapping[str, ClassHistory], revision: FleetRevision) -> dict[str, ClassHistory]:
-    tasks = convert_table(revision.table["tasks"], dict[str, TaskDefinition], "manifest")
     return {**histories} | {
         task: (*histories.get(task, ()), names)
-        for task, names in list_class_names(tasks).items()
-        if names and histories.get(task, ())[-1:] != (names,)
+        for task, names in _list_classes(revision).items()
+        if histories.get(task, ())[-1:] != (names,)
+    }
+
+
+def _list_classes(revision: FleetRevision) -> dict[str, tuple[str, ...]]:
+    tasks = convert_table(revision.table["tasks"], dict[str, TaskDefinition], "manifest")
+    return {task: names for task, names in list_class_names(tasks).items() if names}
+
+
+def _merge_class_histories(
+    manifest: FleetManifest, merge_histories: Callable[[ClassHistory, ClassHistory], ClassHistory]
+) -> dict[str, ClassHistory]:
+    return manifest.class_histories | {
+        task: merge_histories(manifest.class_histories.get(task, ()), history)
+        for task, history in manifest.canary_class_histories.items()
     }
 
 

@@ -1,0 +1,23 @@
+# A second canary gives the stored labels of its nodes to other classes
+
+- State: fixed
+- Rank: 2
+- Scripts: `replaced_canary_swaps_renamed_classes`, also with `--variant insert`
+- Found by: an independent model that tested the fixes to manifests
+- Tests: `tests/control/test_class_histories.py::test_labels_follow_a_renamed_class_that_a_second_canary_moves`, `tests/control/test_class_histories.py::test_node_that_misses_the_correction_of_a_canary_undoes_the_renaming`, `tests/control/test_class_histories.py::test_node_outside_the_group_replays_no_replaced_canary`
+
+## How it showed
+
+A canary renamed two classes, and a second one sorted the new names. The group's node swapped their labels, and gave the wrong class for all cars. No release had this bug.
+
+## Cause
+
+The history always returned to the stable list between two canaries. The group's nodes replayed that list, which dropped their names, so the second list was matched by position.
+
+## Fix
+
+`fleet/class_histories.py` lets a canary's list follow the replaced one, unless that would give a stable class's name to another class. A promotion, or a canary with further nodes, appends the stable list and the canary's again, so that a node with the stable list replays nothing. An abort undoes the canaries in reverse order.
+
+## Cost
+
+Each replaced canary adds up to two lists to the history. Nodes in and outside the group can still disagree (bug-canary-groups-disagree-on-classes.md).

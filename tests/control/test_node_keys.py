@@ -209,6 +209,20 @@ def test_edited_older_copy_of_a_nodes_file_keeps_both_changes(offline_fleet, old
     assert fleet.get_overlay("b").node["settings"] == LARGE | {"sheaf": {"mode": "off"}}
 
 
+def test_edit_of_a_recreated_file_keeps_the_other_published_settings(offline_fleet):
+    fleet, edit = offline_fleet, {"sheaf": {"mode": "off"}}
+    fleet.install_nodes()
+    fleet.edit_node("b", settings=LARGE)
+    fleet.publish_fleet()
+    Path("fleet/nodes/b/node.toml").unlink()
+    fleet.enroll_nodes()
+
+    for expected in (LARGE | edit, edit):
+        fleet.edit_node("b", settings=edit)
+        fleet.publish_fleet()
+        assert fleet.get_overlay("b").node["settings"] == expected
+
+
 @pytest.mark.parametrize("has_baselines", [False, True])
 def test_node_of_an_earlier_release_keeps_its_own_files_keys_until_they_are_published(offline_fleet, has_baselines):
     fleet, path = offline_fleet, Path("fleet/baselines.json")

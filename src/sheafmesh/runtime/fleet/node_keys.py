@@ -72,10 +72,11 @@ class EnrolledNodes:
         for node_id, keys in list_node_keys(latest, self.tables).items():
             table, known, baseline = self.tables[node_id], own_tables[node_id], self.baselines[node_id]
             merged = {key: merge_values(table.get(key), known.get(key), value) for key, value in keys.items()}
-            lost = {key: value for key, value in merged.items() if not is_equal(value, table.get(key))}
             if baseline.pop(IS_RECREATED, False):
-                lost |= {key: value for key, value in keys.items() if key not in table and value is not None}
+                # A value that such a file lacks, at any depth, was lost and not removed by the operator.
+                merged = {key: merge_values(merged[key], None, value) for key, value in keys.items()}
                 baseline.pop(HAS_ALL_KEYS, None)
+            lost = {key: value for key, value in merged.items() if not is_equal(value, table.get(key))}
             if lost:
                 self.tables[node_id] = table = convert_to_table(table | lost)
                 replace_file(self._get_path(node_id), format_toml(table).encode())

@@ -1,6 +1,6 @@
 # A node guesses the input scaling of an inherited encoder
 
-- State: fixed
+- State: fixed; open for a scaling that 0.5.0 has guessed, which the operator must replace
 - Rank: 1
 - Scripts: `wiped_node_gets_other_scaling`, `idle_sensor_keeps_raw_readings`, `undone_rollout_loses_inherited_scaling`, `well_scaled_node_gets_fleet_input_scale`, `repeated_upgrade_ignores_options`, `unlabelled_node_cannot_start`
 - Found by: an independent model that tested upgrades, and one that tested the operator's tools

@@ -1,6 +1,6 @@
 # After a wipe, corrections apply to other recordings
 
-- State: fixed, except for the cases under Open
+- State: fixed; open for a new row without an id that equals a corrected one, which 48160976 stored, and for the recurring rows of a moved file
 - Rank: 2
 - Scripts: `wipe_skips_other_recording_with_same_ids`, `wipe_pairs_other_lap_with_relabelled_rows`, `wipe_refuses_new_growing_log`
 - Found by: an independent model that tested the fixes of the corrections file

@@ -1,6 +1,6 @@
 # A file that is ingested after a restore or a wipe undoes corrections
 
-- State: fixed, except for the last case under Cost
+- State: fixed; open for the last case under Cost
 - Rank: 2
 - Scripts: `reingest_undoes_relabelling_without_ids`, `upgrade_and_wipe_restore_deleted_rows`, `wipe_restores_deleted_rows_of_resumed_log`, `wipe_undoes_relabelling_of_earlier_source`, `class_change_undoes_relabelling_after_wipe`
 - Found by: an independent model that tested the fixes of storage, and one that tested those of upgrades

@@ -5,36 +5,51 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 0 | 12 | 6 |
+| open | 4 | 18 | 10 |
 | given up | 0 | 1 | 3 |
-| closed as a limit | 0 | 1 | 6 |
-| fixed | 122 | 218 | 168 |
+| closed as a limit | 0 | 2 | 6 |
+| fixed | 122 | 224 | 177 |
 
 | rank | bug | state |
 | --- | --- | --- |
+| 1 | [A node guesses the input scaling of an inherited encoder](bug-node-guesses-input-scaling.md) | fixed; open for a scaling that 0.5.0 has guessed, which the operator must replace |
+| 1 | [A wiped node that served its local model answers from a far worse one](bug-wipe-discards-local.md) | fixed for a wiped or restored node; open for a new or reinstalled node whose site the shared encoders do not explain |
+| 1 | [New classes or a second road stop all earlier rows from training](bug-new-classes-count-as-new-unit.md) | fixed for new classes, other beams and world coordinates; open for a second road with the same beams, over 8 deviations away in a local frame |
+| 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed if the node answers, or the fleet directory places it on another machine; open for `ingest` with any other copy |
 | 2 | [A change from powers to beam indices fires the accuracy alert](bug-index-labels-raise-alert.md) | open |
 | 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for drives in recorded order; open for three or more shuffled drives |
+| 2 | [A file that is ingested after a restore or a wipe undoes corrections](bug-wipe-undoes-corrections-without-ids.md) | fixed; open for the last case under Cost |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 183 small fleets, a node still falls 2.1 to 2.5 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
-| 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open: A wiped node can score up to 2.3 points less than before. While beam indices keep arriving, a node with only a linear head can dip by 3 points, and by 5 if all nodes are late. |
+| 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open: A wiped node can score up to 3.6 points less than before. While beam indices keep arriving, a node with only a linear head can dip by 3 points, and by 7 if all nodes are late. |
+| 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes; open if the change was not published, or if the replaced encoder had another weights file |
 | 2 | [A survey counts a smaller deletion twice](bug-survey-counts-deletion-twice.md) | open: With more than eight holders that have deleted since a retraining, a survey can count one of the smaller deletions twice, and retrain the log early. |
+| 2 | [After a wipe, corrections apply to other recordings](bug-wipe-corrects-other-recordings.md) | fixed; open for a new row without an id that equals a corrected one, which 48160976 stored, and for the recurring rows of a moved file |
 | 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed for stored models; open for a new node under another PyTorch |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
+| 2 | [Most positions with an offset are not out of distribution](bug-shifted-positions-are-not-flagged.md) | open: `is_out_of_distribution` flags only 27 to 51% of the positions that are shifted by one standard deviation, at three of four real sites. |
 | 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | open |
 | 2 | [The interleaved frames of two users make the drift correction overwrite correct labels](bug-interleaved-users-rotate-labels.md) | fixed for up to 12 users; open for about 16 or more fast ones |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
 | 2 | [The live score of a slow drive overstates the accuracy elsewhere](bug-live-score-overstates-new-site.md) | open |
+| 2 | [Without a manifest, a change to an enrolled draft counts as a rollback](bug-enrolled-draft-counts-as-rollback.md) | open: In a fleet without a manifest, a change to an encoder that was enrolled before the served one, but never installed, replaces the served model without a comparison; delete its `fleet.earlier-*.toml` files first. |
+| 2 | [Wrong addresses that split the mesh are not reverted](bug-wrong-address-splits-mesh.md) | open: Published addresses that are wrong, split the mesh and leave each node a link stay applied; publish the correction through one node of each part. |
 | 3 | [A busy node needs more CPU than in 0.4.0](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
+| 3 | [A link that is added, installed and removed by hand stays in force](bug-unseen-edit-stays-in-force.md) | open: A link that is edited in `nodes/ID/node.toml`, installed and edited back with no `enroll` or `publish` in between stays on the node, as does any other such key of a node that release 0.5.0 has enrolled. |
+| 3 | [A new fleet whose labels arrive as a stream misses its target at round 20](bug-streamed-labels-close-gap-late.md) | open: A new fleet of small nodes whose labels arrive as a stream closes 59 to 74% of its gap to central training by round 20, against a target of 90%. |
 | 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | open |
+| 3 | [A node without guest links misses the manifest that moves its links](bug-relinked-node-without-guests.md) | open: A node with `max_guest_links = 0` whose links all move while it is down stays isolated until its files are copied. |
+| 3 | [A published port moves the default `http_address` only in the fleet directory](bug-published-port-moves-http-address.md) | open: After a published change of a node's port, its file in the fleet directory has another default `http_address` than the node; put `http_address` in the inventory first. |
 | 3 | [Another node's export collides with a recording of the same path](bug-exports-of-two-nodes-collide.md) | fixed for new sources; open for those of 0.5.0 |
 | 3 | [Independent frames with one background and one label count as one scene](bug-independent-rows-count-as-scene.md) | open |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
-| 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | open: If the labels are beam indices, a turned antenna is corrected only after about 12 new ones; after a neighbour's report 3 to 6 suffice, if the task declares `is_numbered_by_angle`. |
+| 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | open: If the labels are beam indices, a turned antenna is corrected only after about 12 new ones; after a neighbour's report 4 to 6 suffice, if the task declares `is_numbered_by_angle`. |
 | 2 | [A machine that is restored with its clock while cut off reports an older round](bug-restored-machine-reports-older-round.md) | given up: the node cannot tell the two cases apart, and another model has checked that argument |
 | 3 | [A sensor that alternates between two units trains on both](bug-alternating-units.md) | given up |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 83% of its gap to central training, where `drift-small` expects 90%. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | a limit, stated in docs/guarantees.md: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
+| 2 | [Fault seed 980189 has a node that does not answer](bug-fault-seed-980189.md) | no longer shows; its cause is not diagnosed |
 | 3 | [A fork's loser answers with `encoders_in_sync` false long after the heal](bug-fork-loser-reports-no-sync.md) | not a bug: the flag says that part of the answer comes from a lost branch. |
 | 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | closed: the first answer is fixed; late commits and heals are a limit, which docs/guarantees.md states. |
 | 3 | [A relabelling succeeds before its erasure if the disk fails in between](bug-relabelling-outlasts-disk.md) | closed: it is a limit, which docs/api.md states. |
@@ -48,6 +63,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A class that is added after another was removed inherits its samples](bug-added-class-inherits-labels.md) | fixed |
 | 1 | [A client changes whichever node answers at the address](bug-request-reaches-another-node.md) | fixed |
 | 1 | [A command during a restart of the trainer ends the node](bug-command-during-trainer-restart.md) | fixed |
+| 1 | [A corrected mistake in a canary's classes renames the fleet's labels](bug-replaced-canary-renames-class.md) | fixed |
 | 1 | [A deletion in progress removes samples that were restored and acknowledged meanwhile](bug-deletion-loses-restored-samples.md) | fixed |
 | 1 | [A deletion or a pin that was refused for a failed sync takes effect after a restart](bug-refused-write-applied-after-restart.md) | fixed |
 | 1 | [A deletion that a full disk refuses leaves a database that no start accepts](bug-refused-deletion-marks-database-corrupt.md) | fixed |
@@ -57,7 +73,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A moving average in a parameter without gradients is neither stored nor kept apart](bug-frozen-parameter-state-is-lost.md) | fixed |
 | 1 | [A neighbour could rebuild a node's static scenes from its sections](bug-sections-reveal-static-scenes.md) | fixed |
 | 1 | [A neighbour's rows end the rollout of a node with many consecutive frames](bug-neighbor-ends-rollout.md) | fixed |
-| 1 | [A node guesses the input scaling of an inherited encoder](bug-node-guesses-input-scaling.md) | fixed |
 | 1 | [A node loses points that release 0.4.0 kept](bug-mixture-loses-points.md) | fixed |
 | 1 | [A node of 0.3.0 in a rollout crashes at every start after the upgrade](bug-open-rollout-prevents-start.md) | fixed |
 | 1 | [A node that has deleted all its samples wins a fork](bug-emptied-node-wins-fork.md) | fixed |
@@ -67,6 +82,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A null, a repeated parameter or a truncated body widens a deletion](bug-request-widens-deletion.md) | fixed |
 | 1 | [A parameter of size 0 crashes the node at every start](bug-empty-parameter-crashes-node.md) | fixed |
 | 1 | [A partial sweep restores a deleted row, or refuses its file](bug-partial-sweep-undoes-corrections.md) | fixed |
+| 1 | [A program answers with a value that a task computed once](bug-program-freezes-values.md) | fixed |
 | 1 | [A promotion ends the rollout of an encoder that the canary did not change](bug-promotion-forces-unrelated-rollout.md) | fixed |
 | 1 | [A reboot ends a rollout without a comparison](bug-restart-adopts-trial-encoder.md) | fixed |
 | 1 | [A recording at 100 Hz gives wrong beams](bug-fast-recording-loses-beams.md) | fixed |
@@ -78,6 +94,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A restart undoes the correction of an antenna turn](bug-restart-discards-correction.md) | fixed |
 | 1 | [A revert from a partition stalls the fleet's log, or is dropped](bug-revert-order-names-foreign-point.md) | fixed |
 | 1 | [A revoked node's token and certificate stay valid after a reissue](bug-reissue-keeps-credentials.md) | fixed |
+| 1 | [A rollback of one sensor forces a worse new encoder of another](bug-rollback-forces-other-sensor.md) | fixed |
 | 1 | [A row got another answer alone than in a batch](bug-single-row-changes-hidden-layer.md) | fixed |
 | 1 | [A run of equal labels, or two interleaved users, discard the history](bug-constant-labels-discard-history.md) | fixed |
 | 1 | [A sequencer with three leaves sends 7% of its sections](bug-entries-starve-sections.md) | fixed |
@@ -91,7 +108,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A trace with its coordinates on the first axis is normalised to a constant](bug-channels-first.md) | fixed |
 | 1 | [A trained node that restarts while cut off neither answers nor commits for 6 rounds](bug-cut-off-restart-refuses.md) | fixed |
 | 1 | [A vehicle that parks for minutes erases the model, while the status says 100](bug-parked-vehicle.md) | fixed |
-| 1 | [A wiped node that served its local model answers from a far worse one](bug-wipe-discards-local.md) | fixed |
 | 1 | [A wiped node with few labels serves its substitute in place of a trained log](bug-substitute-displaces-trained-log.md) | fixed |
 | 1 | [A wiped or restored node reports an earlier round, or reuses a number](bug-round-goes-back.md) | fixed |
 | 1 | [After `round_seconds` is raised, nodes misjudge the age of their disks](bug-disk-age-after-longer-round.md) | fixed |
@@ -125,12 +141,12 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [Independent readings with heavy tails count as one static scene](bug-heavy-tails-count-as-scene.md) | fixed |
 | 1 | [Linear labels without their marker are read as dB](bug-linear-labels-read-as-decibels.md) | fixed |
 | 1 | [MATLAB struct matrices lose samples, and flat rows are permuted](bug-matlab-order-and-count.md) | fixed |
-| 1 | [New classes or a second road stop all earlier rows from training](bug-new-classes-count-as-new-unit.md) | fixed |
 | 1 | [Night frames count as one scene](bug-night-frames-count-as-one-scene.md) | fixed |
 | 1 | [One stored reading on which an adapter raises crashed the node at every start](bug-adapter-exception-crashes-node.md) | fixed |
 | 1 | [One task's samples destroy another task's head](bug-busy-task.md) | fixed |
 | 1 | [Outliers, or rows that have just begun to train, change all labels of an unchanged site](bug-false-drift-correction.md) | fixed |
 | 1 | [Positions from a depot, or lost fixes, rescale the route](bug-distant-positions.md) | fixed |
+| 1 | [Publishing a replaced canary's encoder deletes the served model](bug-retried-encoder-deletes-served-model.md) | fixed |
 | 1 | [Random new labels change the older labels](bug-memorised-random-labels.md) | fixed |
 | 1 | [Regression labels of 1e20 end the node](bug-huge-labels-end-node.md) | fixed |
 | 1 | [Reordering a task's classes swaps the meaning of the stored labels](bug-reordered-classes-swap-labels.md) | fixed |
@@ -157,7 +173,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [Two holders report different weights for one entry](bug-replicas-differ.md) | fixed |
 | 1 | [Undoing a change during a rollout deletes the good model](bug-undo-forces-unproven-encoder.md) | fixed |
 | 1 | [Undoing a rollout replaces a `local` model with the worse `shared` one](bug-reversal-drops-local-model.md) | fixed |
-| 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed |
 | 1 | [`ingest --url` converts labels with a unit that a manifest has replaced](bug-remote-ingest-ignores-published-unit.md) | fixed |
 | 1 | [`publish` from a backup undoes the nodes' keys](bug-missing-node-directory-undoes-changes.md) | fixed |
 | 1 | [`retained` and `local` models ignore a neighbour's report of an antenna turn](bug-rotation-reports-skip-candidates.md) | fixed |
@@ -191,6 +206,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A fork's loser discards a better model that its held-out rows cannot tell from the winner's](bug-fork-loser-discards-better-model.md) | fixed |
 | 2 | [A fork's loser ends its blend although the winning branch is worse for it](bug-blend-ends-on-worse-branch.md) | fixed |
 | 2 | [A frozen parameter that only large batches or late steps change is not stored](bug-probe-misses-frozen-state.md) | fixed |
+| 2 | [A gRPC channel carries only 64 KiB for each round trip](bug-grpc-window-limits-throughput.md) | fixed |
 | 2 | [A holder that deleted samples and left hides another holder's deletion](bug-departed-holder.md) | fixed |
 | 2 | [A holder that missed a large deletion loses 3 to 5 points](bug-absent-holder-loses-after-deletion.md) | fixed |
 | 2 | [A joining node never answers beside a holder with a one-way link](bug-one-way-link-blocks-joining-node.md) | fixed |
@@ -229,18 +245,17 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A promotion just after a deletion hangs, blocks pins and applies later](bug-promotion-hangs.md) | fixed |
 | 2 | [A refused relabelling or ingest has applied its first requests](bug-refused-command-applies-a-part.md) | fixed |
 | 2 | [A reinstalled machine spends a second privacy budget on the same readings](bug-reinstalled-machine-renews-budget.md) | fixed |
-| 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed |
 | 2 | [A reload forgets a revocation that the disk refused](bug-reload-drops-revocation.md) | fixed |
 | 2 | [A repeated enroll returns a node to earlier pretrained weights](bug-weights-filename-reused.md) | fixed |
 | 2 | [A report passes although part of the run was not observed](bug-incomplete-record-passes.md) | fixed |
 | 2 | [A restart leaves an output with only its few recent labels](bug-restart-drops-sparse-output.md) | fixed |
 | 2 | [A restarted host answers from an outdated disk before its guest has linked](bug-outdated-host-answers-before-guest.md) | fixed |
+| 2 | [A restore deletes samples that nobody has deleted](bug-restore-deletes-other-samples.md) | fixed |
 | 2 | [A restore undoes deletions and relabellings, and the node learns them again](bug-restore-undoes-corrections.md) | fixed |
 | 2 | [A resumed shard blames a node for the testbed's wipe](bug-resume-forgets-wipe.md) | fixed |
 | 2 | [A retained model never regains a sensor that the node had lost meanwhile](bug-undone-change-loses-sensor.md) | fixed |
 | 2 | [A retired node that still runs returns to its installed settings](bug-retired-node-loses-published-keys.md) | fixed |
 | 2 | [A reversed `round_seconds` leaves marks that block a link](bug-marks-of-another-round-length.md) | fixed |
-| 2 | [A rollback of one sensor forces a worse new encoder of another](bug-rollback-forces-other-sensor.md) | fixed |
 | 2 | [A rollout ends on weaker evidence than in release 0.4.0](bug-rollout-rule-is-weaker.md) | fixed |
 | 2 | [A row of 0.1.0 that 0.3.0 extended and then corrected returns after the upgrade](bug-rounded-part-is-not-recognised.md) | fixed |
 | 2 | [A row without readings gets two answers from one mixture](bug-mixture-prior-depends-on-row-count.md) | fixed |
@@ -257,6 +272,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A suspended machine's clock stands still, and sets a neighbour's round back](bug-suspended-clock.md) | fixed |
 | 2 | [A trace with an axis of size 1 is normalised to a constant](bug-singleton-axis-trace.md) | fixed |
 | 2 | [A turned antenna is not corrected on drives in recorded order](bug-turn-on-recorded-drives.md) | fixed |
+| 2 | [A user's ids are refused as the digests of an earlier client](bug-given-ids-count-as-digests.md) | fixed |
 | 2 | [A validation file hides the loss of one sensor](bug-validation-file-hides-sensor-loss.md) | fixed |
 | 2 | [A validation file with only an added sensor ends the node at every start](bug-validation-file-stops-node.md) | fixed |
 | 2 | [A validation file with sparse labels, or one failing row, is ignored](bug-validation-rows.md) | fixed |
@@ -280,6 +296,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [After an outage of one sensor, its requests get 503](bug-sensor-outage.md) | fixed |
 | 2 | [After an unrelated change, an added sensor's rollout is not compared](bug-added-sensor-counts-as-rollback.md) | fixed |
 | 2 | [After an upgrade, a file from before an appended class is stored again](bug-migration-assumes-one-label-size.md) | fixed |
+| 2 | [After an upgrade, an unedited `publish` removes a node's own settings](bug-upgrade-drops-installed-settings.md) | fixed |
 | 2 | [After one edit, a log of exact laps is taken for a rolling log](bug-edited-laps-restore-deleted-rows.md) | fixed |
 | 2 | [After the disk fills during a trial, every start fails](bug-full-disk-in-trial-prevents-start.md) | fixed |
 | 2 | [After the upgrade, a file whose ids are now read differently is stored twice](bug-upgrade-changes-file-ids.md) | fixed |
@@ -341,6 +358,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [One restart on a cut-off side makes its own deletion count against the fleet](bug-restart-in-partition-shares-deletion.md) | fixed |
 | 2 | [Rare spikes keep a clamped logarithm from being centred](bug-spikes-prevent-logarithm-unit.md) | fixed |
 | 2 | [Repeats of a few exact states of 24 or more values train once](bug-few-wide-states.md) | fixed |
+| 2 | [Requests that wait for the trainer delay all other predictions](bug-waiting-requests-delay-programs.md) | fixed |
 | 2 | [Restoring a backup from before the first link renews a spent privacy budget](bug-restore-renews-privacy-budget.md) | fixed |
 | 2 | [Rows that get the bias in a rollout are not counted](bug-prior-row-count-ignores-rollout.md) | fixed |
 | 2 | [Rows without ids that an earlier release deleted return after a task is removed](bug-old-tombstones-hash-whole-rows.md) | fixed |
@@ -376,9 +394,12 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Without ids, rows of files with different arrays can be paired wrongly](bug-rows-without-ids-are-ambiguous.md) | fixed |
 | 2 | [`evaluate` and `export` use a head in its earlier class order](bug-stored-head-ignores-class-order.md) | fixed |
 | 2 | [`export` and `evaluate` use a model that the node does not serve](bug-export-writes-untrained-model.md) | fixed |
+| 2 | [`publish` from an edited older copy undoes later changes](bug-edited-older-copy-undoes-changes.md) | fixed |
+| 2 | [`resume` drops a log's new rows after partial sweeps](bug-resume-pairs-discarded-sweeps.md) | fixed |
 | 2 | [`rollout status` shows the replaced model's score for a canary](bug-canary-shows-replaced-score.md) | fixed |
 | 2 | [`sheafmesh_ready` is 1 while a task answers 503](bug-ready-metric-ignores-tasks.md) | fixed |
 | 2 | [`status --fleet` calls healthy nodes late after `round_seconds` was raised](bug-round-lead-reports-nodes-late.md) | fixed |
+| 2 | [`upgrade` turns normalisation off because one node needed none](bug-well-scaled-node-declares-raw-readings.md) | fixed |
 | 2 | [enroll undoes a revocation](bug-enroll-forgets-revocation.md) | fixed |
 | 2 | [status --fleet calls healthy nodes late while others time out](bug-slow-poll-reports-late.md) | fixed |
 | 3 | [--external-partitions puts two areas on one machine](bug-external-partition-shares-host.md) | fixed |
@@ -401,12 +422,15 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A fork's loser can keep a restore point of its lost branch](bug-foreign-restore-point-is-kept.md) | fixed |
 | 3 | [A frozen model keeps its weight after a catch-up](bug-slot-outlasts-catch-up.md) | fixed |
 | 3 | [A further `.npy` file gets the repeated ingest refused](bug-added-npy-file-changes-source.md) | fixed |
+| 3 | [A gRPC call that expires within its message counts as 400](bug-expired-grpc-message-counts-as-400.md) | fixed |
 | 3 | [A healthy node reports a drop of its live score](bug-false-live-score-drop.md) | fixed |
 | 3 | [A kill of the server during a certificate's renewal ends the node](bug-server-restart-during-renewal.md) | fixed |
 | 3 | [A killed `samples export` or `backup` leaves a hidden copy of the samples](bug-killed-export-leaves-samples.md) | fixed |
 | 3 | [A label that is corrected to a class added before 0.4.0 can be taken for the old one](bug-correction-looks-like-inserted-class.md) | fixed |
+| 3 | [A local client whose socket is bound to `lo` gets 403](bug-device-bound-client-gets-403.md) | fixed |
 | 3 | [A log of up to 6 entries loses to any older log, even one without labels](bug-new-log-loses-to-empty-log.md) | fixed |
 | 3 | [A log whose thinned copy was ingested first stores those rows again](bug-thinned-log-is-stored-twice.md) | fixed |
+| 3 | [A model that ended for withdrawn samples answers again after a reload](bug-ended-model-answers-after-reload.md) | fixed |
 | 3 | [A model that is exported in the rollout of an added sensor refuses that sensor](bug-export-refuses-added-sensor.md) | fixed |
 | 3 | [A node exits at its start if the disk refuses every write](bug-start-needs-a-writable-disk.md) | fixed |
 | 3 | [A node stays healthy after an input shift](bug-healthy-after-input-shift.md) | fixed |
@@ -423,6 +447,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A peer's host name with several addresses is tried only at the first](bug-host-name-uses-first-address.md) | fixed |
 | 3 | [A pin during a reload gets 400 from a node that answers](bug-pin-during-reload.md) | fixed |
 | 3 | [A pin, an unpin or a revocation on a full disk gets 503, not 507](bug-pin-on-full-disk-gets-503.md) | fixed |
+| 3 | [A program counts a negative index from the end, where PyTorch raises](bug-program-wraps-negative-index.md) | fixed |
 | 3 | [A promotion times out in the client, and applies later](bug-timed-out-promotion-applies.md) | fixed |
 | 3 | [A relabelling exceeds the sample limit, and a stopped node refuses where a running one evicts](bug-sample-limit-not-applied.md) | fixed |
 | 3 | [A reload reads the wall clock again](bug-reload-reads-wall-clock.md) | fixed |
@@ -436,9 +461,11 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A restart returns dropped earlier models from a stale backup](bug-stale-backup-returns-earlier-models.md) | fixed |
 | 3 | [A reused id with another sensor and an equal label is merged in place of a conflict](bug-reused-id-merges-samples.md) | fixed |
 | 3 | [A revert subtracts entries from the step count, and relearns nothing](bug-revert-restarts-schedule.md) | fixed |
+| 3 | [A reverted trial of other peers ends the list of `PUT /v1/peers`](bug-reverted-trial-ends-peer-list.md) | fixed |
 | 3 | [A revocation whose write fails gets an error, but applies](bug-failed-revocation-applies.md) | fixed |
 | 3 | [A rollout ends although requests with only the replaced sensor get worse](bug-rollout-hides-single-sensor-loss.md) | fixed |
 | 3 | [A rollout ends on rows that cannot exclude a loss](bug-rollout-ends-on-few-rows.md) | fixed |
+| 3 | [A running node refuses the middle of a valid file](bug-later-part-counts-as-misaligned.md) | fixed |
 | 3 | [A running node refuses times before 1973 and after 2286](bug-running-node-refuses-far-times.md) | fixed |
 | 3 | [A sensor or task named `file` cannot be exported or sent](bug-array-named-file.md) | fixed |
 | 3 | [A sensor that reports only zeros lowers the score of another](bug-constant-sensor-lowers-others.md) | fixed |
@@ -449,6 +476,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A stopping trainer keeps a model with deleted samples in service](bug-stopping-trainer-extends-deleted-model.md) | fixed |
 | 3 | [A task whose `compute_targets` fails for a single row never served](bug-task-fails-on-single-rows.md) | fixed |
 | 3 | [A task whose number of targets depends on the rows trains on only some of them](bug-task-with-varying-target-count.md) | fixed |
+| 3 | [A wipe changes the class of a sample that was relabelled before its classes had names](bug-wipe-changes-relabelled-class.md) | fixed |
 | 3 | [A wiped node can overwrite the copy of its earlier models before they return](bug-wiped-node-overwrites-earlier-models.md) | fixed |
 | 3 | [After 1,000 revocations, a revoked node's link lasts 60 rounds](bug-many-revocations-delay-link-end.md) | fixed |
 | 3 | [After `models revert`, the undone weights keep answering](bug-revert-keeps-serving-undone-weights.md) | fixed |
@@ -479,11 +507,13 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [Deleting samples of one sensor retrains the logs of the others](bug-deletion-retrains-other-sensors-log.md) | fixed |
 | 3 | [Deletions beside a writer that keeps the disk full use up the reserve](bug-deletions-drain-reserve.md) | fixed |
 | 3 | [Distinct rows that resemble white noise lift the limit on a scene's weight](bug-isotropic-rows-hide-scene-weight.md) | fixed |
+| 3 | [During a reload, a pin of the status's round gets 400, and a pin skips the check for missing heads](bug-pin-of-round-during-overlap.md) | fixed |
 | 3 | [During a reload, a prediction without a program waits for the new model](bug-reload-delays-predictions-without-programs.md) | fixed |
 | 3 | [During an erasure, an export takes a running node for a stopped one](bug-export-takes-node-for-stopped.md) | fixed |
 | 3 | [Each ingest on a node without labels sends the sections again](bug-unlabelled-ingest-floods-sections.md) | fixed |
 | 3 | [Equal rows without ids in different files are stored once (K21)](bug-equal-rows-of-two-files.md) | fixed |
 | 3 | [Feedback with an index for one row and powers for another gets 400](bug-feedback-mixed-label-forms.md) | fixed |
+| 3 | [New recordings are refused as copies in another precision](bug-new-rows-count-as-rounded-copy.md) | fixed |
 | 3 | [New rows that replace the end of a log are taken for the removed ones](bug-replaced-end-loses-rows.md) | fixed |
 | 3 | [No alert fires for an isolated node that has only guests](bug-guest-host-isolation-alert.md) | fixed |
 | 3 | [Numbered columns of lists are stored transposed if the reading is square](bug-list-columns-transposed.md) | fixed |

@@ -17,3 +17,41 @@ None has a test. Each was seen once or twice, or only outside a real node. [The 
 These tests pass close to their limits, so a change to early training can fail them:
 `test_loser_blends_with_its_branch_only_if_the_winner_trained_apart`, `test_node_that_answers_before_it_has_caught_up_is_found` and
 `test_three_of_the_first_five_seeds_follow_a_reported_rotation`.
+
+## After the fixes of 0.5.0's bugs
+
+Independent testers left these. None has been reproduced on real processes, unless it says so.
+
+Labels and models:
+
+- With feedback in bursts of 100 to 500 frames and a shift, beam sets had all 64 beams in 16 to 50% of the requests, in-process. At 48160976 they never did.
+- A rotation among two interleaved real users was corrected after 350 labels, and not after 200 (real processes).
+- 5,000 rows from one spot took a site from 100 to 22 at a status of 100 (real processes, at 48160976). An unlabelled regression output is answered with 200.
+- A change of unit together with a rotation was not adopted for one seed of two. Templates may harm tracking windows of three beams; that predates the limit on their peak.
+- Two drives of a stuck receiver cost up to 24 points more than unlabelled ones ([figures](drift-filter.md#abstaining)).
+- 150 to 1,500 independent array snapshots count as 1 to 6 scenes; one set fell from 384 to 51 with the rule for few frames. 512 noisy requests of one scene form a training generation.
+- A site with 1% of blockages kept a rollout open once. A site without any may never leave `local` for an equally good `shared`.
+- If under 90% of a wiped node's samples return, each restart may retrain `local`. A sensor without readings may keep its node from going idle.
+
+Samples:
+
+- An evicted sample's corrected label stays in `identity.key.corrections`. A deletion that a restore imports may count twice towards unlearning.
+- `matches_readings` accepts a sample without readings. A sample that is restored without one sensor gets it back from an older backup.
+- After a restore, a moved file and an earlier export together stored rows twice (real processes, three times).
+- A route that repeats 24 values to within float32 is refused as a rounded copy. A new file may evade a refusal of `--first-row-index` under another `.npy` name.
+- Feedback that gets 507 stops the calibration of beam sets. A large relabelling's dry run ignores the sample limit. Saved models keep the normalisation offset of deleted positions.
+- `evaluate` as root may leave an `identity.key.scalings.json` that the node cannot read. `_read_scaling` may discard a choice of 0.3.0 for a `ScriptModule`.
+
+Changes and the log:
+
+- A node without earlier files may take a return to an upgraded fleet's first encoder for a rollback. An encoder that is worse only in combination passes with another sensor's rollback.
+- `enroll` with an older copy's inventory may undo published sensors and links. `rollout abort` keeps a canary's adapters. `publish` ignores `is_durable` of a revocation.
+- A night shift at one large holder harms the small ones, so the log reverts repeatedly and the alert fires. At a freshness of 1, errors must double before a vote reverts.
+- An ordered point that only a deep or lossy holder has may need more than six surveys. The readiness bound ignores `uplink_kbps`, and files and training together can reach 1.5 times it.
+
+Serving:
+
+- A program does not notice a generator inside a C extension, or state in a global variable. A restarted server does not know which model the previous one had ended.
+- A local user can reach grpcio's own socket, outside the descriptor limit. Feedback bypasses the limit on pending samples.
+- The load checker's rule "a ready status means answers" fails when a restart lies between two statuses of one round. Two models traced that to the checker.
+- `audit operate` failed `progress` and `reconvergence` on three shared cores. It has not run on idle ones.

@@ -5,10 +5,10 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 4 | 18 | 10 |
+| open | 4 | 19 | 10 |
 | given up | 0 | 1 | 3 |
 | closed as a limit | 0 | 2 | 6 |
-| fixed | 122 | 224 | 177 |
+| fixed | 122 | 225 | 177 |
 
 | rank | bug | state |
 | --- | --- | --- |
@@ -28,6 +28,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed for stored models; open for a new node under another PyTorch |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
 | 2 | [Most positions with an offset are not out of distribution](bug-shifted-positions-are-not-flagged.md) | open: `is_out_of_distribution` flags only 27 to 51% of the positions that are shifted by one standard deviation, at three of four real sites. |
+| 2 | [Nodes disagree on a class that one canary renames and the next moves](bug-canary-groups-disagree-on-classes.md) | open |
 | 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | open |
 | 2 | [The interleaved frames of two users make the drift correction overwrite correct labels](bug-interleaved-users-rotate-labels.md) | fixed for up to 12 users; open for about 16 or more fast ones |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
@@ -260,6 +261,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A row of 0.1.0 that 0.3.0 extended and then corrected returns after the upgrade](bug-rounded-part-is-not-recognised.md) | fixed |
 | 2 | [A row without readings gets two answers from one mixture](bug-mixture-prior-depends-on-row-count.md) | fixed |
 | 2 | [A scene that is repeated beside many distinct rows stands out in a node's updates (K14)](bug-repeated-scene-stands-out.md) | fixed |
+| 2 | [A second canary gives the stored labels of its nodes to other classes](bug-second-canary-swaps-classes.md) | fixed |
 | 2 | [A sensor that only buses with over three candidates hold is never in sync](bug-bus-sensor-never-in-sync.md) | fixed |
 | 2 | [A sensor's older rows from another part of the site get wrong targets](bug-other-part-of-site-counts-as-change.md) | fixed |
 | 2 | [A sequencer behind a failing link keeps its role, and the fleet settles far below its level](bug-failing-leaf-keeps-sequencer-role.md) | fixed |

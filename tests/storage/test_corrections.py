@@ -371,6 +371,16 @@ def test_moved_file_keeps_the_deletion_of_a_recurring_row_after_a_wipe(tmp_path)
     assert add_rows(config, Source("moved", equal_rows="skip"), batch=PARKED)["sample_count"] == 19
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-corrects-other-recordings.md")
+def test_moved_file_keeps_the_relabelling_of_a_recurring_row_after_a_wipe(tmp_path):
+    add_rows(config := build_config(tmp_path), Source("drive"), batch=PARKED)
+    correct_samples(config, [], [3])
+    expected = sorted(load_beams(config).values())
+    wipe_store(config)
+    add_rows(config, Source("moved", equal_rows="skip"), batch=PARKED)
+    assert sorted(load_beams(config).values()) == expected
+
+
 @pytest.mark.parametrize("row_counts", [(4, 8, 12, 16, 20), (20,)])
 @pytest.mark.parametrize("is_declared", [False, True])
 @pytest.mark.parametrize("is_parked", [False, True])

@@ -59,7 +59,7 @@ Three more tests failed with `ATEN_CPU_CAPABILITY=avx2 MKL_CBWR=COMPATIBLE`. The
 
 | test | failures in 10 seeds | cause | change |
 | --- | --- | --- | --- |
-| `test_switch_from_local_to_shared_is_mixed_with_the_local_model` | 2 | A retained model now stays until it is measured to be worse, which may never happen. | Up to 12 draws. Each must mix the models, and the last must end the mixture. With these kernels only one of the first four did. |
+| `test_switch_from_local_to_shared_is_mixed_with_the_local_model` | 2 | A retained model now stays until it is measured to be worse, which may never happen. | Four draws. Each must mix the models, and one must end the mixture. With these kernels only one does. |
 | `test_fork_loser_answers_in_sync_as_soon_as_its_branch_has_no_weight` | 3 | Its precondition wanted a weight in the first round. | Three seeds. The flag's rule and the last five rounds are checked in each, and the precondition in one. |
 | `test_small_node_keeps_its_score_through_a_wipe` | 2 | [The product](bug-score-dips-in-label-stream.md): the wiped node loses 2.2 and 3.6 points. | That node's loss of under 5 points is an expected failure, and anything else fails. It is not strict, since most roundings pass. |
 
@@ -68,6 +68,6 @@ With the arithmetic that 48ebe7ee reverted, the last of those failed too, and tw
 | test | cause | change |
 | --- | --- | --- |
 | `test_small_node_scores_as_well_in_the_mesh_as_alone` | The strict expected failure passed. Its seed usually loses 11 to 13 points. | It must hold for three seeds. The two added ones lose 3 to 6. |
-| `test_node_that_answers_before_it_has_caught_up_is_found` | The control lost 2.8 points in round 35, by the same defect of a wiped node. | Both runs ignore a loss under 5 in that round. The planted bug shows in round 30, with 3.9 to 6.1. |
+| `test_node_that_answers_before_it_has_caught_up_is_found` | The control lost 2.8 points in round 35, by the same defect of a wiped node. | None. The test is right, and fails with that arithmetic until the defect is fixed. A review rejected ignoring the loss. |
 
 Each new setting has so far exposed further tests, so more of them depend on rounding.

@@ -119,12 +119,11 @@ def list_sources_through_a_switch(hub_row_count):
 def test_switch_from_local_to_shared_is_mixed_with_the_local_model():
     expected = [("local",), ("shared", "retained"), ("shared",)]
 
-    for hub_row_count in range(200, 212):
-        # The retained model stays if the rows never show that it is worse, which depends on rounding.
-        if (history := list_sources_through_a_switch(hub_row_count)) != expected[:2]:
-            break
+    histories = [list_sources_through_a_switch(hub_row_count) for hub_row_count in range(200, 204)]
 
-    assert history == expected
+    # In about one run of five, the rows never show that the retained model is worse, so it stays.
+    assert all(history in (expected, expected[:2]) for history in histories)
+    assert expected in histories
 
 
 def test_encoder_is_shared_if_its_samples_need_no_budget():

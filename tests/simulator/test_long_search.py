@@ -1,7 +1,6 @@
 """The search over long faults draws valid schedules, and finds a planted bug for each of its own checks."""
 
 import random
-import re
 
 import pytest
 
@@ -28,13 +27,12 @@ def run_episode(monkeypatch):
         long_schedule.ScheduleParameters(parameter_counts=(24_000,), labelling_delay_rounds=5, learning_rounds=15),
     )
 
-    def run_with_episode(name, end_round, ignored_pattern="(?!)"):
+    def run_with_episode(name, end_round):
         schedule = LongSchedule(1, random.Random(1), ["radar"], round_count=end_round)
         schedule.add_group("rich", "centre", 1, (600, 600))
         schedule.add_group("far", "edge", 1, (60, 60))
         EPISODES[name](schedule, 20, 29)
-        failures = run_schedule(schedule).failures
-        return {failure.partition(":")[0] for failure in failures if not re.match(ignored_pattern, failure)}
+        return {failure.partition(":")[0] for failure in run_schedule(schedule).failures}
 
     return run_with_episode
 
@@ -44,12 +42,10 @@ def test_node_that_answers_before_it_has_caught_up_is_found(run_episode, monkeyp
         schedule.add_event("wipe", start, end, "far")
 
     monkeypatch.setitem(EPISODES, "wipe", wipe_far_node)
-    # Under some roundings a wiped node later loses a few points (journal/bug-score-dips-in-label-stream.md).
-    small_loss = r"regression: in round 35, .* score [234]\.\d points below"
-    assert run_episode("wipe", 35, small_loss) == set()
+    assert run_episode("wipe", 35) == set()
     monkeypatch.setattr(Readiness, "is_catching_up", False)
     monkeypatch.setattr(Readiness, "_is_disk_current", lambda readiness: True)
-    assert run_episode("wipe", 35, small_loss) == {"regression"}
+    assert run_episode("wipe", 35) == {"regression"}
 
 
 def test_cut_off_node_that_ignores_new_labels_is_found(run_episode, monkeypatch):

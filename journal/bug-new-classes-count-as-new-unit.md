@@ -1,11 +1,10 @@
 # New classes or a second road stop all earlier rows from training
 
-- State: fixed for new classes, other beams and world coordinates; open for a second road with the same beams, over 8 deviations away in a local frame
+- State: fixed
 - Rank: 1
 - Scripts: `new_classes_discard_earlier_samples`
 - Found by: an independent model that tested learning
-- Tests: `tests/data/test_units.py::test_other_classes_displace_no_reading`, `tests/data/test_units.py::test_second_road_with_other_beams_displaces_no_reading`, `tests/data/test_units.py::test_second_road_in_degrees_with_the_same_beams_displaces_no_reading`, `tests/data/test_units.py::test_dark_8_bit_frames_displace_no_reading`
-- Expected to fail: `tests/data/test_second_road.py`, in which none of the first road's 600 rows trains
+- Tests: `tests/data/test_units.py::test_other_classes_displace_no_reading`, `tests/data/test_units.py::test_second_road_with_other_beams_displaces_no_reading`, `tests/data/test_units.py::test_second_road_in_degrees_with_the_same_beams_displaces_no_reading`, `tests/data/test_units.py::test_dark_8_bit_frames_displace_no_reading`, `tests/data/test_second_road.py`
 
 ## How it showed
 
@@ -14,26 +13,42 @@
 ## Cause
 
 The rule for [a change of unit](unit-changes.md) compared only the spread of the two sets of labels, never their overlap.
+A second road with the same beams gives the same rows as a new origin, which the rule also adopted by dropping the earlier rows.
 
 ## Fix
 
 The newest rows must cover the earlier labels, and only those that match them are compared with the earlier readings. The rule also abstains for
-8-bit readings, for world coordinates whose means differ by at most 0.003° or 330 m, and for a distant run of under a sixteenth of the rows.
-Both cases of the script keep 100.
+8-bit readings, and for a distant run of under a sixteenth of the rows. Both cases of the script keep 100.
+
+An offset no longer stops any row from training. Instead the input stage translates the later cluster to 3 deviations beside the first,
+across its long axis, so that one frame resolves both (`data/origins.py`). The translation is three optional rows of the input state, and the code head uses it too.
+A change of scale must also show in the distances within each part, since the rows of two roads together have a large variance.
+
+DeepSense 6G positions, 1,000 frames and then others with an offset, one round for each batch, on frames 1,900 to 2,400. Each cell has the score at the first origin and at the second:
+
+| scenario, offset | new labels | 48160976 | now |
+| --- | --- | --- | --- |
+| 1, 0.002° and 0.005° | 100; 200; 500 | 2, 67; 11, 87; 2, 92 | 92, 46; 92, 74; 91, 90 |
+| 1, 500 m in a local frame | 100; 200; 500 | 2, 67; 11, 89; 13, 92 | 92, 59; 92, 84; 93, 91 |
+| 1, the same but reversed | 100; 200; 500 | 8, 66; 11, 87; 13, 93 | 93, 61; 93, 88; 94, 91 |
+| 2, 500 m | 100; 200; 500 | 6, 48; 8, 93; 8, 93 | 66, 11; 77, 69; 77, 91 |
+| 8, 500 m | 100; 200; 500 | 13, 42; 20, 32; 20, 33 | 35, 44; 38, 44; 37, 40 |
+| synthetic, 2,048 values plus 30 | 150; 500 | 5, 73; 5, 92 | 94, 86; 93, 93 |
+
+Without an offset, and with a factor of 0.02, all 18 scores on those three scenarios are unchanged.
 
 ## Cost
 
-A new unit is adopted only once its labels cover the earlier ones. On the positions of DeepSense 6G scenarios 1 and 5, after 600 rows, 32 changes of scale or origin
-were adopted after 25 to 150 labels, against 25 to 175 before, and no unchanged stream lost its rows.
- A second road in a local frame, over 8 deviations away and with the same beams, gives the same
-data as a new origin. It still counts as one, until the first road has labels again.
+A new unit or origin is adopted only once its labels cover the earlier ones. In the table, a new origin has up to 37 points less after 100 labels, 24 after 200 and 2 after 500.
+On a synthetic road, 150 labels give 81 to 85 against 79 to 86, and 63 to 68 if the second road is reversed.
+
+The clusters are found on the first two features, among at most about 1,000 rows of a large sensor, which then needs more labels in a full buffer.
+A second road with the same beams that is 8 times as long or as short is still the same data as a change of scale.
 
 ## Attempts that failed
 
-Training on both origins, up to a larger offset. With 1,000 earlier rows and 150 new ones, the new origin scored 76, 51 and 15 at 10, 21 and 71 deviations, against 86.
-
-A tester broke the first version twice. World coordinates within 1% are 37 km, so a change of datum was not adopted (`coordinate_offset_is_not_adopted`). A task whose
-earlier labels were constant vetoed the other tasks' verdict (`second_task_prevents_new_origin`); it now abstains. A change of datum under 330 m is still taken for a second road.
-
-The expected failure has the same rows as `tests/data/test_units.py::test_readings_train_again_when_their_unit_returns` with an offset of 30, which expects a new origin.
-So a fix needs an input beyond the rows, such as a declared frame, and must give it to one of the two tests.
+- Training on both origins without a translation. With 1,000 earlier rows and 150 new ones, the new origin scored 76, 51 and 15 at 10, 21 and 71 deviations, against 86.
+- Placing the roads end to end, as closing the gap of each feature would: 28 to 47. Side by side they share the shape of the labels.
+- Translating only the encoder's input: 3 to 55, since the code head kept most of the weight.
+- Exempting world coordinates within 1%, which is 37 km, so that a change of datum was not adopted (`coordinate_offset_is_not_adopted`).
+- Letting a task with constant earlier labels veto the others (`second_task_prevents_new_origin`). It now abstains.

@@ -1,13 +1,121 @@
-"""A second road in a local frame, whose labels have the same beams as the first road's."""
+"""A second road with the first road's beams, or a new origin, which gives the same rows. Both keep training."""
 
 import numpy as np
 import pytest
+import torch
+from msgspec.structs import replace
 
-from tests.data.test_units import draw_samples, list_training_sequences
+from sheafmesh.config import EncoderDefinition
+from sheafmesh.data.normalization import fit_input_state
+from sheafmesh.data.stage import InputStage
+from sheafmesh.model.encoders import create_initial_weights
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.trainer import Trainer
+from sheafmesh.storage.types import SampleBatch
+from sheafmesh.testbed.scoring import score_model
+from tests.data.test_units import CONFIG, draw_samples, list_training_sequences
+from tests.model.compiled import Compilation
+from tests.model.test_answer_paths import load_exported_model
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-classes-count-as-new-unit.md")
-def test_first_road_keeps_training_beside_a_distant_road_with_the_same_beams():
-    sequences = list_training_sequences(draw_samples(600, 0), draw_samples(200, 1, offset=30))
+def train_batches(*batches, config=CONFIG):
+    trainer, private, encoders = Trainer(config, 0), {}, {"sensor": create_initial_weights(config.fleet, "sensor")}
+    for batch in batches:
+        trainer.add_samples(batch)
+        private = (model := trainer.train_round(encoders, private, None).model).private
+    return model
 
-    assert np.sum(sequences < 600) > 300
+
+def join_batches(*batches):
+    readings = np.concatenate([batch.inputs["sensor"] for batch in batches])
+    labels = {task: np.concatenate([batch.labels[task] for batch in batches]) for task in batches[0].labels}
+    return SampleBatch({"sensor": readings}, labels)
+
+
+def compute_extent(samples, state, config=CONFIG):
+    """Return the range of the encoder's inputs over their standard deviation in the first 600 rows."""
+    inputs = InputStage(config, "sensor", state)(torch.from_numpy(samples.inputs["sensor"])).numpy()
+    inputs = inputs.reshape(len(inputs), -1, inputs.shape[-1])
+    return np.nanmax(np.abs(inputs - np.nanmean(inputs[:600], (0, 1)))) / np.nanstd(inputs[:600], (0, 1)).max()
+
+
+@pytest.mark.parametrize(("factor", "first_offset", "offset"), [(1, 0, 8), (1, 0, 30), (1e-4, 48, 48.005)])
+def test_first_road_keeps_training_beside_a_distant_road_with_the_same_beams(factor, first_offset, offset):
+    batches = draw_samples(600, 0, factor, first_offset), draw_samples(200, 1, factor, offset)
+
+    assert len(list_training_sequences(*batches)) == 800
+
+
+@pytest.mark.parametrize(
+    ("first_road", "second_road", "min_second_points"),
+    [((1, 0), (1, (10, 0)), 75), ((1, 0), (2, 1e4), 70), ((1e-4, 48), (1e-4, 48.005), 70), ((1, 0), (-1, 30), 58)],
+)
+def test_both_roads_are_answered(first_road, second_road, min_second_points):
+    """A node with the second road alone scores 86. The last case is reversed, so it shares less with the first."""
+    model = train_batches(draw_samples(1000, 0, *first_road), draw_samples(150, 1, *second_road))
+
+    assert score_model(CONFIG, model, draw_samples(1000, 2, *first_road)).points > 85
+    assert score_model(CONFIG, model, draw_samples(1000, 2, *second_road)).points > min_second_points
+
+
+@pytest.mark.parametrize("row_counts", [(900, 100), (600, 200, 60), (300, 300, 40, 40), (600, 60, 200, 200)])
+def test_rows_of_two_roads_together_are_no_larger_unit(row_counts):
+    """The first road's newest rows lie beside its others, as the other lane's do."""
+    batches = [draw_samples(count, index, 1, 300 * (index % 2)) for index, count in enumerate(row_counts)]
+    batches[0].inputs["sensor"][-70:] += (0, 20)
+
+    assert len(list_training_sequences(*batches)) == sum(row_counts)
+
+
+def test_three_roads_in_any_order_get_one_frame():
+    samples = join_batches(draw_samples(600, 0), draw_samples(200, 1, 1, 40), draw_samples(200, 2, 1, (-70, 5)))
+    order = np.append(np.arange(300), 300 + np.random.default_rng(0).permutation(700))
+
+    assert compute_extent(samples, fit_input_state(CONFIG, "sensor", samples.select_rows(order))) < 12
+
+
+def test_further_rows_keep_the_translation_and_a_deletion_removes_it():
+    batches = [draw_samples(600, 0), draw_samples(200, 1, 1, 30)]
+    state = fit_input_state(CONFIG, "sensor", join_batches(*batches))
+
+    assert fit_input_state(CONFIG, "sensor", join_batches(*batches, draw_samples(400, 2, 1, 30)), state) is state
+    assert fit_input_state(CONFIG, "sensor", batches[0], state) is None
+
+
+def test_distant_parts_of_one_road_are_not_translated():
+    samples = draw_samples(4000, 0)
+    samples.inputs["sensor"][:, 1] = 0.75
+    samples = samples.select_rows(np.flatnonzero(np.abs(samples.inputs["sensor"][:, 0]) > 0.8))
+
+    assert fit_input_state(CONFIG, "sensor", samples) is None
+
+
+@pytest.mark.parametrize("input_shape", [(20, 2), (-1, 2), (1000, 2)])
+def test_traces_of_a_second_road_are_translated(input_shape):
+    config = replace(
+        CONFIG, fleet=replace(CONFIG.fleet, encoders={"sensor": EncoderDefinition(input_shape=input_shape)})
+    )
+    samples = join_batches(draw_samples(600, 0), draw_samples(300, 1, 1, 30))
+    traces = np.random.default_rng(0).normal(samples.inputs["sensor"][:, None], 0.01, (900, abs(input_shape[0]), 2))
+    samples = SampleBatch({"sensor": traces}, samples.labels)
+
+    assert compute_extent(samples, fit_input_state(config, "sensor", samples), config) < 7
+
+
+def test_task_whose_earlier_labels_are_constant_does_not_prevent_a_translation():
+    samples = join_batches(draw_samples(600, 0), draw_samples(200, 1, 1, 30))
+    samples.labels["blockage"] = np.float32(samples.inputs["sensor"][:, :1] > 30).repeat(8, axis=1)
+
+    assert compute_extent(samples, fit_input_state(replace(CONFIG, tasks=("beam", "blockage")), "sensor", samples)) < 7
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+def test_program_and_export_translate_like_the_module(dtype, tmp_path):
+    model = train_batches(draw_samples(300, 0), draw_samples(150, 1, 1, 30))
+    inputs = {"sensor": np.array([[0.3, 0.7], [30.3, 30.7], [12, 12], [29.1, 30.6]], dtype)}
+
+    expected = Predictor(CONFIG).predict(model, "beam", inputs)
+
+    program = Compilation(CONFIG).get_program(model, "beam", inputs)
+    np.testing.assert_allclose(program.run_steps(inputs)[0], expected, atol=1e-3)
+    np.testing.assert_allclose(load_exported_model(CONFIG, model, tmp_path)(inputs["sensor"]), expected, atol=1e-3)

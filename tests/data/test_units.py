@@ -17,7 +17,8 @@ from sheafmesh.testbed.scoring import score_model
 from tests.data.support import build_config
 
 CONFIG = replace(build_config((2,)), beam_count=32)
-UNIT_CHANGES = [(0.02, 0), (1e-6, 0), (1000, 0), (1, 30), (1e-4, 48)]
+SCALE_CHANGES = [(0.02, 0), (1e-6, 0), (1000, 0), (1e-4, 48)]
+UNIT_CHANGES = [*SCALE_CHANGES, (1, 30)]
 
 
 def draw_samples(row_count, seed, factor=1, offset=0):
@@ -47,7 +48,7 @@ def test_node_scores_as_well_as_one_that_only_knows_the_new_unit(factor, offset)
     assert scores[0] > scores[1] - 5 > 65
 
 
-@pytest.mark.parametrize(("factor", "offset"), UNIT_CHANGES)
+@pytest.mark.parametrize(("factor", "offset"), SCALE_CHANGES)
 def test_readings_train_again_when_their_unit_returns(factor, offset):
     batches = draw_samples(600, 0), draw_samples(200, 1, factor, offset), draw_samples(10, 2)
 
@@ -208,15 +209,11 @@ def test_mask_of_0_and_1_replaces_one_of_0_and_255():
     assert list_training_sequences(draw_masks(600, 0, 255), draw_masks(200, 1, 1), config=config).min() >= 595
 
 
-def test_world_coordinates_that_move_beyond_the_range_of_a_radio_have_a_new_origin():
-    assert list_training_sequences(draw_samples(600, 0, 1e-4, 48), draw_samples(200, 1, 1e-4, 48.005)).min() >= 595
-
-
-def test_task_whose_earlier_labels_are_constant_does_not_prevent_a_new_origin():
+def test_task_whose_earlier_labels_are_constant_does_not_prevent_a_new_unit():
     config = replace(CONFIG, tasks=("beam", "blockage"))
-    batches = draw_samples(600, 0), draw_samples(200, 1, 1, 30)
+    batches = draw_samples(600, 0), draw_samples(200, 1, 30)
     for batch in batches:
-        batch.labels["blockage"] = np.float32(batch.inputs["sensor"][:, :1] > 30).repeat(8, axis=1)
+        batch.labels["blockage"] = np.float32(batch.inputs["sensor"][:, :1] > 1).repeat(8, axis=1)
 
     assert list_training_sequences(*batches, config=config).min() >= 595
 

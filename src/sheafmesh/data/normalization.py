@@ -13,16 +13,21 @@ from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data import frames
 from sheafmesh.data.altitude import ignore_drifting_altitude
 from sheafmesh.data.frames import Float64Array, Statistics
+from sheafmesh.data.origins import apply_translations, fit_translations, has_disjoint_rows
 from sheafmesh.data.readings import find_usable_readings, has_variable_length
+from sheafmesh.data.retention import summarize_readings
 from sheafmesh.data.sites import choose_site_statistics, list_dense_statistics
 from sheafmesh.data.stage import (
     LINEAR_LIMIT,
     Frame,
     InputStage,
+    decode_translations,
     encode_scale,
+    encode_state,
     list_normalized_columns,
 )
 from sheafmesh.data.subsampling import select_spread_indices
+from sheafmesh.data.units import list_label_matches
 from sheafmesh.storage.ragged import (
     MAX_PADDING_RATIO,
     build_ragged,
@@ -39,6 +44,7 @@ from sheafmesh.tasks.isolation import isolate_failures
 # The statistics come from evenly spaced rows with this many values in all, but from at least `MIN_STATISTICS_ROWS`.
 MAX_STATISTICS_VALUES = 2**16
 MIN_STATISTICS_ROWS = 16
+MIN_CLUSTERED_ROWS = 512  # Replaces that minimum if the rows may form clusters.
 
 
 def fit_input_state(
@@ -61,19 +67,31 @@ def fit_input_state(
         scale_state = state
     if not scaling.is_normalized:
         return scale_state
-    rows = np.arange(len(samples)) if rows is None else rows
-    rows, values, input_shape = _sample_values(config, sensor, samples.inputs[sensor], rows)
+    all_rows = np.arange(len(samples)) if rows is None else rows
+    rows, values, input_shape = _sample_values(config, sensor, samples.inputs[sensor], all_rows)
     if not len(values):
         return state
+    statistics = frames.choose_statistics(values, input_shape)
+    if len(rows) < min(MIN_CLUSTERED_ROWS, len(all_rows)) and has_disjoint_rows(values, statistics.mean.shape):
+        rows, values, _ = _sample_values(config, sensor, samples.inputs[sensor], all_rows, MIN_CLUSTERED_ROWS)
+        statistics = frames.choose_statistics(values, input_shape)
     get_targets = partial(_compute_targets, config, samples.labels, rows)
-    statistics = _refine_statistics(values, frames.choose_statistics(values, input_shape), get_targets, state)
-    if state is not None and frames.is_frame_current(Frame.decode_state(state), statistics, is_rounded, is_rescaled):
+    current = decode_translations(state, statistics.mean.shape)
+    repeats_labels = partial(_repeats_labels, sensor, samples, rows)
+    if translations := fit_translations(values, statistics.mean.shape, repeats_labels, current):
+        values, statistics = apply_translations(values, statistics.mean.shape, translations)
+    statistics = _refine_statistics(values, statistics, get_targets, state)
+    if (
+        state is not None
+        and np.array_equal(translations, current)
+        and frames.is_frame_current(Frame.decode_state(state), statistics, is_rounded, is_rescaled)
+    ):
         return state
     frame = frames.choose_frame(statistics, is_rounded, is_rescaled)
-    if (frame.scale == 1).all() and not frame.offset.any() and np.nanmax(np.abs(values)) <= LINEAR_LIMIT:
+    is_identity = (frame.scale == 1).all() and not frame.offset.any() and not translations
+    if is_identity and np.nanmax(np.abs(values)) <= LINEAR_LIMIT:
         return scale_state
-    state = frame.encode_state()
-    return state if scaling.scale == 1 else np.concatenate([state, np.full_like(state[:1], scaling.scale)])
+    return encode_state(frame, scaling.scale, translations)
 
 
 def compute_input_statistics(
@@ -87,18 +105,33 @@ def compute_input_statistics(
 
 
 def _sample_values(
-    config: NodeConfig, sensor: str, readings: Readings, rows: NDArray[np.intp]
+    config: NodeConfig,
+    sensor: str,
+    readings: Readings,
+    rows: NDArray[np.intp],
+    min_row_count: int = MIN_STATISTICS_ROWS,
 ) -> tuple[NDArray[np.intp], Float64Array, Sequence[int]]:
     """Return some usable `rows`, some of their values that are normalised, and the shape of all those of a row."""
     definition = config.fleet.encoders[sensor]
     input_shape, stage = definition.input_shape, InputStage(config, sensor)
-    rows, inputs = _sample_inputs(stage, readings, rows, has_variable_length(config, sensor), input_shape)
+    rows, inputs = _sample_inputs(
+        stage, readings, rows, has_variable_length(config, sensor), input_shape, min_row_count
+    )
     if definition.get_scaling().raw_columns and len(rows):
         inputs = inputs[..., list_normalized_columns(definition)]
         input_shape = (*input_shape[:-1], inputs.shape[-1])
     values = _thin_values(inputs.numpy(), frames.list_feature_axes(input_shape)).astype(np.float64)
     is_usable = find_usable_readings(values, input_shape[0] == VARIABLE_LENGTH)
     return rows[is_usable], values[is_usable], input_shape
+
+
+def _repeats_labels(
+    sensor: str, samples: SampleBatch, rows: NDArray[np.intp], later: NDArray[np.intp], earlier: NDArray[np.intp]
+) -> bool:
+    """Return whether the readings at `later` of `rows` explain the same labels as those at `earlier`."""
+    sketches = summarize_readings({sensor: samples.inputs[sensor][rows]}).sketches[sensor]
+    matches = list_label_matches(sketches, [labels[rows] for labels in samples.labels.values()], later, earlier)
+    return bool(matches) and all(len(item.later_rows) for item in matches)
 
 
 def _refine_statistics(
@@ -133,6 +166,7 @@ def _sample_inputs(
     all_rows: NDArray[np.intp],
     is_variable_length: bool,
     input_shape: Sequence[int],
+    min_row_count: int,
 ) -> tuple[NDArray[np.intp], Tensor]:
     """Return evenly spaced usable rows and their adapted readings, without those on which the adapter raises."""
     value_count = (
@@ -141,7 +175,7 @@ def _sample_inputs(
         else math.prod(readings.shape[1:])
     )
     value_count = max(value_count, abs(math.prod(input_shape)))
-    row_count = max(int(MAX_STATISTICS_VALUES / value_count), MIN_STATISTICS_ROWS)
+    row_count = max(int(MAX_STATISTICS_VALUES / value_count), min_row_count)
     rows = all_rows[select_spread_indices(len(all_rows), max(len(all_rows) // row_count, 1))]
     if not find_usable_readings(readings[rows], is_variable_length).all():
         rows = all_rows[find_usable_readings(readings, is_variable_length)[all_rows]]

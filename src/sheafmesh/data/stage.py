@@ -1,5 +1,6 @@
 """The private, untrained module in front of each shared encoder."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,7 @@ from sheafmesh.tasks.isolation import isolate_failures
 # Normalised values are exact up to this magnitude and grow logarithmically beyond it, which bounds an outlier's effect.
 LINEAR_LIMIT = 8.0
 _UNIT_GAIN = 2.0**28
+_FIRST_TRANSLATION_ROW = 4
 _WIDE_DTYPES = (torch.float64, torch.int32, torch.int64, torch.uint32, torch.uint64)
 
 
@@ -36,6 +38,29 @@ class Frame(NamedTuple):
     def decode_state(cls, state: FloatArray) -> "Frame":
         """Invert `encode_state`."""
         return cls(state[0].astype(np.float64) + state[1], state[2].astype(np.float64))
+
+
+class Translation(NamedTuple):
+    """Subtracts `shift` from each point whose features are all from `low` to `high`. All have a `Frame`'s shape."""
+
+    low: FloatArray
+    high: FloatArray
+    shift: FloatArray
+
+
+def encode_state(frame: Frame, gain: float, translations: Sequence[Translation]) -> FloatArray:
+    """Return the rows of `frame`, and then those of `gain` and of `translations` if these have an effect."""
+    state = frame.encode_state()
+    if gain == 1 and not translations:
+        return state
+    return np.concatenate([state, np.full_like(state[:1], gain), *map(np.stack, translations)])
+
+
+def decode_translations(state: FloatArray | None, shape: tuple[int, ...]) -> list[Translation]:
+    """Return the translations of `state`, or none unless its rows have `shape`."""
+    if state is None or state.shape[1:] != shape:
+        return []
+    return [Translation(*state[index : index + 3]) for index in range(_FIRST_TRANSLATION_ROW, len(state), 3)]
 
 
 def encode_scale(scale: float) -> FloatArray:
@@ -124,10 +149,30 @@ def adapt_stored_readings(config: NodeConfig, sensor: str, readings: Readings) -
 
 
 def normalize_values(values: Tensor, state: Tensor) -> Tensor:
-    """Return float32 `values` in the frame that `state` encodes. A fourth row is a gain, which applies last."""
-    offset, offset_error, scale, *gains = state.unbind()
+    """Return float32 `values` in the frame that `state` encodes. Its translations apply first, and its gain last."""
+    rows = state.unbind()
+    offset, offset_error, scale, *gains = rows[:_FIRST_TRANSLATION_ROW]
+    values = _translate_values(values, rows[_FIRST_TRANSLATION_ROW:])
     values = (values - offset).sub_(offset_error).div_(scale).float()
     clipped = values.clamp(-LINEAR_LIMIT, LINEAR_LIMIT)
     excess = values.sub_(clipped)
     clipped.add_(excess.abs().log1p_().copysign_(excess))
     return clipped.mul_(gains[0]) if gains else clipped
+
+
+def translate_readings(values: NDArray[np.float64], translations: Sequence[Translation]) -> NDArray[np.float64]:
+    """Return `values` as `normalize_values` has them before the frame applies."""
+    return _translate_values(
+        torch.from_numpy(values), [torch.tensor(row) for item in translations for row in item]
+    ).numpy()
+
+
+def _translate_values(values: Tensor, rows: Sequence[Tensor]) -> Tensor:
+    """Apply the translations whose fields are the consecutive `rows`. Any result but `values` itself is float64."""
+    translated = values
+    for low, high, shift in zip(rows[::3], rows[1::3], rows[2::3], strict=True):
+        excess = (low - values).clamp_min(0) + (values - high).clamp_min(0)
+        for axis in (axis for axis in range(-low.ndim, 0) if low.shape[axis] > 1):
+            excess = excess.sum(axis, True)
+        translated = translated.double().where(excess > 0, values.double() - shift)
+    return translated

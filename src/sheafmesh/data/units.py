@@ -1,14 +1,16 @@
-"""Finds the readings that a sensor gave in another unit, or from another origin, than its newest ones.
+"""Finds the readings that a sensor gave in another unit than its newest ones.
 
 No frame resolves both kinds, so the earlier kind does not train. It stays in the buffer and the store, and the rule has
 no state: if the sensor returns to the earlier unit, those readings train again.
 
 A parked vehicle, a slow drive, a distant road and new classes also differ from the other readings. The labels tell them
-from a change of unit, after which other readings explain the same labels (journal/unit-changes.md).
+from a change of unit, after which other readings explain the same labels (journal/unit-changes.md). Readings that
+differ only in their origin all train, since they may be of a second road (`origins.py`).
 """
 
 import math
 from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,12 +29,18 @@ from sheafmesh.tasks import find_labelled_rows
 CENTRE_ROW_COUNT = 15
 # The newest rows cover this fraction of the earlier labels' variance that as many earlier rows cover.
 MIN_LABEL_COVERAGE = 0.8
-# World coordinates whose means differ by less may be those of another road within a radio's range.
-MAX_ROAD_OFFSET_DEGREES, MAX_ROAD_OFFSET_METRES = 0.003, 330.0
 _MAX_OUTLIER_FRACTION = 1 / 16  # A frame ignores so few distant rows, so they can train.
+_SPACING_QUANTILE = 1 / 6  # More pairs than these lie on one road, with up to five roads.
 _MIN_TESTED_ROW_COUNT = 16
 _MAX_TESTED_ROW_COUNT = 512
 _BLOCK_COUNT = 8  # Consecutive rows are correlated, so a row's neighbour is taken from another block.
+
+
+class LabelMatch(NamedTuple):
+    """The later rows whose labels of one task are nearest to those of `earlier_rows`, if they cover them."""
+
+    later_rows: Indices
+    earlier_rows: Indices
 
 
 def find_outdated_readings(
@@ -50,25 +58,32 @@ def find_outdated_readings(
         probes = [readings[row] for row in np.append(subsample_rows(rows, CENTRE_ROW_COUNT), rows[-1])]
         if all(map(_is_8_bit, probes)) and any(len(np.unique(probe[probe > 0])) > 1 for probe in probes):
             break  # The format fixes their unit, so dark frames are no other unit. It does not fix a mask's one value.
-        verdicts = []
-        for labels in task_labels:
-            is_labelled = find_labelled_rows(labels)
-            earlier, current = (
-                subsample_rows(part[is_labelled[part]], _MAX_TESTED_ROW_COUNT)
-                for part in (rows[is_earlier], rows[~is_earlier])
-            )
-            if min(len(earlier), len(current)) >= _MIN_TESTED_ROW_COUNT:
-                values = standardize_labels(labels).astype(np.float64)
-                # Equal earlier labels show neither a new unit nor another road.
-                if np.ptp(values[earlier], axis=0).any() and _need_own_readings(sketches, values, current, earlier):
-                    matches = _match_earlier_labels(values, current, earlier)
-                    verdicts.append(
-                        len(matches) > 0 and _need_own_frames(compute_statistics(matches), compute_statistics(earlier))
-                    )
-        if verdicts and all(verdicts):
+        matches = list_label_matches(sketches, task_labels, rows[~is_earlier], rows[is_earlier])
+        if matches and all(
+            _differ_in_spacing(sketches, match) and _differ_in_scale(*map(compute_statistics, match))
+            for match in matches
+        ):
             is_outdated[rows[is_earlier]] = True
             break
     return is_outdated
+
+
+def list_label_matches(
+    sketches: Matrix, task_labels: Sequence[FloatArray], later_rows: Indices, earlier_rows: Indices
+) -> list[LabelMatch]:
+    """Return a match for each task whose labels of `later_rows` only their own readings explain."""
+    matches = []
+    for labels in task_labels:
+        is_labelled = find_labelled_rows(labels)
+        later, earlier = (
+            subsample_rows(part[is_labelled[part]], _MAX_TESTED_ROW_COUNT) for part in (later_rows, earlier_rows)
+        )
+        if min(len(earlier), len(later)) >= _MIN_TESTED_ROW_COUNT:
+            values = standardize_labels(labels).astype(np.float64)
+            # Equal earlier labels show neither a new unit nor another road.
+            if np.ptp(values[earlier], axis=0).any() and _need_own_readings(sketches, values, later, earlier):
+                matches.append(LabelMatch(_match_earlier_labels(values, later, earlier), earlier))
+    return matches
 
 
 def remove_readings(readings: Readings, is_removed: NDArray[np.bool_]) -> Readings:
@@ -82,7 +97,7 @@ def remove_readings(readings: Readings, is_removed: NDArray[np.bool_]) -> Readin
 def _list_deviating_runs(points: Matrix) -> Iterator[NDArray[np.bool_]]:
     """Yield a mask of the run that is furthest from the newest `points`, and then of the one closest to the oldest.
 
-    The first is in a larger unit or from another origin, and the second in a smaller unit.
+    The first is in a larger unit or at another origin, and the second in a smaller unit.
     """
     for sign, centre_points in ((1, points[-CENTRE_ROW_COUNT:]), (-1, points[:CENTRE_ROW_COUNT])):
         distances = np.linalg.norm(points - np.median(centre_points, axis=0), axis=1)
@@ -92,7 +107,7 @@ def _list_deviating_runs(points: Matrix) -> Iterator[NDArray[np.bool_]]:
         run = slice(int(sums[: stop + 1].argmin()), stop)
         min_count = max(MIN_ROW_COUNT, _MAX_OUTLIER_FRACTION * len(points) * sign)
         if stop < len(points) and min_count <= stop - run.start <= len(points) - MIN_ROW_COUNT:
-            # Half the ratio leaves the decision to `_need_own_frames`, and still spares most rounds the label tests.
+            # Half the ratio leaves the decision to `_differ_in_scale`, and still spares most rounds the label tests.
             ratio = math.exp(np.median(levels[run]) - np.median(np.delete(levels, run)))
             if ratio > frames.PARAMETERS.outlier_ratio / 2:
                 yield np.isin(np.arange(len(points)), np.arange(run.start, stop))
@@ -143,14 +158,22 @@ def _need_own_readings(points: Matrix, labels: Matrix, current: Indices, earlier
     return bool(is_better and own_products.sum() > MIN_GAIN_Z * np.linalg.norm(own_products))
 
 
-def _need_own_frames(first: Statistics | None, second: Statistics | None) -> bool:
-    """Return whether the readings behind one of the statistics are outliers of the other's."""
+def _differ_in_spacing(points: Matrix, match: LabelMatch) -> bool:
+    """Compare a low quantile of the distances within each part. Unlike a variance, it ignores that between roads."""
+    spacings = []
+    for rows in match:
+        if len(distinct := np.unique(points[rows], axis=0)) < 2:
+            return False
+        distances = compute_squared_distances(distinct - distinct[0], np.arange(len(distinct)))
+        spacings.append(np.quantile(distances[np.triu_indices(len(distinct), 1)], _SPACING_QUANTILE))
+    return bool(max(spacings) > (frames.PARAMETERS.outlier_ratio / 2) ** 2 * min(spacings))
+
+
+def _differ_in_scale(first: Statistics | None, second: Statistics | None) -> bool:
+    """Return whether the readings behind one of the statistics would be outliers of the other's at the same origin."""
     if first is None or second is None:
         return False
-    shift = np.abs(first.mean - second.mean)
     is_coordinate = first.find_world_coordinates() & second.find_world_coordinates()
-    max_offsets = np.where(np.abs(first.mean) <= 360, MAX_ROAD_OFFSET_DEGREES, MAX_ROAD_OFFSET_METRES)
-    if not (is_free := ~is_coordinate | (shift > max_offsets)).any():
-        return False
-    low, high = sorted(float(item.variance[is_free].mean()) for item in (first, second))
-    return bool(high + np.square(shift[is_free]).mean() > frames.PARAMETERS.outlier_ratio**2 * low)
+    is_compared = is_coordinate | ~is_coordinate.any()  # The altitude of a level road varies less in any unit.
+    low, high = sorted(float(item.variance[is_compared].mean()) for item in (first, second))
+    return high > frames.PARAMETERS.outlier_ratio**2 * low

@@ -22,10 +22,19 @@ from torch import Tensor, nn
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.altitude import IGNORED_SCALE, ignore_drifting_altitude
-from sheafmesh.data.frames import Statistics, compute_statistics
+from sheafmesh.data.frames import Statistics
+from sheafmesh.data.origins import apply_translations
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE, find_usable_readings
 from sheafmesh.data.sites import list_dense_statistics
-from sheafmesh.data.stage import Frame, adapt_stored_readings, normalize_values
+from sheafmesh.data.stage import (
+    Frame,
+    Translation,
+    adapt_stored_readings,
+    decode_translations,
+    encode_state,
+    get_state_key,
+    normalize_values,
+)
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.storage.types import FloatArray, Readings
 from sheafmesh.tasks.stalk import LabelCode, Matrix
@@ -124,16 +133,24 @@ def load_code_head(task: str, sensors: Sequence[str], private: Mapping[str, Floa
 
 
 def fit_code_head(
-    config: NodeConfig, codes: Sequence[LabelCode], fit: HeadFit, readings: Mapping[str, Readings]
+    config: NodeConfig,
+    codes: Sequence[LabelCode],
+    fit: HeadFit,
+    readings: Mapping[str, Readings],
+    private: Mapping[str, FloatArray],
 ) -> CodeFit | None:
     """Fit the best of `codes` on the best sensor of `readings`.
 
-    All have the rows of `fit`. `readings` holds the sensors of `list_code_sensors`.
+    All have the rows of `fit`. `readings` holds the sensors of `list_code_sensors`, and `private` their input states.
     """
     if not codes or len(fit.targets) < PARAMETERS.min_row_count:
         return None
     targets = np.column_stack([code.codes for code in codes])
-    regressions = [item for name in readings for item in _regress_readings(config, name, readings[name], targets)]
+    regressions = [
+        item
+        for name in readings
+        for item in _regress_readings(config, name, readings[name], targets, private.get(get_state_key(name)))
+    ]
     if not regressions:
         return None
     best = min(
@@ -209,7 +226,9 @@ class _Regression(NamedTuple):
     frame: FloatArray = np.zeros(1, np.float32)
 
 
-def _regress_readings(config: NodeConfig, sensor: str, readings: Readings, targets: Matrix) -> list[_Regression]:
+def _regress_readings(
+    config: NodeConfig, sensor: str, readings: Readings, targets: Matrix, input_state: FloatArray | None
+) -> list[_Regression]:
     """Regress with one scale for all values of a reading, as for coordinates, and with one for each."""
     with torch.no_grad():
         adapted = adapt_stored_readings(config, sensor, readings)
@@ -218,13 +237,14 @@ def _regress_readings(config: NodeConfig, sensor: str, readings: Readings, targe
         values = values[rows]
         if len(values) < PARAMETERS.min_row_count:
             return []
-        statistics = compute_statistics(values, range(values.ndim - 1))
+        translations = decode_translations(input_state, values.shape[1:])
+        values, statistics = apply_translations(values, values.shape[1:], translations)
         candidates = [
             ignore_drifting_altitude(values, item, lambda: [targets[rows] - targets[rows].mean(axis=0)])
             for item in (statistics, *list_dense_statistics(values, statistics))
         ]
         regressions = []
-        for frame in itertools.chain(*map(_list_frames, candidates)):
+        for frame in itertools.chain(*(_list_frames(item, translations) for item in candidates)):
             basis = _ReadingBasis(frame)(adapted).double().numpy()
             variances = np.ones((len(PARAMETERS.kernel_variances), basis.shape[1]))
             variances[:, frame[0].size : -1] = np.array(PARAMETERS.kernel_variances)[:, None]
@@ -233,12 +253,12 @@ def _regress_readings(config: NodeConfig, sensor: str, readings: Readings, targe
     return regressions
 
 
-def _list_frames(statistics: Statistics) -> list[FloatArray]:
+def _list_frames(statistics: Statistics, translations: Sequence[Translation]) -> list[FloatArray]:
     deviations = np.sqrt(statistics.variance)
     if not (largest := deviations.max(where=deviations != IGNORED_SCALE, initial=0)) > 1e-30:
         return []
     scales = np.maximum(deviations, largest), np.where(deviations > 1e-9 * largest, deviations, largest)
-    return [Frame(statistics.mean, scale).encode_state() for scale in scales]
+    return [encode_state(Frame(statistics.mean, scale), 1, translations) for scale in scales]
 
 
 def _regress_robustly(basis: Matrix, prior_variances: Matrix, targets: Matrix) -> _Regression:

@@ -113,5 +113,5 @@ def fit_served_head(
     ]
     if label_stalk and (readings := {sensor: samples.inputs[sensor][rows] for sensor in sensors}):
         codes = label_stalk.encode_labels(labels, section)
-        code = fit_code_head(config, codes, replace(fit, held_out_outputs=held_out_outputs), readings)
+        code = fit_code_head(config, codes, replace(fit, held_out_outputs=held_out_outputs), readings, private)
     return ServedHead(fit, coupled_head, kernels, weights, task.calibrate_outputs(held_out_outputs, labels), code)

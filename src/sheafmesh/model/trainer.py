@@ -164,7 +164,7 @@ class Trainer:
                 self._sensors, task_rows, stepped_weights, fusion, self._scheduler
             )
             recorder = RecordingCoupler(coupler) if coupler else None
-            context = KernelContext(private, progress.tuning_step_count, label_count)
+            context = KernelContext({**private, **self._input_states}, progress.tuning_step_count, label_count)
             fitted = self._head_trainer.fit_heads(
                 task_features, stepped_features, subset_features, recorder, context, fusion, plan.drift
             )

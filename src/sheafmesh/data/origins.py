@@ -1,0 +1,156 @@
+"""Translates a distant cluster of readings that has the labels of the oldest cluster, so that one frame resolves both.
+
+A second road with the same beams gives the same rows as a new origin, and contradicts no earlier label. So both
+clusters train. The later one is moved across the long axis of the first, where the heads need the fewest labels to tell
+them apart (journal/bug-new-classes-count-as-new-unit.md).
+
+Only the first two features decide, since a third may be an altitude that drifts.
+"""
+
+from collections.abc import Callable, Sequence
+from itertools import combinations
+from typing import NamedTuple
+
+import numpy as np
+
+from sheafmesh.data.frames import Float64Array, Statistics, compute_statistics
+from sheafmesh.data.scenes import Indices
+from sheafmesh.data.stage import Translation, translate_readings
+
+AXIS_COUNT = 2
+MIN_CLUSTER_ROW_COUNT = 16
+MIN_SPLIT_FRACTION = 1 / 8  # Of the extent of the rows. A narrower empty interval separates no clusters.
+# These are in standard deviations of the wider cluster.
+MIN_GAP, MIN_DISTANCE = 1.0, 6.0
+PLACEMENT_DISTANCE = 3.0  # Times the sum of a cluster's deviation and of that along the step.
+MAX_STEP_RATIO = 1.4  # A translation is kept within this factor of that distance, since the encoder has adapted to it.
+_UNBOUNDED = 1e30
+
+
+class _Cluster(NamedTuple):
+    rows: Indices
+    statistics: Statistics
+
+    def get_box(self) -> Float64Array:
+        return np.stack([item.ravel()[:AXIS_COUNT] for item in (self.statistics.minimum, self.statistics.maximum)])
+
+    def compute_deviation(self) -> float:
+        return float(np.sqrt(self.statistics.variance.ravel()[:AXIS_COUNT].sum()))
+
+
+def fit_translations(
+    values: Float64Array,
+    feature_shape: Sequence[int],
+    repeats_labels: Callable[[Indices, Indices], bool],
+    current: Sequence[Translation],
+) -> list[Translation]:
+    """Return a translation for each cluster of `values`, oldest first, that `repeats_labels` of the first cluster.
+
+    The `current` translations are kept while they move the same clusters, and keep them apart.
+    """
+    other_axes = tuple(axis + 1 for axis, size in enumerate(feature_shape) if size == 1)
+    points = (np.nanmedian(values, other_axes) if other_axes else values).reshape(len(values), -1)[:, :AXIS_COUNT]
+
+    def build_cluster(rows: Indices) -> _Cluster:
+        return _Cluster(np.sort(rows), compute_statistics(values[rows], _list_feature_axes(feature_shape)))
+
+    clusters = sorted(_split_rows(points, np.arange(len(points)), build_cluster), key=lambda item: item.rows[0])
+    moved = [
+        cluster
+        for cluster in clusters[1:]
+        if any(_covers_cluster(item, cluster) for item in current) or repeats_labels(cluster.rows, clusters[0].rows)
+    ]
+    if not moved:
+        return []
+    covariances = [_compute_covariance(points, item) for item in (clusters[0], *moved)]
+    if len(current) == len(moved) and all(map(_covers_cluster, current, moved)):
+        means = [item.statistics.mean - translation.shift for item, translation in zip(moved, current, strict=True)]
+        offsets = np.diff([mean.ravel()[:AXIS_COUNT] for mean in (clusters[0].statistics.mean, *means)], axis=0)
+        if all(_is_step_current(offset, covariances) for offset in offsets):
+            return list(current)
+    direction = np.linalg.eigh(np.sum(covariances, axis=0))[1][:, 0]
+    step, translations = _compute_step_length(direction, covariances) * direction, []
+    for number, cluster in enumerate(moved, 1):
+        margin = min(_compute_gap(cluster, other) for other in clusters if other is not cluster) / 2
+        shift = (cluster.statistics.mean - clusters[0].statistics.mean).ravel()
+        low, high = (np.full_like(shift, sign * _UNBOUNDED) for sign in (-1, 1))
+        low[:AXIS_COUNT], high[:AXIS_COUNT] = cluster.get_box()[0] - margin, cluster.get_box()[1] + margin
+        shift[:AXIS_COUNT] -= number * step
+        translations.append(Translation(*np.array([low, high, shift], np.float32).reshape(3, *feature_shape)))
+    return translations
+
+
+def apply_translations(
+    values: Float64Array, feature_shape: Sequence[int], translations: Sequence[Translation]
+) -> tuple[Float64Array, Statistics]:
+    """Return the translated `values`, and statistics in which the moved rows weigh as much as the others.
+
+    A few moved rows would be outliers otherwise.
+    """
+    translated = translate_readings(values, translations)
+    is_moved = (np.abs(translated - values) > 0).reshape(len(values), -1).any(axis=1)
+    groups = [np.flatnonzero(mask) for mask in (~is_moved, is_moved) if mask.any()]
+    rows = np.concatenate([np.resize(group, max(map(len, groups))) for group in groups])
+    return translated, compute_statistics(translated[rows], _list_feature_axes(feature_shape))
+
+
+def has_disjoint_rows(values: Float64Array, feature_shape: Sequence[int]) -> bool:
+    """Return whether all values of a feature in some rows exceed those in all other rows, as with two clusters."""
+    axes = tuple(axis + 1 for axis, size in enumerate(feature_shape) if size == 1)
+    low, high = (item.reduce(values, axes).reshape(len(values), -1)[:, :AXIS_COUNT] for item in (np.fmin, np.fmax))
+    return bool((np.sort(high, axis=0)[:-1] < np.sort(low, axis=0)[1:]).any())
+
+
+def _list_feature_axes(feature_shape: Sequence[int]) -> list[int]:
+    return [axis for axis, size in enumerate(feature_shape) if size > 1]
+
+
+def _split_rows(points: Float64Array, rows: Indices, build_cluster: Callable[[Indices], _Cluster]) -> list[_Cluster]:
+    """Return the clusters of `rows`, which are far apart in pairs. It is empty if they form one."""
+    count = MIN_CLUSTER_ROW_COUNT
+    if len(rows) < 2 * count:
+        return []
+    orders = points[rows].argsort(axis=0)
+    ordered = np.take_along_axis(points[rows], orders, axis=0)[count - 1 : len(rows) - count + 1]
+    gaps = np.diff(ordered, axis=0)
+    if not gaps.max() > MIN_SPLIT_FRACTION * np.ptp(ordered, axis=0).max():
+        return []
+    index, axis = np.unravel_index(gaps.argmax(), gaps.shape)
+    halves = list(map(build_cluster, np.split(rows[orders[:, axis]], [count + index])))
+    parts = [part for half in halves for part in _split_rows(points, half.rows, build_cluster) or [half]]
+    return next((items for items in (parts, halves) if all(_are_distant(*pair) for pair in combinations(items, 2))), [])
+
+
+def _are_distant(first: _Cluster, second: _Cluster) -> bool:
+    deviation = max(first.compute_deviation(), second.compute_deviation())
+    distance = np.linalg.norm((first.statistics.mean - second.statistics.mean).ravel()[:AXIS_COUNT])
+    return bool(_compute_gap(first, second) > MIN_GAP * deviation > 0 and distance > MIN_DISTANCE * deviation)
+
+
+def _compute_gap(first: _Cluster, second: _Cluster) -> float:
+    """Return the widest interval between the clusters' boxes along an axis. It is negative if they overlap."""
+    (first_low, first_high), (second_low, second_high) = first.get_box(), second.get_box()
+    return float(np.maximum(first_low - second_high, second_low - first_high).max())
+
+
+def _compute_covariance(points: Float64Array, cluster: _Cluster) -> Float64Array:
+    """A large reading varies more within a row than between the rows' `points`, so the diagonal is the values'."""
+    covariance = np.atleast_2d(np.cov(points[cluster.rows].clip(*cluster.get_box()).T))
+    np.fill_diagonal(covariance, np.maximum(covariance.diagonal(), cluster.statistics.variance.ravel()[:AXIS_COUNT]))
+    return covariance
+
+
+def _compute_step_length(direction: Float64Array, covariances: Sequence[Float64Array]) -> float:
+    """Return the distance at which clusters with `covariances` are placed along the unit vector `direction`."""
+    lengths = [np.sqrt(item.trace()) + np.sqrt(abs(direction @ item @ direction)) for item in covariances]
+    return PLACEMENT_DISTANCE * float(max(lengths))
+
+
+def _is_step_current(step: Float64Array, covariances: Sequence[Float64Array]) -> bool:
+    length = max(float(np.linalg.norm(step)), 1e-300)
+    return 1 / MAX_STEP_RATIO < length / _compute_step_length(step / length, covariances) < MAX_STEP_RATIO
+
+
+def _covers_cluster(translation: Translation, cluster: _Cluster) -> bool:
+    low, high, box = translation.low.ravel()[:AXIS_COUNT], translation.high.ravel()[:AXIS_COUNT], cluster.get_box()
+    return bool(((low <= box) & (box <= high)).all())

@@ -245,7 +245,7 @@ class Fleet:
         """Load a stopped node with `sheafmesh ingest`, whose exit status 0 is an acknowledgement."""
         batch, path = target.source.create_batch(INITIAL_BATCH_INDEX), self.directory / f"{target.node_id}.npz"
         path.write_bytes(encode_archive(batch))
-        run_command("ingest", target.directory / "node.toml", path)
+        run_command("ingest", target.directory / "node.toml", path, "--installed")
         self.recorder.write_record(
             "offline_ingest", node=target.node_id, batch=INITIAL_BATCH_INDEX, row_count=len(batch["id"])
         )

@@ -1,11 +1,10 @@
 # With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node
 
-- State: fixed if the node answers, or the fleet directory places it on another machine; open for `ingest` with any other copy
+- State: fixed, except for the copies under Open
 - Rank: 1
 - Scripts: `ingest_writes_beside_copied_config`
 - Found by: an independent model that tested the known issues
-- Tests: `tests/cli/test_copied_config.py`
-- Expected to fail: `tests/cli/test_undetected_config_copy.py`, for a stopped node on the same machine
+- Tests: `tests/cli/test_copied_config.py`, `tests/cli/test_undetected_config_copy.py`
 
 ## How it showed
 
@@ -19,16 +18,22 @@ all.
 ## Fix
 
 `runtime/node_location.py` decides for `ingest`, `samples` and `backup`. A node that answers at `http_address` gets the
-request, and a listener that cannot be identified ends the command. A configuration of another machine is refused: its
-`http_address` is not local, or it lies in the fleet directory with an inventory address that is not local and has never
-started there. So is one in the fleet directory whose `identity.key` has been moved away.
-Only `ingest` creates a store.
+request, and a listener that cannot be identified ends the command. Only `ingest` creates a store.
 
-One case has no signal: a stopped node on the same machine, or a copy outside the fleet directory whose node is
-elsewhere and listens on loopback. That copy has the same files as a new node before its first start, into which
-`ingest` must work. The command's output names the directory.
+A directory without `identity.key.state` and without a committed round may be a copy or a new node. It needs `--installed` if:
+
+- `listen_address` is not loopback. The node may then be on any machine, or under another user.
+- The node has last started from another directory that still exists. A loopback node records that in the user's state directory (`runtime/daemon/start_record.py`).
+- It lies in the fleet directory, and its `identity.key` has been moved away.
+
+An earlier fix compared the inventory's address with those of the machine. It missed each copy outside the fleet directory, and each stopped node on the same machine.
 
 ## Cost
 
-Each command first connects to `http_address`. To fill a node's directory before it is installed on another machine,
-copy it out of the fleet directory first.
+Each command first connects to `http_address`. In a fleet of several machines, a command before a node's first start needs `--installed`, which is an upgrade step for installation scripts.
+A loopback node writes one symbolic link outside its own directory.
+
+## Open
+
+Two copies of a loopback node count as new nodes if it has never started, or has started only under another user, without a writable home, or under an earlier release.
+Refusing these would refuse the first `ingest` of every fleet on one machine. A copy that includes `identity.key.state` or a trained store counts as the node's directory, as it must after a restore.

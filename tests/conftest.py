@@ -1,13 +1,29 @@
 """One BLAS thread per process, because spinning threads starve parallel test workers."""
 
 import os
+import shutil
 from dataclasses import replace
+
+import pytest
 
 from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
 os.environ.update(SINGLE_THREAD_ENVIRONMENT)
 
 ROUNDING_ERROR = 2e-7
+
+
+@pytest.fixture(scope="session")
+def user_state_directory(tmp_path_factory):
+    """One for each worker, since a fork server keeps its first environment."""
+    os.environ["XDG_STATE_HOME"] = str(directory := tmp_path_factory.mktemp("user-state"))
+    return directory
+
+
+@pytest.fixture(autouse=True)
+def delete_start_records(user_state_directory):
+    """Tests start nodes of one id and fleet from different directories."""
+    shutil.rmtree(user_state_directory / "sheafmesh", ignore_errors=True)
 
 
 def pytest_addoption(parser):

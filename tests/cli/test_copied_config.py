@@ -14,6 +14,7 @@ from sheafmesh.config import TaskDefinition, format_toml, load_node_config, pars
 from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime import client as client_module
 from sheafmesh.runtime import ingestion
+from sheafmesh.runtime.daemon.record_file import RecordFile
 from tests.runtime.support import NodeProcess, find_free_address
 from tests.support import create_samples
 
@@ -51,7 +52,7 @@ def test_commands_reach_the_running_node_and_not_the_store_beside_the_copy(run_c
         assert "does not use" in run_command(f"backup {COPY_PATH} --output backup", 2)
         assert "Deleted 30" in run_command(f"samples delete {target} --all")
         assert node.client.list_samples() == []
-    assert len(json.loads(run_command(f"samples list {COPY_PATH} --json"))["samples"]) == 10
+    assert len(json.loads(run_command(f"samples list {COPY_PATH} --json --installed"))["samples"]) == 10
 
 
 def test_correction_creates_no_store(run_command):
@@ -63,10 +64,19 @@ def test_correction_creates_no_store(run_command):
 
 def test_fleet_directory_takes_no_samples_for_a_node_of_another_machine(run_command):
     port = find_free_address().rpartition(":")[2]
-    enroll_node(run_command, f"192.0.2.7:{port}")  # The commands only try to bind this address.
+    enroll_node(run_command, f"192.0.2.7:{port}")
     assert "another machine" in run_command(f"ingest {COPY_PATH} 1.npz", 2)
     assert not Path("fleet/nodes/roof/data").exists()
-    assert "Stored 10" in run_command(f"ingest {INSTALLED_PATH} 1.npz")
+    assert "pass --installed" in run_command(f"ingest {INSTALLED_PATH} 1.npz", 2)
+    assert not Path("host/data").exists()
+    assert "Stored 10" in run_command(f"ingest {INSTALLED_PATH} 1.npz --installed")
+    for command in ("list {}", "export {} --output out.npz", "relabel {} --since 1h --label beam=0", "delete {} --all"):
+        assert "pass --installed" in run_command(f"samples {command.format(INSTALLED_PATH)}", 2)
+        run_command(f"samples {command.format(INSTALLED_PATH)} --installed")
+    assert "pass --installed" in run_command(f"backup {INSTALLED_PATH} --output backup", 2)
+    run_command(f"backup {INSTALLED_PATH} --output backup --installed")
+    RecordFile(load_node_config(INSTALLED_PATH))  # As a start does.
+    assert "Stored 30" in run_command(f"ingest {INSTALLED_PATH} 2.npz")
 
 
 def test_fleet_directory_takes_no_samples_once_the_identity_has_moved(run_command):

@@ -1,15 +1,17 @@
 """A copy of `node.toml` has the same files as a new node, and a stopped node does not answer at `http_address`."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 
 from sheafmesh.config import load_node_config
+from sheafmesh.migrations.database import open_store
+from sheafmesh.storage.types import Commit
 from tests.cli.test_copied_config import COPY_PATH, INSTALLED_PATH, enroll_node
 from tests.runtime.support import NodeProcess, find_free_address
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-copied-config-hides-node.md")
 @pytest.mark.parametrize("copy_path", [COPY_PATH, "copy/node.toml"])
 def test_ingest_refuses_a_copied_config_while_the_node_is_stopped(run_command, copy_path):
     enroll_node(run_command, find_free_address())
@@ -17,4 +19,26 @@ def test_ingest_refuses_a_copied_config_while_the_node_is_stopped(run_command, c
     with NodeProcess(load_node_config(INSTALLED_PATH)):
         run_command(f"ingest {INSTALLED_PATH} 1.npz")
 
-    run_command(f"ingest {copy_path} 2.npz", expected_status=2)
+    assert "last started from" in run_command(f"ingest {copy_path} 2.npz", expected_status=2)
+    assert not Path(copy_path).with_name("data").exists()
+    assert "Stored 30" in run_command(f"ingest {INSTALLED_PATH} 2.npz")
+
+
+def test_store_that_was_filled_before_the_installation_takes_no_further_command(run_command):
+    enroll_node(run_command, find_free_address())
+    run_command(f"ingest {COPY_PATH} 1.npz")
+    with NodeProcess(load_node_config(INSTALLED_PATH)):
+        pass
+
+    for command in ("ingest {} 2.npz", "samples delete {} --all", "samples list {}", "backup {} --output backup"):
+        assert "last started from" in run_command(command.format(COPY_PATH), expected_status=2)
+    shutil.rmtree("host")
+    assert "Stored 30" in run_command(f"ingest {COPY_PATH} 2.npz")
+
+
+def test_restored_backup_needs_no_declaration(run_command):
+    enroll_node(run_command, "192.0.2.7:" + find_free_address().rpartition(":")[2])
+    with open_store(load_node_config(INSTALLED_PATH)) as store:
+        store.write_commit(Commit(3, {}, ()))
+
+    assert "Stored 10" in run_command(f"ingest {INSTALLED_PATH} 1.npz")

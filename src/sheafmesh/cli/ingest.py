@@ -11,6 +11,7 @@ from sheafmesh.cli.parameters import (
     ColumnsOption,
     ConfigArgument,
     IdColumnOption,
+    InstalledOption,
     SampleFilesArgument,
     UrlOption,
     merge_column_options,
@@ -50,6 +51,7 @@ def run_ingest_command(
     restore_deleted: Annotated[bool, typer.Option("--restore-deleted", help="Store deleted samples again.")] = False,
     is_growing: Annotated[bool, typer.Option("--growing", help="Skip a last CSV line without a line end.")] = False,
     url: UrlOption = None,
+    is_installed: InstalledOption = False,
 ) -> None:
     """Load labelled samples into a running or a stopped node.
 
@@ -71,7 +73,7 @@ def run_ingest_command(
     totals: Counter[str] = Counter()
     prefix = ""
     try:
-        with open_node(config, url) as node:
+        with open_node(config, url, is_installed=is_installed) as node:
             for file in files:
                 prefix = f"{file.name}: "
                 totals.update(add_file(node, file, restore_deleted))

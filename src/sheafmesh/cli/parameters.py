@@ -42,6 +42,9 @@ ColumnsOption = Annotated[
     ),
 ]
 UrlOption = Annotated[str | None, typer.Option("--url", help="The node's URL, if it runs on another machine.")]
+InstalledOption = Annotated[
+    bool, typer.Option("--installed", help="The node starts from CONFIG, although it has not started from it yet.")
+]
 IdColumnOption = Annotated[
     str | None, typer.Option("--id-column", metavar="COLUMN", help="The column or array that holds the samples' ids.")
 ]

@@ -8,7 +8,14 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from sheafmesh.cli.exits import report_errors
-from sheafmesh.cli.parameters import ColumnsOption, ConfigArgument, IdColumnOption, UrlOption, merge_column_options
+from sheafmesh.cli.parameters import (
+    ColumnsOption,
+    ConfigArgument,
+    IdColumnOption,
+    InstalledOption,
+    UrlOption,
+    merge_column_options,
+)
 from sheafmesh.config import InputError, NodeConfig, load_node_config, prefix_input_errors
 
 if TYPE_CHECKING:
@@ -39,6 +46,7 @@ def list_samples(
     until: UntilOption = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON, with all label values.")] = False,
     url: UrlOption = None,
+    is_installed: InstalledOption = False,
 ) -> None:
     """Print the id, the time of arrival, the sensors and the labels of samples, oldest first."""
     from sheafmesh.migrations.database import open_store_reader
@@ -47,7 +55,7 @@ def list_samples(
 
     config, selection = load_node_config(config_path), _build_selection(ids, since, until)
     with report_errors():
-        if client := find_remote_node(config, url):
+        if client := find_remote_node(config, url, is_installed):
             samples = client.list_samples(selection)
         else:
             with open_store_reader(config) as reader:
@@ -76,6 +84,7 @@ def export_samples(
     since: SinceOption = None,
     until: UntilOption = None,
     url: UrlOption = None,
+    is_installed: InstalledOption = False,
 ) -> None:
     """Write samples to a file that ingest, evaluate and relabel read."""
     from sheafmesh.migrations.database import open_store_reader
@@ -89,7 +98,7 @@ def export_samples(
         raise InputError(f"--output {output_path}: expected a name that ends in .npz")
     selection, class_lists = _build_selection(ids, since, until), {}
     with report_errors(), ExitStack() as resources:
-        if client := find_remote_node(config, url):
+        if client := find_remote_node(config, url, is_installed):
             pages = client.iterate_export_pages(selection)
             read_samples = resources.enter_context(open_downloaded_samples(config, pages))
         else:
@@ -109,6 +118,7 @@ def delete_samples(
     until: UntilOption = None,
     selects_all: Annotated[bool, typer.Option("--all", help="Select every sample.")] = False,
     url: UrlOption = None,
+    is_installed: InstalledOption = False,
 ) -> None:
     """Delete samples. A running node stops training on them in its next round, and ingest skips them."""
     from sheafmesh.runtime.ingestion import open_node
@@ -117,7 +127,7 @@ def delete_samples(
     if selects_all == any(value is not None for value in (ids or None, since, until)):
         raise InputError("expected either --all, or at least one of --id, --since and --until")
     selection = _build_selection(ids, since, until)
-    with report_errors(), open_node(config, url, may_create=False) as node:
+    with report_errors(), open_node(config, url, may_create=False, is_installed=is_installed) as node:
         print(f"Deleted {node.delete_samples(selection)} samples in {node.location}.")
 
 
@@ -135,6 +145,7 @@ def relabel_samples(
     columns: ColumnsOption = None,
     id_column: IdColumnOption = None,
     url: UrlOption = None,
+    is_installed: InstalledOption = False,
 ) -> None:
     """Replace labels with those of FILE, or give selected samples one --label. Other tasks keep their labels."""
     from sheafmesh.runtime.ingestion import apply_labels, open_node
@@ -148,7 +159,7 @@ def relabel_samples(
     with report_errors():
         if path is None:
             if since is not None or until is not None:
-                ids = _load_sample_ids(config, url, _build_selection(ids, since, until))
+                ids = _load_sample_ids(config, url, is_installed, _build_selection(ids, since, until))
             source, arrays = "--label", _build_label_arrays(config, labels or [], ids)
         else:
             ((source, arrays),) = read_array_files(
@@ -158,7 +169,7 @@ def relabel_samples(
             sample_ids, label_arrays = validate_labels(config, arrays)
             if path is not None and path.suffix.lower() != ".npz" and len(label_arrays) > 1:
                 _check_labels_present(label_arrays)
-        with open_node(config, url, may_create=False) as node:
+        with open_node(config, url, may_create=False, is_installed=is_installed) as node:
             changed_count = apply_labels(config, node, sample_ids, label_arrays)
     print(f"Changed the labels of {changed_count} of {len(sample_ids)} samples in {node.location}.")
 
@@ -175,11 +186,13 @@ def _check_labels_present(label_arrays: dict[str, Any]) -> None:
             )
 
 
-def _load_sample_ids(config: NodeConfig, url: str | None, selection: "SampleSelection") -> list[str]:
+def _load_sample_ids(
+    config: NodeConfig, url: str | None, is_installed: bool, selection: "SampleSelection"
+) -> list[str]:
     from sheafmesh.migrations.database import open_store_reader
     from sheafmesh.runtime.node_location import find_remote_node
 
-    if client := find_remote_node(config, url):
+    if client := find_remote_node(config, url, is_installed):
         return [sample["id"] for sample in client.list_samples(selection)]
     with open_store_reader(config) as reader:
         return reader.load_sample_ids(selection)

@@ -9,7 +9,7 @@ from tempfile import TemporaryDirectory
 
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.migrations.database import open_store_reader
-from sheafmesh.runtime.node_location import find_running_copy
+from sheafmesh.runtime.node_location import check_installed_config, find_running_copy
 from sheafmesh.storage.errors import ConcurrentWriteError
 from sheafmesh.storage.files import PRIVATE_MODE, lock_directory, sync_path
 from sheafmesh.storage.reader import open_reader
@@ -21,7 +21,7 @@ COPY_RETRY_COUNT = 2
 _STAGING_PREFIX = ".sheafmesh-backup-"
 
 
-def write_backup(config: NodeConfig, output_directory: Path) -> Manifest:
+def write_backup(config: NodeConfig, output_directory: Path, is_installed: bool = False) -> Manifest:
     """Fill `output_directory` durably and whole, as of one transaction. Return that transaction's totals."""
     data_directory, output_directory = Path(config.data_directory).resolve(), output_directory.resolve()
     # An existing directory may be a mount point, which a rename can neither replace nor reach from outside.
@@ -32,6 +32,8 @@ def write_backup(config: NodeConfig, output_directory: Path) -> Manifest:
         raise InputError(f"{output_directory} is inside the data directory")
     if client := find_running_copy(config):
         raise InputError(f"the node at {client.url} does not use {data_directory}; give its installed node.toml")
+    if not is_installed:
+        check_installed_config(config)
     with _open_staging_directory(output_directory if is_existing else output_directory.parent) as directory:
         _copy_database(config, directory / DATABASE_FILENAME)
         with open_reader(directory, config) as reader:

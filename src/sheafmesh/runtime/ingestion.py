@@ -183,11 +183,11 @@ def _run_steps(run_step: Callable[[], float | None]) -> None:
 
 @contextmanager
 def open_node(
-    config: NodeConfig, url: str | None = None, may_create: bool = True
+    config: NodeConfig, url: str | None = None, may_create: bool = True, is_installed: bool = False
 ) -> Iterator[StoppedNode | NodeClient]:
     """Yield a client of the running node, or else its data directory. A missing database needs `may_create`."""
     deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
-    while (client := find_remote_node(config, url)) is None:
+    while (client := find_remote_node(config, url, is_installed)) is None:
         if not may_create and not (path := Path(config.data_directory, DATABASE_FILENAME)).exists():
             raise StorageError(f"{path} does not exist, and no node answers at {config.http_address}")
         try:

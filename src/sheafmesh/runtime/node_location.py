@@ -10,7 +10,8 @@ from contextlib import suppress
 from http import HTTPStatus
 from pathlib import Path
 
-from sheafmesh.config import InputError, NodeConfig, parse_address
+from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.migrations.database import open_store_reader
 from sheafmesh.runtime.client import (
     REQUEST_TIMEOUT_SECONDS,
     NodeClient,
@@ -19,8 +20,10 @@ from sheafmesh.runtime.client import (
     get_api_address,
 )
 from sheafmesh.runtime.daemon.record_file import get_external_path, get_identity_path
+from sheafmesh.runtime.daemon.start_record import find_other_directory, has_loopback_address
 from sheafmesh.runtime.fleet.enrollment import read_enrolled_cells
 from sheafmesh.storage.files import lock_directory
+from sheafmesh.storage.schema import DATABASE_FILENAME
 
 
 def connect_verified(config: NodeConfig, url: str | None = None) -> NodeClient:
@@ -32,17 +35,18 @@ def connect_verified(config: NodeConfig, url: str | None = None) -> NodeClient:
     return client
 
 
-def find_remote_node(config: NodeConfig, url: str | None = None) -> NodeClient | None:
+def find_remote_node(config: NodeConfig, url: str | None = None, is_installed: bool = False) -> NodeClient | None:
     """Return a client if `url` is given, or if the node does not use the data directory of `config`.
 
-    Return None if it runs from that directory or is stopped. Raise if it is on another machine and is silent.
+    Return None if it runs from that directory or is stopped. Raise if it is silent, and may start from
+    another directory. `is_installed` declares that it starts from that of `config`.
     """
     if url:
         return connect_verified(config, url)
     if not _is_local_host(get_api_address(config)[0]):
         return None if is_directory_locked(config) else connect_verified(config)
-    if (client := find_running_copy(config)) is None:
-        _check_enrolled_machine(config)
+    if (client := find_running_copy(config)) is None and not is_installed:
+        check_installed_config(config)
     return client
 
 
@@ -59,22 +63,35 @@ def find_running_copy(config: NodeConfig) -> NodeClient | None:
         raise
 
 
-def _check_enrolled_machine(config: NodeConfig) -> None:
-    """Raise `InputError` for a configuration in a fleet directory whose node is installed elsewhere."""
-    node_directory = get_identity_path(config).absolute().parent
-    if node_directory.parent.name != "nodes" or get_external_path(config, "state").exists():
+def check_installed_config(config: NodeConfig) -> None:
+    """Raise `InputError` if the node has never started with `config`, and may start with another copy of it."""
+    if get_external_path(config, "state").exists():
         return
-    cells = read_enrolled_cells(node_directory.parents[1]).get(config.id)
-    if cells is not None and not get_identity_path(config).exists():
-        raise InputError(
-            f"{node_directory} lacks the identity_file of node {config.id!r}, so the node does not start from it; "
-            "give --url, or run the command with the node.toml that is installed"
-        )
-    if cells is not None and not _is_local_host(parse_address(cells.address)[0]):
-        raise InputError(
-            f"node {config.id!r} has the address {cells.address} of another machine, and has never started from "
-            f"{node_directory}; give --url, or run the command with the node.toml that is installed there"
-        )
+    node_directory = get_identity_path(config).absolute().parent
+    is_enrolled_here = node_directory.parent.name == "nodes" and config.id in read_enrolled_cells(
+        node_directory.parents[1]
+    )
+    if other_directory := find_other_directory(config):
+        reason = f"it last started from {other_directory}"
+    elif is_enrolled_here and not get_identity_path(config).exists():
+        reason = "that directory lacks the identity_file"
+    elif not has_loopback_address(config):
+        reason = f"with listen_address = {config.listen_address!r} it may be installed on another machine"
+    else:
+        return
+    if _has_committed_round(config):  # A restored backup, or a node of a release without the state file.
+        return
+    raise InputError(
+        f"node {config.id!r} has never started from {node_directory}, and {reason}; give --url or the node.toml "
+        "that the node starts from, or pass --installed if that is this one"
+    )
+
+
+def _has_committed_round(config: NodeConfig) -> bool:
+    if not Path(config.data_directory, DATABASE_FILENAME).exists():
+        return False
+    with open_store_reader(config) as reader:
+        return reader.load_manifest().round is not None
 
 
 def _is_local_host(host: str) -> bool:

@@ -140,3 +140,22 @@ def test_client_of_release_0_4_0_is_refused_before_it_sends_rows(config):
 
     assert status == 410
     assert b"upgrade the client" in body
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_ingest_tells_a_replaced_file_from_a_grown_one(config, tmp_path, monkeypatch, is_running):
+    def ingest_file(expected, *options):
+        assert expected in CliRunner().invoke(app, ["ingest", "node.toml", str(path), *options]).output
+
+    monkeypatch.setattr(ingest, "load_node_config", lambda _: config)
+    (path := tmp_path / "drive.csv").write_text("position_x,position_y,beam\n" + "1,1,0\n" * 10)
+    with NodeProcess(config) if is_running else nullcontext():
+        ingest_file("Stored 10 ")
+        with path.open("a") as file:
+            file.write("1,1,0\n" * 5)
+        ingest_file("Stored 5 ")
+        (new_path := tmp_path / "new.csv").write_text(path.read_text() + "2,1,1\n")
+        new_path.replace(path)
+        ingest_file("has replaced the one")
+        ingest_file("Stored 1 ", "--first-row-index=0")
+        ingest_file("Stored 0 ")

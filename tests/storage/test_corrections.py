@@ -17,7 +17,7 @@ from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage import disk
 from sheafmesh.storage.correction_file import CorrectionFile
-from sheafmesh.storage.errors import StorageFullError
+from sheafmesh.storage.errors import AmbiguousSampleError, StorageFullError
 from sheafmesh.storage.fingerprints import hash_values
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.sources import Source
@@ -171,23 +171,67 @@ def test_later_source_of_a_path_keeps_its_corrections(config, lose_store):
     assert list(load_beams(config).values())[-6:] == expected
 
 
-@pytest.mark.parametrize("equal_rows", ["refuse", "skip"])
-def test_moved_file_with_a_recurring_reading_keeps_its_rows_and_corrections(tmp_path, equal_rows):
+def assert_refused(config, source, batch, first_remedy="--equal-rows=skip"):
+    """The file is refused whole, with the remedies for a copy and for a new recording."""
+    expected = load_beams(config)
+    with pytest.raises(AmbiguousSampleError, match=f"{first_remedy}.*--equal-rows=store with --source"):
+        add_rows(config, source, batch=batch)
+    assert load_beams(config) == expected
+
+
+@pytest.mark.parametrize("deleted_rows", [[], [15]])
+@pytest.mark.parametrize("has_distinct_labels", [False, True])
+def test_moved_file_with_a_recurring_reading_keeps_its_rows_and_corrections(
+    tmp_path, has_distinct_labels, deleted_rows
+):
     labels = np.c_[np.random.default_rng(0).random((20, 3), np.float32), np.ones(20, np.float32)]
-    batch = SampleBatch({"position": np.ones((20, 2))}, {"beam": labels})
+    batch = SampleBatch({"position": np.ones((20, 2))}, {"beam": labels if has_distinct_labels else BEAMS})
     add_rows(config := build_config(tmp_path), Source("drive"), batch=batch)
-    expected = correct_samples(config, [15] * (equal_rows == "skip"), [4, 7])
+    expected = correct_samples(config, deleted_rows, [4, 7])
+    for name in ("moved", "moved again"):
+        wipe_store(config)
+        assert_refused(config, Source(name), batch)
+        for _ in range(2):
+            add_rows(config, Source(name, equal_rows="skip"), batch=batch)
+            assert list(load_beams(config).values()) == expected
+
+
+def test_moved_file_that_has_lost_its_first_rows_keeps_its_corrections(tmp_path):
+    batch = SampleBatch({"position": np.ones((20, 2))}, {"beam": BEAMS})
+    add_rows(config := build_config(tmp_path), Source("drive"), batch=batch)
+    expected = correct_samples(config, [15, 16], [7, 9])[3:]
     wipe_store(config)
-    add_rows(config, Source("moved", equal_rows=equal_rows), batch=batch)
+    add_rows(config, Source("moved", equal_rows="skip"), slice(3, None), batch)
+    assert sorted(load_beams(config).values()) == sorted(expected)
+
+
+def test_edited_label_does_not_store_a_deleted_row_with_a_recurring_reading_after_a_wipe(tmp_path):
+    add_rows(
+        config := build_config(tmp_path),
+        Source("drive"),
+        batch=(
+            batch := SampleBatch(
+                PARKED.inputs, {"beam": np.c_[np.arange(20)[:, None] / 20, np.ones((20, 3))].astype(np.float32)}
+            )
+        ),
+    )
+    expected = correct_samples(config, [3])
+    wipe_store(config)
+    edited = SampleBatch(batch.inputs, {"beam": batch.labels["beam"].copy()})
+    edited.labels["beam"][3] = NEW_LABEL
+    assert_refused(config, Source("moved", equal_rows="skip"), edited, "unedited file")
+    add_rows(config, Source("drive"), batch=batch)
+    add_rows(config, Source("moved", equal_rows="skip"), batch=edited)
     assert list(load_beams(config).values()) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-undoes-corrections-without-ids.md")
-def test_second_copy_of_a_deleted_row_in_a_joined_file_is_skipped_after_a_wipe(tmp_path):
+@pytest.mark.parametrize("deleted_count", [20, 10])
+def test_second_copy_of_a_corrected_row_in_a_joined_file_is_skipped_after_a_wipe(tmp_path, deleted_count):
     add_rows(config := build_config(tmp_path), Source("drive"))
-    correct_samples(config, range(20))
+    expected = correct_samples(config, range(deleted_count), range(deleted_count, 20))
     wipe_store(config)
-    assert add_rows(config, Source("joined", equal_rows="skip"), [*range(20)] * 2)["sample_count"] == 0
+    add_rows(config, Source("joined", equal_rows="skip"), [*range(20)] * 2)
+    assert list(load_beams(config).values()) == expected
 
 
 @pytest.mark.parametrize("is_resumed_first", [False, True])
@@ -342,28 +386,31 @@ def test_corrections_of_one_lap_leave_an_equal_lap_alone_after_a_wipe(tmp_path, 
 PARKED = SampleBatch({"position": np.ones((20, 2))}, {"beam": BEAMS[:1].repeat(20, axis=0)})
 
 
-@pytest.mark.parametrize(
-    "path",
-    [
-        "other",
-        pytest.param(
-            "drive",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-wipe-corrects-other-recordings.md"
-            ),
-        ),
-    ],
-)
-def test_correction_of_a_recurring_row_leaves_a_new_recording_alone_after_a_wipe(tmp_path, path):
+@pytest.mark.parametrize(("path", "remedy"), [("other", "--equal-rows=skip"), ("drive", "--first-row-index=0")])
+def test_correction_of_a_recurring_row_leaves_a_new_recording_alone_after_a_wipe(tmp_path, path, remedy):
     add_rows(config := build_config(tmp_path), Source("drive"), batch=PARKED)
-    correct_samples(config, [3], [5])
+    expected = correct_samples(config, [3], [5])
     wipe_store(config)
     batch = SampleBatch({"position": np.r_[np.ones((10, 2)), SAMPLES.inputs["position"][10:]]}, PARKED.labels)
-    add_rows(config, Source(path), batch=batch)
+    assert_refused(config, Source(path), batch, remedy)
+    add_rows(config, Source("new", True, equal_rows="store"), batch=batch)
     assert list(load_beams(config).values()) == PARKED.labels["beam"].tolist()
+    wipe_store(config)
+    add_rows(config, Source("drive", first_row_index=0), batch=PARKED)
+    add_rows(config, Source("drive"), batch=PARKED)
+    assert list(load_beams(config).values()) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-corrects-other-recordings.md")
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_new_row_that_equals_a_corrected_one_is_neither_skipped_nor_relabelled_after_a_wipe(tmp_path, is_deleted):
+    add_rows(config := build_config(tmp_path), Source("drive"), slice(10))
+    correct_samples(config, [9] * is_deleted, [9] * (not is_deleted))
+    wipe_store(config)
+    assert_refused(config, Source("other"), batch := SAMPLES.select_rows(slice(9, 20)))
+    add_rows(config, Source("other", True, equal_rows="store"), batch=batch)
+    assert list(load_beams(config).values()) == BEAMS[9:].tolist()
+
+
 def test_moved_file_keeps_the_deletion_of_a_recurring_row_after_a_wipe(tmp_path):
     add_rows(config := build_config(tmp_path), Source("drive"), batch=PARKED)
     correct_samples(config, [3])
@@ -371,7 +418,6 @@ def test_moved_file_keeps_the_deletion_of_a_recurring_row_after_a_wipe(tmp_path)
     assert add_rows(config, Source("moved", equal_rows="skip"), batch=PARKED)["sample_count"] == 19
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-corrects-other-recordings.md")
 def test_moved_file_keeps_the_relabelling_of_a_recurring_row_after_a_wipe(tmp_path):
     add_rows(config := build_config(tmp_path), Source("drive"), batch=PARKED)
     correct_samples(config, [], [3])
@@ -394,6 +440,9 @@ def test_new_log_grows_past_the_corrected_rows_of_its_name_after_a_wipe(tmp_path
     labels = PARKED.labels["beam"].copy()
     labels[[9, 13]] = np.roll(labels[0], 1)  # If `is_parked`, rows 17 and 18 equal the corrected ones.
     batch = SampleBatch({"position": inputs["position"] + (not is_parked)}, {"beam": labels})
+    if is_parked and not is_declared and row_counts == (20,):  # It may be the old file with edited labels.
+        assert_refused(config, source, batch)
+        source = Source("new log", True, equal_rows="store")
     for row_count in row_counts:
         add_rows(config, source, slice(row_count), batch)
     assert list(load_beams(config).values()) == labels.tolist()

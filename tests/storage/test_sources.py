@@ -196,11 +196,31 @@ def test_invalid_options_are_named(fields, message):
         Source(**fields)
 
 
+@pytest.mark.parametrize(
+    ("remedy", "expected_count"), [(Source("drive", first_row_index=0), 140), (Source("2", True, None, "store"), 180)]
+)
+def test_other_file_that_starts_with_the_equal_rows_of_the_earlier_file_is_refused(remedy, expected_count):
+    store, batch = MemoryStore(), build_file([0] * 40 + list(range(1, 101)))
+    store.add_samples(Source("drive", file_id=1), build_file([0] * 40))
+    with pytest.raises(AmbiguousSampleError, match=r"--first-row-index=0.*--equal-rows=store"):
+        store.add_samples(Source("drive", file_id=2), batch)
+    assert store.add_samples(remedy, batch).sample_count == expected_count
+
+
+@pytest.mark.parametrize(("numbers", "file_id"), [([0] * 40, 1), ([0] * 39 + [500], 2), ([0], 2)])
+def test_log_grows_in_its_file_or_after_rows_that_identify_it(numbers, file_id):
+    store = MemoryStore()
+    store.add_samples(Source("log", file_id=1), build_file(numbers))
+    receipt = store.add_samples(Source("log", file_id=file_id), build_file([*numbers, 0, 1, 2]))
+    assert receipt.sample_count == len(numbers) + 3
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-recording-repeats-earlier-file.md")
 def test_new_recording_that_starts_with_the_whole_earlier_file_keeps_its_first_rows():
-    store = MemoryStore()
-    store.add_samples(Source("drive"), build_file([0] * 40))
-    assert store.add_samples(Source("drive"), build_file([0] * 40 + list(range(1, 101)))).sample_count == 180
+    """A logger that truncates its file keeps the `file_id`."""
+    store, source = MemoryStore(), Source("drive", file_id=1)
+    store.add_samples(source, build_file([0] * 40))
+    assert store.add_samples(source, build_file([0] * 40 + list(range(1, 101)))).sample_count == 180
 
 
 @pytest.mark.parametrize(("first_number", "first_row_index"), [(15, 25), (19, 29), (10, 20)])

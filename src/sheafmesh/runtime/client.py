@@ -24,6 +24,7 @@ from numpy.typing import ArrayLike, NDArray
 from sheafmesh.config import InputError, NodeConfig, Peer, check_unique, load_node_config, parse_address
 from sheafmesh.config.schema import PROMOTION_WAIT_ROUNDS
 from sheafmesh.runtime.http.tensors import (
+    FILE_ID_HEADER,
     JSON_LENGTH_HEADER,
     KEEP_ALIVE_HEADER,
     MAX_BATCH_ROWS,
@@ -422,7 +423,9 @@ class NodeClient:
             query = _encode_source(replace(source, name=comparisons[0].name) if start else source, start)
             if source.first_row_index and not start:
                 query += "&is_first_part=true"
-            comparisons[start] = RowComparison(**self._send_part("POST", path + query, start, part, is_stored=False))
+            comparisons[start] = RowComparison(
+                **self._send_part("POST", path + query, start, part, is_stored=False, source=source)
+            )
 
         _send_in_parts(compare_part, arrays, MAX_SAMPLE_ROWS, is_addition=True)
         row_count = _count_rows(arrays)
@@ -431,13 +434,22 @@ class NodeClient:
         except AmbiguousSampleError as error:
             raise NodeRequestError(str(error), http.client.CONFLICT) from error
 
-    def _send_part(self, method: str, path: str, start: int, part: Mapping[str, NDArray[Any]], is_stored: bool) -> Any:
+    def _send_part(
+        self,
+        method: str,
+        path: str,
+        start: int,
+        part: Mapping[str, NDArray[Any]],
+        is_stored: bool,
+        source: Source | None = None,
+    ) -> Any:
+        headers = {FILE_ID_HEADER: str(source.file_id)} if source and source.file_id is not None else {}
         write_npz(body := io.BytesIO(), part, max_padding_bytes=0)
         round_seconds = self.config.fleet.round_seconds if self.config else 0
         deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS + 2 * round_seconds
         while True:
             try:
-                return self.request_json(method, path, body.getvalue())
+                return self.request_json(method, path, body.getvalue(), headers)
             except NodeRequestError as error:  # After a 429 nothing is stored, and the node's next round makes room.
                 if error.status != http.client.TOO_MANY_REQUESTS or time.monotonic() >= deadline:
                     raise _renumber_row(error, start, is_stored) from error
@@ -455,7 +467,7 @@ class NodeClient:
 
         def send_part(start: int, part: Mapping[str, NDArray[Any]]) -> Any:
             query = _encode_source(source, start) if source else ""
-            return self._send_part(method, path + query, start, part, is_stored="dry_run" not in path)
+            return self._send_part(method, path + query, start, part, is_stored="dry_run" not in path, source=source)
 
         totals: Counter[str] = Counter()
         for counts in _send_in_parts(send_part, arrays, max_row_count or MAX_SAMPLE_ROWS, is_addition=method == "POST"):
@@ -465,10 +477,12 @@ class NodeClient:
             totals.update(counts)
         return dict(totals)
 
-    def request_json(self, method: str, path: str, body: bytes | None = None) -> Any:
+    def request_json(
+        self, method: str, path: str, body: bytes | None = None, headers: Mapping[str, str] | None = None
+    ) -> Any:
         """Return the parsed body of the answer to any request."""
         try:
-            return json.loads(self._send_request(method, path, body, {})[0])
+            return json.loads(self._send_request(method, path, body, headers or {})[0])
         except ValueError as error:
             raise NodeRequestError(f"{self.url}{path}: the response is not JSON: {error}") from error
 

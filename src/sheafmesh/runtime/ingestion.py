@@ -25,6 +25,7 @@ from sheafmesh.runtime.samples.normalized_powers import mark_normalized_labels
 from sheafmesh.storage.correction_file import CORRECTIONS_EXTENSION
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import AmbiguousSampleError, DatabaseGrowthError, DirectoryLockedError, StorageError
+from sheafmesh.storage.files import read_file_id
 from sheafmesh.storage.ragged import is_ragged
 from sheafmesh.storage.sample_encoding import decode_sample, encode_samples
 from sheafmesh.storage.schema import DATABASE_FILENAME
@@ -66,6 +67,8 @@ def read_sample_files(
         file_paths = [path for path in paths if str(path) == name] or [p for p in paths if p.suffix.lower() == ".npy"]
         path_name, *other_names = (path.resolve().as_uri() for path in sorted(file_paths))
         file_source = source if source.is_declared else replace(source, name=path_name, other_names=tuple(other_names))
+        if file_source.has_reusable_name:
+            file_source = replace(file_source, file_id=read_file_id(min(file_paths)))
         with prefix_input_errors(name):
             files.append(SampleFile(name, *validate_samples(config, arrays, file_source)))
         _log_incomplete_values(name, arrays, files[-1].batch)

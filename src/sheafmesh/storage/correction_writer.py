@@ -2,8 +2,7 @@
 
 A record applies to a sample that has one of its keys and its readings. A row without an id gets other keys in another
 store, so its readings suffice if they are unique in both. A record without such a sample becomes a history with
-`is_imported`, which the inserters find by key or by readings, like that of any other removed sample. With
-`is_ambiguous`, they find it only by key.
+`is_imported`, which the inserters find by key or by readings, like that of any other removed sample.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
@@ -40,7 +39,9 @@ class CorrectionWriter(SampleWriter):
             name_hash = name_hashes.get(history.source_id)
             equal = self._list_equal_samples(history)
             if equal != [history.sequence]:
+                history.has_recurring_readings = True
                 history.is_ambiguous = history.is_ambiguous or self._is_ambiguous(history)
+                history.equal_source_ids = sorted({*history.equal_source_ids, *self._list_equal_sources(history)})
             is_unique = bool(history.source_id) and equal == [history.sequence] and not history.is_ambiguous
             if history.id_hash is not None:
                 yield Correction(history.id_hash, history, name_hash, is_unique)
@@ -96,6 +97,18 @@ class CorrectionWriter(SampleWriter):
             return []
         row = Fingerprint(history.inputs, {})
         return list(islice(self._histories.find_equal_samples(row, self._manifest.sensor_sets, None), 2))
+
+    def _list_equal_sources(self, history: SampleHistory) -> list[int]:
+        """Return up to `MAX_EQUAL_SAMPLE_COUNT` other sources that have the readings of `history`."""
+        row, source_ids = Fingerprint(history.inputs, {}), [NO_SOURCE]
+        while len(source_ids) <= MAX_EQUAL_SAMPLE_COUNT and source_ids[-1] < 2**63 - 1:
+            sequences = self._histories.find_equal_samples(
+                row, self._manifest.sensor_sets, history.source_id, source_ids[-1] + 1
+            )
+            if (sequence := next(sequences, None)) is None:
+                break
+            source_ids.append(self._histories.load_history(sequence).source_id)
+        return source_ids[1:]
 
     def _is_ambiguous(self, history: SampleHistory) -> bool:
         """Return whether another sample has the readings of `history`, and either its labels or another source."""

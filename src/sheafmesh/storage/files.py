@@ -19,6 +19,7 @@ PRIVATE_MODE = 0o600
 _GET_FLAGS_REQUEST = 0x8000_6601 | struct.calcsize("l") << 16
 _SET_FLAGS_REQUEST = 0x4000_6602 | struct.calcsize("l") << 16
 _NO_COPY_ON_WRITE_FLAG = 0x0080_0000
+_GET_GENERATION_REQUEST = 0x8000_7601 | struct.calcsize("l") << 16  # FS_IOC_GETVERSION
 
 
 def sync_path(path: Path) -> None:
@@ -43,6 +44,17 @@ def disable_copy_on_write(path: Path) -> None:
                 fcntl.ioctl(descriptor, _SET_FLAGS_REQUEST, array.array("i", [flags[0] | _NO_COPY_ON_WRITE_FLAG]))
         finally:
             os.close(descriptor)
+
+
+def read_file_id(path: Path) -> int:
+    """Return a number that changes if another file replaces `path`. The generation tells reused inodes apart."""
+    descriptor, generation = os.open(path, os.O_RDONLY | os.O_NONBLOCK), array.array("l", [0])
+    try:
+        with suppress(OSError):  # tmpfs and overlayfs have none.
+            fcntl.ioctl(descriptor, _GET_GENERATION_REQUEST, generation)
+        return (os.fstat(descriptor).st_ino ^ generation[0] << 31) % 2**63
+    finally:
+        os.close(descriptor)
 
 
 def copy_owner(reference_path: Path, path: Path) -> None:

@@ -46,7 +46,9 @@ class SampleHistory(msgspec.Struct, array_like=True):
     other_id_hashes: list[int] = []  # Of the keys that it has, or had, besides its id.
     is_imported: bool = False  # It comes from a record, so the store may lack all other samples of its file.
     is_missing: bool = False  # It was stored until a restore or a wipe, and a row with its readings stores it again.
-    is_ambiguous: bool = False  # Its content may be another sample's, so only its keys find its imported history.
+    is_ambiguous: bool = False  # Another sample had its content, so a new recording may have that under its key too.
+    has_recurring_readings: bool = False  # Another sample had its readings, or that is unknown.
+    equal_source_ids: list[int] = []  # The other sources that had its readings. None of their rows is this sample.
 
     @property
     def is_deleted(self) -> bool:
@@ -190,7 +192,11 @@ class HistoryTable:
         return next(filter(self.find_all, spellings), sample_id)
 
     def find_equal_samples(
-        self, row: Fingerprint, sensor_sets: Sequence[tuple[str, ...]], excluded_source_id: int | None
+        self,
+        row: Fingerprint,
+        sensor_sets: Sequence[tuple[str, ...]],
+        excluded_source_id: int | None,
+        min_source_id: int = NO_SOURCE,
     ) -> Iterator[int]:
         """Yield the sequences of the samples that have the readings of `row`, for all sensors that both have.
 
@@ -201,7 +207,7 @@ class HistoryTable:
             "ORDER BY source_id, sequence LIMIT 1"
         )
         for sensors in sensor_sets:
-            keys, position, match_count = _compute_index_keys(sensors, row.inputs), (NO_SOURCE, 0), 0
+            keys, position, match_count = _compute_index_keys(sensors, row.inputs), (min_source_id, 0), 0
             for key in cycle(keys):
                 if (found := self._execute(query, (key, *position)).fetchone()) is None:
                     break
@@ -219,8 +225,6 @@ class HistoryTable:
 
     def index_readings(self, history: SampleHistory, sensor_sets: list[tuple[str, ...]]) -> None:
         """Let `find_equal_samples` find the sample, and add its set of sensors to `sensor_sets`."""
-        if history.is_imported and history.is_ambiguous:
-            return
         if (sensors := _list_sensors(history.inputs)) not in sensor_sets:
             sensor_sets.append(sensors)
         for key in _compute_index_keys(sensors, history.inputs) + _list_anchor_keys(history):

@@ -69,6 +69,10 @@ class Row(NamedTuple):
         }
         return fingerprint._replace(labels=fingerprint.labels | discarded) if discarded else fingerprint
 
+    def get_reading_hashes(self) -> tuple[int, ...]:
+        """Return a key that the rows of a batch share if their readings are equal."""
+        return tuple(self.fingerprints[False].inputs.values())
+
     def compute_hashes(self) -> RowHashes:
         """Return what `find_rounded_copy` compares."""
         return RowHashes(self.fingerprints[False].inputs, hash_rounded_readings(self.sample))
@@ -161,7 +165,7 @@ class SampleInserter(SampleWriter):
 
         A client before 0.5.0 derives such ids, so they change with the node's tasks, and differ from a source's.
         """
-        if not row.sample.inputs or (key := tuple(row.fingerprints[False].inputs.values())) in self._checked_readings:
+        if not row.sample.inputs or (key := row.get_reading_hashes()) in self._checked_readings:
             return
         self._checked_readings.add(key)
         batch_names = set(self._batch.array_names)
@@ -267,7 +271,8 @@ class SampleInserter(SampleWriter):
         outcome = self._add_sample(sample_id, row)
         history = self._histories.load_history(self.inserted_sequences[-1])
         history.record_id, history.is_restored = missing.get_record_id(), True
-        history.is_ambiguous = missing.is_ambiguous
+        history.is_ambiguous, history.has_recurring_readings = missing.is_ambiguous, missing.has_recurring_readings
+        history.equal_source_ids, history.paired_source_id = missing.equal_source_ids, missing.paired_source_id
         history.add_id_hashes([missing.id_hash, *missing.other_id_hashes])
         self._histories.save_history(history)
         self._histories.unindex_readings(missing, missing.inputs)
@@ -327,10 +332,7 @@ class SampleInserter(SampleWriter):
         for task in {*history.list_changed_tasks(row), *(history.corrections.keys() & row.labels.keys())}:
             history.corrections.setdefault(task, []).append(row.labels[task])
         self._remember_row(history, row)
-        is_unindexed = history.is_imported and history.is_ambiguous
         history.is_restored, history.is_imported = True, False
-        if is_unindexed and history.sequence <= self._manifest.indexed_sequence:
-            self._histories.index_readings(history, self._manifest.sensor_sets)
         self._insert_row(history, sample_id, value)
         self._manifest.record_correction(history.sequence, history.sequence)
         self.inserted_sequences.append(history.sequence)

@@ -2,21 +2,32 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import chain, islice
 
 from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
 from sheafmesh.storage.fingerprints import hash_bytes, hash_values
+from sheafmesh.storage.imported_rows import IndexMatches, match_row_indices
 from sheafmesh.storage.rounded_copies import ROUNDED_COPY_REASON, RowHashes, find_rounded_copy
 from sheafmesh.storage.row_digests import find_digested_samples
 from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.sample_ids import format_row_id
 from sheafmesh.storage.sample_inserter import Outcome, Row, SampleInserter
-from sheafmesh.storage.sources import EQUAL_ROW_REASON, RowComparison, Source
+from sheafmesh.storage.sources import EQUAL_ROW_REASON, RECORDING_REMEDIES, RowComparison, Source
+
+_EDITED_ROW_REASON = (
+    "it has the readings and the index of a row that was deleted before a restore or a wipe, but another label; ingest "
+    "the unedited file first, or pass --equal-rows=store with --source NAME if the rows are new measurements"
+)
 
 
 def _compute_source_id(*values: object) -> int:
     return hash_values(*values) % 2**63
+
+
+def _hash_file_key(name: str) -> int:
+    """Return the key under which the table `sources` has the `file_id` of the latest source of `name`."""
+    return _compute_source_id(name, "file_id")
 
 
 def _is_other_row(history: SampleHistory, row: Row) -> bool:
@@ -29,12 +40,17 @@ def _is_other_row(history: SampleHistory, row: Row) -> bool:
 class SourceInserter(SampleInserter):
     """Handles one batch, inside one transaction."""
 
+    _index_matches = IndexMatches({}, {})
+
     def compare_rows(self, source: Source) -> RowComparison:
         """Compare the batch with the latest source of that name and with all other samples. Nothing is written."""
         name = source.name or f"{_compute_source_id(next(self.iterate_rows()).fingerprints[False].inputs):016x}"
         source_id, known_row_count = self._load_source(name)
         if source.first_row_index and not source.may_be_later_part:
             self._check_alignment(source, source_id, known_row_count)
+        if source.has_reusable_name and source.equal_rows == "refuse":
+            self._check_replaced_file(source, name, source_id, known_row_count)
+            self._check_imported_rows(source, source_id, known_row_count)
         # After a restore, only `correction_version` tells the store from the one that created an imported source.
         manifest = self._manifest
         new_source_id = _compute_source_id(name, manifest.last_sequence, manifest.correction_version, manifest.owner)
@@ -70,6 +86,10 @@ class SourceInserter(SampleInserter):
         first_index, initial_sequence = source.first_row_index or 0, self._manifest.last_sequence
         self.extend_reading_index(initial_sequence)
         is_other = self._is_other_recording(source.source_id, first_index)
+        if self._manifest.has_absent_corrections and source.equal_rows in ("skip", "resume"):
+            find_histories = partial(self._find_equal_histories, source_id=source.source_id)
+            self._index_matches = match_row_indices(self.iterate_rows(), first_index, find_histories)
+        edited_rows = []
         for row in self.iterate_rows():
             sample_id = format_row_id(source.source_id, first_index + row.number)
             if histories := self._find_histories(sample_id, row, is_other):
@@ -80,14 +100,54 @@ class SourceInserter(SampleInserter):
                 yield outcome
             elif source.equal_rows == "refuse" and self._has_equal_sample(row, source.source_id):
                 raise AmbiguousSampleError(row.number, EQUAL_ROW_REASON)
-            elif source.equal_rows == "refuse" and (missing := self._pair_missing_sample(row, source.source_id)):
-                yield self._recover_sample(missing, sample_id, row)
             else:
+                edited_rows += [row.number] * (row.number in self._index_matches.edited)
                 yield self._add_sample(sample_id, row)
+        for number in edited_rows:
+            if self._histories.load_history(self._index_matches.edited[number]).paired_source_id != source.source_id:
+                raise AmbiguousSampleError(number, _EDITED_ROW_REASON)
         if self._manifest.last_sequence > initial_sequence:
             name_hash, row_count = _compute_source_id(source.name), first_index + len(self._batch)
             self._histories.save_source(name_hash, source.source_id, row_count, self._manifest.last_sequence)
+            if source.file_id is not None:
+                self._histories.save_source(
+                    _hash_file_key(source.name), source.file_id, 0, self._manifest.last_sequence
+                )
             self.extend_reading_index(self._manifest.last_sequence)
+
+    def _check_replaced_file(self, source: Source, name: str, source_id: int, known_row_count: int) -> None:
+        """Refuse another file at the source's path if the known rows are all equal, which identifies no recording."""
+        if source.file_id is None or source.first_row_index or known_row_count < 2:
+            return
+        known_file = self._histories.load_source(_hash_file_key(name))
+        if known_file is None or known_file[0] == source.file_id:
+            return
+        first_row = next(self.iterate_rows())
+        known_rows = (self._histories.find_all(format_row_id(source_id, index)) for index in range(known_row_count))
+        if all(any(map(first_row.is_repeat_of, histories)) for histories in known_rows):
+            raise AmbiguousSampleError(
+                0,
+                f"the file has replaced the one that was ingested from its path, whose {known_row_count} rows are all "
+                f"equal, and starts with such rows; {RECORDING_REMEDIES}",
+            )
+
+    def _check_imported_rows(self, source: Source, source_id: int, known_row_count: int) -> None:
+        """Refuse a batch that repeats only imported histories with `is_ambiguous`, as a new recording may by chance."""
+        if not self._manifest.has_absent_corrections:
+            return
+        first_index, ambiguous_rows = source.first_row_index or 0, []
+        for row in self.iterate_rows():
+            for history in self._histories.find_all(format_row_id(source_id, first_index + row.number)):
+                if history.is_imported and (not history.is_ambiguous or _is_other_row(history, row)):
+                    return
+                if history.is_imported and first_index + row.number >= known_row_count:
+                    ambiguous_rows.append(row.number)
+        if ambiguous_rows:
+            raise AmbiguousSampleError(
+                ambiguous_rows[0],
+                "it equals a row of its path that was deleted or relabelled before a restore or a wipe, but other "
+                f"rows had that content too; {RECORDING_REMEDIES}",
+            )
 
     def _is_other_recording(self, source_id: int, first_index: int) -> bool:
         """Return whether the batch differs from an imported history of the source, as a new log may after a wipe."""
@@ -168,16 +228,31 @@ class SourceInserter(SampleInserter):
     def _equality_cache(self) -> dict[tuple[int | bytes, ...], bool]:
         return {}
 
+    def _find_equal_samples(self, row: Row, excluded_source_id: int | None) -> Iterator[int]:
+        """Leave out the imported samples that their store had in addition to a row of `excluded_source_id`."""
+        sequences = super()._find_equal_samples(row, excluded_source_id)
+        if not self._manifest.has_absent_corrections:
+            return sequences
+        histories = map(self._histories.load_history, sequences)
+        return (
+            item.sequence
+            for item in histories
+            if not (item.is_imported and excluded_source_id in item.equal_source_ids)
+        )
+
+    def _find_equal_histories(self, row: Row, source_id: int | None) -> Iterator[SampleHistory]:
+        return map(self._histories.load_history, self._find_equal_samples(row, source_id))
+
     def _find_digested_samples(self, row: Row, source_id: int) -> Iterator[int]:
         if self._manifest.digest_layouts:
             sequences = find_digested_samples(self._histories, self._manifest, row.sample, self._layout.class_names)
             yield from (item for item in sequences if self._histories.load_history(item).source_id != source_id)
 
     def _has_equal_sample(self, row: Row, source_id: int) -> bool:
-        """Return whether `row` has a reading, and a sample outside the source, not a missing one, has its readings."""
+        """Return whether `row` has a reading, and a sample outside the source has its readings."""
         if not row.sample.inputs:
             return False
-        if (key := (source_id, *row.fingerprints[False].inputs.values())) not in self._equality_cache:
+        if (key := (source_id, *row.get_reading_hashes())) not in self._equality_cache:
             self._equality_cache[key] = self._has_known_sample(self._find_equal_samples(row, source_id))
         if self._equality_cache[key] or not self._manifest.digest_layouts:
             return self._equality_cache[key]
@@ -188,23 +263,19 @@ class SourceInserter(SampleInserter):
     def _has_known_sample(self, sequences: Iterator[int]) -> bool:
         if not self._manifest.has_absent_corrections:
             return any(sequences)
-        return not all(item.is_missing or item.is_alias for item in map(self._histories.load_history, sequences))
-
-    def _pair_missing_sample(self, row: Row, source_id: int) -> SampleHistory | None:
-        """Return the missing sample that `row` repeats under another key. No other sample may have its readings."""
-        if not self._manifest.has_absent_corrections or not row.sample.inputs:
-            return None
-        history = self._pair_row(row, source_id)
-        return history if history and history.is_missing else None
+        return not all(item.is_alias for item in map(self._histories.load_history, sequences))
 
     def _pair_row(self, row: Row, source_id: int) -> SampleHistory | None:
         """Return the first sample that `row` repeats and that is not paired with another row of the source."""
+        if sequence := self._index_matches.repeated.get(row.number):
+            return self._mark_paired(self._histories.load_history(sequence), source_id)
         if (key := hash_bytes(row.value)) not in self._unpaired_samples:
             self._unpaired_samples[key] = chain(
                 self._find_digested_samples(row, source_id), self._find_equal_samples(row, source_id)
             )
         for history in map(self._histories.load_history, self._unpaired_samples[key]):
-            if history.paired_source_id != source_id and row.is_repeat_of(history):
+            is_free = history.paired_source_id != source_id and history.sequence not in self._matched_sequences
+            if is_free and row.is_repeat_of(history):
                 return self._mark_paired(history, source_id)
         return None
 
@@ -213,7 +284,7 @@ class SourceInserter(SampleInserter):
         if not self._restores_deleted or not row.sample.inputs:
             return None
         histories = {}
-        for history in map(self._histories.load_history, self._find_equal_samples(row, source_id)):
+        for history in self._find_equal_histories(row, source_id):
             if row.is_repeat_of(history):
                 return None
             self._remove_if_pending(history)
@@ -247,33 +318,57 @@ class SourceInserter(SampleInserter):
         self._equality_cache.clear()
 
     @cached_property
+    def _surplus_cache(self) -> dict[tuple[int, ...], bool]:
+        return {}
+
+    @cached_property
+    def _matched_sequences(self) -> set[int]:
+        return set(self._index_matches.repeated.values())
+
+    @cached_property
     def _reading_counts(self) -> Counter[tuple[int, ...]]:
-        return Counter(tuple(row.fingerprints[False].inputs.values()) for row in self.iterate_rows())
+        return Counter(row.get_reading_hashes() for row in self.iterate_rows())
 
     def _is_surplus_copy(self, row: Row, source_id: int) -> bool:
         """A row without any reading is a copy only of a sample with its labels.
 
         An imported sample stands for one row, since the store lacks the others with its readings.
         """
-        histories = map(self._histories.load_history, self._find_equal_samples(row, source_id))
+        histories = self._find_equal_histories(row, source_id)
         if not row.sample.inputs:
             return any(row.is_repeat_of(history) and not history.is_imported for history in histories)
         if not self._has_equal_sample(row, source_id):
             return False
         if not self._manifest.has_absent_corrections:
             return True
-        is_unique = self._reading_counts[tuple(row.fingerprints[False].inputs.values())] == 1
-        return is_unique or any(not history.is_imported for history in histories)
+        if (readings := row.get_reading_hashes()) not in self._surplus_cache:
+            self._surplus_cache[readings] = self._reading_counts[readings] == 1 or any(
+                not history.is_imported for history in histories
+            )
+        return self._surplus_cache[readings]
+
+    def _is_second_copy(self, row: Row, source_id: int) -> bool:
+        """Return whether another row of the source has paired with a corrected sample whose readings were unique."""
+        return self._manifest.has_absent_corrections and any(
+            item.record_id
+            and item.paired_source_id == source_id
+            and not item.has_recurring_readings
+            and row.is_repeat_of(item)
+            for item in islice(self._find_equal_histories(row, None), 1)
+        )
 
     def _skip_if_equal(self, source: Source, sample_id: str, row: Row) -> Outcome | None:
         """Make `sample_id` an alias if a sample of another source has the row's readings."""
         source_id = source.source_id
         assert source_id is not None
         original = self._pair_row(row, source_id) or self._pair_corrected_row(row, source_id)
-        if original is None and not self._is_surplus_copy(row, source_id):
+        is_second_copy = not original and source.equal_rows == "skip" and self._is_second_copy(row, source_id)
+        if original is None and not is_second_copy and not self._is_surplus_copy(row, source_id):
             return None
         if original and original.is_missing:
-            return self._recover_sample(original, sample_id, row)
+            outcome = self._recover_sample(original, sample_id, row)
+            self.extend_reading_index(self._manifest.last_sequence)  # For `_is_second_copy`.
+            return outcome
         if original and (original.is_imported or (source.equal_rows == "resume" and not original.source_id)):
             self._adopt_sample(original, source_id, sample_id)
         outcome = self._insert_known_key(sample_id, row, [self._add_alias(sample_id, row, original)])

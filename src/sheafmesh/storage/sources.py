@@ -4,6 +4,7 @@
    need only repeat the known rows that it overlaps.
 2. Any other file starts a new source under the same name, or is refused if the user declared its source.
 3. A file is refused if a new row has the readings of a sample from elsewhere, unless `equal_rows` decides that case.
+4. It is also refused if it would continue a source by rows that a new recording may have too.
 
 The store compares each part of a file (`RowComparison`), and `resolve_source` decides for the whole file before any
 part is stored. journal/sample-keys.md has the alternatives.
@@ -23,6 +24,10 @@ EQUAL_ROW_REASON = (
     "such rows are copies, --equal-rows=resume if the file has grown since a release before 0.5.0 stored it, or "
     "--equal-rows=store with --source NAME if they are new measurements"
 )
+RECORDING_REMEDIES = (
+    "pass --first-row-index=0 if the file is the same recording, or --equal-rows=store with --source NAME if it is a "
+    "new one"
+)
 
 
 @dataclass(frozen=True)
@@ -37,6 +42,13 @@ class Source:
     may_be_later_part: bool = False  # `first_row_index` may count a client's earlier parts of the same file.
     # The paths of the other files that hold the rows' arrays. An earlier ingest of fewer files may have used one.
     other_names: tuple[str, ...] = field(default=(), compare=False)
+    # Identifies the file at the path `name`, unless the user has declared the source or `first_row_index`.
+    file_id: int | None = field(default=None, compare=False)
+
+    @property
+    def has_reusable_name(self) -> bool:
+        """Whether the user has not stated that the rows continue the latest source of `name`."""
+        return self.file_id is not None or (not self.is_declared and self.first_row_index is None)
 
     def __post_init__(self) -> None:
         if self.equal_rows not in get_args(EqualRows):

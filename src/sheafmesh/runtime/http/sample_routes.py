@@ -16,7 +16,7 @@ from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.keep_alive import wait_with_keep_alive
 from sheafmesh.runtime.http.middleware import build_json_response
-from sheafmesh.runtime.http.tensors import parse_json
+from sheafmesh.runtime.http.tensors import FILE_ID_HEADER, parse_json
 from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.class_order import check_class_order
 from sheafmesh.storage.errors import StorageError
@@ -26,6 +26,7 @@ from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
 
 ResultT = TypeVar("ResultT")
+_FileId = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 
 
 class _AdditionQuery(Section, frozen=True, kw_only=True):
@@ -39,8 +40,21 @@ class _AdditionQuery(Section, frozen=True, kw_only=True):
     is_first_part: bool = False
     class_order: str = ""
 
-    def build_source(self) -> Source:
-        return Source(self.source or "", self.source is not None, self.first_row_index, self.equal_rows, self.source_id)
+    def build_source(self, request: web.Request) -> Source:
+        header = request.headers.get(FILE_ID_HEADER)
+        file_id = (
+            None
+            if header is None
+            else convert_table({FILE_ID_HEADER: header}, dict[str, _FileId], "request", strict=False)[FILE_ID_HEADER]
+        )
+        return Source(
+            self.source or "",
+            self.source is not None,
+            self.first_row_index,
+            self.equal_rows,
+            self.source_id,
+            file_id=file_id,
+        )
 
 
 class _RelabellingQuery(Section, frozen=True, kw_only=True):
@@ -93,7 +107,7 @@ class SampleRoutes:
     async def add_samples(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
         check_class_order(self._config, query.class_order)
-        source = query.build_source()
+        source = query.build_source(request)
         if has_source := query.derive_ids or source != Source():
             await self._complete_reading_index(request)
 
@@ -154,7 +168,7 @@ class SampleRoutes:
     async def compare_rows(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
         check_class_order(self._config, query.class_order)
-        source = replace(query.build_source(), may_be_later_part=not query.is_first_part)
+        source = replace(query.build_source(request), may_be_later_part=not query.is_first_part)
         await self._complete_reading_index(request)
 
         def compare_part(store: Store) -> RowComparison:

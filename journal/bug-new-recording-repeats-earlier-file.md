@@ -1,10 +1,10 @@
 # A new recording loses the rows that equal the whole earlier file
 
-- State: open
+- State: fixed for a replaced file whose predecessor had only equal rows; open for a file that is truncated in place
 - Rank: 3
 - Scripts: `overwritten_recording_loses_first_rows`
 - Found by: an independent model that tested the known issues
-- Tests: `tests/storage/test_sources.py::test_new_recording_that_starts_with_the_whole_earlier_file_keeps_its_first_rows`
+- Tests: `tests/storage/test_sources.py::test_other_file_that_starts_with_the_equal_rows_of_the_earlier_file_is_refused`, `tests/storage/test_sources.py::test_log_grows_in_its_file_or_after_rows_that_identify_it`, `tests/runtime/test_files_without_ids.py::test_ingest_tells_a_replaced_file_from_a_grown_one`; expected to fail: `tests/storage/test_sources.py::test_new_recording_that_starts_with_the_whole_earlier_file_keeps_its_first_rows`
 
 ## How it showed
 
@@ -17,10 +17,16 @@ A file that repeats every known row of its path continues that source.
 
 ## Fix
 
-None is possible from what `ingest` can see. A log that has grown from 40 to 140 rows has the same path and the same
-bytes. If `rsync` delivers it, it also has a new inode and new times, while a logger that truncates its file keeps the
-inode for a new recording. The right totals are 140 and 180, so any answer is wrong for one, and a refusal would stop
-the periodic `ingest` of each log that begins with a stop. The skipped rows equal stored ones in every array. Ids, or a
-`--source` for each recording with `--equal-rows store`, avoid the case.
+`ingest` passes the file's inode and generation as `Source.file_id`, and the store keeps that of a path's latest source. Another file is refused if the source has two or more rows, all equal, and the file
+starts with that row. The message names `--first-row-index=0` for the same recording, and `--equal-rows=store` for a new one. Over HTTP the id is a header, which a node of 0.5.0 ignores.
 
-Another model checked the argument. It holds for the right total. Refusing such a file is possible, though, at the price of refusing a grown log, so the bug stays open.
+## Cost
+
+A log that `rsync` replaces is refused while all its ingested rows are equal, until one command has `--first-row-index=0` or `--source`. A log that grows in place is not.
+The table `sources` has a second row for each path.
+
+## Open
+
+A logger that truncates its file keeps the inode, so its new recording has the path, the identity and the bytes of a grown log. The right totals are 180 and 140, and a refusal would stop each log that begins with a stop.
+A new recording that repeats an earlier file of differing rows, such as an exact lap, cannot be told from a log that `rsync` has delivered. A source of 0.5.0 has no `file_id` until it grows.
+In these cases the skipped rows equal stored ones in every array. Ids, or a `--source` for each recording, avoid them.

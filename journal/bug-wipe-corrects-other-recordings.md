@@ -1,10 +1,10 @@
 # After a wipe, corrections apply to other recordings
 
-- State: fixed; open for a new row without an id that equals a corrected one, which 48160976 stored, and for the recurring rows of a moved file
+- State: fixed, except for a row that equals a unique corrected one in path, index and content
 - Rank: 2
 - Scripts: `wipe_skips_other_recording_with_same_ids`, `wipe_pairs_other_lap_with_relabelled_rows`, `wipe_refuses_new_growing_log`
 - Found by: an independent model that tested the fixes of the corrections file
-- Tests: `tests/storage/test_corrections.py::test_deletion_before_a_wipe_skips_no_other_recording_with_the_same_ids`, `tests/storage/test_corrections.py::test_corrections_of_one_lap_leave_an_equal_lap_alone_after_a_wipe`, `tests/storage/test_corrections.py::test_correction_of_a_recurring_row_leaves_a_new_recording_alone_after_a_wipe`, `tests/storage/test_corrections.py::test_new_log_grows_past_the_corrected_rows_of_its_name_after_a_wipe`
+- Tests: `tests/storage/test_corrections.py::test_deletion_before_a_wipe_skips_no_other_recording_with_the_same_ids`, `tests/storage/test_corrections.py::test_corrections_of_one_lap_leave_an_equal_lap_alone_after_a_wipe`, `tests/storage/test_corrections.py::test_correction_of_a_recurring_row_leaves_a_new_recording_alone_after_a_wipe`, `tests/storage/test_corrections.py::test_new_row_that_equals_a_corrected_one_is_neither_skipped_nor_relabelled_after_a_wipe`, `tests/storage/test_corrections.py::test_new_log_grows_past_the_corrected_rows_of_its_name_after_a_wipe`
 
 ## How it showed
 
@@ -20,19 +20,23 @@ A new log continued the imported source of its path until it differed at a corre
 
 Same ids: an imported history applies to a given id only if the row shares a reading with it, and has none that differs. A digest id needs no such check.
 
-Equal laps: a record has `is_ambiguous` if another sample had its readings and either its labels or another source, or if over 32 others had its readings.
-Its imported history stays out of the index of readings, so only its keys find it. The flag survives a recovery, and so a second wipe.
+Equal rows under another key: an imported history counts as a known sample, as it would without the wipe. The file is refused whole, and `--equal-rows` decides.
+A record lists the other sources that had its readings (`equal_source_ids`), so the rows of an equal lap do not match it.
+
+Equal rows under the same key: a record has `is_ambiguous` if another sample had its readings and either its labels or another source, or if over 32 others had its readings.
+A file under a path is refused if it repeats only such records. `--first-row-index=0` or `--source` declares it the same recording.
+
+A first fix paired a relabelled row silently, and kept the histories with `is_ambiguous` out of the index of readings. That relabelled new rows, and lost the corrections of a moved file's recurring rows.
 
 Growing log: if a source has rows or is declared, a batch that differs from one of its imported histories continues it. Neither that history nor any with `is_ambiguous` applies to the batch.
 
 ## Cost
 
-A record whose readings recur loads up to 33 histories. An ingest into a store with imported histories looks each key up twice more.
+A record whose readings recur loads up to 65 histories. An ingest into a store with imported histories looks each key up three times more.
+After a wipe, a moved file with a corrected row needs `--equal-rows`, and a file whose corrected rows all recur needs `--first-row-index=0` once.
 A deletion with a given id but without hashes of its readings, which an early release left, does not outlast a wipe.
 
-## Open
+## Limit
 
-- A moved file loses the corrections of its rows with `is_ambiguous`, as in 48160976. `test_moved_file_keeps_the_deletion_of_a_recurring_row_after_a_wipe` is expected to fail.
-- A new recording under the old name gets a correction if its row has the same index, readings and label, and no row of its batch differs from a corrected one.
-  The records cannot tell it from the old recording. The case `drive` of `test_correction_of_a_recurring_row_leaves_a_new_recording_alone_after_a_wipe` is expected to fail.
-  Likewise, a row under any name gets the correction of a row with its readings and label that had no `is_ambiguous`, since it may be that row in a moved file.
+A new recording under the old path gets the corrections if it repeats each corrected row that it reaches, at its index, and one of them was unique in the old store.
+That is the rule by which a file continues its source, applied to the rows that the corrections file knows. Refusing it would refuse every file that is ingested again after a wipe.

@@ -28,7 +28,7 @@ def match_row_indices(
     candidates: dict[tuple[int, ...], dict[int, dict[int, SampleHistory]]] = {}
     for row in rows:
         if (readings := row.get_reading_hashes()) not in candidates:
-            candidates[readings] = sources = {}
+            sources = candidates.setdefault(readings, {})
             for item in find_equal_histories(row):
                 if item.is_imported and item.id_hash is not None:
                     id_hashes = item.id_hash, *item.other_id_hashes

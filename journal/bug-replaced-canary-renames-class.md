@@ -16,7 +16,7 @@ The promotion made the replaced canary's list part of the fleet's history, which
 
 ## Fix
 
-If the second canary would give a stable class's name to another class, the history returns to the stable list between the two, as it does in an abort. A node in the group then undoes the first renaming. A node outside it replays nothing in either case (bug-second-canary-swaps-classes.md). The script gives `tram` for no bicycle.
+A stable name keeps its class in each canary, and a node skips the lists between its own and the latest (bug-canary-groups-disagree-on-classes.md). The script gives `tram` for no bicycle.
 
 ## Cost
 

@@ -16,8 +16,8 @@ The history always returned to the stable list between two canaries. The group's
 
 ## Fix
 
-`fleet/class_histories.py` lets a canary's list follow the replaced one, unless that would give a stable class's name to another class. A promotion, or a canary with further nodes, appends the stable list and the canary's again, so that a node with the stable list replays nothing. An abort undoes the canaries in reverse order.
+A name that the first canary has introduced keeps its class in the second, unless a stable name has that class. The manifest says so with keys (bug-canary-groups-disagree-on-classes.md).
 
 ## Cost
 
-Each replaced canary adds up to two lists to the history. Nodes in and outside the group can still disagree (bug-canary-groups-disagree-on-classes.md).
+Each canary adds a list to the history.

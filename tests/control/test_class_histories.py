@@ -100,6 +100,17 @@ def list_exported_names(config):
     return [classes[index] for index in batch.labels["vehicle"].argmax(1)[batch.inputs["position"][:, 0].argsort()][:3]]
 
 
+def list_stored_names(config):
+    """Return the present name of each stored label's class, whichever size the label has."""
+    with open_store(config) as store:
+        class_lists = store.manifest.class_lists["vehicle"]
+    with open_reader(config.data_directory, config) as reader:
+        samples = sorted(reader.list_samples(SampleSelection()), key=lambda sample: sample.id)
+    keys, names = {len(item.keys): item.keys for item in class_lists}, class_lists[-1].names
+    labels = [sample.labels["vehicle"] for sample in samples]
+    return [names[keys[len(names)].index(keys[len(label)][label.argmax()])] for label in labels]
+
+
 def publish_canaries(fleet, class_lists, applied_indices):
     """Node b applies the canaries at `applied_indices` of `class_lists`."""
     for index, classes in enumerate(class_lists):
@@ -141,15 +152,64 @@ def test_node_outside_the_group_replays_no_replaced_canary(fleet, is_added_to_ca
     assert list_label_names(fleet.get_config("c")) == {0: "car", 1: "bus", 2: "cycle"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a node outside the group gets the renaming and the move as one change"
-)
 @pytest.mark.parametrize("class_lists", RENAMED_AND_MOVED)
 def test_all_nodes_agree_on_a_renamed_class_that_a_second_canary_moves(fleet, class_lists):
     publish_canaries(fleet, class_lists, (0, 1))
     fleet.end_canary("promote")
 
-    assert list_exported_names(fleet.get_config("c")) == list_exported_names(fleet.get_config("b"))
+    assert [list_exported_names(fleet.get_config(node_id)) for node_id in "bc"] == [class_lists[0]] * 2
+
+
+def test_class_that_a_replaced_canary_adds_gets_no_labels_outside_the_group(fleet):
+    publish_canaries(fleet, (["car", "bus", "bicycle", "tram"], ["car", "bus", "tram"]), (0, 1))
+    fleet.end_canary("promote")
+
+    for node_id in "bc":
+        assert "tram" not in list_label_names(fleet.get_config(node_id)).values()
+
+
+def test_canary_whose_new_name_could_rename_either_of_two_classes_is_refused(fleet):
+    publish_canaries(fleet, [["bus", "car", "bicycle"]], ())
+    set_classes(fleet, ["coach", "auto", "bicycle"])
+
+    assert "tasks.vehicle.arguments.classes: the new name 'coach'" in fleet.publish_fleet("--group test", 2)
+
+
+def test_repeated_class_name_is_refused(fleet):
+    set_classes(fleet, ["car", "Car", "bicycle"])
+
+    assert "'car'" in fleet.publish_fleet(expected_status=2)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_labels_follow_their_classes_through_random_canaries_on_all_nodes(fleet, seed):
+    """Node a applies each manifest and b some, and c is in no group. `names` has each class's name by its sample."""
+    rng, is_open = random.Random(seed), False
+    stable = names = dict(enumerate(FIRST_CLASSES))
+    for step_index in range(8):
+        if is_open and rng.random() < 0.3:
+            is_open, command = False, rng.choice(["promote", "abort"])
+            fleet.end_canary(command)
+            stable = names = names if command == "promote" else stable
+        else:
+            items, kind = list(names.items()), rng.choice(["rename", "reorder", "insert"])
+            index, name = rng.randrange(len(items)), f"class{step_index}"
+            if kind == "rename":
+                items[index] = items[index][0], name
+            elif kind == "insert":
+                items.insert(index, (name, name))
+            else:
+                rng.shuffle(items)
+            names = dict(items)
+            is_open |= items != list(stable.items()) and rng.random() < 0.8
+            if is_open and items == list(stable.items()):
+                continue
+            set_classes(fleet, list(names.values()))
+            fleet.publish_fleet("--group test" * is_open)
+            stable = stable if is_open else names
+        for node_id in "abc" if step_index == 7 else ["a", *rng.sample("bc", rng.randrange(2))]:
+            expected = stable if node_id == "c" else names
+            assert list_stored_names(fleet.get_config(node_id)) == [expected[index] for index in range(3)]
 
 
 @pytest.mark.parametrize("seed", range(12))

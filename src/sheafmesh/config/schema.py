@@ -23,8 +23,21 @@ ExampleLength = Annotated[int, Meta(gt=0, le=2**20)]
 BufferStorage = Literal["shared", "shared_logarithm", "reset", "cache", "constant"]
 Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{16}\Z")]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,47}\Z")]
-# The lists of case-folded class names that a task has had, oldest first.
-ClassHistory = tuple[tuple[str, ...], ...]
+
+
+class ClassVersion(Struct, frozen=True, array_like=True):
+    """A task's published list of case-folded class names. A class has the same key in all versions."""
+
+    names: tuple[str, ...]
+    keys: tuple[int, ...]
+    is_canary: bool
+
+    def index_keys(self) -> dict[str, int]:
+        """Return the keys by name."""
+        return dict(zip(self.names, self.keys, strict=True))
+
+
+ClassHistory = tuple[ClassVersion, ...]  # Oldest first.
 
 
 class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -82,7 +82,7 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     `histories` and `canary_histories` are by sensor, and end with the encoders of their revisions. A rollout to
     `promoted_digests` ends whatever it scores, except for a node's `expired_promotions`. `aborted_digests` are those of
     aborted canaries. A manifest without `histories` is from an earlier release, which reads only `is_promoted`.
-    `class_histories` and `canary_class_histories` are by task. `replaced` has the latest earlier stable revisions with
+    `class_histories` are by task, and cover both revisions. `replaced` has the latest earlier stable revisions with
     other encoders, oldest first, which a node with an empty disk needs while other nodes still serve one.
     """
 
@@ -98,7 +98,6 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     histories: dict[str, EncoderHistory] = {}
     canary_histories: dict[str, EncoderHistory] = {}
     class_histories: dict[str, ClassHistory] = {}
-    canary_class_histories: dict[str, ClassHistory] = {}
     promoted_digests: tuple[str, ...] = ()
     expired_promotions: dict[str, tuple[str, ...]] = {}
     replaced: tuple[FleetRevision, ...] = ()

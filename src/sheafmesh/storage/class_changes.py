@@ -3,7 +3,7 @@
 A class's key is its index in the task's first list, whether or not that had names. Later classes get the next numbers.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from itertools import count
 
 import numpy as np
@@ -19,14 +19,9 @@ Permutations = Mapping[str, list[int]]
 def update_class_lists(class_lists: list[ClassList], names: tuple[str, ...], history: ClassHistory = ()) -> list[int]:
     """Make `names` the last of a task's lists, and return the permutation of its stored labels of that size.
 
-    `history` has the task's published lists, up to `names`. The classes get the keys of a node that had each of them.
+    `history` has the task's published lists. It identifies the classes if it has `names` and the last stored list.
     """
-    replayed = list(class_lists)
-    if class_lists and class_lists[-1].names != names and class_lists[-1].names in history[:-1]:
-        missed_count = history[-2::-1].index(class_lists[-1].names)
-        for missed_names in history[-1 - missed_count : -1]:
-            update_class_lists(replayed, missed_names)
-    keys = _assign_keys(replayed, names)
+    keys = _translate_keys(class_lists, names, history) or _assign_keys(class_lists, names)
     known_keys = {name: key for item in class_lists for name, key in zip(item.names, item.keys, strict=True)}
     previous = next((item for item in class_lists if len(item.names) == len(names)), None)
     class_lists[:] = [item for item in class_lists if item is not previous]
@@ -42,6 +37,28 @@ def update_class_lists(class_lists: list[ClassList], names: tuple[str, ...], his
     return compute_permutation(previous.keys if previous else keys, keys)
 
 
+def _translate_keys(class_lists: list[ClassList], names: tuple[str, ...], history: ClassHistory) -> list[str] | None:
+    """Return the stored keys of the classes that `history` gives to `names`, or None if it lacks either list."""
+    indices = {version.names: index for index, version in enumerate(history)}
+    if not (class_lists and {class_lists[-1].names, names} <= indices.keys()):
+        return None
+    # A stored name denotes the class that had it when the last stored list was published, or else next.
+    end = indices[class_lists[-1].names] + 1
+    versions = (*reversed(history[end:]), *history[:end])
+    published_keys = {name: key for version in versions for name, key in version.index_keys().items()}
+    stored_keys: dict[int, str] = {}
+    for item in reversed(class_lists):
+        for name, key in zip(item.names, item.keys, strict=True):
+            if name in published_keys and key not in stored_keys.values():
+                stored_keys.setdefault(published_keys[name], key)
+    new_keys = _iterate_new_keys(class_lists)
+    return [stored_keys.get(key) or next(new_keys) for key in history[indices[names]].keys]
+
+
+def _iterate_new_keys(class_lists: list[ClassList]) -> Iterator[str]:
+    return map(str, count(1 + max((int(key) for item in class_lists for key in item.keys), default=-1)))
+
+
 def _assign_keys(class_lists: list[ClassList], names: tuple[str, ...]) -> list[str]:
     """A new name renames a class of the last list: one that left the list of the same size, or that at its index."""
     known_keys = {name: key for item in class_lists for name, key in zip(item.names, item.keys, strict=True)}
@@ -49,7 +66,7 @@ def _assign_keys(class_lists: list[ClassList], names: tuple[str, ...]) -> list[s
     last_keys = dict(enumerate(class_lists[-1].keys)) if class_lists else {}
     renamed_keys = set(last_keys.values()).difference(map(known_keys.get, names))
     free_keys = [key for key in previous.keys if key in renamed_keys] if previous else []
-    new_keys = map(str, count(1 + max((int(key) for item in class_lists for key in item.keys), default=-1)))
+    new_keys = _iterate_new_keys(class_lists)
     keys: list[str] = []
     for index, name in enumerate(names):
         key = known_keys.get(name)

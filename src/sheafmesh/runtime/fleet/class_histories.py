@@ -1,36 +1,69 @@
-"""The histories of a task's class lists around a canary that replaces another.
+"""Decides once, for all nodes, which earlier class each name of a task's published `classes` denotes."""
 
-A node replays the lists after the last occurrence of its own. In each function, `stable` is the stable revision's
-history, whose last list occurs in `canary`, the open canary's history.
-"""
+from itertools import count
 
-from sheafmesh.config.schema import ClassHistory
+from sheafmesh.config import InputError
+from sheafmesh.config.schema import ClassHistory, ClassVersion
+from sheafmesh.config.validation import check_unique
 from sheafmesh.storage.class_changes import update_class_lists
 from sheafmesh.storage.types import ClassList
 
 
-def extend_canary_history(stable: ClassHistory, canary: ClassHistory, names: tuple[str, ...]) -> ClassHistory:
-    """Append `names`. If that would give a stable class's name to another class, undo the open canary first."""
-    if stable:
-        class_lists: list[ClassList] = []
-        for item in (*_list_canary_changes(stable, canary), names):
-            update_class_lists(class_lists, item)
-        keys = dict(zip(names, map(int, class_lists[-1].keys), strict=True))
-        if any(keys.get(name, index) != index for index, name in enumerate(stable[-1])):
-            canary = undo_canary_history(stable, canary)
-    return canary if canary[-1:] == (names,) else (*canary, names)
+def add_class_version(
+    history: ClassHistory, names: tuple[str, ...], is_canary: bool, open_names: tuple[str, ...] = ()
+) -> ClassHistory:
+    """Return `history` with `names` as its last list. `open_names` are those of the canary that this one replaces.
+
+    A name keeps its key in the stable list, and otherwise in the open canary's. Any other name is an edit of either
+    list. Raise `InputError` if those two edits would rename different classes.
+    """
+    check_unique("classes", names)
+    stable = tuple(version for version in history if not version.is_canary)
+    canary = tuple(version for version in history if version.names == open_names)[-1:]
+    keys: dict[str, int] = {}
+
+    def select_free_keys(candidates: dict[str, int]) -> dict[str, int]:
+        missing_names = [name for name in names if name in candidates and name not in keys]
+        return {name: candidates[name] for name in missing_names if candidates[name] not in keys.values()}
+
+    for version in (*stable[-1:], *canary):
+        keys |= select_free_keys(version.index_keys())
+    direct, followed = (select_free_keys(_infer_keys(versions, names)) for versions in (stable, stable + canary))
+    for name in direct:
+        if followed.get(name, direct[name]) != direct[name]:
+            raise InputError(
+                f"the new name {name!r} takes the position of one class in the stable list {list(stable[-1].names)}, "
+                f"and of another in the canary's {list(open_names)}; promote or abort the canary first"
+            )
+    keys |= followed
+    keys |= select_free_keys(direct)
+    # The nodes of an earlier canary may have labels of a class that only it had.
+    stable_keys = {key for version in stable for key in version.keys}
+    for version in reversed(history):
+        keys |= select_free_keys({name: key for name, key in version.index_keys().items() if key not in stable_keys})
+    new_keys = count(1 + max((key for version in history for key in version.keys), default=-1))
+    return _append_version(
+        history, ClassVersion(names, tuple(keys[n] if n in keys else next(new_keys) for n in names), is_canary)
+    )
 
 
-def undo_canary_history(stable: ClassHistory, canary: ClassHistory) -> ClassHistory:
-    """Return `canary` with its changes undone in reverse order, so that it ends with the stable list."""
-    return (*canary, *_list_canary_changes(stable, canary)[-2::-1])
+def promote_class_version(history: ClassHistory, names: tuple[str, ...]) -> ClassHistory:
+    """Return `history` with the open canary's list `names` as the stable one."""
+    keys = next(version.keys for version in reversed(history) if version.names == names)
+    return _append_version(history, ClassVersion(names, keys, False))
 
 
-def add_direct_change(stable: ClassHistory, canary: ClassHistory) -> ClassHistory:
-    """Return `canary` such that a node with the stable list replays no replaced canary's list."""
-    return (*canary, stable[-1], canary[-1]) if len(_list_canary_changes(stable, canary)) > 2 else canary
+def _append_version(history: ClassHistory, version: ClassVersion) -> ClassHistory:
+    return history if history[-1:] == (version,) else (*history, version)
 
 
-def _list_canary_changes(stable: ClassHistory, canary: ClassHistory) -> ClassHistory:
-    """Return `canary` from the last occurrence of the stable list, or nothing if the task has no stable list."""
-    return canary[-1 - canary[::-1].index(stable[-1]) :] if stable else ()
+def _infer_keys(history: ClassHistory, names: tuple[str, ...]) -> dict[str, int]:
+    """Return the keys of those `names` that a node which has had each list of `history` takes for earlier classes."""
+    class_lists: list[ClassList] = []
+    published_keys: dict[str, int] = {}
+    for index, version in enumerate(history):
+        update_class_lists(class_lists, version.names, history[: index + 1])
+        published_keys |= zip(class_lists[-1].keys, version.keys, strict=True)
+    update_class_lists(class_lists, names)
+    stored_keys = zip(names, class_lists[-1].keys, strict=True)
+    return {name: published_keys[key] for name, key in stored_keys if key in published_keys}

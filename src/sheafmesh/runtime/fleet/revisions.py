@@ -78,7 +78,6 @@ def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, li
         if all(info in files.values() for sensor, info in item.files.items() if sensor in sensors)
     )
     histories = manifest.histories if revision is manifest.stable else manifest.canary_histories
-    class_histories = manifest.class_histories if revision is manifest.stable else manifest.canary_class_histories
     promoted = set(manifest.list_promoted_digests()).difference(manifest.expired_promotions.get(base.id, ()))
     promoted_sensors = tuple(name for name, log in revision.logs.items() if name in sensors and log.digest in promoted)
     overlay = Overlay(
@@ -88,7 +87,7 @@ def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, li
         node=node,
         is_promoted=bool(promoted_sensors),
         node_id=base.id,
-        class_histories=class_histories or None,
+        class_histories=manifest.class_histories or None,
         promoted_sensors=promoted_sensors,
         earlier_fleets=earlier_fleets,
         encoder_histories={sensor: history for sensor, history in histories.items() if sensor in sensors} or None,

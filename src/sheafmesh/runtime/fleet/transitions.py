@@ -1,14 +1,14 @@
 """The revisions and the histories of the manifest that follows another. Each keeps the nodes' keys."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from sheafmesh.config import InputError, TaskDefinition, convert_table
+from sheafmesh.config import InputError, TaskDefinition, convert_table, prefix_input_errors
 from sheafmesh.config.encoder_history import EncoderHistory
 from sheafmesh.config.schema import ClassHistory
 from sheafmesh.control.manifest import FleetManifest, FleetRevision
-from sheafmesh.runtime.fleet.class_histories import add_direct_change, extend_canary_history, undo_canary_history
+from sheafmesh.runtime.fleet.class_histories import add_class_version, promote_class_version
 from sheafmesh.storage.fingerprints import list_class_names
 
 Histories = dict[str, EncoderHistory]
@@ -43,18 +43,12 @@ def start_canary(
     """The canary's encoders count as withdrawn for all other nodes, among them those that leave its groups.
 
     Its encoders follow the stable revision's, and not those of the canary that it replaces, which most nodes have never
-    had. Its classes follow the replaced canary's on the nodes that have those.
+    had.
     """
     if revision == previous.stable:
         raise InputError("--group: fleet.toml is what the fleet already runs")
     previous = _add_histories(previous)
     digests = {log.digest for log in revision.logs.values()}
-    class_histories = previous.class_histories | previous.canary_class_histories
-    for task, names in _list_classes(revision).items():
-        stable_history = previous.class_histories.get(task, ())
-        history = extend_canary_history(stable_history, class_histories.get(task, ()), names)
-        has_new_nodes = not set(node_ids) <= set(previous.canary_ids)
-        class_histories[task] = add_direct_change(stable_history, history) if has_new_nodes else history
     return replace(
         previous,
         canary=revision,
@@ -63,19 +57,23 @@ def start_canary(
         aborted_digests=tuple(digest for digest in previous.aborted_digests if digest not in digests),
         histories=_withdraw_revision(previous.histories, revision),
         canary_histories=_add_revision(_omit_replaced_canaries(previous, revision), revision),
-        canary_class_histories=class_histories,
+        class_histories=_add_classes(previous.class_histories, revision, True, previous.canary),
     )
 
 
 def promote_canary(previous: FleetManifest) -> FleetManifest:
     """Make the open canary's revision the stable one."""
     previous, digests = _add_histories(previous), _list_canary_digests(previous)
+    class_histories = {
+        task: promote_class_version(previous.class_histories[task], names)
+        for task, names in _list_classes(previous.canary or previous.stable).items()
+    }
     manifest = replace(
         _close_canary(previous),
         stable=previous.canary,
         replaced=_list_replaced_revisions(previous, previous.canary or previous.stable),
         histories=previous.canary_histories,
-        class_histories=_merge_class_histories(previous, add_direct_change),
+        class_histories=previous.class_histories | class_histories,
         is_promoted=True,
         promoted_digests=tuple(dict.fromkeys([*previous.promoted_digests, *digests])),
         expired_promotions={
@@ -96,7 +94,7 @@ def abort_canary(previous: FleetManifest) -> FleetManifest:
         nodes=previous.nodes | nodes,
         aborted_digests=aborted_digests,
         is_promoted=False,
-        class_histories=_merge_class_histories(previous, undo_canary_history),
+        class_histories=_add_classes(previous.class_histories, previous.stable),
     )
 
 
@@ -148,7 +146,6 @@ def _close_canary(manifest: FleetManifest) -> FleetManifest:
         canary_groups=(),
         canary_ids=(),
         canary_histories={},
-        canary_class_histories={},
         stable_keys={},
     )
 
@@ -170,8 +167,7 @@ def _add_histories(manifest: FleetManifest) -> FleetManifest:
     class_histories = _add_classes({}, manifest.stable)
     return replace(
         manifest,
-        class_histories=class_histories,
-        canary_class_histories=_add_classes(class_histories, manifest.canary) if manifest.canary else {},
+        class_histories=_add_classes(class_histories, manifest.canary, True) if manifest.canary else class_histories,
         histories=_withdraw_revision(histories, manifest.canary) if manifest.canary else histories,
         canary_histories=_add_revision(histories, manifest.canary) if manifest.canary else {},
         promoted_digests=manifest.list_promoted_digests(),
@@ -185,26 +181,22 @@ def _add_revision(histories: Mapping[str, EncoderHistory], revision: FleetRevisi
     }
 
 
-def _add_classes(histories: Mapping[str, ClassHistory], revision: FleetRevision) -> dict[str, ClassHistory]:
-    return {**histories} | {
-        task: (*histories.get(task, ()), names)
-        for task, names in _list_classes(revision).items()
-        if histories.get(task, ())[-1:] != (names,)
-    }
+def _add_classes(
+    histories: Mapping[str, ClassHistory],
+    revision: FleetRevision,
+    is_canary: bool = False,
+    open_canary: FleetRevision | None = None,
+) -> dict[str, ClassHistory]:
+    histories, open_classes = dict(histories), _list_classes(open_canary) if open_canary else {}
+    for task, names in _list_classes(revision).items():
+        with prefix_input_errors(f"tasks.{task}.arguments.classes"):
+            histories[task] = add_class_version(histories.get(task, ()), names, is_canary, open_classes.get(task, ()))
+    return histories
 
 
 def _list_classes(revision: FleetRevision) -> dict[str, tuple[str, ...]]:
     tasks = convert_table(revision.table["tasks"], dict[str, TaskDefinition], "manifest")
     return {task: names for task, names in list_class_names(tasks).items() if names}
-
-
-def _merge_class_histories(
-    manifest: FleetManifest, merge_histories: Callable[[ClassHistory, ClassHistory], ClassHistory]
-) -> dict[str, ClassHistory]:
-    return manifest.class_histories | {
-        task: merge_histories(manifest.class_histories.get(task, ()), history)
-        for task, history in manifest.canary_class_histories.items()
-    }
 
 
 def _withdraw_revision(histories: Mapping[str, EncoderHistory], revision: FleetRevision) -> Histories:

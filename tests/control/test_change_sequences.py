@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from sheafmesh.config import load_fleet_definition, load_node_config
 from sheafmesh.config.encoder_history import EncoderHistory
-from sheafmesh.config.loading import list_earlier_fleet_paths
+from sheafmesh.config.loading import list_earlier_fleet_paths, read_served_digests
 from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.records import SLOT_RECORD_PREFIX, decode_selection
 from sheafmesh.node.checkpoint import DEFINITION_RECORD, decode_definition
@@ -49,7 +49,8 @@ class ServingNode:
     def add_earlier_fleets(self, config):
         published = config.earlier_fleets[: config.published_fleet_count]
         files = map(load_fleet_definition, list_earlier_fleet_paths(self.directory))
-        return replace(config, earlier_fleets=(*published, *files))
+        served_digests = read_served_digests(Path(config.identity_file))
+        return replace(config, earlier_fleets=(*published, *files), served_digests=served_digests)
 
     def restart_node(self, config, is_rollout_won=False):
         self.lone.restart_node(config)
@@ -177,7 +178,15 @@ def test_replaced_canary_is_no_earlier_encoder_of_a_node_outside_its_group(fleet
 
 @pytest.mark.parametrize(
     ("steps", "expected_size"),
-    [("1 2 1", 16), ("1 16 2 1", 16), ("1! 16", 16), ("1! 16 2", 16), ("1! 16! 2! 1", 2), ("1! wipe 16", 16)],
+    [
+        ("1 2 1", 16),
+        ("1 16 2 1", 16),
+        ("1! 16", 16),
+        ("1! 16 2", 16),
+        ("1! 16! 2! 1", 2),
+        ("1! wipe 16", 16),
+        ("1! wipe 16! 1", 16),
+    ],
 )
 def test_copied_files_withdraw_the_same_encoders(fleet, steps, expected_size, monkeypatch):
     monkeypatch.setattr("sheafmesh.mixture.selection._has_evidence", lambda *_: False)
@@ -193,13 +202,15 @@ def test_copied_files_withdraw_the_same_encoders(fleet, steps, expected_size, mo
     assert node.get_served_size() == expected_size
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-enrolled-draft-counts-as-rollback.md")
-def test_draft_that_no_node_has_run_is_compared_without_a_manifest(fleet, monkeypatch):
+@pytest.mark.parametrize("is_first_installed", [True, False])
+def test_draft_that_no_node_has_run_is_compared_without_a_manifest(fleet, is_first_installed, monkeypatch):
     """`enroll` has kept the first definition and a draft of hidden size 1, and then one of size 2 that has won."""
     monkeypatch.setattr("sheafmesh.mixture.selection._has_evidence", lambda *_: False)
     node = ServingNode("b")
     earlier_fleets = tuple(node.build_config(hidden_size).fleet for hidden_size in (FIRST_SIZE, 1, 2))
     node.restart_node(node.build_config(2, earlier_fleets=earlier_fleets[:2]), is_rollout_won=True)
+    if not is_first_installed:
+        node.wipe_node()
 
     node.restart_node(node.build_config(1, earlier_fleets=earlier_fleets))
 

@@ -99,6 +99,25 @@ def test_wiped_node_that_took_the_new_log_follows_the_reversal(fleet, monkeypatc
     assert fleet.list_served_sources(fleet.hosts[3], 15)[-1] == (Source.SHARED,)
 
 
+@pytest.mark.parametrize("is_draft", [False, True])
+def test_node_that_never_served_an_earlier_definition_returns_to_it_only_with_other_holders(monkeypatch, is_draft):
+    """All comparisons favour the served encoder. The first node has joined after the change to that."""
+    fix_comparisons(monkeypatch, Comparison(-50, 5, 300), 2, min_row_count=10)
+    fleet = Fleet()
+    first, larger = fleet.hosts[0].config.fleet, replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96]})
+    earlier_fleets = (replace(first, encoders=first.encoders | {"radar": larger}), first)
+    deployment, build_config = fleet.simulation.deployment, fleet.simulation.deployment.build_node_config
+    served_digests = () if is_draft else (compute_encoder_digests(earlier_fleets[0])["radar"],)
+    deployment.build_node_config = lambda index, *items: replace(
+        build_config(index, *items), earlier_fleets=earlier_fleets, served_digests=served_digests if index else ()
+    )
+
+    for host in fleet.hosts:
+        fleet.change_encoders(host, radar=larger)
+
+    assert fleet.list_served_sources(fleet.hosts[0], 35)[-1] == (Source.RETAINED if is_draft else Source.SHARED,)
+
+
 @pytest.mark.usefixtures("no_snapshots")
 def test_substitute_trains_on_samples_that_return_after_it_began_to_serve(fleet, monkeypatch):
     fix_comparisons(monkeypatch, Comparison(-50, 5, 300), 2, min_row_count=10)

@@ -37,6 +37,17 @@ def list_earlier_fleet_paths(*directories: Path) -> list[Path]:
     return sorted(paths, key=lambda path: path.name)
 
 
+def get_served_digests_path(identity_path: Path) -> Path:
+    """Return the file with one line for each of `NodeConfig.served_digests`."""
+    return Path(f"{identity_path}.served")
+
+
+def read_served_digests(identity_path: Path) -> tuple[str, ...]:
+    """Return `NodeConfig.served_digests`."""
+    path = get_served_digests_path(identity_path)
+    return tuple(path.read_text(errors="replace").split()) if path.is_file() else ()
+
+
 def load_node_config(path: Path | str) -> NodeConfig:
     """Read and validate a `node.toml`, whose `fleet` is a table or a file's path. Paths are relative to the file.
 
@@ -87,6 +98,7 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
         tls=tls,
         earlier_fleets=(*earlier_fleets, *map(load_fleet_definition, earlier_paths)),
         published_fleet_count=len(earlier_fleets),
+        served_digests=read_served_digests(directory / config.identity_file),
         data_directory=str(directory / config.data_directory),
         identity_file=str(directory / config.identity_file),
         token_file=None if config.token_file is None else str(directory / config.token_file),

@@ -266,6 +266,8 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     earlier_fleets: tuple[FleetDefinition, ...] = ()
     # Not a key of `node.toml`: the number of the first `earlier_fleets` that are the manifest's, and have no file.
     published_fleet_count: int = 0
+    # Not a key of `node.toml`: the encoders that the node has served and then replaced, from `identity.key.served`.
+    served_digests: tuple[str, ...] = ()
     # Not a key of `node.toml`: what the applied manifest says about each of the node's sensors, and each task.
     encoder_histories: dict[str, EncoderHistory] | None = None
     class_histories: dict[str, ClassHistory] | None = None

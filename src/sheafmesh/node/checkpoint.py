@@ -50,7 +50,13 @@ from sheafmesh.node.saved_model import (
     encode_slot_model,
     select_private,
 )
-from sheafmesh.node.withdrawals import Withdrawal, find_withdrawal, is_withdrawn_by_manifest, list_unproven_sensors
+from sheafmesh.node.withdrawals import (
+    Withdrawal,
+    find_withdrawal,
+    is_withdrawn_by_manifest,
+    list_unproven_sensors,
+    start_rollback,
+)
 from sheafmesh.sheaf.records import SHEAF_RECORD
 from sheafmesh.storage.types import Checkpoint, FloatArray
 from sheafmesh.sync.records import ENGINE_RECORD_PREFIX, get_engine_records
@@ -352,10 +358,9 @@ def _update_rollout(
         if any(stored.digests.get(sensor) != served[sensor] for sensor in unproven):
             withdrawal = Withdrawal.NONE
         if withdrawal is not Withdrawal.SUPERSEDED:
-            is_rollback = withdrawal is Withdrawal.ROLLED_BACK
-            if has_changed or (is_rollback and selection.rollback_evidence is None):
-                selection = change_encoders(selection, digests, None, is_rollback, unproven)
-            return selection, {}
+            if withdrawal is Withdrawal.ROLLED_BACK and (has_changed or selection.rollback_evidence is None):
+                return start_rollback(selection, digests, None, unproven), {}
+            return change_encoders(selection, digests, None, False) if has_changed else selection, {}
         selection, superseded = _remove_all_slots(selection), served
     if has_changed:
         withdrawal = find_withdrawal(config, digests, selection, stored.digests, stored.digests)
@@ -363,8 +368,11 @@ def _update_rollout(
             superseded = stored.digests
         elif config.settings.encoder.rollout == "compared" and list_usable_sensors(config, stored):
             slot, changes = _freeze_current_model(config, stored, round_number, selection, records)
-        unproven = list_unproven_sensors(config, digests, selection, stored.digests, stored.digests)
-        selection = change_encoders(selection, digests, slot, withdrawal is Withdrawal.ROLLED_BACK, unproven)
+        if withdrawal is Withdrawal.ROLLED_BACK:
+            unproven = list_unproven_sensors(config, digests, selection, stored.digests, stored.digests)
+            selection = start_rollback(selection, digests, slot, unproven)
+        else:
+            selection = change_encoders(selection, digests, slot, False)
     if superseded and slot is None and config.settings.encoder.rollout == "compared":
         states = {sensor: "empty" for sensor, digest in digests.items() if superseded.get(sensor) != digest}
         changes[READINESS_RECORD] = msgspec.msgpack.encode(_decode_encoder_states(records) | states)

@@ -667,7 +667,8 @@ class Node:
         self._readiness.tolerated_loss_points = fitted.tolerated_loss_points
         self._readiness.pooled_losses = self._selector.pool_losses(self._reports.list_gains(self._clock.get_time(now)))
         self._readiness.finish_round(fitted.observation.evidence, is_fitted, now)
-        changes = self._selector.prepare_commit(fitted, self._readiness.get_mesh_state(now))
+        mesh, attested_sensors = self._readiness.get_mesh_state(now), self._readiness.list_attested_sensors(now)
+        changes = self._selector.prepare_commit(fitted, mesh, attested_sensors)
         selection = self._selector.prepared_selection
         if self._selector.selection.is_rollout_open and not selection.is_rollout_open:
             self._readiness.verify_provisional_encoders()

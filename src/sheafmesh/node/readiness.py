@@ -235,6 +235,11 @@ class Readiness:
             reports=self._reports.list_gains(time),
         )
 
+    def list_attested_sensors(self, now: float) -> list[str]:
+        """Return the sensors whose configured encoder a verified holder serves outside a rollout."""
+        attested = self._reports.list_live_subjects(self._clock.get_time(now))
+        return [sensor for sensor in self._states if Subject(sensor) in attested]
+
     def get_served_logs(self, now: float) -> ServedLogs:
         """Return what the node knows about the encoders that other holders serve in place of its unverified ones."""
         time = self._clock.get_time(now)

@@ -5,7 +5,7 @@ prepared, and is dropped if that commit fails.
 """
 
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -37,6 +37,7 @@ from sheafmesh.node.replaced_logs import ServedLogs
 from sheafmesh.node.saved_model import PinnedModel
 from sheafmesh.node.slot_backup import SavedSlot, describe_backup, encode_backup, list_pending_slots
 from sheafmesh.node.status import EarlierModel, MeshGain, RolloutStatus, ServedModel
+from sheafmesh.node.withdrawals import list_sensors_withdrawn_by_files, start_rollback
 from sheafmesh.tasks import get_tasks
 
 _logger = logging.getLogger(__name__)
@@ -70,6 +71,8 @@ class Selector:
         self._requested_pin: tuple[PinnedModel | None] | None = None
         self._is_promotion_requested = self._is_promotion_deferrable = self._is_request_committing = False
         self._backup = dict[int, Slot](), encode_backup({}, {})
+        served = self._replaced_slot.digests if self._replaced_slot else {}
+        self._withdrawn_sensors = list_sensors_withdrawn_by_files(config, self._own_digests, served)
         self.trainer = CandidateTrainer(config, digests, records)
 
     @property
@@ -166,10 +169,17 @@ class Selector:
         served = ServedLogs() if self._config.settings.encoder.rollout == "immediate" else served
         return partial(self.trainer.train_round, self.selection, removed_ids, served)
 
-    def prepare_commit(self, fitted: RoundCandidates, mesh: MeshState) -> dict[str, bytes | None]:
-        """Choose the weights of `fitted`, and return the record changes."""
+    def prepare_commit(
+        self, fitted: RoundCandidates, mesh: MeshState, attested_sensors: Collection[str] = ()
+    ) -> dict[str, bytes | None]:
+        """Choose the weights of `fitted`, and return the record changes.
+
+        Other holders serve the configured encoders of `attested_sensors`, which confirms a rollback in the files.
+        """
         previous, pinned_model, observation = self.selection, self._durable.pinned_model, fitted.observation
         pin_record = self._durable.records.get(PINNED_RECORD)
+        if self._withdrawn_sensors and all(name in attested_sensors for name in self.rollout_evidence):
+            previous = self._confirm_rollback(previous)
         self._is_request_committing = self.has_pending_request
         if self._requested_pin:
             pinned_round, pinned_model, pin_record = self._requested_pin[0] or (None, None, None)
@@ -186,6 +196,13 @@ class Selector:
             selection, records, pinned_model, fitted, verdict, self._score_mixture(selection, fitted)
         )
         return checkpoint.list_changes(self._durable.records, records)
+
+    def _confirm_rollback(self, selection: Selection) -> Selection:
+        if (slot := self._replaced_slot) is None or selection.rollback_evidence is not None or selection.is_promoted:
+            return selection
+        replaced_sensors = [name for name in self.rollout_evidence if name in slot.digests]
+        unproven_sensors = tuple(name for name in replaced_sensors if name not in self._withdrawn_sensors)
+        return start_rollback(selection, self._own_digests, None, unproven_sensors)
 
     def finish_commit(self, is_durable: bool) -> None:
         """Take the outcome of the commit from `prepare_commit`."""

@@ -1,14 +1,17 @@
 """Decides whether the operator has withdrawn an encoder of a model that the node has served.
 
-The applied manifest says so. Without one, the node's own history and its earlier fleet files do.
+The applied manifest says so. Without one, the node's own history and its earlier fleet files do. A file may be a draft
+that no node has run, so a return to it counts only if this node has served it, or once another holder serves it.
 """
 
 from collections.abc import Mapping, Sequence
 from enum import IntEnum
 
+from msgspec.structs import replace
+
 from sheafmesh.config import NodeConfig
 from sheafmesh.config.encoder_history import EncoderHistory
-from sheafmesh.mixture.selection import Digests, Selection
+from sheafmesh.mixture.selection import Digests, Selection, Slot, change_encoders
 from sheafmesh.node.definition import list_earlier_definitions
 
 
@@ -42,12 +45,10 @@ def find_withdrawal(
             is_skipped = restored not in own_digests and not set(own_digests).isdisjoint(published.digests)
             states.append(Withdrawal.SUPERSEDED if restored and is_skipped else _classify(restored, digests[sensor]))
             continue
-        sequences = [[*own_digests, digest, *_list_sensor_digests([trained] * is_in_rollback, sensor)]]
-        if published is None:
-            file_digests = _list_file_digests(config, sensor)
-            sequences.append(file_digests if digest in file_digests else [*file_digests, digest])
-        for sequence in sequences:
-            restored = EncoderHistory().add_digests([*sequence, digests[sensor]]).withdrawn.get(digest)
+        sequence = [*own_digests, digest, *_list_sensor_digests([trained] * is_in_rollback, sensor), digests[sensor]]
+        states.append(_classify(EncoderHistory().add_digests(sequence).withdrawn.get(digest), digests[sensor]))
+        restored = _find_restored_by_files(config, sensor, digest, digests[sensor])
+        if restored in (*own_digests, *config.served_digests):
             states.append(_classify(restored, digests[sensor]))
     return max(states)
 
@@ -62,6 +63,26 @@ def list_unproven_sensors(
         if digests.get(sensor, digest) != digest
         if find_withdrawal(config, digests, selection, {sensor: digest}, trained) is Withdrawal.NONE
     )
+
+
+def list_sensors_withdrawn_by_files(config: NodeConfig, digests: Digests, served: Digests) -> list[str]:
+    """Return the sensors whose `served` encoder the earlier fleet files withdraw, unless they have a draft."""
+    return [
+        sensor
+        for sensor, digest in served.items()
+        if digests.get(sensor, digest) != digest and _find_restored_by_files(config, sensor, digest, digests[sensor])
+    ]
+
+
+def start_rollback(
+    selection: Selection, digests: Digests, replaced: Slot | None, unproven_sensors: tuple[str, ...]
+) -> Selection:
+    """Return `change_encoders` for a withdrawal. A later change to the withdrawn encoders is a new rollout."""
+    selection = change_encoders(selection, digests, replaced, True, unproven_sensors)
+    if selection.replaced_id is None:
+        return selection
+    withdrawn = selection.slots[selection.replaced_id].digests
+    return replace(selection, history=tuple(item for item in selection.history if item[0] != withdrawn))
 
 
 def is_withdrawn_by_manifest(config: NodeConfig, digests: Mapping[str, str]) -> bool:
@@ -82,6 +103,15 @@ def _is_ordered_by_manifest(config: NodeConfig, sensor: str, published: EncoderH
     if published.withdrawn[digest] == first_digest:
         return earlier_digests.isdisjoint([*published.digests, *published.withdrawn])
     return digest not in earlier_digests
+
+
+def _find_restored_by_files(config: NodeConfig, sensor: str, digest: str, configured: str) -> str | None:
+    """Return the encoder that the files restore in place of `digest`, if no manifest has the sensor's history."""
+    if sensor in (config.encoder_histories or {}):
+        return None
+    file_digests = _list_file_digests(config, sensor)
+    sequence = file_digests if digest in file_digests else [*file_digests, digest]
+    return EncoderHistory().add_digests([*sequence, configured]).withdrawn.get(digest)
 
 
 def _list_file_digests(config: NodeConfig, sensor: str) -> list[str]:

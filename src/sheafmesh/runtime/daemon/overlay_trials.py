@@ -165,6 +165,7 @@ def _describe_behaviour(config: NodeConfig) -> object:
         fleet=plain_fleet,
         earlier_fleets=(),
         published_fleet_count=0,
+        served_digests=(),
         encoder_histories=None,
         class_histories=None,
         replaced_settings=None,

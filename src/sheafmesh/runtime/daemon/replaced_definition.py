@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from sheafmesh.config import FleetDefinition, NodeConfig, format_toml, load_fleet_definition
-from sheafmesh.config.loading import list_earlier_fleet_paths
+from sheafmesh.config.loading import get_served_digests_path, list_earlier_fleet_paths
 from sheafmesh.mixture.records import decode_selection
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import ModelDefinition, build_fleet, compute_encoder_digests, describe_model
@@ -28,6 +28,7 @@ def keep_replaced_definition(config: NodeConfig, records: Mapping[str, bytes]) -
         definition = decode_slot_model(records, slot_id).definition
     keep_definition(config, definition)
     _keep_restored_definition(config)
+    _keep_served_digests(config, definition)
 
 
 def keep_definition(config: NodeConfig, definition: ModelDefinition) -> None:
@@ -54,6 +55,18 @@ def _keep_restored_definition(config: NodeConfig) -> None:
         paths = list_earlier_fleet_paths(_get_directory(config))
         if paths and not _has_same_encoders(load_fleet_definition(paths[-1]), fleet):
             _write_definition(config, fleet)
+
+
+def _keep_served_digests(config: NodeConfig, definition: ModelDefinition) -> None:
+    """The earlier files do not show this, since `enroll` also writes those of definitions that no node has run."""
+    known_digests = {*config.served_digests, *compute_encoder_digests(config.fleet).values()}
+    if new_digests := [digest for digest in definition.digests.values() if digest not in known_digests]:
+        path = get_served_digests_path(_get_directory(config) / Path(config.identity_file).name)
+        try:
+            replace_file(path, "".join(f"{digest}\n" for digest in (*config.served_digests, *new_digests)).encode())
+            sync_path(path.parent)
+        except OSError as error:
+            logger.warning("cannot record the served encoders in %s: %s", path, error.strerror)
 
 
 def _has_same_encoders(known: FleetDefinition, fleet: FleetDefinition) -> bool:

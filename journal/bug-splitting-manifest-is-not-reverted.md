@@ -20,4 +20,4 @@ A trial ends once any link is up, and `publish` did not look at the graph.
 
 ## Cost
 
-A wrong address cannot be seen in the graph. If it leaves each node a link, it is not reverted.
+A wrong address cannot be seen in the graph. The nodes revert it (bug-wrong-address-splits-mesh.md).

@@ -89,6 +89,24 @@ def test_directory_has_the_http_address_of_a_node_whose_port_is_published(offlin
     assert load_node_config("fleet/nodes/c/node.toml").http_address == fleet.get_config("c").http_address
 
 
+@pytest.mark.parametrize(("reached_ids", "expected_ids"), [("ac", ("a", "c")), ("a", ()), ("", ())])
+def test_trial_requires_the_readdressed_peers_that_the_node_reaches(offline_fleet, reached_ids, expected_ids):
+    """The node reaches both peers before its first trial, and `reached_ids` after the revert."""
+    fleet = offline_fleet
+    fleet.install_nodes()
+    fleet.rows = {node_id: row.replace(":73", ":75") for node_id, row in fleet.rows.items()}
+    fleet.enroll_nodes()
+    fleet.publish_fleet()
+    trials, peers = create_trials("b"), load_node_config("b/node.toml").peers
+    trials.begin_trial(fleet.get_overlay("b"), True, peers)
+    assert trials.state.trial.readdressed_peer_ids == ("a", "c")
+    trials.revert_trial("no answer came")
+
+    trials.begin_trial(fleet.get_overlay("b"), True, [peer for peer in peers if peer.id in reached_ids])
+
+    assert trials.state.trial.readdressed_peer_ids == expected_ids
+
+
 def test_node_that_is_newer_than_the_manifest_keeps_its_own_keys(offline_fleet):
     fleet = offline_fleet
     fleet.publish_fleet()

@@ -69,7 +69,6 @@ def test_manifest_reaches_a_peer_that_only_the_manifest_links_to_the_node(was_li
     assert network.nodes["leaf"].control.distributor.manifest == manifest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-relinked-node-without-guests.md")
 def test_manifest_reaches_a_relinked_peer_that_accepts_no_guests():
     network, manifest = Network(), sign_links({"leaf": ["roof"]})
     network.start_node("roof", ["leaf"])

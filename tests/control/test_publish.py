@@ -198,7 +198,6 @@ def test_only_an_accepted_trial_of_other_peers_ends_the_list_of_put_peers(fleet)
         assert "absent" not in list_peer_ids()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wrong-address-splits-mesh.md")
 def test_wrong_addresses_that_split_the_mesh_are_reverted(fleet):
     fleet.start_line(dict.fromkeys("abcd", "position"))
     for node_id, other_id in ("bc", "cb"):
@@ -208,12 +207,21 @@ def test_wrong_addresses_that_split_the_mesh_are_reverted(fleet):
 
     fleet.run_command("publish fleet --via a/node.toml")
 
-    def has_decided(node_id):
-        manifest = fleet.get_status(node_id)["manifest"]
-        return manifest["version"] == 1 and manifest["state"] in ("applied", "rejected")
+    fleet.wait_for_manifest(1, "bc", "rejected")
+    assert "no answer came from c at" in fleet.get_status("b")["manifest"]["detail"]
 
-    wait_until(lambda: all(map(has_decided, "bc")))
-    assert "rejected" in {fleet.get_status(node_id)["manifest"]["state"] for node_id in "bc"}
+
+def test_correct_new_addresses_are_applied_also_beside_a_node_that_is_down(fleet):
+    fleet.start_line(dict.fromkeys("abc", "position"))
+    fleet.kill_node("c")
+    wait_until(lambda: not fleet.is_linked("b"))
+    for previous_id, node_id in ("ab", "bc"):
+        fleet.add_row(node_id, neighbours=previous_id)
+    fleet.enroll_nodes()
+
+    fleet.run_command("publish fleet --via a/node.toml")
+
+    fleet.wait_for_manifest(1, "ab")
 
 
 def test_address_that_cannot_be_bound_reverts(fleet):

@@ -35,20 +35,28 @@ class Overlay(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Rejection(msgspec.Struct, frozen=True, kw_only=True):
-    """Why `attempt_count` trials of a manifest were reverted. It is tried again later."""
+    """Why `attempt_count` trials of a manifest were reverted. It is tried again later.
+
+    `readdressed_peer_ids` are those of the last trial.
+    """
 
     manifest_id: str
     reason: str
     attempt_count: int
     is_cut_off: bool = False
+    readdressed_peer_ids: tuple[str, ...] = ()
 
 
 class Trial(msgspec.Struct, frozen=True, kw_only=True):
-    """The applied overlay is not confirmed yet. `had_links` is whether a link was up under `previous`."""
+    """The applied overlay is not confirmed yet. `had_links` is whether a link was up under `previous`.
+
+    The node reached `readdressed_peer_ids` at their addresses under `previous`, so they must answer at their new ones.
+    """
 
     previous: Overlay | None
     had_links: bool
     start_count: int = 0
+    readdressed_peer_ids: tuple[str, ...] = ()
 
 
 class OverlayState(msgspec.Struct, frozen=True, kw_only=True):

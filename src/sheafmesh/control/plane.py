@@ -1,10 +1,10 @@
 """Connects the manifest's distribution and the survey to a node's transport."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from math import inf
 
-from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.config import InputError, NodeConfig, Peer
 from sheafmesh.control.distribution import ManifestDistributor
 from sheafmesh.control.manifest import SignedManifest
 from sheafmesh.control.port import Lane
@@ -89,6 +89,18 @@ class ControlPlane:
 
     def has_live_peers(self, now: float) -> bool:
         return bool(self._transport.get_live_peers(now))
+
+    def list_reached_peers(self, now: float) -> list[Peer]:
+        """Return the peers whose links are up at their configured addresses, and not at addresses that they follow."""
+        links = (self._transport.link_table.links[peer_id] for peer_id in self._transport.get_live_peers(now))
+        return [link.peer for link in links if link.path.address == link.path.configured_address]
+
+    def validate_peer_addresses(self, peer_ids: Collection[str]) -> list[Peer]:
+        """Probe the configured addresses of `peer_ids`. Return the peers that have not answered there yet."""
+        links = filter(None, map(self._transport.link_table.links.get, peer_ids))
+        peers = [link.peer for link in links if not link.path.is_configured_address_validated]
+        self._transport.unvalidated_peer_ids = {peer.id for peer in peers}
+        return peers
 
     def has_lagging_peers(self, now: float) -> bool:
         """Return whether a live peer has yet to confirm this node's manifest."""

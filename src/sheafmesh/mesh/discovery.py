@@ -73,21 +73,22 @@ class Discovery:
             return False
         return self._config.id < link.peer.id or offer_rounds >= PATHS.probe_interval_rounds
 
-    def has_free_slot(self, role: LinkRole, is_outgoing: bool) -> bool:
-        """Return whether another such link may be activated."""
+    def has_free_slot(self, role: LinkRole, is_outgoing: bool, is_relinking: bool = False) -> bool:
+        """Return whether another such link may be activated. A relinking guest brings the manifest that lists it."""
+        max_guest_count = max(self._max_guest_count, int(is_relinking))
         counts = Counter(link.role for link in self._table.links.values())
-        slot_count = counts[LinkRole.PEER] + self._config.max_candidate_links + self._max_guest_count
+        slot_count = counts[LinkRole.PEER] + self._config.max_candidate_links + max_guest_count
         if counts.total() >= min(slot_count, self._max_link_count):
             return False
         if role is LinkRole.GUEST:
-            return counts[role] < self._max_guest_count
+            return counts[role] < max_guest_count
         return not is_outgoing or len(self._outgoing_ids) < self._config.max_candidate_links
 
     def may_activate_link(self, link: Link, is_outgoing: bool, now: float) -> bool:
         """Return whether `link`, which is on standby, can get a free slot or that of another link."""
         has_replaceable_link = any(active.role is not LinkRole.PEER for active in self._table.links.values())
         is_replacing = is_outgoing and has_replaceable_link and self.roots.has_lower_root(link.peer.id, now)
-        return is_replacing or self.has_free_slot(link.role, is_outgoing)
+        return is_replacing or self.has_free_slot(link.role, is_outgoing, link.is_relinking)
 
     def list_missing_ids(self) -> list[str]:
         """Return the candidates without a link or, once the node has stopped searching, those that never answered."""
@@ -97,7 +98,7 @@ class Discovery:
 
     def activate_link(self, link: Link, is_outgoing: bool, now: float) -> None:
         """Give a slot to a link on standby: a free one, or that of the newest link, an outgoing one if possible."""
-        if not self.has_free_slot(link.role, is_outgoing):
+        if not self.has_free_slot(link.role, is_outgoing, link.is_relinking):
             active_ids = [i for i, active in self._table.links.items() if active.role is not LinkRole.PEER]
             self._deactivate_link(self._table.links[sorted(active_ids, key=self._outgoing_ids.__contains__)[-1]])
         if is_outgoing:

@@ -68,7 +68,10 @@ class LinkRole(StrEnum):
 
 @dataclass(slots=True)
 class Link:
-    """This incarnation's state for one peer. `fresh_at` is like `heard_at`, without stale datagrams and probes."""
+    """This incarnation's state for one peer. `fresh_at` is like `heard_at`, without stale datagrams and probes.
+
+    A guest `is_relinking` once one of its link requests has been.
+    """
 
     peer: Peer
     path: Path
@@ -78,6 +81,7 @@ class Link:
     boot_id: bytes = bytes(8)
     is_established: bool = False
     is_acknowledged: bool = False
+    is_relinking: bool = False
     heard_at: float = -inf
     fresh_at: float = -inf
     peer_time: float = -inf
@@ -232,7 +236,7 @@ class LinkTable:
         introduction = self._introduction if has_introduction else None
         header = wire.Header(self._sender_tag, self.boot_id, self._counter, clock_state, introduction)
         if has_introduction and not frames and (is_link_request or link.peer.id in self._standby_links):
-            header = header._replace(sender_id=self._identity.node_id)
+            header = header._replace(sender_id=self._identity.node_id, is_relinking=link.role is LinkRole.PEER)
         if header.sender_id or link.keys is None:
             return wire.encode_bare_introduction(header, time, self._identity, link.peer.id)
         monotonic_rounds = now / self._fleet.round_seconds
@@ -286,6 +290,7 @@ class LinkTable:
             lead = (header.counter - self._introduction_counters.get(key, header.counter - 1)) % wire.COUNTER_MODULUS
             if is_latest := 0 < lead < wire.COUNTER_MODULUS // 2:
                 self._introduction_counters[key] = header.counter
+                link.is_relinking |= header.is_relinking
             # Anyone can replay this, so it changes nothing while the peer is heard.
             if not self.is_receiving(link, now):
                 link.introduction, link.keys, link.is_established = introduction, keys, False

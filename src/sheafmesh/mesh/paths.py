@@ -57,10 +57,14 @@ class _Probe(NamedTuple):
 
 @dataclass(slots=True)
 class Path:
-    """One link's destination `address` and its latest probes. A guest has no `configured_address`."""
+    """One link's destination `address` and its latest probes. A guest has no `configured_address`.
+
+    `is_configured_address_validated` once the peer has answered a probe of that address.
+    """
 
     address: str
     configured_address: str | None = None
+    is_configured_address_validated: bool = False
     _probes: deque[_Probe] = field(default_factory=lambda: deque(maxlen=PATHS.max_probe_count))
     _answered_token: int = -1
     _validated_probe: _Probe | None = None
@@ -97,6 +101,7 @@ class Path:
         """Validate the address that was probed with `token`. Return False if that probe is unknown or superseded."""
         for probe in self._probes:
             is_expired = monotonic_rounds - probe.sent_rounds > PATHS.response_timeout_rounds
+            self.is_configured_address_validated |= (probe.token, probe.address) == (token, self.configured_address)
             if probe.token == token > self._answered_token and not is_expired:
                 self._validated_probe, self._answered_token = probe, token
                 self.follow_peer(source_address or probe.address, monotonic_rounds)

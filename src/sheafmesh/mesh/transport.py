@@ -46,6 +46,8 @@ class Transport:
         self._requested_hellos: list[tuple[str, bool]] = []
         self._hello_at = self.silent_until
         self._probe_tokens = count()
+        # The peers whose configured addresses are probed also while their links are up.
+        self.unvalidated_peer_ids: set[str] = set()
         self.discovery = Discovery(config, link_table, max_link_count)
         self.link_table = link_table
         self.revocations = RevocationSet(config, link_table, self._send_revocation_payload)
@@ -180,6 +182,8 @@ class Transport:
                 if self.link_table.is_up(active, now):
                     for probe in active.mtu.take_probes():
                         self.outbox.enqueue_item(Item(peer_id, (probe,), self._hello_at, False, 0), Priority.BULK)
+                    if peer_id in self.unvalidated_peer_ids:
+                        self._send_probe(active, active.peer.address, True, now)
                 elif active.path.address != active.peer.address:
                     self._send_probe(active, active.peer.address, True, now)
         root_payload = self.discovery.roots.encode_payload(now)

@@ -58,6 +58,7 @@ _CLOCK_STATE_MASK = 14
 _IS_BARE = 32
 _IS_ACKNOWLEDGING = 16
 _IS_FILE = 64
+_IS_RELINKING = 128
 
 ENVELOPE_BYTES = _HEADER.size + BOOT_PREFIX_BYTES + _TIME_BYTES + _TICKS.size + _AUTHENTICATION_TAG_BYTES
 INTRODUCTION_BYTES = _INTRODUCTION.size
@@ -106,6 +107,7 @@ class Header(NamedTuple):
 
     `is_acknowledging` is whether the sender has recently received a datagram from the receiver that was not stale.
     `is_file` is whether the datagram counts against `file_budget_bytes`, and not against `budget_bytes`.
+    A link request `is_relinking` if the sender's manifest makes the two nodes peers.
     """
 
     sender_tag: bytes
@@ -117,6 +119,7 @@ class Header(NamedTuple):
     is_acknowledging: bool = False
     is_file: bool = False
     is_bare: bool = False
+    is_relinking: bool = False
 
 
 class Packet(NamedTuple):
@@ -150,7 +153,7 @@ def encode_header(header: Header) -> bytes:
     """Encode the header and its introduction."""
     flags = _HAS_INTRODUCTION * (header.introduction is not None) | header.clock_state << _CLOCK_STATE_SHIFT
     flags |= _IS_BARE * header.is_bare | _IS_ACKNOWLEDGING * header.is_acknowledging
-    flags |= _IS_FILE * header.is_file
+    flags |= _IS_FILE * header.is_file | _IS_RELINKING * header.is_relinking
     prefix = _HEADER.pack(PROTOCOL_VERSION, flags, header.sender_tag, header.boot_id, header.counter)
     if header.introduction is None:
         return prefix
@@ -217,7 +220,7 @@ def parse_header(data: bytes) -> Header:
     clock_state = (flags & _CLOCK_STATE_MASK) >> _CLOCK_STATE_SHIFT
     if clock_state >= len(ClockState):
         raise RefusalError("malformed", f"flags {flags:#04x} are invalid")
-    marks = bool(flags & _IS_ACKNOWLEDGING), bool(flags & _IS_FILE), is_bare
+    marks = bool(flags & _IS_ACKNOWLEDGING), bool(flags & _IS_FILE), is_bare, bool(flags & _IS_RELINKING)
     return Header(sender_tag, boot_id, counter, ClockState(clock_state), introduction, sender_id, *marks)
 
 

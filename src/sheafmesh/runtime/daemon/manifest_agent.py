@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
 from sheafmesh.config import InputError, NodeConfig
-from sheafmesh.config.overlay import Overlay
+from sheafmesh.config.overlay import Overlay, Trial
 from sheafmesh.control.manifest import SignedManifest, verify_document
 from sheafmesh.mesh.blobs import BLOCK_BYTES, Blob
 from sheafmesh.node.core import Node
@@ -34,7 +34,7 @@ class AgentParameters:
     """How long a restart waits for the live peers to confirm the manifest."""
     max_stagger_rounds: float = 2.0
     trial_timeout_rounds: float = 12.0
-    """A node that had links, and has none this long after its restart, reverts."""
+    """A node reverts if this long after its restart it has lost all links, or one whose address has changed."""
     retry_interval_rounds: float = 12.0
     """It doubles with each reverted trial."""
 
@@ -152,7 +152,7 @@ class ManifestAgent:
         if manifest and manifest is not self._seen_manifest:
             await self._prepare_manifest(manifest)
         if state.trial:
-            await self._judge_trial(state.trial.had_links)
+            await self._judge_trial(state.trial)
         elif manifest and self._is_unapplied(manifest) and self._is_attempt_due(manifest):
             try:
                 await self._apply_manifest(manifest)
@@ -205,16 +205,20 @@ class ManifestAgent:
         names += [table.get("pretrained_weights") for table in applied.fleet["encoders"].values()] if applied else []
         return [Path(name) for name in names if name]
 
-    async def _judge_trial(self, had_links: bool) -> None:
-        applied, has_links = self._trials.state.applied, self._first_link_rounds < inf
+    async def _judge_trial(self, trial: Trial) -> None:
+        applied, is_cut_off = self._trials.state.applied, trial.had_links and self._first_link_rounds == inf
         assert applied is not None
-        if (has_links or not had_links) and self._driver.node.get_status(self._read_seconds()).counters.get("commits"):
-            await self._run_blocking(self._trials.accept_overlay, applied)
-            if self._on_trial_accepted:
-                await self._on_trial_accepted()
-        elif had_links and not has_links and self._get_age_rounds() > AGENT.trial_timeout_rounds:
-            reason = f"no link was up for {AGENT.trial_timeout_rounds:g} rounds under it"
-            await self._run_blocking(self._trials.revert_trial, reason, True)
+        silent_peers = self._control.validate_peer_addresses(trial.readdressed_peer_ids)
+        if not (is_cut_off or silent_peers):
+            if self._driver.node.get_status(self._read_seconds()).counters.get("commits"):
+                await self._run_blocking(self._trials.accept_overlay, applied)
+                if self._on_trial_accepted:
+                    await self._on_trial_accepted()
+        elif self._get_age_rounds() > AGENT.trial_timeout_rounds:
+            addresses = ", ".join(f"{peer.id} at {peer.address}" for peer in silent_peers)
+            failure = "no link was up" if is_cut_off else f"no answer came from {addresses}"
+            reason = f"{failure} for {AGENT.trial_timeout_rounds:g} rounds under it"
+            await self._run_blocking(self._trials.revert_trial, reason, is_cut_off)
             self._needs_restart = True
 
     def _is_attempt_due(self, manifest: SignedManifest) -> bool:
@@ -248,7 +252,8 @@ class ManifestAgent:
         elif not self._driver.stopped.done():
             rejection = trials.state.rejection
             had_links = self._first_link_rounds < inf or bool(rejection and rejection.is_cut_off)
-            await self._run_blocking(trials.begin_trial, overlay, had_links)
+            reached_peers = self._control.list_reached_peers(self._read_seconds())
+            await self._run_blocking(trials.begin_trial, overlay, had_links, reached_peers)
             logger.info("node %s reloads its configuration for manifest %d", config.id, overlay.version)
             self._needs_restart = True
         self._failure = self._progress = None

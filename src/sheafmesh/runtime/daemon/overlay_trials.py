@@ -1,11 +1,12 @@
 """A node's durable decisions on overlays: each one is on trial until the node has worked under it."""
 
 import logging
+from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from sheafmesh.config import FleetDefinition, InputError, NodeConfig
+from sheafmesh.config import FleetDefinition, InputError, NodeConfig, Peer
 from sheafmesh.config.loading import load_with_overlay
 from sheafmesh.config.overlay import Overlay, OverlayState, Rejection, Trial
 from sheafmesh.control.manifest import FleetRevision
@@ -73,11 +74,19 @@ class OverlayTrials:
         self._store_state(OverlayState(applied=overlay))
         logger.info("manifest %d is applied", overlay.version)
 
-    def begin_trial(self, overlay: Overlay, had_links: bool) -> None:
-        """First keep the replaced definition, with which a node that has no model yet fetches the other holders'."""
+    def begin_trial(self, overlay: Overlay, had_links: bool, reached_peers: Sequence[Peer] = ()) -> None:
+        """First keep the replaced definition, with which a node that has no model yet fetches the other holders'.
+
+        If a revert has not restored the links to all readdressed peers, those have moved, and the trial requires none.
+        """
         running, config = (upgrade_config(self.load_config(item)) for item in (self.state.applied, overlay))
         keep_definition(config, describe_model(running, compute_encoder_digests(running.fleet)))
-        trial = Trial(previous=self.state.applied, had_links=had_links)
+        addresses = {peer.id: peer.address for peer in reached_peers if peer in running.peers}
+        peer_ids = tuple(peer.id for peer in config.peers if addresses.get(peer.id, peer.address) != peer.address)
+        rejection = self.state.rejection
+        if rejection and rejection.manifest_id == overlay.manifest_id:
+            peer_ids = peer_ids if addresses.keys() >= set(rejection.readdressed_peer_ids) else ()
+        trial = Trial(previous=self.state.applied, had_links=had_links, readdressed_peer_ids=peer_ids)
         self._store_state(replace(self.state, applied=overlay, trial=trial))
 
     def count_process_start(self) -> bool:
@@ -103,7 +112,11 @@ class OverlayTrials:
         assert applied and trial
         count = earlier.attempt_count + 1 if earlier and earlier.manifest_id == applied.manifest_id else 1
         rejection = Rejection(
-            manifest_id=applied.manifest_id, reason=reason, attempt_count=count, is_cut_off=is_cut_off
+            manifest_id=applied.manifest_id,
+            reason=reason,
+            attempt_count=count,
+            is_cut_off=is_cut_off,
+            readdressed_peer_ids=trial.readdressed_peer_ids,
         )
         self._adopt_state(OverlayState(applied=trial.previous, rejection=rejection))
         logger.error("manifest %d is reverted: %s", applied.version, reason)

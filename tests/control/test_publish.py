@@ -16,7 +16,7 @@ from sheafmesh.config import Peer, format_toml, load_fleet_definition, load_node
 from sheafmesh.control.manifest import FleetManifest, sign_manifest, verify_document
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.model.encoders import build_mlp_encoder
-from sheafmesh.node.definition import compute_encoder_digest
+from sheafmesh.node.definition import compute_encoder_digest, list_earlier_definitions
 from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.control_client import ControlClient
 from tests.runtime.support import find_free_address, wait_until
@@ -222,6 +222,30 @@ def test_correct_new_addresses_are_applied_also_beside_a_node_that_is_down(fleet
     fleet.run_command("publish fleet --via a/node.toml")
 
     fleet.wait_for_manifest(1, "ab")
+
+
+def test_reinstalled_node_gets_the_weights_file_of_a_replaced_encoder(fleet):
+    def publish_weights(hidden_size, version):
+        module, filename = build_mlp_encoder((2,), 48, hidden_sizes=[hidden_size]), f"{hidden_size}.safetensors"
+        safetensors.torch.save_file(module.state_dict(), Path("fleet", filename))
+        fleet.edit_encoder("position", arguments={"hidden_sizes": [hidden_size]}, pretrained_weights=filename)
+        fleet.run_command("publish fleet --via a/node.toml")
+        fleet.wait_for_manifest(version)
+
+    def list_replaced_arguments():
+        definitions = list_earlier_definitions(load_node_config("b/node.toml"))
+        return [item.encoders["position"].arguments for item in definitions]
+
+    fleet.start_line(dict.fromkeys("ab", "position"))
+    publish_weights(8, 1)
+    publish_weights(1, 2)
+    fleet.kill_node("b")
+    shutil.rmtree("b")
+
+    fleet.deploy_node("b")
+
+    fleet.wait_for_manifest(2, "b")
+    wait_until(lambda: {"hidden_sizes": [8]} in list_replaced_arguments())
 
 
 def test_address_that_cannot_be_bound_reverts(fleet):

@@ -63,4 +63,4 @@ def test_trial_node_that_is_wiped_does_not_serve_the_rejected_encoder():
     trial.replace_disk()
     trial.start_process()
 
-    assert set(fleet.list_served_sources(trial, 36)) == {()}
+    assert set(fleet.list_served_sources(trial, 36)) == {(), (Source.RETAINED,)}

@@ -84,7 +84,7 @@ class ManifestDistributor:
             store_content(manifest.content, self._store)
         self.manifest, self.files = manifest, []
         with suppress(InputError):  # The node reports that it cannot apply it, and still passes it on.
-            self.files = manifest.decode_content().list_files()
+            self.files = manifest.decode_content().list_distributed_files()
         if self._incoming and self._incoming <= manifest.header:
             self._incoming = None
         self._update_blobs(time)

@@ -140,6 +140,11 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     def list_files(self) -> list[BlobInfo]:
         return list(dict.fromkeys(info for revision in self.list_revisions() for info in revision.files.values()))
 
+    def list_distributed_files(self) -> list[BlobInfo]:
+        """Return `list_files`, and as many files of the latest `replaced` revisions as the limit allows."""
+        replaced = [info for revision in reversed(self.replaced) for info in revision.files.values()]
+        return list(dict.fromkeys([*self.list_files(), *replaced]))[:MAX_FILE_COUNT]
+
 
 class ManifestHeader(NamedTuple):
     """The signed part of a manifest."""

@@ -258,6 +258,11 @@ class Readiness:
             is_unreached=is_unreached and self._has_peers(),
             is_timed_out=commit_time >= self._connected_seconds + self._timeout_seconds,
             loss_points=min((gain.points for gain in self.pooled_losses.values()), default=0.0),
+            retained_log_ids={
+                sensor: attestation.value
+                for sensor in empty
+                if (attestation := self._reports.get_live_attestation(Subject(sensor, Claim.RETAINED), time))
+            },
         )
 
     def verify_provisional_encoders(self) -> None:

@@ -1,8 +1,8 @@
 """Gets back the encoders that a rollout replaces, for a node whose disk is empty or outdated.
 
 The other holders name the logs that they serve. If one of the node's `earlier_fleets` defines such an encoder, the node
-fetches a snapshot of that log. Until it has one with enough evidence, it trains the encoder alone. No definition comes
-from a peer, and one that the operator has withdrawn is never fetched.
+fetches a snapshot of that log. Until it has one with enough evidence, it trains the encoder alone. One that is
+withdrawn is never fetched. A definition comes from a peer only if the holders reject the new encoder.
 """
 
 import logging
@@ -12,15 +12,18 @@ from functools import cached_property
 from typing import NamedTuple
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.mixture.acceptance import MIN_GAIN_POINTS
 from sheafmesh.mixture.selection import Origin, Slot
 from sheafmesh.model.state import ModelState, TrainingResult
 from sheafmesh.node.checkpoint import get_initial_weights, list_replaced_definitions
 from sheafmesh.node.definition import ModelDefinition, apply_definition, get_log_ids
 from sheafmesh.node.frozen_model import FrozenModel
 from sheafmesh.node.local_model import SharedRound, compute_sufficient_evidence
+from sheafmesh.node.peer_definitions import decode_definitions, get_definition_id
 from sheafmesh.node.saved_model import SavedModel
 from sheafmesh.node.snapshot_search import LogSnapshot
 from sheafmesh.node.stored_logs import decode_log_snapshot
+from sheafmesh.node.withdrawals import is_withdrawn_by_manifest
 
 # A node with fewer labels than this depends on a log that has learned from this many times as many.
 _SUFFICIENT_LABEL_COUNT = 200
@@ -35,7 +38,8 @@ class ServedLogs(NamedTuple):
     `required_evidence` is, by sensor, that of an encoder that is as trained as theirs. The node has fetched
     `snapshots`, which are by log id. `is_overdue` once the reconvergence bound has passed since the start, and
     `is_timed_out` once the wait for a holder has. `is_unreached` if the node has peers, but reaches no holder.
-    `loss_points` is the least score of a new encoder minus its replaced one's on other holders.
+    `loss_points` is the least score of a new encoder minus its replaced one's on other holders. They retain the logs
+    `retained_log_ids`, by sensor.
     """
 
     log_ids: Collection[int] = ()
@@ -46,6 +50,7 @@ class ServedLogs(NamedTuple):
     is_timed_out: bool = False
     loss_points: float = 0.0
     snapshots: Mapping[int, LogSnapshot] = {}
+    retained_log_ids: Mapping[str, int] = {}
 
 
 class ReplacedLogs:
@@ -58,6 +63,7 @@ class ReplacedLogs:
     def __init__(self, config: NodeConfig, digests: Mapping[str, str]) -> None:
         self._config, self._digests = config, digests
         self._pending: FrozenModel | None = None
+        self._peer_definition: tuple[Mapping[str, int], ModelDefinition | None] = {}, None
         self.required_logs: Mapping[int, float] = {}
         self.is_fetching, self.tolerated_loss_points = False, 0.0
 
@@ -74,6 +80,8 @@ class ReplacedLogs:
         definition = next(iter(attested or (definitions if served.is_unreached else ())), None)
         model, self._pending, self.required_logs = self._pending, None, {}
         self.is_fetching, self.tolerated_loss_points = False, 0.0
+        if other_ids and not attested and (peer_definition := self._fetch_definition(served)):
+            definition, attested = peer_definition, [peer_definition]
         if definition is None:
             return None
         if model is None or model.slot.digests != definition.digests:
@@ -119,6 +127,27 @@ class ReplacedLogs:
             elif 2 * own < required:
                 required_logs[log_id] = required
         self.required_logs = required_logs
+
+    def _fetch_definition(self, served: ServedLogs) -> ModelDefinition | None:
+        """Return the definition that the other holders retain, once it has arrived."""
+        log_ids = served.retained_log_ids
+        if self._peer_definition[0] == log_ids:
+            return self._peer_definition[1]
+        if not log_ids or served.loss_points >= MIN_GAIN_POINTS:
+            return None
+        required_logs = dict.fromkeys(map(get_definition_id, log_ids.values()), 0.0)
+        if not required_logs.keys() <= served.snapshots.keys():
+            self.required_logs = required_logs
+            return None
+        self._peer_definition = log_ids, None
+        try:
+            definition = decode_definitions(self._config, log_ids, served.snapshots)
+        except ValueError as error:
+            _logger.warning("node %s has fetched an invalid encoder definition: %s", self._config.id, error)
+            return None
+        if not is_withdrawn_by_manifest(self._config, definition.digests):
+            self._peer_definition = log_ids, definition
+        return self._peer_definition[1]
 
     @cached_property
     def _definitions(self) -> list[ModelDefinition]:

@@ -17,6 +17,7 @@ from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import apply_definition, describe_model, get_log_ids, list_earlier_definitions
 from sheafmesh.node.engines import STALKS
+from sheafmesh.node.peer_definitions import encode_definition, get_definition_id
 from sheafmesh.node.snapshot_search import LogSnapshot
 from sheafmesh.sheaf.coupling import MESSAGE_OVERHEAD_BYTES, Sheaf
 from sheafmesh.sheaf.messages import decode_message
@@ -60,9 +61,10 @@ class StoredLogs:
             }
 
     def has_log(self, log_id: int) -> bool:
-        """Return whether `prepare_snapshots` may find the log."""
+        """Return whether `prepare_snapshots` may find the log, or the definition with that id."""
         log_ids = get_log_ids({digest: digest for digest in map(get_engine_digest, self._records) if digest})
-        return log_id in log_ids.values() and log_id not in self._unusable_log_ids
+        is_known = not {log_id, get_definition_id(log_id)}.isdisjoint(log_ids.values())
+        return is_known and log_id not in self._unusable_log_ids
 
     def prepare_snapshots(self, log_ids: Collection[int]) -> Callable[[], dict[int, LogSnapshot | None]]:
         """Return the function, for the worker thread, that creates the snapshot of each log that has one."""
@@ -76,6 +78,10 @@ class StoredLogs:
             for sensor, own_id in get_log_ids(definition.digests).items()
             if own_id == log_id
         ]
+        for definition in self._definitions:
+            for sensor, own_id in get_log_ids(definition.digests).items():
+                if get_definition_id(own_id) == log_id and (answer := encode_definition(definition, sensor)):
+                    return answer
         for definition, sensor in matches:
             log_records = get_engine_records(records, definition.digests)
             try:

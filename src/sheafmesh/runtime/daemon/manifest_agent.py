@@ -19,7 +19,7 @@ from sheafmesh.node.status import ManifestStatus
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
 from sheafmesh.runtime.errors import ConflictError
-from sheafmesh.runtime.fleet.revisions import build_overlay
+from sheafmesh.runtime.fleet.revisions import build_overlay, get_weights_filename
 from sheafmesh.storage.errors import select_error_type
 
 logger = logging.getLogger(__name__)
@@ -151,6 +151,9 @@ class ManifestAgent:
             self._first_link_rounds = self._get_age_rounds()
         if manifest and manifest is not self._seen_manifest:
             await self._prepare_manifest(manifest)
+        if state.trial is None and state.applied and manifest and not self._is_unapplied(manifest):
+            has_new_weights = await self._write_earlier_weights(state.applied)
+            self._needs_restart |= has_new_weights and self._driver.node.get_status(self._read_seconds()).is_catching_up
         if state.trial:
             await self._judge_trial(state.trial)
         elif manifest and self._is_unapplied(manifest) and self._is_attempt_due(manifest):
@@ -202,8 +205,22 @@ class ManifestAgent:
             for fleet in (config.fleet, *config.earlier_fleets)
             for item in fleet.encoders.values()
         ]
-        names += [table.get("pretrained_weights") for table in applied.fleet["encoders"].values()] if applied else []
+        tables = (applied.fleet, *applied.earlier_fleets) if applied else ()
+        names += [encoder.get("pretrained_weights") for table in tables for encoder in table["encoders"].values()]
         return [Path(name) for name in names if name]
+
+    async def _write_earlier_weights(self, overlay: Overlay) -> bool:
+        """Write the replaced encoders' weights files that have arrived, and return whether there was one.
+
+        An overlay does not wait for them, since no node may have them any more.
+        """
+        tables = [table for fleet in overlay.earlier_fleets for table in fleet["encoders"].values()]
+        names, files = {table.get("pretrained_weights") for table in tables}, self._trials.files
+        blobs = [blob for blob in self.list_files() if blob.is_complete and get_weights_filename(blob.info) in names]
+        blobs = [blob for blob in blobs if not files.has_weights_file(blob.info)]
+        for blob in blobs:
+            await self._run_blocking(files.write_weights_file, blob)
+        return bool(blobs)
 
     async def _judge_trial(self, trial: Trial) -> None:
         applied, is_cut_off = self._trials.state.applied, trial.had_links and self._first_link_rounds == inf
@@ -245,6 +262,7 @@ class ManifestAgent:
             return
         for blob in blobs:
             await self._run_blocking(trials.files.write_weights_file, blob)
+        await self._write_earlier_weights(overlay)
         importlib.invalidate_caches()  # A missing factory may have been installed since the last attempt.
         revision = manifest.decode_content().get_revision(config.id)
         if not await self._run_blocking(trials.verify_overlay, overlay, revision, config):

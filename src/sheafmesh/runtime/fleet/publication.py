@@ -15,6 +15,7 @@ from sheafmesh.config.loading import load_fleet_definition
 from sheafmesh.control.manifest import FleetManifest, FleetRevision, SignedManifest, sign_manifest, verify_document
 from sheafmesh.migrations.fleets import upgrade_fleet
 from sheafmesh.model.encoders import verify_declarations
+from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.control_client import ControlClient
 from sheafmesh.runtime.fleet import enrollment, transitions
 from sheafmesh.runtime.fleet.merging import list_undone_keys
@@ -36,7 +37,9 @@ def publish_fleet(
         fleet = upgrade_fleet(publication.fleet, {})
         revision, nodes = describe_revision(fleet), publication.nodes
         verify_declarations(fleet)
-        previous = _decode_manifest(publication.latest) or FleetManifest(stable=client.get_revision(bool(groups)))
+        previous = _decode_manifest(publication.latest) or FleetManifest(
+            stable=_get_running_revision(client, bool(groups))
+        )
         for key in FIXED_FLEET_KEYS:
             if (value := revision.table[key]) != (running_value := previous.stable.table[key]):
                 raise InputError(f"{key} = {value!r} cannot be published; the fleet runs with {running_value!r}")
@@ -184,6 +187,16 @@ def _open_publication(directory: Path, client: ControlClient) -> Iterator[_Publi
         yield _Publication(directory, client)
     finally:
         os.close(descriptor)
+
+
+def _get_running_revision(client: ControlClient, needs_files: bool) -> FleetRevision:
+    """A node need not have the weights files of other nodes' sensors."""
+    try:
+        return client.get_revision(True)
+    except NodeRequestError:
+        if needs_files:
+            raise
+        return client.get_revision(False)
 
 
 def _decode_manifest(signed: SignedManifest | None) -> FleetManifest | None:

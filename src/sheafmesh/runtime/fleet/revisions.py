@@ -70,12 +70,12 @@ def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, li
         relayed_logs |= {f"{sensor}@{log.digest}": log for sensor, log in other.list_new_logs(revision).items()}
     files = {sensor: info for sensor, info in revision.files.items() if sensor in sensors}
     fleet = _add_weights_filenames(revision, sensors) | {"relayed_logs": convert_to_table(relayed_logs)}
-    # A manifest distributes only the weights files of its present revisions.
+    distributed_files = manifest.list_distributed_files()
     earlier_fleets = tuple(
         _add_weights_filenames(item, sensors)
         for item in (*manifest.replaced, manifest.stable)
         if any(sensor in item.logs for sensor in revision.list_new_logs(item) if sensor in sensors)
-        if all(info in files.values() for sensor, info in item.files.items() if sensor in sensors)
+        if all(info in distributed_files for sensor, info in item.files.items() if sensor in sensors)
     )
     histories = manifest.histories if revision is manifest.stable else manifest.canary_histories
     promoted = set(manifest.list_promoted_digests()).difference(manifest.expired_promotions.get(base.id, ()))

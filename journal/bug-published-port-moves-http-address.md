@@ -1,11 +1,23 @@
 # A published port moves the default `http_address` only in the fleet directory
 
-- State: open: After a published change of a node's port, its file in the fleet directory has another default `http_address` than the node; put `http_address` in the inventory first.
+- State: fixed for a fleet that has a manifest; open if the first manifest changes the port
 - Rank: 3
 - Scripts: none
 - Found by: reading the code
-- Tests: `tests/control/test_node_keys.py::test_directory_has_the_http_address_of_a_node_whose_port_is_published`
+- Tests: `tests/control/test_node_keys.py::test_directory_has_the_http_address_of_a_node_whose_port_is_published`, whose case without a manifest is expected to fail
+
+## How it showed
+
+After a published change of a node's port, its file in the fleet directory had another `http_address` than the node, so `status --fleet` and `--via` missed it.
 
 ## Cause
 
-`enroll` derives the default from the port, which is right for copied files. A manifest does not carry `http_address`.
+`enroll` derives the default from the port, which is right for copied files (bug-moved-node-keeps-http-port.md). A manifest does not carry `http_address`, since a reload keeps the listener.
+
+## Fix
+
+Once the directory has a manifest, `enroll` leaves an enrolled node's `http_address` as it is. Before that, it cannot know whether the change will be copied or published.
+
+## Cost
+
+In a fleet with a manifest, a node keeps its HTTP port until the inventory names another.

@@ -18,6 +18,7 @@ from sheafmesh.control.manifest import FleetManifest, compute_node_tag, group_no
 from sheafmesh.mesh.blobs import store_content
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.model.encoders import build_mlp_encoder
+from sheafmesh.node.limits import compute_healing_budget_bytes
 from sheafmesh.runtime.daemon.overlay_trials import MAX_TRIAL_START_COUNT, OverlayTrials
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.fleet.revisions import list_node_keys
@@ -65,8 +66,16 @@ def test_inventory_can_return_to_its_first_values(offline_fleet):
     assert list_peer_ids(fleet.get_config("a")) == ["b"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unseen-edit-stays-in-force.md")
-def test_link_with_which_a_node_was_installed_can_be_removed(offline_fleet):
+def mark_open_bug(value, filename):
+    return pytest.param(
+        value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/{filename}")
+    )
+
+
+@pytest.mark.parametrize("is_large", [False, mark_open_bug(True, "bug-unseen-edit-stays-in-force.md")])
+def test_link_with_which_a_node_was_installed_can_be_removed(offline_fleet, is_large, monkeypatch):
+    if is_large:
+        monkeypatch.setattr("sheafmesh.runtime.fleet.node_keys.MAX_LINK_BYTES", 0)
     fleet, peers = offline_fleet, read_toml(Path("fleet/nodes/c/node.toml"))["peers"]
     fleet.edit_node("c", peers=[*peers, {"id": "a", "address": "127.0.0.1:7397"}])
     fleet.install_nodes()
@@ -77,10 +86,37 @@ def test_link_with_which_a_node_was_installed_can_be_removed(offline_fleet):
     assert list_peer_ids(fleet.get_config("c")) == ["b"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-published-port-moves-http-address.md")
-def test_directory_has_the_http_address_of_a_node_whose_port_is_published(offline_fleet):
+def test_links_change_and_return_after_a_fleet_has_outgrown_their_limit(offline_fleet, monkeypatch):
     fleet = offline_fleet
     fleet.install_nodes()
+    fleet.publish_fleet()
+    monkeypatch.setattr("sheafmesh.runtime.fleet.node_keys.MAX_LINK_BYTES", 0)
+
+    for neighbours, expected_ids in (("a+b", ["a", "b"]), ("b", ["b"])):
+        fleet.set_row("c", neighbours=neighbours)
+        fleet.enroll_nodes()
+        fleet.publish_fleet()
+        assert sorted(list_peer_ids(fleet.get_config("c"))) == expected_ids
+        assert not any("peers" in group.keys for group in fleet.get_manifest().decode_content().node_groups)
+
+
+def test_publish_refuses_the_budget_that_enroll_refuses(offline_fleet):
+    fleet = offline_fleet
+    fleet.install_nodes()
+    minimum_bytes = compute_healing_budget_bytes(load_node_config("b/node.toml"), 2)
+    fleet.edit_fleet(budget_bytes=minimum_bytes - 1)
+
+    assert f"needs at least {minimum_bytes}" in fleet.publish_fleet(expected_status=2)
+    fleet.edit_fleet(budget_bytes=minimum_bytes)
+    fleet.publish_fleet()
+
+
+@pytest.mark.parametrize("has_manifest", [True, mark_open_bug(False, "bug-published-port-moves-http-address.md")])
+def test_directory_has_the_http_address_of_a_node_whose_port_is_published(offline_fleet, has_manifest):
+    fleet = offline_fleet
+    fleet.install_nodes()
+    if has_manifest:
+        fleet.publish_fleet()
     fleet.rows["c"] = fleet.rows["c"].replace(":7399", ":7500")
     fleet.enroll_nodes()
 

@@ -76,7 +76,7 @@ def group_node_keys(keys_by_tag: Mapping[bytes, dict[str, Any]]) -> tuple[NodeGr
 class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """`canary_ids`, the nodes of `canary_groups`, run `canary`, and all others `stable`.
 
-    `node_groups` has all published keys of each node but its links. `nodes` overrides them with the keys that have
+    `node_groups` has each node's published keys, in a large fleet without links. `nodes` overrides them with those
     changed since a node's enrolment, where None removes a key. An abort adds `stable_keys` to those.
 
     `histories` and `canary_histories` are by sensor, and end with the encoders of their revisions. A rollout to

@@ -1,4 +1,4 @@
-"""`baselines.json`: each node's first `node.toml`. A manifest has only the links that have changed since."""
+"""`baselines.json`: each node's first `node.toml`. A large fleet's manifest has only the links that changed since."""
 
 import json
 from collections.abc import Collection, Mapping

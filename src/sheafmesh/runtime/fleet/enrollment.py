@@ -8,7 +8,7 @@ an earlier `format_version`, a node's files get no key that the operator's files
 import hashlib
 import os
 import secrets
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -141,7 +141,7 @@ def _enroll_nodes(
     excluded_ids = registry.list_revoked_ids() - set(reissued_ids)
     node_ids = [node_id for node_id in inventory.nodes if node_id not in excluded_ids]
     cells = read_enrolled_cells(directory)
-    tables = [_build_node_table(directory / "nodes" / i, inventory, i, excluded_ids, cells.get(i)) for i in node_ids]
+    tables = [_build_node_table(directory, inventory, i, excluded_ids, cells.get(i)) for i in node_ids]
     issued_ids = [node_id for node_id in node_ids if node_id not in registry.issued_keys or node_id in reissued_ids]
     tls_table = msgspec.to_builtins(ISSUED_TLS_FILES)
     has_tls = (directory / ROOT_CERTIFICATE_FILENAME).exists() or any(table.get("tls") == tls_table for table in tables)
@@ -297,10 +297,13 @@ def _list_exposed_ids(
 
 
 def _build_node_table(
-    node_directory: Path, inventory: Inventory, node_id: str, excluded_ids: set[str], cells: EnrolledCells | None
+    directory: Path, inventory: Inventory, node_id: str, excluded_ids: set[str], cells: EnrolledCells | None
 ) -> dict[str, Any]:
-    """Return the existing `node.toml`, if any, with the inventory's values in place of its own."""
-    node = inventory.nodes[node_id]
+    """Return the existing `node.toml`, if any, with the inventory's values in place of its own.
+
+    A manifest can change a node's port but not its `http_address`, so that keeps its value once the fleet has one.
+    """
+    node, node_directory = inventory.nodes[node_id], directory / "nodes" / node_id
     table: dict[str, Any] = {
         "id": node.id,
         "fleet": FLEET_FILENAME,
@@ -309,7 +312,7 @@ def _build_node_table(
     if (node_directory / NODE_FILENAME).exists():
         old_table = read_toml(node_directory / NODE_FILENAME)
         cleared_values = {key: getattr(cells, key, None) for key in old_table if getattr(node, key, None) is None}
-        if cells and not cells.http_address:
+        if cells and not cells.http_address and not (directory / MANIFEST_FILENAME).exists():
             cleared_values["http_address"] = _get_default_http_address(cells.address)
         table |= {key: value for key, value in old_table.items() if value != cleared_values.get(key)}
     candidates = inventory.list_candidates(node_id)
@@ -345,7 +348,11 @@ def _has_new_load(nodes_directory: Path, table: dict[str, Any], fleet_table: dic
     paths = [nodes_directory / table["id"] / name for name in (FLEET_FILENAME, NODE_FILENAME)]
     if not all(path.exists() for path in paths):
         return True
-    old, new = read_toml(paths[0]) | read_toml(paths[1]), fleet_table | table
+    return is_load_changed(read_toml(paths[0]) | read_toml(paths[1]), fleet_table | table)
+
+
+def is_load_changed(old: Mapping[str, Any], new: Mapping[str, Any]) -> bool:
+    """Return `_has_new_load` for two unions of a node's `fleet.toml` and `node.toml`."""
     limit_keys = "budget_bytes", "round_seconds", "max_stale_rounds", "uplink_kbps", "max_candidate_links"
     return any(old.get(key) != new.get(key) for key in limit_keys) or any(
         len(new.get(key, ())) > len(old.get(key, ())) for key in ("peers", "candidates", "encoders")

@@ -5,11 +5,13 @@ that is older than the latest manifest, changes nothing.
 """
 
 import logging
+import zlib
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from sheafmesh.config import (
@@ -24,7 +26,7 @@ from sheafmesh.config import (
 from sheafmesh.config.loading import add_fleet_settings
 from sheafmesh.config.tables import convert_to_table
 from sheafmesh.control.manifest import FleetManifest, FleetRevision, compute_node_tag, group_node_keys
-from sheafmesh.node.limits import verify_peers
+from sheafmesh.node.limits import verify_healing_budget, verify_peers
 from sheafmesh.runtime.fleet import enrollment
 from sheafmesh.runtime.fleet.baselines import (
     CHANGED_KEYS,
@@ -35,8 +37,11 @@ from sheafmesh.runtime.fleet.baselines import (
     write_baselines,
 )
 from sheafmesh.runtime.fleet.merging import is_equal, merge_values
-from sheafmesh.runtime.fleet.revisions import GROUPED_KEYS, PUBLISHED_NODE_KEYS, list_node_keys
+from sheafmesh.runtime.fleet.revisions import GROUPED_KEYS, LINK_KEYS, PUBLISHED_NODE_KEYS, list_node_keys
 from sheafmesh.storage.files import replace_file
+
+# The links of all nodes are published if they compress to this, which spreads within a few rounds.
+MAX_LINK_BYTES = 16 * 2**10
 
 _logger = logging.getLogger(__name__)
 
@@ -88,7 +93,7 @@ class EnrolledNodes:
 
         A key that was once in `nodes` stays there, since a node may have been installed with that value. A node
         that is retired may still run, so it keeps its keys too. A node whose own file may have further keys is in no
-        group, and so gets only those that have changed.
+        group, and so gets only those that have changed. Links above `MAX_LINK_BYTES` are in no group either.
         """
         nodes, grouped = dict(previous.nodes), previous.index_node_groups()
         for node_id, table in self.tables.items():
@@ -99,7 +104,10 @@ class EnrolledNodes:
             ]:
                 nodes[node_id] = {key: table.get(key) for key in keys}
             if (tag := compute_node_tag(node_id)) in grouped or baseline.get(HAS_ALL_KEYS):
-                grouped[tag] = {key: table[key] for key in GROUPED_KEYS if key in table}
+                links = {key: table.get(key) for key in LINK_KEYS}
+                grouped[tag] = {key: table[key] for key in GROUPED_KEYS if key in table} | links
+        if len(zlib.compress(msgspec.msgpack.encode(list(grouped.values())))) > MAX_LINK_BYTES:
+            grouped = {tag: {key: keys[key] for key in GROUPED_KEYS if key in keys} for tag, keys in grouped.items()}
         return replace(manifest, nodes=nodes, node_groups=group_node_keys(grouped))
 
     def _get_path(self, node_id: str) -> Path:
@@ -119,8 +127,11 @@ def list_stable_keys(stable: FleetRevision, table: Mapping[str, Any], earlier: M
     return keys
 
 
-def validate_nodes(manifest: FleetManifest, tables: NodeTables, sync: str) -> None:
-    """Raise `InputError` if a node would reject `manifest`, under which it has the keys in `tables`."""
+def validate_nodes(manifest: FleetManifest, tables: NodeTables, sync: str, loaded_ids: Collection[str] = ()) -> None:
+    """Raise `InputError` if a node would reject `manifest`, under which it has the keys in `tables`.
+
+    The nodes `loaded_ids` must also have the budget that `enroll` requires.
+    """
     fleets = {
         id(revision): replace(convert_table(revision.table, FleetDefinition, "manifest"), relayed_logs=revision.logs)
         for revision in manifest.list_revisions()
@@ -133,6 +144,8 @@ def validate_nodes(manifest: FleetManifest, tables: NodeTables, sync: str) -> No
             validate_node_config(config)
             if config.settings.encoder.sync != sync:
                 raise InputError(f"settings.encoder.sync cannot be published; the fleet runs with {sync!r}")
+            if node_id in loaded_ids:
+                verify_healing_budget(config)
             verify_peers(config, config.peers)
         except ValueError as error:
             raise InputError(f"node {node_id}: {error}") from error

@@ -57,7 +57,14 @@ def publish_fleet(
         nodes.restore_lost_keys(own, previous)
         manifest = nodes.add_node_keys(manifest, previous)
         old_tables, tables = nodes.resolve_tables(previous), nodes.resolve_tables(manifest)
-        validate_nodes(manifest, tables | nodes.tables, client.config.settings.encoder.sync)
+        loaded_ids = {
+            node_id
+            for node_id, table in tables.items()
+            if enrollment.is_load_changed(
+                previous.get_revision(node_id).table | old_tables[node_id], manifest.get_revision(node_id).table | table
+            )
+        }
+        validate_nodes(manifest, tables | nodes.tables, client.config.settings.encoder.sync, loaded_ids)
         if not allows_split:
             verify_connected(old_tables, tables, publication.list_removed_ids())
         gaining_ids = [i for i, table in tables.items() if not set(table["sensors"]) <= set(old_tables[i]["sensors"])]

@@ -15,7 +15,7 @@ from sheafmesh.node.definition import describe_logs
 
 # Neighbours must agree on the last two, so a node that missed their change could never receive it.
 FIXED_FLEET_KEYS = ("name", "authority_key", "epoch_unix_seconds", "round_seconds")
-# These differ between all nodes, so a manifest has room only for their changes.
+# These differ between all nodes, so a large fleet's manifest has room only for their changes.
 LINK_KEYS = ("listen_address", "peers", "candidates")
 GROUPED_KEYS = (
     *("sensors", "tasks", "beam_count", "adapters", "settings", "uplink_kbps", "is_fleet_large"),

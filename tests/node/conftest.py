@@ -65,3 +65,9 @@ def prior_weights(monkeypatch):
     """Keep the weights even, as on a node whose rows and evidence cannot tell the models apart."""
     monkeypatch.setattr(selection, "_compute_prior", lambda *_: 1.0)
     monkeypatch.setattr(stacking, "PRIOR_ROW_COUNT", 10**6)
+
+
+@pytest.fixture
+def no_peer_definitions(monkeypatch):
+    """No factory counts as built in, so that no node gets a replaced definition from a holder."""
+    monkeypatch.setattr("sheafmesh.node.peer_definitions._FACTORIES", {})

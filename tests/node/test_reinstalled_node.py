@@ -27,9 +27,9 @@ from tests.node.test_rollout import Fleet
         ),
     ],
 )
-def test_reinstalled_node_answers_during_an_unpublished_rollout_to_a_worse_encoder(has_custom_factory, monkeypatch):
+def test_reinstalled_node_answers_during_an_unpublished_rollout_to_a_worse_encoder(has_custom_factory, request):
     if has_custom_factory:
-        monkeypatch.setattr(peer_definitions, "_FACTORIES", {})
+        request.getfixturevalue("no_peer_definitions")
     fleet = Fleet()
     reinstalled, narrow = fleet.hosts[0], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]})
     parameter_count = len(reinstalled.node.served.model.encoders["radar"])

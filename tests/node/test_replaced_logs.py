@@ -155,6 +155,7 @@ def test_node_that_is_wiped_after_the_rollout_needs_no_substitute(fleet):
     assert set(wipe_node(fleet, fleet.hosts[3])) == {(), (Source.SHARED,)}
 
 
+@pytest.mark.usefixtures("no_peer_definitions")
 def test_wiped_node_without_the_earlier_definition_does_not_follow_a_trial_of_a_rejected_encoder():
     fleet = Fleet()
     for host in fleet.hosts:

@@ -272,6 +272,7 @@ def test_slow_restart_into_a_rollout_serves_the_retained_encoder_after_the_catch
 
 
 @pytest.mark.parametrize("is_changed", [False, True], ids=["old_definition", "new_definition"])
+@pytest.mark.usefixtures("no_peer_definitions")
 def test_node_that_is_wiped_during_a_rollout_does_not_serve_an_untrained_encoder(fleet, is_changed):
     wiped, narrow = fleet.hosts[3], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]})
     for host in fleet.hosts[: 3 + is_changed]:

@@ -1,12 +1,13 @@
 # The interleaved frames of two users make the drift correction overwrite correct labels
 
-- State: fixed for up to 12 users; open for about 16 or more fast ones
-- Rank: 2 for what remains; the fixed case had rank 1
+- State: fixed
+- Rank: 1; 2 for 16 or more users
 - Promises: C92 to C94
 - Scripts: `simultaneous_drives_rotate_labels`
 - Found by: an independent model that tested learning
 - Tests: `tests/tasks/test_correct_labels_stay.py`: `test_interleaved_users_are_no_change_of_the_site`, `test_rotation_among_interleaved_users_is_corrected`,
-  `test_independent_rows_are_not_interleaved`, and the expected failure `test_many_fast_users_are_no_change_of_the_site`
+  `test_independent_rows_are_not_interleaved`, `test_many_fast_users_are_no_change_of_the_site`, `test_rotation_by_two_beams_among_many_fast_users_is_corrected`;
+  `tests/tasks/test_stationary_site.py`
 
 ## How it showed
 
@@ -36,10 +37,26 @@ Before the fix, all ten cases of the test failed. None of 600 histories of indep
 
 A rotation among `n` simultaneous users needs as much time as among single drives, and so `n` times the labels.
 
-## What remains
+## Sixteen or more fast users
 
-Sixteen users who each move a sixtieth of the road in a frame leave no excess of near rows. Without a stream id the node cannot tell
-them from independent rows. The wrong correction is the users' mean position error.
+Sixteen users who each move a sixtieth of the road in a frame leave no excess of near rows, so they count as independent. Their mean position error was then
+a significant rotation of a quarter to half a beam, or a local change.
+
+A correction must now exceed the labels' scatter, which is the median distance between the best beams of the most similar rows at other times.
+On 180 synthetic histories with 8 to 32 users, the false rotations had up to 1.0 times that scatter, and the false local changes up to 5.4 times. The limits are 1.25 and 6.
+None of 60 further histories with 16, 24 and 32 users then changed. A larger mean error of the users gives the same rows as a rotation, and is still followed.
+
+The cost, on DeepSense 6G positions with fixed Gaussian features, with the events of `benchmarks.task_study.changes` and seeds 101 to 105. Each cell is the percentage of
+earlier labels within 2 beams of the truth, after 8 to 32 rows or 4 and 8 drives:
+
+| scenario | rotation, rows: 48160976; now | rotation, drives | obstacle, rows | obstacle, drives |
+| --- | --- | --- | --- | --- |
+| 1 | 90; 90 | 78; 77 | 77; 77 | 83; 86 |
+| 2 | 97; 97 | 64; 63 | 75; 75 | 71; 75 |
+| 3 | 48; 42 | 0; 0 | 69; 69 | 70; 70 |
+| 8 | 91; 91 | 80; 80 | 76; 76 | 84; 84 |
+
+Only the fall in scenario 3, which has the largest position errors, is due to this limit. Without an event, all are 100.
 
 ## Attempts that failed
 
@@ -48,3 +65,4 @@ them from independent rows. The wrong correction is the users' mean position err
   Thresholds on that nearness (0.1, 0.25 and 0.33 of the rows, or 0.3 of the RMS distance) each failed another case.
 - Replacing the lag-1 steps. That gave noisy fast recordings more blocks, so the slower of both steps counts.
 - Breaking ties by the smallest lag. Eight discrete readings then looked like eight users.
+- Requiring that the earlier rows make a new label less probable than its base rate, by a factor of 1 to 3. Of the 20 histories with 16 users, 2 to 4 still changed.

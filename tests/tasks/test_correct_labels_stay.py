@@ -41,12 +41,21 @@ def test_interleaved_users_are_no_change_of_the_site(user_count, frame_count, gr
         assert correct_labels(readings, labels := create_powers(beams)).labels is labels
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-interleaved-users-rotate-labels.md")
-def test_many_fast_users_are_no_change_of_the_site():
+@pytest.mark.parametrize("is_cyclic", [True, False])
+def test_many_fast_users_are_no_change_of_the_site(is_cyclic):
     for seed in range(10):
-        readings, beams = create_interleaved_site(16, 60, 3, False, seed)
+        readings, beams = create_interleaved_site(16, 60, 3, is_cyclic, seed)
 
         assert correct_labels(readings, labels := create_powers(beams)).labels is labels
+
+
+def test_rotation_by_two_beams_among_many_fast_users_is_corrected():
+    for seed in SEEDS:
+        readings, beams = create_interleaved_site(16, 60, 3, False, seed)
+
+        result = correct_labels(readings, create_powers(beams + 2 * (np.arange(len(beams)) >= 1920)))
+
+        assert compute_accuracy(result.labels, beams + 2) > 0.9
 
 
 @pytest.mark.parametrize("terminal_count", [2, 8, 1000])

@@ -46,6 +46,9 @@ ESTIMATE_EVIDENCE_MARGINS = {Kind.ROTATION: -2.0, Kind.LOCAL: 0.0, Kind.RANDOM: 
 MIN_DOUBTFUL_STUCK_BLOCK_COUNT = 20
 MIN_IDLE_BLOCK_COUNT = 56
 MIN_CONSTANT_FRACTION = 0.9  # Of a run, on two adjacent outcomes.
+# The frames of many interleaved users look independent, so their mean position error is significant. Over the whole
+# site it reaches the labels' scatter, and in a small area 5 times that. So a change must exceed these ratios.
+MIN_CHANGE_RATIOS = {Kind.ROTATION: 1.25, Kind.LOCAL: 6.0}
 MAX_CHANGE_COUNT = 4
 REFINED_POINT_COUNT = 13
 MIN_CONTRADICTION_LOG_RATIO = math.log(3)
@@ -69,13 +72,16 @@ class RotationModel(NamedTuple):
 class OutcomeModel(NamedTuple):
     """How a task's labels become outcomes, and the candidates for `NeighborModel.confusion`, narrowest first.
 
-    No defect gives the `idle_outcome`, so a long run of it shows the site as it is.
+    No defect gives the `idle_outcome`, so a long run of it shows the site as it is. `compute_change_ratio` takes
+    the labels before and after a correction, and those of some first rows without a change among them. It returns how
+    far the labels have moved, over how far those of similar rows differ.
     """
 
     find_outcomes: Callable[[FloatArray], Indices]
     confusions: FloatArray
     rotation: RotationModel | None = None
     idle_outcome: int | None = None
+    compute_change_ratio: Callable[[FloatArray, FloatArray, FloatArray], float] | None = None
 
 
 class FilteredLabels(NamedTuple):
@@ -101,7 +107,9 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
     for _ in range(MAX_CHANGE_COUNT if len(labels) > MIN_OLD_ROWS else 0):
         previous = aligned = labels
         if model.rotation and not is_rotated:
-            aligned, rotation_probability = model.rotation.estimate_rotation(labels)
+            estimate, probability = model.rotation.estimate_rotation(labels)
+            aligned = _discard_small_change(model, None, labels, estimate)
+            rotation_probability = probability if aligned is estimate else 0.0
         neighbors = fit_neighbor_model(history, model.find_outcomes(labels), model.confusions, ~is_invalid)
         search, best = _find_best_hypothesis(model, neighbors, is_rotated, is_estimated=aligned is not labels)
         if aligned is not labels and not _refutes_estimate(search, best, model.find_outcomes(aligned)):
@@ -110,16 +118,19 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
             break
         elif model.rotation and best.rotation_probabilities is not None:
             rotated = model.rotation.rotate_labels(labels[: best.start], best.rotation_probabilities)
-            labels, is_rotated = np.vstack([rotated, labels[best.start :]]), True
+            rotated = np.vstack([rotated, labels[best.start :]])
+            labels = _discard_small_change(model, best, labels, rotated)
+            is_rotated |= labels is rotated
         elif (verdict := _judge_labels(model, best, neighbors)) is _Verdict.CURRENT:
             replaced = _replace_outdated_labels(search, best.start, labels)
             # After a long run of stuck labels, an inexact change point lets a local change predict them better.
             is_stuck = _is_constant_run(model, neighbors.outcomes[best.start :]) and _has_common_replacement(
                 neighbors.outcomes, model.find_outcomes(replaced[: best.start])
             )
-            labels = labels if is_stuck else replaced
+            labels = labels if is_stuck else _discard_small_change(model, best, labels, replaced)
         else:
-            labels = _replace_invalid_labels(search, best.start, best.stop, labels)
+            replaced = _replace_invalid_labels(search, best.start, best.stop, labels)
+            labels = _discard_small_change(model, best, labels, replaced)
             is_invalid[best.start : best.stop] = True
             if verdict is _Verdict.DOUBTFUL:
                 provisional.append((previous, labels))
@@ -130,6 +141,16 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
         labels = np.where(is_restored[:, None], before, labels)
     labels = history.labels if np.array_equal(labels, history.labels) else labels
     return FilteredLabels(labels, is_rotated, rotation_probability, is_invalid)
+
+
+def _discard_small_change(
+    model: OutcomeModel, change: Hypothesis | None, labels: FloatArray, corrected: FloatArray
+) -> FloatArray:
+    """Return `corrected`, or `labels` if the `change` is within their scatter. None is the task's own rotation."""
+    kind, consistent = (change.kind, labels[: change.start]) if change else (Kind.ROTATION, corrected)
+    if model.compute_change_ratio is None or kind not in MIN_CHANGE_RATIOS or np.array_equal(labels, corrected):
+        return corrected
+    return corrected if model.compute_change_ratio(labels, corrected, consistent) > MIN_CHANGE_RATIOS[kind] else labels
 
 
 def _judge_labels(model: OutcomeModel, change: Hypothesis, neighbors: NeighborModel) -> _Verdict:

@@ -1,12 +1,11 @@
 # Up to three beam indices do not correct a reported turn
 
-- State: open: If the labels are beam indices, a turned antenna is corrected only after about 12 new ones; after a neighbour's report 4 to 6 suffice, if the task declares `is_numbered_by_angle`.
+- State: fixed if the task declares `is_numbered_by_angle`. Up to three labels of any form correct nothing, since they are the same data as outliers
 - Rank: 3
 - Promises: P113
 - Scripts: none
 - Found by: a lead of an independent model
-- Tests: `tests/tasks/test_index_labels_after_report.py`
-- Expected to fail: `tests/tasks/test_few_index_labels.py`. Without a report, 5 indices correct the turn on none of 10 seeds, also with `is_numbered_by_angle`.
+- Tests: `tests/tasks/test_index_labels_after_report.py`, `tests/tasks/test_few_index_labels.py`
 
 ## How it showed
 
@@ -44,3 +43,6 @@ The cells count the changed histories among 60, without and with the declaration
 
 On the tuning seeds 700 to 714, the estimator alone shifted 5 of 480 histories wrongly. Skipping the test of the gain, as power vectors do, corrected 59 of 60 turns from 3 indices,
 but also shifted 21 unchanged histories and 32 with random labels. No whole fleet was run.
+
+The declaration now also counts without a report. On the same four sites (seeds 740 to 754), 5, 6 and 8 new indices then correct 23, 36 and 60 of 60 turns, against 1, 8 and 58.
+Its cost was nil: none of the 180 unchanged histories, and none of the 180 with random labels, was shifted.

@@ -1,4 +1,4 @@
-"""A turned antenna on a node whose labels are beam indices, with too few new labels for today's correction."""
+"""A turned antenna on a node whose labels are beam indices, with few new labels."""
 
 import numpy as np
 import pytest
@@ -20,15 +20,6 @@ def is_turn_corrected(seed, label_count, reported_row):
     return np.median((labels.argmax(axis=1) - targets.argmax(axis=1))[:EARLIER_ROW_COUNT]) == BEAM_SHIFT
 
 
-@pytest.mark.parametrize(
-    "label_count",
-    [
-        12,
-        pytest.param(
-            5,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-index-labels-need-six.md"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("label_count", [12, 5])
 def test_beam_indices_correct_a_turn_without_a_report(label_count):
     assert sum(is_turn_corrected(seed, label_count, None) for seed in range(SEED_COUNT)) > SEED_COUNT / 2

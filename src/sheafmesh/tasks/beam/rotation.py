@@ -93,7 +93,7 @@ def align_beam_powers(
 ) -> Alignment:
     """Return `powers` (rows, beams) as the antenna would measure them now. Without a rotation it is the same array.
 
-    The encoders have not trained on `calibration_rows`. `is_numbered_by_angle` confirms the order at a reported turn.
+    The encoders have not trained on `calibration_rows`. `is_numbered_by_angle` confirms the beam order.
     """
     last_initial_turn = len(powers) - MIN_CONFIRMING_ROWS
     change_points = [
@@ -128,8 +128,7 @@ def align_beam_powers(
     if not is_ordered or first_new_row < max(prior.initial_row_count, len(powers) - MAX_UNCONFIRMED_ROWS):
         independence = min(_compute_share(change_points[point_index].new) / MIN_INDEPENDENCE, 1)
         statistic = compute_gain_statistic(features, ordered_powers, aligned, shifted_rows) * math.sqrt(independence)
-        is_confirmed = is_ordered or (is_numbered_by_angle and hazards[point_index] >= UNREPORTED_ODDS)
-        if statistic < (MIN_GAIN_STATISTIC if is_confirmed else MIN_UNORDERED_GAIN_STATISTIC):
+        if statistic < (MIN_GAIN_STATISTIC if is_ordered or is_numbered_by_angle else MIN_UNORDERED_GAIN_STATISTIC):
             return Alignment(powers, 0.0)
     is_recent = len(powers) - first_new_row <= MAX_UNCONFIRMED_ROWS
     if is_recent and not _has_majority(features, ordered_powers, history, shifts, first_new_row):

@@ -1,6 +1,6 @@
 # A drifting position overrides a better sensor
 
-- State: fixed for drives in recorded order; open for three or more shuffled drives
+- State: fixed for drives in recorded order; open for some shuffled drives, and for masks with about 100 labels
 - Rank: 2
 - Found by: [the study of the consistency loss](cross-sensor.md)
 - Scripts: `drifting_position_overrides_better_sensor`
@@ -49,9 +49,25 @@ Three attempts failed. Requiring the position's readings to tell the drives apar
 Requiring a nearly exact camera never applied to the real drives. Applying the rule to any rows in no order fixed all shuffled cases, but cost a node with
 independent, exact positions and a noisy radar 2 to 5 points.
 
+## A single pass, and shuffled drives
+
+About 100 labels are often one pass, in which no row at another time shows either sensor's quality. Shuffled rows do not show their drives.
+In both cases the nearest rows at any time now decide, if the other sensor has fewer values than the embedding, as boxes do. Those rows flatter a drive's positions,
+so the other sensor may have twice their error if the labels are consecutive or the positions lie on curves. Otherwise it must equal them.
+
+On 100 rows from four starts in each of DeepSense 6G scenarios 1 and 5, with boxes and GPS, scored on the other drives after 5 rounds:
+
+| rows | cases that the rule changes | before | now |
+| --- | --- | --- | --- |
+| in recorded order | 3 of 8; the other 5 were already unfused | 70, 64, 46 | 82, 92, 77 |
+| shuffled | 6 of 8 | 74, 45, 62, 60, 47, 79 | 84, 49, 88, 81, 77, 92 |
+
+Of 18 synthetic cases with independent, exact positions and a radar of 8 values, it changes one, at no cost.
+During a single pass, a sensor that only drifts with time would also replace the position, until a second pass.
+
 ## What remains
 
-- Where the rows show no advantage of the camera, the position stays fused. In the other 13 real cases that cost up to 13 points against the camera alone, with 100 labels.
-- Shuffled drives look like independent rows once they fill the road. Five of the 15 such cases, with 3 or 6 drives, score 58 to 84 against 100
-  (`tests/model/test_sensor_choice.py::test_position_of_many_shuffled_drives_is_not_fused`).
+- Shuffled drives whose positions show no curves, beside a camera with a larger error on the nearest rows. With boxes, 8 of the 16 real cases with 100 or 300 rows lose 2 to 15 points
+  against the camera alone (the expected failure of `tests/model/test_sensor_choice.py::test_position_of_many_shuffled_drives_is_not_fused`). Independent, exact positions give the same errors.
+- A single pass with masks loses up to 14 points. Leaving the position out there would cost up to 22 with images, which the nearest readings do not tell from masks.
 - A trace of several positions has over 3 values, and is always fused.

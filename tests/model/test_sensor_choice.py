@@ -55,14 +55,39 @@ def test_position_with_an_offset_for_each_drive_does_not_override_a_camera(offse
     assert np.ptp(predictor.predict(model, "beam", {"position": samples.inputs["position"]}).argmax(axis=1)) > 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-drifting-position.md")
-def test_position_of_many_shuffled_drives_is_not_fused():
+@pytest.mark.parametrize(
+    ("drive_count", "camera_noise"),
+    [
+        (8, 0.01),
+        pytest.param(
+            3,
+            0.02,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-drifting-position.md"),
+        ),
+    ],
+)
+def test_position_of_many_shuffled_drives_is_not_fused(drive_count, camera_noise):
     rng = np.random.default_rng(0)
-    samples = create_drives(rng.normal(0, (1, 2), (8, 2)), 50, 0, camera_noise=0.01)
+    samples = create_drives(rng.normal(0, (1, 2), (drive_count, 2)), 50, 0, camera_noise)
 
-    _, model = fit_model(samples.select_rows(rng.permutation(400)), 1)
+    _, model = fit_model(samples.select_rows(rng.permutation(len(samples))), 1)
 
     assert f"{FALLBACK_KEY_PREFIX}beam/position" in model.private
+
+
+def test_position_of_a_single_pass_does_not_override_a_camera():
+    test_samples = create_drives(np.random.default_rng(0).normal(0, 2, (25, 2)), 10, 1, camera_noise=0.001)
+
+    predictor, model = fit_model(create_drives([(1, -2)], 100, 0, camera_noise=0.001))
+
+    assert f"{FALLBACK_KEY_PREFIX}beam/position" in model.private
+    assert measure_score(predictor, model, test_samples, ["camera", "position"]) > 85
+
+
+def test_single_pass_keeps_the_position_beside_an_uninformative_camera():
+    _, model = fit_model(create_drives([(1, -2)], 100, 0, camera_noise=1), 1)
+
+    assert not any(key.startswith(FALLBACK_KEY_PREFIX) for key in model.private)
 
 
 def test_exact_position_stays_fused_with_a_noisy_camera():

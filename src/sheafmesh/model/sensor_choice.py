@@ -4,6 +4,7 @@
 - A small sensor with an error that is constant along a drive, such as GPS, fits a few drives as well as an exact one,
   and then fails on others. So it is left out if another sensor alone predicts other drives as well, and gains nothing
   from it. The encoders have memorised all drives, so the test uses the labels of the nearest readings themselves.
+  Without other drives, or their order, it is left out if a sensor of a few values comes near it on all rows.
 
 journal/bug-drifting-position.md has the measurements.
 """
@@ -37,6 +38,9 @@ MIN_CURVE_DISTANCE_RATIO = 8.0
 # Overlapping drives show only in the position's error. It is replaced in any order if that is this much above that of
 # a sensor whose own is below this.
 CLEAR_ERROR = 0.035
+MIN_SINGLE_PASS_ERROR = 0.8  # Of the position, from the rows at other times.
+# Of a sensor whose sketch is its reading, from the nearest rows at any time, and its ratio to a drive's positions'.
+MAX_MATCHING_ERROR, MAX_FLATTERED_ERROR_RATIO = 0.4, 2.0
 OUTPUT_ROW_COUNT = 8
 MAX_OWN_OUTPUT_ERROR = 0.25  # As a fraction of the error of the median.
 _MAX_CONSTANT_RANGE = 1e-6
@@ -86,8 +90,7 @@ def _find_replaceable_sensors(readings: list[FloatArray], targets: FloatArray) -
         return np.asarray(np.where(is_adjacent, np.inf, distances).argmin(axis=1))
 
     def compute_error(distances: Matrix) -> float:
-        error = np.square(targets - targets[find_neighbors(distances)]).sum(axis=1).mean()
-        return float(error / (2 * targets.var(axis=0).sum()))
+        return _compute_neighbor_error(targets, find_neighbors(distances))
 
     distances = [compute_squared_distances(item - item.mean(axis=0, dtype=np.float64), rows) for item in readings]
     distances = [item / max(item.mean(), 1e-30) for item in distances]
@@ -100,7 +103,31 @@ def _find_replaceable_sensors(readings: list[FloatArray], targets: FloatArray) -
             if errors[other] <= min(max_error, MAX_ERROR_RATIO * errors[own]):
                 is_clear = errors[other] < CLEAR_ERROR < errors[own] - errors[other]
                 is_replaceable[own] |= is_drive or is_clear or _are_shuffled_drives(distances[own], matched_distances)
+        # One pass, or rows in no order, do not show which frames are of other drives.
+        is_unsketched = sizes[other] < readings[other].shape[1]
+        if (
+            sizes[own] <= MAX_POSITION_SIZE < sizes[other]
+            and is_unsketched
+            and (not is_drive or errors[own] > MIN_SINGLE_PASS_ERROR)
+        ):
+            is_replaceable[own] |= _matches_position(distances[own], distances[other], targets, is_drive)
     return is_replaceable
+
+
+def _compute_neighbor_error(targets: FloatArray, neighbors: NDArray[np.intp]) -> float:
+    return float(np.square(targets - targets[neighbors]).sum(axis=1).mean() / (2 * targets.var(axis=0).sum()))
+
+
+def _matches_position(own_distances: Matrix, other_distances: Matrix, targets: FloatArray, is_drive: bool) -> bool:
+    """Return whether the other sensor predicts as well from all other rows, which flatter a drive's positions."""
+    own_error, other_error, joint_error = (
+        _compute_neighbor_error(targets, np.where(np.eye(len(targets)), np.inf, item).argmin(axis=1))
+        for item in (own_distances, other_distances, own_distances + other_distances)
+    )
+    max_ratio = (
+        MAX_FLATTERED_ERROR_RATIO if is_drive or _compute_curve_ratio(own_distances) > MIN_CURVE_DISTANCE_RATIO else 1
+    )
+    return other_error < min(MAX_MATCHING_ERROR, max_ratio * own_error, MAX_FLATTERED_ERROR_RATIO * joint_error)
 
 
 def _find_sensors_with_own_output(
@@ -127,7 +154,12 @@ def _find_sensors_with_own_output(
 
 
 def _are_shuffled_drives(distances: Matrix, matched_distances: Matrix) -> bool:
-    _, nearest, second, *_, eighth = np.median(np.sort(distances)[:, :9], axis=0)
+    nearest = np.median(np.sort(distances)[:, 1])
     return bool(
-        min(eighth / max(second, 1e-30), matched_distances.mean() / max(nearest, 1e-30)) > MIN_CURVE_DISTANCE_RATIO
+        min(_compute_curve_ratio(distances), matched_distances.mean() / max(nearest, 1e-30)) > MIN_CURVE_DISTANCE_RATIO
     )
+
+
+def _compute_curve_ratio(distances: Matrix) -> float:
+    _, _, second, *_, eighth = np.median(np.sort(distances)[:, :9], axis=0)
+    return float(eighth / max(second, 1e-30))

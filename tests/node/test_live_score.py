@@ -292,17 +292,23 @@ def test_live_score_of_a_slow_drive_holds_for_the_rest_of_its_road():
     assert node.get_status().live_score < node.compute_metrics(create_rows(rng.random(300), 1))["score"] + 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-index-labels-raise-alert.md")
-def test_change_from_powers_to_indices_causes_no_drop():
+@pytest.mark.parametrize(("earlier_index_fraction", "index_fraction"), [(0, 1), (0, 0.8), (0.3, 1)])
+def test_change_from_powers_to_indices_causes_no_drop(earlier_index_fraction, index_fraction):
     rng = np.random.default_rng(0)
-    beams = rng.integers(4, 20, 512)
-    predictions = np.eye(32, dtype=np.float32)[beams + rng.integers(2, size=512)]
+    beams = rng.integers(4, 20, 768)
+    predictions = np.eye(32, dtype=np.float32)[beams + rng.integers(2, size=768)]
     labels = np.float32(np.exp(-np.square(np.arange(32) - beams[:, None]) / 12))
-    labels[256:] = labels[256:] == 1
+    is_index = rng.random(768) < np.repeat([earlier_index_fraction, earlier_index_fraction, index_fraction], 256)
+    labels[is_index] = labels[is_index] == 1
 
-    reference, live = (score_predictions(TASK, predictions[i : i + 256], labels[i : i + 256], labels) for i in (0, 256))
+    *earlier, live = (
+        score_predictions(TASK, predictions[i : i + 256], labels[i : i + 256], labels) for i in (0, 256, 512)
+    )
+    wrong = score_predictions(TASK, np.roll(predictions[512:], 8, axis=1), labels[512:], labels)
 
-    assert not compute_significant_drop(reference, live)
+    for expected in (earlier[0], update_reference(*earlier, 256, 1)):
+        assert not compute_significant_drop(expected, live) and not is_contradicted(expected, live)
+        assert compute_significant_drop(expected, wrong) > 40
 
 
 @pytest.mark.parametrize("fill_value", [1e20, -1e29, 3e38])

@@ -141,7 +141,7 @@ def test_beam_metrics():
     metrics = build_task("beam", beam_count=4).compute_metrics(predictions, labels)
 
     expected = {"score": 200 / 3, "top_1": 100 / 3, "top_3": 200 / 3, "power_loss_db": (0.4576 + 10) / 2}
-    assert metrics == pytest.approx(expected, rel=1e-4)
+    assert metrics == pytest.approx(expected | {"power_label_fraction": 2 / 3}, rel=1e-4)
 
 
 def test_blockage_metrics_omit_missing_labels_and_an_undefined_f1():

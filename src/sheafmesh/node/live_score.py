@@ -30,6 +30,7 @@ from sheafmesh.model.state import ModelState, RowIndices
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import SCORE_METRIC, Task, find_labelled_rows, get_tasks
+from sheafmesh.tasks.beam.task import POWER_FRACTION_METRIC, get_power_fraction
 
 LIVE_SCORE_RECORD = "live_score"
 MAX_WINDOW_ROW_COUNT = 256
@@ -49,6 +50,7 @@ REFERENCE_LIFETIME_ROUNDS = 8_640
 MAX_INTERLEAVED_USER_COUNT = 8
 MAX_INTERLEAVED_STEP = 0.5
 MAX_OBSERVATION_PATH_LENGTH = 6.0  # In the unit of `compute_steps`. It is about one drive (journal/live-score.md).
+_MIN_VARIANCE = 300.0  # In squared points. A score of 100 has a margin too.
 _MAX_STEP = 1e6  # Its sums fit in a float32.
 
 
@@ -179,9 +181,25 @@ def is_contradicted(estimate: TaskScore, live: TaskScore) -> bool:
 
     Frames of one drive take long to prove a drop, and an estimate that may be far too high is worse than none.
     """
+    estimate = match_label_forms(estimate, live)
     difference = estimate.metrics[SCORE_METRIC] - live.metrics[SCORE_METRIC]
     is_above = difference > estimate.margin and live.row_count >= MIN_DOUBTING_ROW_COUNT
     return is_above or abs(difference) > math.hypot(estimate.margin, live.margin)
+
+
+def match_label_forms(expected: TaskScore, live: TaskScore) -> TaskScore:
+    """Return `expected` as it would be with as many beam indices among its labels as `live` has, if those are more.
+
+    An index counts only the best beam as a hit, and powers any beam within 1 dB.
+    """
+    expected_fraction, live_fraction = get_power_fraction(expected.metrics), get_power_fraction(live.metrics)
+    if live_fraction >= expected_fraction or "top_1" not in expected.metrics:
+        return expected
+    points, top_1 = expected.metrics[SCORE_METRIC], expected.metrics["top_1"]
+    matched_points = top_1 + (points - top_1) * live_fraction / expected_fraction
+    variances = [item * (100 - item) + _MIN_VARIANCE for item in (matched_points, points)]
+    margin = expected.margin * math.sqrt(max(variances[0] / variances[1], 1))
+    return TaskScore(metrics={SCORE_METRIC: matched_points}, row_count=expected.row_count, margin=margin)
 
 
 def compute_gap(higher: TaskScore, lower: TaskScore) -> float:
@@ -191,6 +209,7 @@ def compute_gap(higher: TaskScore, lower: TaskScore) -> float:
 
 def compute_significant_drop(expected: TaskScore, live: TaskScore) -> float:
     """Return the points by which `live` is below `expected`, or 0 unless that is beyond chance in a large fleet."""
+    expected = match_label_forms(expected, live)
     is_significant = compute_gap(expected, live) > MIN_DROP_GAP_POINTS * max(DROP_ROW_COUNT / live.row_count, 1)
     return expected.metrics[SCORE_METRIC] - live.metrics[SCORE_METRIC] if is_significant else 0.0
 
@@ -207,10 +226,16 @@ def update_reference(
     if compute_significant_drop(reference, live):
         return reference
     weight = max(new_row_count / (reference.row_count + new_row_count), elapsed_round_count / REFERENCE_LIFETIME_ROUNDS)
-    points = (1 - weight) * reference.metrics[SCORE_METRIC] + weight * live.metrics[SCORE_METRIC]
+    earlier, latest = (
+        {**item.metrics, POWER_FRACTION_METRIC: get_power_fraction(item.metrics)} for item in (reference, live)
+    )
+    if "top_1" not in reference.metrics:  # Release 0.5.0 kept only the score.
+        earlier = latest | dict(reference.metrics)
+    names = (SCORE_METRIC, "top_1", POWER_FRACTION_METRIC) if "top_1" in latest else (SCORE_METRIC,)
+    metrics = {name: (1 - weight) * earlier[name] + weight * latest[name] for name in names}
     new_margin = live.margin * math.sqrt(weight * min(weight * live.row_count / new_row_count, 1))
     margin = math.hypot((1 - weight) * reference.margin, new_margin)
-    return TaskScore(metrics={SCORE_METRIC: points}, row_count=round(new_row_count / weight), margin=margin)
+    return TaskScore(metrics=metrics, row_count=round(new_row_count / weight), margin=margin)
 
 
 def has_input_shift(sketches: NDArray[np.float64]) -> bool:

@@ -19,6 +19,7 @@ from sheafmesh.tasks.labels import check_values, convert_indices, convert_to_mat
 
 ONE_DECIBEL_POWER_RATIO = 10**-0.1
 MIN_POWER_RATIO = 1e-6
+POWER_FRACTION_METRIC = "power_label_fraction"  # Only rows with both powers and indices have it.
 TARGET_WIDTH_BEAMS = 5.0  # Measured in journal/beam-labels.md.
 MAX_EXPONENT_ROWS = 128
 MAX_EXPONENT = 64
@@ -37,8 +38,8 @@ class BeamTask(Task):
     `beam_count` 0 stands for the node's own. With `power_unit` "sign", a row with no positive value is in dB.
     "auto" also refuses positive rows that may be in either unit.
 
-    `is_numbered_by_angle` declares what index labels cannot show. After a neighbour's report, 4 to 6 of them then
-    correct a rotation, in place of 6 to 12 or more. It is off because a shift ruins the labels of a grid of beams
+    `is_numbered_by_angle` declares what index labels cannot show. 5 to 8 of them then correct a rotation, or 4 to 6
+    after a report, in place of 6 to 12 or more. It is off because a shift ruins the labels of a grid of beams
     (journal/bug-index-labels-need-six.md).
     """
 
@@ -120,10 +121,17 @@ class BeamTask(Task):
         if has_powers.any():
             losses_db = -10 * np.log10(power_ratios[has_powers, 0].clip(min=MIN_POWER_RATIO))
             metrics["power_loss_db"] = float(losses_db.mean()) + 0.0  # The sum turns -0.0 into 0.0.
+            if (is_index := np.count_nonzero(labels, axis=1) == 1).any():
+                metrics[POWER_FRACTION_METRIC] = 1 - float(is_index.mean())
         return metrics
 
     def count_scored_rows(self, predictions: FloatArray, labels: FloatArray) -> int:
         return int(np.count_nonzero(~find_flat_rows(labels)))
+
+
+def get_power_fraction(metrics: Metrics) -> float:
+    """Return the fraction of the rows behind any task's `metrics` whose labels are beam powers."""
+    return metrics.get(POWER_FRACTION_METRIC, float("power_loss_db" in metrics))
 
 
 def _find_ambiguous_rows(powers: FloatArray) -> NDArray[np.bool_]:

@@ -20,3 +20,7 @@ The second part is fixed: an input shift now outlasts the live score (`tests/nod
 
 Predicting new labels with the model of an earlier round. In the test's drive, the last 8 rounds' requests score 100, and the whole new road 15. The live score is 92 with
 the served model, 64 with that of 4 rounds before, and 0 with that of 12. The last also fires the alert, although those requests are answered rightly.
+
+Keeping the model from before the drive gives 0 ± 44 and a drop of 100, which fires the alert, while requests on the labelled tenth of the road score 100. The served model gives 92 ± 67.
+
+No estimate can be right here. If the unlabelled nine tenths had the beams that the model answers, the node would get the same rows and the road would score 100.

@@ -18,4 +18,8 @@ The real sites probably fail for the same reason.
 
 ## What a fix needs
 
-No rule for a single row can flag such a position. It needs the distribution of recent requests, or their labels. Neither was tried.
+No rule for a single row can flag such a position. It needs the distribution of recent requests, or their labels.
+
+## Attempts that failed
+
+Flagging a row if any of the last 16 or 64 was an outlier flags 37% or 82% of the test's shifted positions. That misses the test's 90%, and one user off the road would flag every other user's requests.

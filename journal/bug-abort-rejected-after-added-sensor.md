@@ -17,3 +17,7 @@ The canary added a sensor or a task, and the inventory gave it to the group. The
 ## Fix
 
 `publish --group` records `stable_keys`: each such node's sensors, tasks and adapters from before the canary, and those that the stable definition knows. The abort publishes them. For an earlier release's canary they come from `baselines.json`. `abort` and `promote` validate all nodes as `publish` does. The script and its variant pass.
+
+## Cost
+
+While a canary is open, the manifest has the earlier keys of its nodes. An abort removes the sensors and tasks that only the canary has.

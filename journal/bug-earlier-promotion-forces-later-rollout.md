@@ -17,3 +17,7 @@ Later manifests kept `is_promoted`, which ended any rollout.
 ## Fix
 
 A promotion names its digests, and expires for a node that gains a sensor. It outlasts other changes, for a node that was down.
+
+## Cost
+
+A node that gains a sensor before it has followed a promotion compares the promoted encoders too. The manifest lists such nodes.

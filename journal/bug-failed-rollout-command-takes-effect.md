@@ -17,3 +17,7 @@ After a broken connection, `rollout promote` spread a canary that no node had ru
 ## Fix
 
 A signed manifest is `unconfirmed.manifest` until the node has answered. The next command skips its version, builds only on a confirmed manifest, and withdraws the encoders that it may have spread. `promote` needs a node that shows the canary. The script and its variant pass.
+
+## Cost
+
+A failed command uses up a version. `promote` is refused through a node that lacks the canary.

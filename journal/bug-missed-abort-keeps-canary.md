@@ -17,3 +17,7 @@ Nodes never read `aborted_digests`.
 ## Fix
 
 The manifest's histories withdraw it ([the undone rollout](bug-undo-forces-unproven-encoder.md)). The node drops that model, and fetches the one that the other holders retain. `aborted_digests` also keeps earlier aborts.
+
+## Cost
+
+Such a node answers 503 until it has fetched or trained the retained model. The manifest keeps one digest for each withdrawn encoder.

@@ -17,3 +17,7 @@ An overlay did not record its node.
 ## Fix
 
 It has `node_id`, and another node ignores it. A start builds an earlier release's overlay again for its own id.
+
+## Cost
+
+The new node runs its own files until a neighbour sends it the manifest.

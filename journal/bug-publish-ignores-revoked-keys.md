@@ -17,3 +17,7 @@ The revision omits `revoked_keys`, and only `enroll` signed them.
 ## Fix
 
 `publish` and `rollout` sign and send all revocations first, so that no refusal of the manifest leaves a key valid.
+
+## Cost
+
+One more request in each command of a fleet with revoked keys. A key is revoked even if the manifest is then refused.

@@ -17,3 +17,7 @@ The start reopened the rollout, and a node that does not start gets no manifest.
 ## Fix
 
 If a manifest has replaced the stored encoder and the node cannot build that, it discards the model and catches up. A running node rejects such a manifest instead. The setting in the node's own file discards any model that cannot be built, and has no other effect under a manifest.
+
+## Cost
+
+The backup's model is lost, and the node answers 503 until it has caught up. Its samples stay.

@@ -14,3 +14,5 @@ exported with permuted columns.
 
 **Fix.** Both commands refuse a redefined task until the node has run with it, as they do for changed sensors. The client's `evaluate`
 has the node check its class order first.
+
+**Cost.** `evaluate` and `export` are refused between the change of a task and the node's next start.

@@ -20,3 +20,7 @@ The list was stored before its last check, was trusted at the start, and was nev
 
 The route, the start and `enroll` apply one check. A start overwrites a list that has ended or fails it, and uses the
 configured peers.
+
+## Cost
+
+A stored list that fails the check is lost, and must be sent again.

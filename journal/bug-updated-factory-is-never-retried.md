@@ -17,3 +17,7 @@ The name was resolved in the module of `sys.modules`.
 ## Fix
 
 `resolve_factory` imports the module again if it lacks the name and its file has changed. That creates a second module, since `importlib.reload` would change the globals of the running encoders. Otherwise the error asks for a restart.
+
+## Cost
+
+The module's top-level code runs again, and both copies stay in memory until a restart.

@@ -17,3 +17,7 @@ Only the node's history and those files showed a rollback.
 ## Fix
 
 The manifest's histories show it ([the undone rollout](bug-undo-forces-unproven-encoder.md)).
+
+## Cost
+
+None beyond the histories in the manifest, which have one digest for each encoder that the fleet has had.

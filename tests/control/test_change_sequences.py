@@ -372,3 +372,11 @@ def test_random_commands_replace_a_served_encoder_only_if_it_is_withdrawn_or_has
             outside_node.get_size(digest) for digest in outside_node.lone.config.encoder_histories["position"].digests
         ]
         assert sizes == stable
+
+    if model.canary_index is not None:
+        fleet.end_canary("abort")
+    fleet.set_hidden_size(FIRST_SIZE)
+    fleet.publish_fleet()
+    for node, node_id in zip((*nodes, outside_node), "bba", strict=True):
+        apply_manifest(fleet, node, node_id=node_id)
+        assert node.get_served_size() == FIRST_SIZE

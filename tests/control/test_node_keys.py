@@ -21,7 +21,7 @@ from sheafmesh.model.encoders import build_mlp_encoder
 from sheafmesh.node.limits import compute_healing_budget_bytes
 from sheafmesh.runtime.daemon.overlay_trials import MAX_TRIAL_START_COUNT, OverlayTrials
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
-from sheafmesh.runtime.fleet.revisions import list_node_keys
+from sheafmesh.runtime.fleet.revisions import PUBLISHED_NODE_KEYS, list_node_keys
 
 EVICTING = {"storage": {"sample_overflow": "evict_oldest", "sample_limit_bytes": 2**20}}
 LARGE = {"storage": {"sample_limit_bytes": 2**30}}
@@ -84,6 +84,31 @@ def test_link_with_which_a_node_was_installed_can_be_removed(offline_fleet, is_l
     fleet.publish_fleet()
 
     assert list_peer_ids(fleet.get_config("c")) == ["b"]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_every_installed_copy_of_a_node_gets_the_keys_of_the_directory(offline_fleet, seed):
+    """Node c is installed again after each random edit, which no command need have seen. A command may fail once."""
+    fleet, rng, paths = offline_fleet, random.Random(seed), []
+    for step_index in range(12):
+        match rng.choice(["inventory", "settings", "peers", "guests"]):
+            case "inventory":
+                fleet.set_row("c", rng.choice(["position", "radar", "position+radar"]), rng.choice(["a", "b", "a+b"]))
+                fleet.enroll_nodes()
+            case "settings":
+                fleet.edit_node("c", settings=rng.choice([None, EVICTING, LARGE]))
+            case "peers":
+                fleet.edit_node("c", peers=[{"id": i, "address": f"127.0.0.1:{rng.randint(7000, 7002)}"} for i in "ab"])
+            case "guests":
+                fleet.edit_node("c", max_guest_links=rng.choice([None, 0, 2]))
+        paths.append(shutil.copytree(Path("fleet/nodes/c"), Path(f"c{step_index}")))
+        if step_index % 4 == 3:
+            fleet.client.failure = rng.choice(["request", "reply"])
+            fleet.publish_fleet(expected_status=1)
+            fleet.publish_fleet()
+            expected = load_node_config("fleet/nodes/c/node.toml")
+            for config in map(fleet.get_config, paths):
+                assert all(getattr(config, key) == getattr(expected, key) for key in PUBLISHED_NODE_KEYS)
 
 
 def test_links_change_and_return_after_a_fleet_has_outgrown_their_limit(offline_fleet, monkeypatch):

@@ -207,8 +207,12 @@ def test_wrong_addresses_that_split_the_mesh_are_reverted(fleet):
 
     fleet.run_command("publish fleet --via a/node.toml")
 
-    fleet.wait_for_manifest(1, "bc", "rejected")
-    assert "no answer came from c at" in fleet.get_status("b")["manifest"]["detail"]
+    def is_reverted(node_id):
+        manifest = fleet.get_status(node_id)["manifest"]
+        return manifest["state"] == "rejected" and "no answer came from" in manifest["detail"]
+
+    # The second node to reload may find the link down. One correct address keeps the mesh connected.
+    wait_until(lambda: any(map(is_reverted, "bc")))
 
 
 def test_correct_new_addresses_are_applied_also_beside_a_node_that_is_down(fleet):

@@ -23,7 +23,11 @@ def run_publications(monkeypatch):
     return list_failures
 
 
-@pytest.mark.parametrize("kinds", [("unusable", "settings"), ("canary", "promote"), ("canary", "abort")], ids="-".join)
+@pytest.mark.parametrize(
+    "kinds",
+    [("unusable", "settings"), ("canary", "promote"), ("canary", "abort"), ("canary", "repeat", "promote", "repeat")],
+    ids="-".join,
+)
 def test_manifests_reach_a_wiped_node_and_break_no_promise(run_publications, kinds):
     assert run_publications(*kinds) == []
 

@@ -60,6 +60,8 @@ CONTINUATIONS = {
     "promote": (("settings",), ("undo",), ("undo", "encoder")),
     "abort": (("settings",), ("canary", "abort"), ("canary", "promote")),
 }
+# A sequence may end with a `publish` whose request fails, and which the operator repeats. It changes no definition.
+REPETITION_PROBABILITY = 0.125
 
 
 class PublishedDeployment(OperatedDeployment):
@@ -79,6 +81,10 @@ class PublishedDeployment(OperatedDeployment):
             kinds = continuation_rng.choice(CONTINUATIONS[self.kinds[-1]])
             self.times += sorted(continuation_rng.uniform(self.times[-1], get_stable_time(scenario)) for _ in kinds)
             self.kinds += kinds
+        failure_rng = random.Random(derive_seed(scenario.seed, "failed command"))
+        if failure_rng.random() < REPETITION_PROBABILITY:
+            self.times.append(failure_rng.uniform(self.times[-1], get_stable_time(scenario)))
+            self.kinds += ("repeat",)
         self._revisions = list(map(describe_revision, self.list_fleets()))
         manifests = accumulate(self.kinds, self._build_manifest, initial=FleetManifest(stable=self._revisions[0]))
         self.documents = [
@@ -97,7 +103,9 @@ class PublishedDeployment(OperatedDeployment):
 
     def find_last_change(self) -> int | None:
         """Return the index of the last of `kinds` that concerns the encoders."""
-        return max((i for i, kind in enumerate(self.kinds) if kind not in ("settings", "unusable")), default=None)
+        return max(
+            (i for i, kind in enumerate(self.kinds) if kind not in ("settings", "unusable", "repeat")), default=None
+        )
 
     def _build_manifest(self, previous: FleetManifest, kind: str) -> FleetManifest:
         old, new = self._revisions
@@ -111,6 +119,12 @@ class PublishedDeployment(OperatedDeployment):
                 return transitions.promote_canary(previous)
             case "abort":
                 return transitions.abort_canary(previous)
+            case "repeat":
+                if previous.canary:
+                    manifest = transitions.start_canary(previous, previous.canary, (), self.canary_ids)
+                else:
+                    manifest = transitions.replace_stable(previous, previous.stable)
+                return transitions.withdraw_undelivered(manifest, previous, manifest)
         revisions = {
             "settings": replace(current, table=current.table | {"settings": settings}),
             "unusable": replace(current, table=current.table | {"tasks": tasks}),

@@ -215,6 +215,22 @@ def test_wrong_addresses_that_split_the_mesh_are_reverted(fleet):
     wait_until(lambda: any(map(is_reverted, "bc")))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wrong-address-splits-mesh.md")
+def test_dead_link_that_replaces_the_only_one_between_two_parts_is_reverted(fleet):
+    fleet.start_line(dict.fromkeys("abcd", "position"))
+    for node_id, kept_id, new_ids in (("b", "a", "d"), ("c", "d", ""), ("d", "c", "b")):
+        path = Path("fleet/nodes", node_id, "node.toml")
+        peers = [peer for peer in load_node_config(path).peers if peer.id == kept_id]
+        peers += [Peer(id=new_id, address=find_free_address()) for new_id in new_ids]
+        path.write_text(format_toml(read_toml(path) | {"peers": peers}))
+
+    fleet.run_command("publish fleet --via a/node.toml")
+
+    wait_until(lambda: fleet.get_status("b")["manifest"]["version"] == 1)
+    wait_until(lambda: fleet.get_status("b")["manifest"]["state"] in ("applied", "rejected"))
+    assert fleet.get_status("b")["manifest"]["state"] == "rejected"
+
+
 def test_correct_new_addresses_are_applied_also_beside_a_node_that_is_down(fleet):
     fleet.start_line(dict.fromkeys("abc", "position"))
     fleet.kill_node("c")

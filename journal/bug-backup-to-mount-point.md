@@ -16,10 +16,10 @@ The copy was built beside the output, and renamed over it.
 
 ## Fix
 
-The copy for an existing directory is built inside it. The watermark moves first and the database last, so no node
+The copy for a directory that no rename can replace is built inside it. Any other appears only complete. The watermark moves first and the database last, so no node
 starts from a part. `lost+found` counts as empty. A backup locks its hidden directory, and deletes the unlocked ones of
 killed commands.
 
 ## Cost
 
-An existing directory keeps its own mode; the files in it keep theirs.
+A mount point gets its files one by one, and keeps its own mode. The test for a mount point renames an empty output directory and renames it back.

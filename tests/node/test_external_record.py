@@ -271,8 +271,13 @@ def test_first_job_is_committed_if_it_ends_during_or_after_the_commit_of_the_sto
     assert status.round_lead == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restored-machine-reports-older-round.md")
-def test_round_does_not_decrease_after_a_restore_of_the_whole_machine_and_its_clock():
+REBOOT_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restored-machine-reports-older-round.md"
+)
+
+
+@pytest.mark.parametrize("is_rebooted", [False, pytest.param(True, marks=REBOOT_XFAIL)])
+def test_round_does_not_decrease_after_a_restore_of_the_whole_machine_and_its_clock(is_rebooted):
     simulation = create_line(["radar"] * 2)
     host = simulation.hosts[1]
     simulation.run_until(4.5)
@@ -281,6 +286,7 @@ def test_round_does_not_decrease_after_a_restore_of_the_whole_machine_and_its_cl
     last_round = host.node.served.round
     cut_link(simulation, 0, 1)
     host.replace_disk(image)
+    host._power_loss_count -= not is_rebooted  # It is the host's boot id, and `replace_disk` has raised it.
     host.external_record = external_record
     host.clock_offset_seconds = -20 * simulation.deployment.fleet.round_seconds
     host.start_process()

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from sheafmesh.config import InputError
+from sheafmesh.runtime import backup
 from sheafmesh.runtime.backup import write_backup
 from sheafmesh.runtime.evaluation import load_durable_model
 from sheafmesh.storage import reader as reader_module
@@ -134,6 +135,14 @@ def test_backup_deletes_the_copies_of_killed_commands_only(tmp_path):
     write_backup(config, tmp_path / "copy")
     os.close(descriptor)
     assert [path.name for path in tmp_path.glob(".sheafmesh-*")] == [".sheafmesh-backup-running"]
+
+
+def test_empty_output_directory_stays_empty_until_the_backup_is_complete(tmp_path, monkeypatch):
+    (directory := tmp_path / "copy").mkdir()
+    config, listings = create_stopped_node(tmp_path), []
+    monkeypatch.setattr(backup, "sync_path", lambda _: listings.append([path.name for path in directory.iterdir()]))
+    write_backup(config, directory)
+    assert "node.sqlite" in listings[-1] and listings[:-1] == [[]] * (len(listings) - 1)
 
 
 def copy_to_and_from_a_mount_point(directory):

@@ -5,6 +5,7 @@ round that the node has served, and a checkpoint with neither of the record's co
 """
 
 from collections.abc import Mapping
+from math import ceil
 from typing import NamedTuple
 
 import msgspec
@@ -78,8 +79,16 @@ class CommitHistory:
         self.first_unused_round = last.first_unused_round if last else 0
         if last and checkpoint and not self._durable_id and checkpoint.round > last.round:
             last = None  # An earlier release has run since.
+        host_seconds = None
+        if last and host_time and last.host_time and host_time.boot_id == last.host_time.boot_id:
+            host_seconds = host_time.seconds - last.host_time.seconds
+        round_seconds = config.fleet.round_seconds
         self.has_later_commit = last is not None and last.commit_id != self._durable_id
-        """Whether the node began a commit after that of the checkpoint."""
+        """Whether the node began a commit after that of the checkpoint, or may have."""
+        if last and host_seconds is not None and host_seconds - (unix_time - last.unix_time) > round_seconds:
+            # The wall clock was set back, so the record may be restored too, and each round since may be used.
+            self.first_unused_round = last.round + ceil(host_seconds / round_seconds) + 1
+            self.has_later_commit = True
         self.is_disk_latest = last is not None and not self.has_later_commit
         """Whether the node is known to have served no model after that of its disk."""
         self.is_disk_intact = bool(
@@ -91,10 +100,7 @@ class CommitHistory:
         """The rounds that the checkpoint lacks, plus the downtime; None if neither is known."""
         if last is not None:
             missing_rounds = max(0, last.round - (checkpoint.round if checkpoint else 0))
-            downtime_seconds = unix_time - last.unix_time
-            if host_time and last.host_time and host_time.boot_id == last.host_time.boot_id:
-                downtime_seconds = host_time.seconds - last.host_time.seconds  # The wall clock may have been set.
-            downtime_rounds = downtime_seconds / config.fleet.round_seconds
+            downtime_rounds = (unix_time - last.unix_time if host_seconds is None else host_seconds) / round_seconds
             if downtime_rounds > -1 or not self.is_disk_intact:
                 self.min_disk_age_rounds = missing_rounds + max(0.0, downtime_rounds)
 

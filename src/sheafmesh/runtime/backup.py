@@ -1,6 +1,7 @@
 """Copies the data directory of a node that may be running."""
 
 import os
+import secrets
 import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -24,7 +25,6 @@ _STAGING_PREFIX = ".sheafmesh-backup-"
 def write_backup(config: NodeConfig, output_directory: Path, is_installed: bool = False) -> Manifest:
     """Fill `output_directory` durably and whole, as of one transaction. Return that transaction's totals."""
     data_directory, output_directory = Path(config.data_directory).resolve(), output_directory.resolve()
-    # An existing directory may be a mount point, which a rename can neither replace nor reach from outside.
     is_existing = output_directory.exists()
     if is_existing and (output_directory.is_file() or not all(map(_is_ignored_entry, output_directory.iterdir()))):
         raise InputError(f"{output_directory} already exists; a backup overwrites nothing")
@@ -34,7 +34,8 @@ def write_backup(config: NodeConfig, output_directory: Path, is_installed: bool 
         raise InputError(f"the node at {client.url} does not use {data_directory}; give its installed node.toml")
     if not is_installed:
         check_installed_config(config)
-    with _open_staging_directory(output_directory if is_existing else output_directory.parent) as directory:
+    is_filled_in_place = is_existing and not _is_replaceable(output_directory)
+    with _open_staging_directory(output_directory if is_filled_in_place else output_directory.parent) as directory:
         _copy_database(config, directory / DATABASE_FILENAME)
         with open_reader(directory, config) as reader:
             reader.check_contents()
@@ -46,12 +47,24 @@ def write_backup(config: NodeConfig, output_directory: Path, is_installed: bool 
                 os.utime(shutil.copy(path, directory), ns=(status.st_atime_ns, status.st_mtime_ns))
         for path in (*directory.iterdir(), directory):
             sync_path(path)
-        if is_existing:
+        if is_filled_in_place:
             _move_files(directory, output_directory)
         else:
             directory.rename(output_directory)
-    sync_path(output_directory if is_existing else output_directory.parent)
+    sync_path(output_directory if is_filled_in_place else output_directory.parent)
     return manifest
+
+
+def _is_replaceable(directory: Path) -> bool:
+    """Return whether a rename can replace `directory`. It cannot for a mount point, or in a read-only parent."""
+    if any(directory.iterdir()):
+        return False
+    try:
+        probe_path = directory.rename(directory.with_name(f"{_STAGING_PREFIX}{secrets.token_hex(8)}"))
+    except OSError:
+        return False
+    probe_path.rename(directory)
+    return True
 
 
 @contextmanager

@@ -32,7 +32,7 @@ Each correction takes a further synced transaction, and each start reads the fil
 The manifest and a sample's history have new optional fields; the format stays 5.
 
 The file may use a quarter of the reserve. Beyond that, a deletion on a full disk succeeds without its record, and a
-restore before the disk has space again still undoes it. `samples list`, `export` and `evaluate` show a restored
-directory as it is, until a start or a change has opened it.
+restore before the disk has space again still undoes it. `evaluate` scores a restored
+directory's model as it is.
 
 A restored node whose disk refuses the missing corrections does not start.

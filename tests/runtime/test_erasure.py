@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 
 from sheafmesh.model.predictor import Predictor
+from sheafmesh.runtime.backup import write_backup
 from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.daemon import erasure
 from sheafmesh.runtime.daemon.driver import NodeDriver
@@ -21,7 +22,7 @@ from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.evaluation import load_exportable_model
 from sheafmesh.runtime.http.server import serve_http
-from sheafmesh.runtime.ingestion import StoppedNode
+from sheafmesh.runtime.ingestion import StoppedNode, open_node
 from sheafmesh.runtime.samples.archives import write_npz
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError, StorageFullError
@@ -243,6 +244,19 @@ def test_pinned_model_with_sketches_of_deleted_samples_is_not_exported(config):
             load_exportable_model(config)
         node.client.remove_pin()
     load_exportable_model(config)
+
+
+def test_restored_model_with_sketches_of_deleted_samples_is_not_exported(config, tmp_path):
+    with NodeProcess(config) as node:
+        node.wait_until_ready()
+        node.client.pin_model()
+    write_backup(config, tmp_path / "backup")
+    with open_node(config) as stopped_node:
+        stopped_node.delete_samples(FIRST_SAMPLE)
+    shutil.rmtree(config.data_directory)
+    shutil.move(tmp_path / "backup", config.data_directory)
+    with pytest.raises(ValueError, match="holds sketches of deleted"):
+        load_exportable_model(config)
 
 
 def test_running_node_is_exported_after_a_deletion_and_with_a_pin_from_before_the_sample(config):

@@ -161,6 +161,18 @@ def test_ingest_after_an_added_class_converts_corrected_labels_too(tmp_path, cla
         assert [classes[index] for index in store.load_samples().labels["kind"].argmax(axis=1)] == CLASSES
 
 
+def test_export_has_the_new_name_of_a_class_that_was_renamed_after_another_was_added(tmp_path):
+    ingest_rows(build_class_config(tmp_path, CLASSES))
+    for classes in ([*CLASSES, "tram"], ["car", "coach", "van", "tram"]):
+        DiskStore(config := build_class_config(tmp_path, classes)).close()
+    with (
+        open_reader(tmp_path, config) as reader,
+        reader.open_samples(SampleSelection(), ["position", "kind"]) as (manifest, read_samples),
+    ):
+        write_export(file := io.BytesIO(), config, read_samples, manifest.class_lists)
+    assert decode_samples(config, file.getvalue())[1].labels["kind"].tolist() == np.eye(3, 4).tolist()
+
+
 def test_export_records_the_classes_of_labels_from_before_an_added_one(tmp_path):
     ingest_rows(build_class_config(tmp_path / "data", CLASSES))
     classes = ["truck", *CLASSES]

@@ -1,5 +1,6 @@
 """Deletions and relabellings stay in force after a restore of the data directory."""
 
+import json
 import shutil
 from contextlib import suppress
 from dataclasses import replace
@@ -9,7 +10,10 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 from msgspec import structs
+from typer.testing import CliRunner
 
+from sheafmesh.cli import app
+from sheafmesh.cli import samples as samples_commands
 from sheafmesh.config import TaskDefinition
 from sheafmesh.runtime.backup import write_backup
 from sheafmesh.runtime.daemon.record_file import get_external_path
@@ -470,3 +474,77 @@ def test_relabelling_from_before_the_classes_had_names_keeps_its_class_over_a_wi
     add_row(config, np.array(["bus"]))
     with open_reader(tmp_path / "data") as reader:
         assert reader.load_samples().labels["kind"].tolist() == [[0, 0, 1]]
+
+
+@pytest.mark.parametrize("has_earlier_backup", [False, True])
+def test_backup_of_a_replaced_machine_gets_the_corrections_of_the_new_one(config, tmp_path, has_earlier_backup):
+    correct_samples(config, [0])
+    write_backup(config, tmp_path / "earlier")
+    for _ in range(3):
+        correct_samples(config, [0])
+    shutil.rmtree(tmp_path / "backup")
+    write_backup(config, tmp_path / "backup")
+    wipe_store(config)
+    get_external_path(config, "corrections").unlink()
+    if has_earlier_backup:
+        shutil.copytree(tmp_path / "earlier", config.data_directory)
+    add_rows(config, SAMPLE_IDS[:10], slice(10))
+    expected = correct_samples(config, [-1], [-2])[-5:]
+    restore_backup(config)
+    assert list(load_beams(config).values()) == expected
+    wipe_store(config)
+    add_rows(config, SAMPLE_IDS[:10], slice(10))
+    assert list(load_beams(config).values()) == expected
+
+
+@pytest.mark.parametrize("has_task", [False, True])
+def test_relabelling_outlasts_a_restore_from_before_its_classes(tmp_path, has_task):
+    def add_row(config, number, label):
+        with open_node(config) as node:
+            arrays = {"id": np.r_[number], "position": np.full((1, 2), number), **label}
+            node.add_samples(*validate_samples(config, arrays))
+
+    def build_classes(*names):
+        return build_class_config(tmp_path / "data", list(names))
+
+    config = build_classes("car", "bus") if has_task else build_config(tmp_path)
+    add_row(config, 0, {"kind" if has_task else "beam": np.r_[0]})
+    write_backup(config, tmp_path / "backup")
+    add_row(config := build_classes("car", "bus", "van", "tram"), 1, {"kind": np.array(["van"])})
+    with open_node(config) as node:
+        node.relabel_samples(["1"], {"kind": np.array(["bus"])})
+    with open_node(config := build_classes("bus", "car", "tram", "van")):
+        pass
+    restore_backup(config)
+    add_row(config, 1, {"kind": np.array(["van"])})
+    with open_reader(tmp_path / "data") as reader:
+        assert reader.list_samples(SampleSelection())[-1].labels["kind"].tolist() == [1, 0, 0, 0]
+
+
+def test_commands_that_read_a_restored_store_show_no_deleted_sample(config, monkeypatch, tmp_path):
+    correct_samples(config, range(4))
+    monkeypatch.setattr(samples_commands, "load_node_config", lambda _: config)
+    restore_backup(config)
+    assert len(json.loads(CliRunner().invoke(app, ["samples", "list", "node.toml", "--json"]).stdout)["samples"]) == 6
+    restore_backup(config)
+    CliRunner().invoke(app, ["samples", "export", "node.toml", f"--output={tmp_path}/samples.npz"])
+    assert np.load(tmp_path / "samples.npz")["id"].tolist() == SAMPLE_IDS[4:10]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-replaced-machine-backup-undoes-corrections.md"
+)
+def test_backup_from_after_a_machine_image_gets_the_corrections_of_the_restored_machine(config, tmp_path):
+    correct_samples(config, [0])
+    image = (path := get_external_path(config, "corrections")).read_bytes()
+    write_backup(config, tmp_path / "image")
+    for _ in range(3):
+        correct_samples(config, [0])
+    shutil.rmtree(tmp_path / "backup")
+    write_backup(config, tmp_path / "backup")
+    wipe_store(config)
+    shutil.copytree(tmp_path / "image", config.data_directory)
+    path.write_bytes(image)
+    correct_samples(config, [-1])
+    restore_backup(config)
+    assert SAMPLE_IDS[9] not in load_beams(config)

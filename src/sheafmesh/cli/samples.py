@@ -19,6 +19,7 @@ from sheafmesh.cli.parameters import (
 from sheafmesh.config import InputError, NodeConfig, load_node_config, prefix_input_errors
 
 if TYPE_CHECKING:
+    from sheafmesh.storage.reader import StoreReader
     from sheafmesh.storage.types import SampleSelection
 
 app = typer.Typer(
@@ -30,6 +31,14 @@ IdsOption = Annotated[list[str] | None, typer.Option("--id", help="Select the sa
 SinceOption = Annotated[str | None, typer.Option(metavar="TIME", help=f"Select arrivals from this time: {_TIME_HELP}")]
 UntilOption = Annotated[str | None, typer.Option(metavar="TIME", help="Select arrivals before this time.")]
 MAX_PRINTED_LABEL_VALUES = 8
+
+
+def _open_reader(config: NodeConfig) -> "StoreReader":
+    from sheafmesh.migrations.database import open_store_reader
+    from sheafmesh.runtime.ingestion import apply_missing_corrections
+
+    apply_missing_corrections(config)
+    return open_store_reader(config)
 
 
 def _build_selection(ids: list[str] | None, since: str | None, until: str | None) -> "SampleSelection":
@@ -49,7 +58,6 @@ def list_samples(
     is_installed: InstalledOption = False,
 ) -> None:
     """Print the id, the time of arrival, the sensors and the labels of samples, oldest first."""
-    from sheafmesh.migrations.database import open_store_reader
     from sheafmesh.runtime.node_location import find_remote_node
     from sheafmesh.runtime.samples.batches import describe_samples
 
@@ -58,7 +66,7 @@ def list_samples(
         if client := find_remote_node(config, url, is_installed):
             samples = client.list_samples(selection)
         else:
-            with open_store_reader(config) as reader:
+            with _open_reader(config) as reader:
                 samples = describe_samples(reader.list_samples(selection))
     if as_json:
         print(json.dumps({"samples": samples}))
@@ -87,7 +95,6 @@ def export_samples(
     is_installed: InstalledOption = False,
 ) -> None:
     """Write samples to a file that ingest, evaluate and relabel read."""
-    from sheafmesh.migrations.database import open_store_reader
     from sheafmesh.runtime.node_location import find_remote_node
     from sheafmesh.runtime.samples.download import open_downloaded_samples
     from sheafmesh.runtime.samples.export import write_export
@@ -102,7 +109,7 @@ def export_samples(
             pages = client.iterate_export_pages(selection)
             read_samples = resources.enter_context(open_downloaded_samples(config, pages))
         else:
-            reader, names = resources.enter_context(open_store_reader(config)), (*config.sensors, *config.tasks)
+            reader, names = resources.enter_context(_open_reader(config)), (*config.sensors, *config.tasks)
             manifest, read_samples = resources.enter_context(reader.open_samples(selection, names))
             class_lists = manifest.class_lists
         file = resources.enter_context(open_output_file(output_path))
@@ -189,12 +196,11 @@ def _check_labels_present(label_arrays: dict[str, Any]) -> None:
 def _load_sample_ids(
     config: NodeConfig, url: str | None, is_installed: bool, selection: "SampleSelection"
 ) -> list[str]:
-    from sheafmesh.migrations.database import open_store_reader
     from sheafmesh.runtime.node_location import find_remote_node
 
     if client := find_remote_node(config, url, is_installed):
         return [sample["id"] for sample in client.list_samples(selection)]
-    with open_store_reader(config) as reader:
+    with _open_reader(config) as reader:
         return reader.load_sample_ids(selection)
 
 

@@ -21,7 +21,7 @@ from sheafmesh.node.checkpoint import ServingState, decode_serving_state, restor
 from sheafmesh.node.external_record import CommitHistory
 from sheafmesh.node.refit import refit_mixture
 from sheafmesh.runtime.daemon.record_file import read_record
-from sheafmesh.runtime.ingestion import read_sample_files
+from sheafmesh.runtime.ingestion import apply_missing_corrections, read_sample_files
 from sheafmesh.runtime.node_location import is_directory_locked
 from sheafmesh.storage.reader import StoreReader
 from sheafmesh.storage.schema import DATABASE_FILENAME
@@ -90,6 +90,7 @@ def load_exportable_model(config: NodeConfig) -> tuple[int, ModelState]:
     """
     # A node that has stopped cleanly will not refit its model. It deletes the log's index, which a reader creates.
     may_be_running = Path(config.data_directory, f"{DATABASE_FILENAME}-shm").exists()
+    apply_missing_corrections(config)
     with open_store_reader(config) as reader:
         withdrawn_count = reader.load_manifest().withdrawn_sample_count
         deadline = time.monotonic() + may_be_running * max(

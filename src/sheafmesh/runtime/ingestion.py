@@ -15,14 +15,14 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
-from sheafmesh.migrations.database import open_store
+from sheafmesh.migrations.database import open_store, open_store_reader
 from sheafmesh.runtime.client import NodeClient, NodeRequestError
 from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.node_location import connect_verified, find_remote_node
 from sheafmesh.runtime.samples.batches import summarize_receipt, validate_labels, validate_samples
 from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
 from sheafmesh.runtime.samples.normalized_powers import mark_normalized_labels
-from sheafmesh.storage.correction_file import CORRECTIONS_EXTENSION
+from sheafmesh.storage.correction_file import CORRECTIONS_EXTENSION, CorrectionFile
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import AmbiguousSampleError, DatabaseGrowthError, DirectoryLockedError, StorageError
 from sheafmesh.storage.files import read_file_id
@@ -182,6 +182,20 @@ def apply_labels(
 def _run_steps(run_step: Callable[[], float | None]) -> None:
     while (delay_seconds := run_step()) is not None:
         time.sleep(delay_seconds)
+
+
+def apply_missing_corrections(config: NodeConfig) -> None:
+    """Before a command reads a restored store, repeat in it the deletions and relabellings since its backup."""
+    if not (path := get_external_path(config, CORRECTIONS_EXTENSION)).exists():
+        return
+    with open_store_reader(config) as reader:
+        owner, database_path = reader.load_manifest().owner, Path(config.data_directory, DATABASE_FILENAME)
+        # A running node writes its store before the file, so the file is read first.
+        file = CorrectionFile(path, owner, database_path, verifies_records=False)
+        is_current = file.version <= file.get_applied_version(reader.load_manifest())
+    if not is_current:
+        with open_node(config, may_create=False, is_installed=True):
+            pass
 
 
 @contextmanager

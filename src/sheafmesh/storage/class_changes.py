@@ -78,6 +78,25 @@ def _assign_keys(class_lists: list[ClassList], names: tuple[str, ...]) -> list[s
     return keys
 
 
+def align_new_keys(
+    class_lists: Sequence[ClassList], initial_lists: Sequence[ClassList], other_lists: Sequence[ClassList]
+) -> list[ClassList]:
+    """Return `class_lists`, in which the classes that `initial_lists` lacks have their keys of `other_lists`."""
+    initial_keys = {key for item in initial_lists for key in item.keys}
+    other_keys = {name: key for item in other_lists for name, key in zip(item.names, item.keys, strict=True)}
+    free_keys, new_keys = _iterate_new_keys([*class_lists, *other_lists]), {key: key for key in initial_keys}
+    for item in reversed(class_lists):
+        for name, key in zip(item.names, item.keys, strict=True):
+            if key not in new_keys:
+                is_free = name in other_keys and other_keys[name] not in new_keys.values()
+                new_keys[key] = other_keys[name] if is_free else next(free_keys)
+
+    def convert_keys(keys: Sequence[str]) -> tuple[str, ...]:
+        return tuple(new_keys.get(key, key) for key in keys)
+
+    return [ClassList(item.names, convert_keys(item.keys), convert_keys(item.first_keys)) for item in class_lists]
+
+
 def compute_permutation(old_keys: Sequence[str], new_keys: Sequence[str]) -> list[int]:
     """Return the index in `old_keys` of each of `new_keys`, or no index if none moves. Other keys keep their order."""
     old_indices = {key: index for index, key in enumerate(old_keys)}

@@ -4,6 +4,7 @@ It is an SQLite database with the latest state of each corrected sample. Of a de
 
 Invariant: a record is written after the store's transaction, and has the store's `correction_version` of that time. So
 only an old copy of the store has a lower version than the file, and it lacks exactly the records above its own.
+That holds within one `correction_lineage`. A store of another, such as a replaced machine's backup, lacks all records.
 """
 
 import logging
@@ -60,20 +61,21 @@ class Correction(msgspec.Struct, array_like=True):
 class CorrectionFile:
     """`version` is 0 while the file has no records of `owner`. It is created with the user of `database_path`.
 
-    `parameters` has the `HASH_PARAMETERS` of the store that last wrote the file before it was opened.
+    `parameters` has the lineage and the `HASH_PARAMETERS` of the store that last wrote the file before it was opened.
     """
 
-    def __init__(self, path: Path, owner: str, database_path: Path) -> None:
+    def __init__(self, path: Path, owner: str, database_path: Path, verifies_records: bool = True) -> None:
         self._path, self._owner, self._database_path = path.absolute(), owner, database_path
         self.version, self.parameters = 0, schema.Manifest(owner)
         if not path.exists():
             return
         try:
             with self._connect() as connection:
-                if (problem := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
+                if verifies_records and (problem := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
                     raise CorruptStorageError(" ".join(problem.split()))
                 if connection.execute("SELECT 1 FROM sqlite_master").fetchone():
-                    for row in connection.execute("SELECT rowid, checksum, value FROM corrections"):
+                    query = "SELECT rowid, checksum, value FROM corrections"
+                    for row in connection.execute(query) if verifies_records else ():
                         schema.verify_row("corrections", *row)
                     query = "SELECT version, checksum, value FROM header WHERE owner = ?"
                     for row in connection.execute(query, (owner,)):
@@ -81,6 +83,10 @@ class CorrectionFile:
                         self.version, self.parameters = row[0], msgspec.msgpack.decode(value, type=schema.Manifest)
         except CorruptStorageError as error:
             logger.error("%s; the store's own corrections replace it", error)
+
+    def get_applied_version(self, manifest: schema.Manifest) -> int:
+        """Return the version up to which the store of `manifest` has the records."""
+        return manifest.correction_version if manifest.correction_lineage == self.parameters.correction_lineage else 0
 
     def iterate_corrections(self, after_version: int) -> Iterator[Correction]:
         """Yield the records that a store of `after_version` lacks, oldest first."""
@@ -113,7 +119,9 @@ class CorrectionFile:
                 record_id, value = item.history.get_record_id(), msgspec.msgpack.encode(item)
                 row = record_id, version, item.history.sequence, schema.compute_checksum(str(record_id), value), value
                 connection.execute("REPLACE INTO corrections VALUES (?, ?, ?, ?, ?)", row)
-            value = msgspec.msgpack.encode({name: getattr(manifest, name) for name in ("owner", *HASH_PARAMETERS)})
+            value = msgspec.msgpack.encode(
+                {name: getattr(manifest, name) for name in ("owner", "correction_lineage", *HASH_PARAMETERS)}
+            )
             connection.execute(
                 "REPLACE INTO header (rowid, owner, version, checksum, value) VALUES (1, ?, ?, ?, ?)",
                 (self._owner, version, schema.compute_checksum(str(version), value), value),

@@ -18,7 +18,7 @@ import logging
 import os
 import shutil
 import sqlite3
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from itertools import islice
@@ -26,6 +26,7 @@ from pathlib import Path
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
+from sheafmesh.storage.class_changes import align_new_keys
 from sheafmesh.storage.correction_file import HASH_PARAMETERS, CorrectionFile
 from sheafmesh.storage.correction_writer import CorrectionWriter
 from sheafmesh.storage.errors import (
@@ -57,7 +58,7 @@ from sheafmesh.storage.sample_history import HistoryTable
 from sheafmesh.storage.scrubbing import scrub_table
 from sheafmesh.storage.sources import RowComparison, Source
 from sheafmesh.storage.store import Store
-from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
+from sheafmesh.storage.types import ClassList, Commit, SampleBatch, SampleSelection
 from sheafmesh.storage.watermark import WATERMARK_FILENAME, read_watermark, write_watermark
 from sheafmesh.storage.write_ahead_log import INDEX_BYTES, WriteAheadLog
 
@@ -120,7 +121,7 @@ class DiskStore(Store):
             with self._begin_transaction() as manifest:
                 self._check_totals()
                 self._check_sample_count(manifest)
-            self._unadopted_config = config
+            self._unadopted_config, self._initial_class_lists = config, self.manifest.class_lists
             try:
                 self._adopt_classes()
             except CorruptStorageError:
@@ -230,7 +231,7 @@ class DiskStore(Store):
     def attach_corrections(self, path: Path) -> None:
         """Apply what an old copy of the store lacks of the `CorrectionFile` at `path`, and keep that file current."""
         file, initial = CorrectionFile(path, self.manifest.owner, self._path), self.manifest
-        if file.version > initial.correction_version:
+        if file.version > file.get_applied_version(initial):
             self._import_corrections(file)
         self._corrections = file
         is_file_old = file.version < initial.correction_version and not initial.unsaved_corrections
@@ -238,6 +239,8 @@ class DiskStore(Store):
         is_file_old |= bool(file.version and self.manifest.class_lists.keys() - file.parameters.class_lists.keys())
         if is_file_old or (initial.withdrawn_sample_count and not (file.version and initial.correction_version)):
             with suppress(StorageError), self._begin_write() as manifest:  # The next start tries again.
+                if not file.version:  # A backup of this lineage may have corrections that were lost with the file.
+                    manifest.correction_lineage = 0
                 manifest.record_correction(1, manifest.last_sequence)
 
     def _import_corrections(self, file: CorrectionFile) -> None:
@@ -246,6 +249,11 @@ class DiskStore(Store):
             self._write_with_reserve(partial(self._update_manifest, **parameters))
             self._unadopted_config = self._config
             self._adopt_classes()
+        elif file.parameters.class_lists:
+            self._write_with_reserve(partial(self._take_class_keys, file.parameters.class_lists))
+            self._unadopted_config = self._config
+            self._adopt_classes()
+        applied_version = file.get_applied_version(self.manifest)
         with self._begin_transaction() as manifest:
             sequences = CorrectionWriter(self._connection, manifest).map_id_hashes()
 
@@ -253,10 +261,32 @@ class DiskStore(Store):
             with self._begin_write() as manifest:
                 CorrectionWriter(self._connection, manifest).apply_corrections(step, sequences, self._class_names)
 
-        corrections = file.iterate_corrections(self.manifest.correction_version)
+        def finish_import() -> None:
+            with self._begin_write() as manifest:
+                has_own_corrections = manifest.correction_version > applied_version
+                manifest.correction_version = max(manifest.correction_version, file.version)
+                manifest.correction_lineage = file.parameters.correction_lineage
+                if has_own_corrections:
+                    manifest.record_correction(1, manifest.last_sequence)
+
+        corrections = file.iterate_corrections(applied_version)
         while step := list(islice(corrections, CORRECTION_STEP_ROW_COUNT)):
             self._write_with_reserve(apply_step)
-        self._write_with_reserve(partial(self._update_manifest, correction_version=file.version))
+        self._write_with_reserve(finish_import)
+
+    def _take_class_keys(self, class_lists: Mapping[str, list[ClassList]]) -> None:
+        """Give the classes that no stored hash depends on the keys of `class_lists`, which the records' hashes use."""
+        with self._begin_write() as manifest:
+            columns = self._connection.execute("SELECT DISTINCT array_names FROM samples").fetchall()
+            try:
+                stored_names = {name for (column,) in columns for name in schema.decode_array_names(column)}
+            except CorruptStorageError:  # A migrated row may have any array.
+                stored_names = set(class_lists)
+            for task, lists in class_lists.items():
+                if initial_lists := self._initial_class_lists.get(task):
+                    manifest.class_lists[task] = align_new_keys(manifest.class_lists[task], initial_lists, lists)
+                elif task not in stored_names:
+                    manifest.class_lists[task] = list(lists)
 
     def _correct_added_samples(self, manifest: schema.Manifest, sequences: Sequence[int]) -> bool:
         if self._corrections is None or not sequences:

@@ -1,5 +1,6 @@
 """The database format: tables and checksums."""
 
+import secrets
 import sqlite3
 import zlib
 from collections.abc import Callable, Iterable, Iterator
@@ -103,6 +104,7 @@ class Manifest(msgspec.Struct):
     # The part of `withdrawn_sample_count` whose arrays are known, and how many of those had each array.
     attributed_withdrawal_count: int = 0
     withdrawn_array_counts: dict[str, int] = {}
+    correction_lineage: int = 0  # Random. Values of `correction_version` are comparable only within one lineage.
 
     @property
     def needs_erasure(self) -> bool:
@@ -123,6 +125,7 @@ class Manifest(msgspec.Struct):
     def record_correction(self, first_sequence: int, last_sequence: int) -> None:
         """Note that samples in this range were removed by a deletion, relabelled or restored."""
         self.correction_version += 1
+        self.correction_lineage = self.correction_lineage or 1 + secrets.randbits(62)
         ranges = self.unsaved_corrections
         if ranges and ranges[-1][0] <= first_sequence <= ranges[-1][1] + 1:
             ranges[-1] = ranges[-1][0], max(ranges[-1][1], last_sequence)

@@ -64,7 +64,9 @@ def encode_class_comment(
     class_names = dict(get_class_names(config))
     for name, size in label_sizes.items():
         if len(class_names.get(name, ())) not in (0, size):  # Unknown classes get an empty name.
-            stored_names = (item.names for item in class_lists.get(name, ()) if len(item.names) == size)
+            lists = class_lists.get(name, ())
+            latest_names = {key: text for item in lists for key, text in zip(item.keys, item.names, strict=True)}
+            stored_names = (tuple(latest_names[key] for key in item.keys) for item in lists if len(item.keys) == size)
             class_names[name] = next(stored_names, ("",) * size)
     lines = [f"{_COMMENT_PREFIX}{task}:{','.join(_hash_names(names))}" for task, names in class_names.items() if names]
     return "\n".join(lines).encode()

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.node.external_record import CommitHistory, HostTime
 from sheafmesh.node.ledger import MARKS_RECORD, select_marks
 from sheafmesh.testbed.simulator.host import CrashPoint
 from tests.node.test_readiness import HOUR_SECONDS, TIMEOUT_ROUNDS, list_served_models, wait_until_ready
@@ -269,6 +270,16 @@ def test_first_job_is_committed_if_it_ends_during_or_after_the_commit_of_the_sto
     assert status.is_ready
     assert status.counters["commits"] >= 2
     assert status.round_lead == 0
+
+
+def test_delay_before_the_record_does_not_count_as_a_clock_that_was_set_back():
+    simulation = create_line(["radar"] * 2)
+    host = simulation.hosts[1]
+    simulation.run_until(4.5)
+    now = host.read_clock() + 5 * simulation.deployment.fleet.round_seconds
+    record = host.node.create_external_record(1000.0, now)
+    history = CommitHistory(host.config, host.store.load_checkpoint(), record, b"", 1001.0, HostTime("0", now + 1))
+    assert history.is_disk_latest and history.first_unused_round == host.node.served.round + 1
 
 
 REBOOT_XFAIL = pytest.mark.xfail(

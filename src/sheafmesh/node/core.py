@@ -486,11 +486,14 @@ class Node:
         self._phase = _Phase.COMMITTING
         return self._commit
 
-    def create_external_record(self, unix_time: float) -> bytes:
-        """Return what must be durable outside the data directory before the result of `take_commit` is written."""
+    def create_external_record(self, unix_time: float, now: float | None = None) -> bytes:
+        """Return what must be durable outside the data directory before the result of `take_commit` is written.
+
+        `now` must be read together with `unix_time`. It defaults to the time of the last event.
+        """
         has_model = self._resumed_model is not None or self._selector.has_prepared_model()
         return self._history.create_record(
-            self._commit.round, has_model, unix_time, self._get_host_time(self._exchange.now)
+            self._commit.round, has_model, unix_time, self._get_host_time(self._exchange.now if now is None else now)
         )
 
     def create_failure_record(self, external_record: bytes) -> bytes:

@@ -596,7 +596,8 @@ class NodeDriver:
 
     async def _write_commit(self, commit: Commit, withdrawn_count: int | None) -> None:
         failure, sketches = None, self._fitted_sketches
-        external_record, is_serving = self.node.create_external_record(time.time()), self.node.served is not None
+        external_record = self.node.create_external_record(time.time(), read_node_seconds())
+        is_serving = self.node.served is not None
         failure_record = self.node.create_failure_record(external_record)
         slot_backup = self.node.get_slot_backup()
 

@@ -53,7 +53,7 @@ independent, exact positions and a noisy radar 2 to 5 points.
 
 About 100 labels are often one pass, in which no row at another time shows either sensor's quality. Shuffled rows do not show their drives.
 In both cases the nearest rows at any time now decide, if the other sensor has fewer values than the embedding, as boxes do. Those rows flatter a drive's positions,
-so the other sensor may have twice their error if the labels are consecutive or the positions lie on curves. Otherwise it must equal them.
+so the other sensor may have twice their error. In no order, the positions must lie on curves.
 
 On 100 rows from four starts in each of DeepSense 6G scenarios 1 and 5, with boxes and GPS, scored on the other drives after 5 rounds:
 
@@ -62,12 +62,13 @@ On 100 rows from four starts in each of DeepSense 6G scenarios 1 and 5, with box
 | in recorded order | 3 of 8; the other 5 were already unfused | 70, 64, 46 | 82, 92, 77 |
 | shuffled | 6 of 8 | 74, 45, 62, 60, 47, 79 | 84, 49, 88, 81, 77, 92 |
 
-Of 18 synthetic cases with independent, exact positions and a radar of 8 values, it changes one, at no cost.
+Applying it without curves, where the other sensor has the lower error, took a node with independent, exact positions and a radar from 98 to 94, and was undone.
+The ratio of the errors is 0.4 to 0.7 both there and on many shuffled drives.
 During a single pass, a sensor that only drifts with time would also replace the position, until a second pass.
 
 ## What remains
 
-- Shuffled drives whose positions show no curves, beside a camera with a larger error on the nearest rows. With boxes, 8 of the 16 real cases with 100 or 300 rows lose 2 to 15 points
+- Shuffled drives whose positions show no curves. With boxes, 9 of the 16 real cases with 100 or 300 rows lose 2 to 15 points
   against the camera alone (the expected failure of `tests/model/test_sensor_choice.py::test_position_of_many_shuffled_drives_is_not_fused`). Independent, exact positions give the same errors.
 - A single pass with masks loses up to 14 points. Leaving the position out there would cost up to 22 with images, which the nearest readings do not tell from masks.
 - A trace of several positions has over 3 values, and is always fused.

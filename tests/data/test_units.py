@@ -17,6 +17,7 @@ from sheafmesh.testbed.scoring import score_model
 from tests.data.support import build_config
 
 CONFIG = replace(build_config((2,)), beam_count=32)
+BLOCKAGE_CONFIG = replace(CONFIG, tasks=("blockage",))
 SCALE_CHANGES = [(0.02, 0), (1e-6, 0), (1000, 0), (1e-4, 48)]
 UNIT_CHANGES = [*SCALE_CHANGES, (1, 30)]
 
@@ -223,3 +224,47 @@ def test_condition_that_recurs_keeps_training_after_it_has_ended(factor, offset)
     batches = [draw_samples(300, index, *((factor, offset) if index % 2 else (1, 0))) for index in range(7)]
 
     assert np.sum(list_training_sequences(*batches) // 300 % 2 == 1) >= 300
+
+
+def draw_blockages(positions, factor=1, intervals=((-20, 10), (30, 60))):
+    is_blocked = np.any([(low < positions[:, :1]) & (positions[:, :1] < high) for low, high in intervals], axis=0)
+    return SampleBatch({"sensor": factor * positions}, {"blockage": np.float32(is_blocked).repeat(8, axis=1)})
+
+
+@pytest.mark.parametrize("is_area_first", [False, True])
+@pytest.mark.parametrize(
+    ("site_intervals", "area_intervals"),
+    [([(-20, 10), (30, 60)],) * 2, ([(-60, 10)],) * 2, ([(-30, -10), (30, 60)], [(9, 11)])],
+)
+def test_small_area_at_the_edge_of_an_obstacle_is_no_smaller_unit(site_intervals, area_intervals, is_area_first):
+    for seed in range(5):
+        rng = np.random.default_rng(seed)
+        site = draw_blockages(rng.uniform((-50, 10), (50, 30), (1000, 2)), 1, site_intervals)
+        area = draw_blockages(rng.uniform((8, 18), (12, 22), (400, 2)), 1, area_intervals)
+
+        sequences = list_training_sequences(*[site, area][:: 1 - 2 * is_area_first], config=BLOCKAGE_CONFIG)
+
+        assert np.bincount((sequences < (400 if is_area_first else 1000)).astype(int), minlength=2).min() > 200
+
+
+@pytest.mark.parametrize("factor", [1e-3, 1e3])
+def test_new_unit_stays_while_no_blockage_occurs(factor):
+    rng = np.random.default_rng(0)
+    site, clear_area = rng.uniform((-50, 10), (50, 30), (1200, 2)), rng.uniform((-50, 10), (-25, 30), (3000, 2))
+    batches = draw_blockages(site[:1000]), draw_blockages(site[1000:], factor), draw_blockages(clear_area, factor)
+
+    for count in (2, 3):
+        assert list_training_sequences(*batches[:count], config=BLOCKAGE_CONFIG).min() >= 990
+
+
+@pytest.mark.parametrize("parked_count", [1500, 4500])
+@pytest.mark.parametrize("factor", [1e-3, 1e3])
+def test_new_unit_stays_while_a_vehicle_parks_unless_that_has_the_earlier_unit(factor, parked_count):
+    batches, rng = (draw_samples(1000, 0), draw_samples(200, 1, factor)), np.random.default_rng(0)
+    positions, labels = (
+        rng.normal((0.3, 0.7), 0.002, (parked_count, 2)),
+        np.eye(32, dtype=np.float32)[[11] * parked_count],
+    )
+
+    assert list_training_sequences(*batches, SampleBatch({"sensor": factor * positions}, {"beam": labels})).min() >= 990
+    assert np.sum(list_training_sequences(*batches, SampleBatch({"sensor": positions}, {"beam": labels})) < 1000) > 200

@@ -55,30 +55,23 @@ def test_position_with_an_offset_for_each_drive_does_not_override_a_camera(offse
     assert np.ptp(predictor.predict(model, "beam", {"position": samples.inputs["position"]}).argmax(axis=1)) > 8
 
 
-@pytest.mark.parametrize(
-    ("drive_count", "camera_noise"),
-    [
-        (8, 0.01),
-        pytest.param(
-            3,
-            0.02,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-drifting-position.md"),
-        ),
-    ],
-)
-def test_position_of_many_shuffled_drives_is_not_fused(drive_count, camera_noise):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-drifting-position.md")
+def test_position_of_many_shuffled_drives_is_not_fused():
     rng = np.random.default_rng(0)
-    samples = create_drives(rng.normal(0, (1, 2), (drive_count, 2)), 50, 0, camera_noise)
+    samples = create_drives(rng.normal(0, (1, 2), (8, 2)), 50, 0, camera_noise=0.01)
 
-    _, model = fit_model(samples.select_rows(rng.permutation(len(samples))), 1)
+    _, model = fit_model(samples.select_rows(rng.permutation(400)), 1)
 
     assert f"{FALLBACK_KEY_PREFIX}beam/position" in model.private
 
 
-def test_position_of_a_single_pass_does_not_override_a_camera():
-    test_samples = create_drives(np.random.default_rng(0).normal(0, 2, (25, 2)), 10, 1, camera_noise=0.001)
+@pytest.mark.parametrize("is_shuffled", [False, True])
+def test_position_of_a_single_pass_does_not_override_a_camera(is_shuffled):
+    rng, origin_m = np.random.default_rng(0), (4e5, 4e6)
+    samples = create_drives([origin_m], 100, 0, camera_noise=0)
+    test_samples = create_drives(rng.normal(origin_m, 2, (25, 2)), 10, 1, camera_noise=0)
 
-    predictor, model = fit_model(create_drives([(1, -2)], 100, 0, camera_noise=0.001))
+    predictor, model = fit_model(samples.select_rows(rng.permutation(100)) if is_shuffled else samples)
 
     assert f"{FALLBACK_KEY_PREFIX}beam/position" in model.private
     assert measure_score(predictor, model, test_samples, ["camera", "position"]) > 85
@@ -154,3 +147,39 @@ def test_small_sensor_that_alone_shows_a_rare_output_is_fused(event_interval):
     predictor, model = fit_model(samples)
 
     assert measure_score(predictor, model, samples.select_rows(np.flatnonzero(has_event)), ["radar", "small"]) > 80
+
+
+def create_three_sensor_drives(drive_count, seed):
+    """The position and the lidar each predict the beam, and the radar hardly does."""
+    rng, projection = np.random.default_rng(seed), np.random.default_rng(1).normal(size=(2, 16))
+    positions = np.column_stack(
+        [np.tile(np.linspace(-1, 1, 50), drive_count), rng.uniform(0.5, 1, drive_count).repeat(50)]
+    )
+    inputs = {
+        "position": rng.normal(positions, 0.01),
+        "lidar": np.sin(positions @ projection),
+        "radar": rng.normal(0.15 * positions @ projection),
+    }
+    return build_samples(inputs, np.arctan2(positions[:, 1], positions[:, 0]) / np.pi)
+
+
+def test_unfused_position_outranks_a_weak_sensor_while_its_replacement_is_missing():
+    config = build_config(
+        ("position", "lidar", "radar"),
+        ("beam",),
+        **{
+            name: EncoderDefinition(input_shape=(size,))
+            for name, size in (("position", 2), ("lidar", 16), ("radar", 16))
+        },
+    )
+    predictor, model = Predictor(config), train_model(config, create_three_sensor_drives(20, 0), 3)
+    samples = create_three_sensor_drives(10, 2)
+    inputs = samples.inputs | {"lidar": np.where(np.arange(500)[:, None] % 2, np.nan, samples.inputs["lidar"])}
+
+    assert f"{FALLBACK_KEY_PREFIX}beam/position" in model.private
+    assert measure_score(predictor, model, samples, ["position", "radar"]) > 70
+    outputs = predictor.predict(model, "beam", inputs)
+    for rows, sensors in ((slice(0, None, 2), ["lidar", "radar"]), (slice(1, None, 2), ["position"])):
+        expected = predictor.predict(model, "beam", {name: inputs[name][rows] for name in sensors})
+        np.testing.assert_allclose(outputs[rows], expected, atol=1e-3)
+    check_program(Compilation(config), model, "beam", {name: rows[:6] for name, rows in inputs.items()})

@@ -135,3 +135,31 @@ def test_site_may_become_clear_but_constant_blockage_is_a_stuck_sensor(new_value
     corrected = BlockageTask(drift_correction=True).correct_labels(build_history(readings, labels), RotationPrior())
 
     assert np.mean(corrected.labels.round() == (labels if new_value else 0)) > 0.95
+
+
+@pytest.mark.parametrize("reported_row", [None, 1000])
+@pytest.mark.parametrize(
+    ("user_positions", "frame_count", "spread"),
+    [([0.6], 6, 0.005), ([0.6], 12, 0.005), ([0.6], 240, 0.02), ([0.2, 0.7], 12, 0.005)],
+)
+def test_standing_users_on_a_reflection_rotate_no_label(user_positions, frame_count, spread, reported_row):
+    for seed in SEEDS:
+        readings, beams = create_site("rows", 1000, seed)
+        positions = np.random.default_rng(seed).normal(np.resize(user_positions, frame_count), spread)
+        labels = create_powers(np.append(beams, 6 + 16 * positions + 7))
+
+        corrected = correct_labels(np.append(readings, positions), labels, reported_row).labels
+
+        is_elsewhere = np.abs(readings[:, None] - user_positions).min(axis=1) > 0.15
+        np.testing.assert_array_equal(corrected[:1000][is_elsewhere], labels[:1000][is_elsewhere])
+
+
+def test_rotation_stays_corrected_while_a_user_stands():
+    for seed in SEEDS:
+        readings, beams = create_site("rows", 1030, seed)
+        readings = np.append(readings, np.random.default_rng(seed).normal(0.6, 0.005, 240))
+        beams = np.append(beams, np.full(240, 6 + 16 * 0.6))
+
+        result = correct_labels(readings, create_powers(beams + 6 * (np.arange(len(beams)) >= 1000)))
+
+        assert compute_accuracy(result.labels, beams + 6) > 0.9

@@ -131,7 +131,7 @@ def _repeats_labels(
     """Return whether the readings at `later` of `rows` explain the same labels as those at `earlier`."""
     sketches = summarize_readings({sensor: samples.inputs[sensor][rows]}).sketches[sensor]
     matches = list_label_matches(sketches, [labels[rows] for labels in samples.labels.values()], later, earlier)
-    return bool(matches) and all(len(item.later_rows) for item in matches)
+    return bool(matches) and all(len(item.covering_rows) for item in matches)
 
 
 def _refine_statistics(

@@ -33,14 +33,22 @@ _MAX_OUTLIER_FRACTION = 1 / 16  # A frame ignores so few distant rows, so they c
 _SPACING_QUANTILE = 1 / 6  # More pairs than these lie on one road, with up to five roads.
 _MIN_TESTED_ROW_COUNT = 16
 _MAX_TESTED_ROW_COUNT = 512
+_FIRST_ROW_COUNTS = (64, 128, 256, 512)
+_NEARBY_ROW_COUNT = 16
+_MAX_CLASS_COUNT = 8  # So few labels cover each other by chance.
 _BLOCK_COUNT = 8  # Consecutive rows are correlated, so a row's neighbour is taken from another block.
 
 
 class LabelMatch(NamedTuple):
-    """The later rows whose labels of one task are nearest to those of `earlier_rows`, if they cover them."""
+    """One task's standardised `labels` of all rows, and its tested rows.
 
+    `covering_rows` are the later rows whose labels are nearest to the earlier ones, or none unless they cover those.
+    """
+
+    labels: Matrix
     later_rows: Indices
     earlier_rows: Indices
+    covering_rows: Indices
 
 
 def find_outdated_readings(
@@ -54,16 +62,18 @@ def find_outdated_readings(
     Each task whose labels the newest readings explain must show the change. `compute_statistics` takes row indices.
     """
     rows, is_outdated = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1)), np.zeros(len(sketches), np.bool_)
-    for is_earlier in _list_deviating_runs(sketches[rows]) if len(rows) >= 2 * MIN_ROW_COUNT else ():
+    for earlier, later in _list_candidates(sketches, rows):
         probes = [readings[row] for row in np.append(subsample_rows(rows, CENTRE_ROW_COUNT), rows[-1])]
         if all(map(_is_8_bit, probes)) and any(len(np.unique(probe[probe > 0])) > 1 for probe in probes):
             break  # The format fixes their unit, so dark frames are no other unit. It does not fix a mask's one value.
-        matches = list_label_matches(sketches, task_labels, rows[~is_earlier], rows[is_earlier])
+        matches = list_label_matches(sketches, task_labels, later, earlier)
         if matches and all(
-            _differ_in_spacing(sketches, match) and _differ_in_scale(*map(compute_statistics, match))
+            _differ_in_spacing(sketches, match)
+            and _differ_in_scale(compute_statistics(match.covering_rows), compute_statistics(match.earlier_rows))
+            and not _may_be_detail(sketches, match)
             for match in matches
         ):
-            is_outdated[rows[is_earlier]] = True
+            is_outdated[earlier] = True
             break
     return is_outdated
 
@@ -82,7 +92,7 @@ def list_label_matches(
             values = standardize_labels(labels).astype(np.float64)
             # Equal earlier labels show neither a new unit nor another road.
             if np.ptp(values[earlier], axis=0).any() and _need_own_readings(sketches, values, later, earlier):
-                matches.append(LabelMatch(_match_earlier_labels(values, later, earlier), earlier))
+                matches.append(LabelMatch(values, later, earlier, _match_earlier_labels(values, later, earlier)))
     return matches
 
 
@@ -94,11 +104,40 @@ def remove_readings(readings: Readings, is_removed: NDArray[np.bool_]) -> Readin
     return np.where(is_removed.reshape(-1, *[1] * (readings.ndim - 1)), np.float16("nan"), readings)
 
 
+def _list_candidates(points: Matrix, rows: Indices) -> Iterator[tuple[Indices, Indices]]:
+    """Yield the parts of `rows` that may be in an earlier unit, each with later rows that may show it.
+
+    A parked vehicle or a run of equal labels would dominate all later rows. So the first ones after the change are
+    tested too, and the rows before that run, unless the sensor has since returned to the earlier unit.
+    """
+    parts = []
+    for is_earlier in _list_deviating_runs(points[rows]):
+        yield rows[is_earlier], rows[~is_earlier]
+        prefix = rows[: np.flatnonzero(is_earlier)[-1] + 1]
+        parts += [rows[is_earlier], *(prefix[mask] for mask in _list_deviating_runs(points[prefix]))]
+    for earlier in parts:
+        later, newest = rows[rows > earlier[-1]], rows[-CENTRE_ROW_COUNT:]
+        first_distances, earlier_distances = (
+            _compute_distances(points, newest, part).min(axis=1)
+            for part in (later[:MIN_ROW_COUNT], subsample_rows(earlier, _MAX_TESTED_ROW_COUNT))
+        )
+        if np.mean(first_distances < earlier_distances) > 1 / 2:
+            yield from ((earlier, later[:count]) for count in _FIRST_ROW_COUNTS if count < len(later))
+
+
+def _compute_distances(points: Matrix, queries: Indices, candidates: Indices) -> Matrix:
+    """Return the (queries, candidates) squared distances."""
+    centred = points[np.append(queries, candidates)] - points[queries].mean(axis=0)
+    return compute_squared_distances(centred, np.arange(len(queries)))[:, len(queries) :]
+
+
 def _list_deviating_runs(points: Matrix) -> Iterator[NDArray[np.bool_]]:
     """Yield a mask of the run that is furthest from the newest `points`, and then of the one closest to the oldest.
 
     The first is in a larger unit or at another origin, and the second in a smaller unit.
     """
+    if len(points) < 2 * MIN_ROW_COUNT:
+        return
     for sign, centre_points in ((1, points[-CENTRE_ROW_COUNT:]), (-1, points[:CENTRE_ROW_COUNT])):
         distances = np.linalg.norm(points - np.median(centre_points, axis=0), axis=1)
         levels = sign * np.log(distances.clip(min=distances.min(where=distances > 0, initial=1e30)))
@@ -158,10 +197,53 @@ def _need_own_readings(points: Matrix, labels: Matrix, current: Indices, earlier
     return bool(is_better and own_products.sum() > MIN_GAIN_Z * np.linalg.norm(own_products))
 
 
+def _may_be_detail(points: Matrix, match: LabelMatch) -> bool:
+    """Return whether the narrower part of `match` may be a small area of the site, in the same unit.
+
+    At the edge of an obstacle, such an area has all labels of the site, and only its own readings resolve them.
+    """
+    labels = match.labels
+    narrow, wide = sorted((match.later_rows, match.earlier_rows), key=lambda rows: points[rows].var(axis=0).sum())
+    distances = np.square(points[wide] - np.median(points[narrow], axis=0)).sum(axis=1)
+    nearby = wide[distances.argsort()[:_NEARBY_ROW_COUNT]]
+    # The run's ends are inexact, so each part may have a few rows of the other.
+    middle = len(nearby) // 2
+    radius = np.sort(_compute_distances(points, nearby[[middle]], wide)[0])[len(nearby) - 1]
+    is_inside = np.sort(distances)[middle] <= 2 * radius
+    if is_inside and len(_match_earlier_labels(labels, nearby, narrow)):
+        return True
+    # The site's rows may have missed a small or a new obstacle. So a few classes must also have the same layout.
+    frequencies = np.unique(labels[wide], axis=0, return_counts=True)[1] / len(wide)
+    return bool(frequencies @ frequencies > 1 / _MAX_CLASS_COUNT) and not _have_same_layout(
+        points, labels, narrow, wide
+    )
+
+
+def _have_same_layout(points: Matrix, labels: Matrix, first: Indices, second: Indices) -> bool:
+    """Return whether the nearest `second` rows predict the `first` labels, once each part has its own frame."""
+    first, second = (_remove_outliers(points, rows) for rows in (first, second))
+    parts = [points[rows] - points[rows].mean(axis=0) for rows in (first, second)]
+    centred = labels[first] - labels[first].mean(axis=0)
+    for axis in (None, 0):  # The features have one unit, or each has its own.
+        scaled = np.vstack([part / part.std(axis=axis).clip(min=1e-30) for part in parts])
+        distances = _compute_distances(scaled, np.arange(len(first)), np.arange(len(first), len(scaled)))
+        errors = labels[first] - labels[second[distances.argmin(axis=1)]]
+        if np.square(errors).sum() < np.square(centred).sum():  # That is half the error of random rows.
+            return True
+    return False
+
+
+def _remove_outliers(points: Matrix, rows: Indices) -> Indices:
+    distances = np.linalg.norm(points[rows] - np.median(points[rows], axis=0), axis=1)
+    return np.asarray(
+        rows[distances <= frames.PARAMETERS.outlier_ratio * np.quantile(distances, frames.PARAMETERS.outlier_quantile)]
+    )
+
+
 def _differ_in_spacing(points: Matrix, match: LabelMatch) -> bool:
     """Compare a low quantile of the distances within each part. Unlike a variance, it ignores that between roads."""
     spacings = []
-    for rows in match:
+    for rows in (match.covering_rows, match.earlier_rows):
         if len(distinct := np.unique(points[rows], axis=0)) < 2:
             return False
         distances = compute_squared_distances(distinct - distinct[0], np.arange(len(distinct)))

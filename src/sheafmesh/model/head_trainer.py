@@ -18,9 +18,15 @@ from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext, KernelFit
 from sheafmesh.model.novelty import NoveltyTracker
 from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress
-from sheafmesh.model.sensor_choice import find_unfused_sensors, remove_sensors
+from sheafmesh.model.sensor_choice import (
+    find_outranked_sensors,
+    find_unfused_sensors,
+    remove_interrupted_sensors,
+    remove_sensors,
+)
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.subset_fitting import create_subset_rows, fit_subset_heads
+from sheafmesh.model.subset_heads import encode_outranked_sensors
 from sheafmesh.model.validation import ALL_SENSORS, Residuals, ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Task, get_tasks
@@ -144,7 +150,11 @@ class HeadTrainer:
         `subset_features` also have the older rows of each rare sensor.
         """
         self._drift = drift or tracking.update_correction(
-            self._drift, self._tasks, task_features, self._samples, self._is_untrained
+            self._drift,
+            self._tasks,
+            {name: remove_interrupted_sensors(item, fusion) for name, item in task_features.items()},
+            self._samples,
+            self._is_untrained,
         )
         labels = tracking.correct_samples(self._drift, self._samples).labels
         samples = SampleBatch(self._samples.inputs, labels)
@@ -165,6 +175,11 @@ class HeadTrainer:
             ):
                 sources[STEPPED] = stepped
             is_unfused = find_unfused_sensors(self._tasks[name], features, labels[name][rows])
+            heads |= encode_outranked_sensors(
+                name,
+                self._config.sensors,
+                find_outranked_sensors(self._tasks[name], features, labels[name][rows], is_unfused),
+            )
             sources = {source: remove_sensors(item, is_unfused, fusion) for source, item in sources.items()}
             features = sources[SHARED]
             problem = [labels[name][rows], features.layers[:, :, -1].numpy(), features.find_readings().numpy()]

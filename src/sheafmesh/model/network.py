@@ -23,7 +23,13 @@ from sheafmesh.model.kernel_head import STEPPED, STEPPED_KEY_PREFIX, load_kernel
 from sheafmesh.model.layers import run_encoder, sketch_readings
 from sheafmesh.model.recall_head import RecallHead
 from sheafmesh.model.state import Member, ModelState
-from sheafmesh.model.subset_heads import SubsetHeads, SubsetSelector, list_sensor_priorities, select_used_sensors
+from sheafmesh.model.subset_heads import (
+    PriorityRaiser,
+    SubsetHeads,
+    SubsetSelector,
+    list_sensor_priorities,
+    select_used_sensors,
+)
 from sheafmesh.model.validation import ALL_SENSORS, join_subset, split_subset
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import get_tasks
@@ -75,6 +81,7 @@ class NodeModel(nn.Module):
         )
         priorities = [list_sensor_priorities(private, name, self.sensors) for name in self.tasks]
         self.register_buffer("sensor_priorities", torch.tensor(priorities))
+        self.priority_raisers = nn.ModuleList(PriorityRaiser(name, self.sensors, private) for name in self.tasks)
         self.subset_selectors = nn.ModuleList(SubsetSelector(name, self.sensors, private) for name in self.tasks)
         self._has_unfused_sensors = [
             min(row) < 1 or selector.is_needed for row, selector in zip(priorities, self.subset_selectors, strict=True)
@@ -135,7 +142,8 @@ class NodeModel(nn.Module):
         for index, (name, head) in enumerate(zip(self.tasks, self.heads.parameters(), strict=True)):
             features, is_used = all_features, is_present
             if self._has_unfused_sensors[index]:
-                is_used = select_used_sensors(self.sensor_priorities[index : index + 1], is_present)
+                priorities = self.priority_raisers[index](self.sensor_priorities[index : index + 1], is_present)
+                is_used = select_used_sensors(priorities, is_present)
                 if (selector := self.subset_selectors[index]).is_needed:
                     is_used = selector(is_used)
                 features = [self._fuse_present(item, is_used) for item in embeddings]

@@ -9,7 +9,7 @@
 journal/bug-drifting-position.md has the measurements.
 """
 
-from itertools import permutations
+from itertools import permutations, product
 
 import numpy as np
 import torch
@@ -69,6 +69,33 @@ def find_unfused_sensors(task: Task, features: TaskFeatures, labels: FloatArray)
     return is_unfused
 
 
+def find_outranked_sensors(
+    task: Task, features: TaskFeatures, labels: FloatArray, is_unfused: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return whether each unfused sensor predicts far better than each fused one, (sensors, sensors)."""
+    is_present, layers = features.find_readings().numpy(), features.layers.numpy()
+    is_outranked = np.zeros((len(is_unfused),) * 2, np.bool_)
+    for pair in product(np.flatnonzero(is_unfused), np.flatnonzero(~is_unfused)) if (~is_unfused).sum() > 1 else ():
+        rows = subsample_rows(np.flatnonzero(is_present[:, pair].all(axis=1)), MAX_TESTED_ROW_COUNT)
+        if len(rows) >= MIN_DRIVE_ROW_COUNT and layers[rows, pair[1], -1].any():
+            targets = np.nan_to_num(task.compute_targets(labels[rows]))
+            own, other = (
+                _compute_nearest_error(_compute_distances(layers[rows, index, -1]), targets) for index in pair
+            )
+            is_outranked[pair] = other > MAX_FLATTERED_ERROR_RATIO * own + MAX_ADDED_ERROR
+    return is_outranked
+
+
+def remove_interrupted_sensors(features: TaskFeatures, fusion: FloatArray) -> TaskFeatures:
+    """Return `features` without the sensors that have failed or were added late.
+
+    Drift correction would take the rows with other sensors for another area, whose labels contradict no earlier ones.
+    """
+    is_present = features.find_readings().numpy()
+    is_continuous = is_present[-MIN_ROW_COUNT:].any(axis=0) & is_present[: (len(is_present) + 1) // 2].any(axis=0)
+    return remove_sensors(features, np.asarray(~is_continuous & is_present.any(axis=0)), fusion)
+
+
 def remove_sensors(features: TaskFeatures, is_unfused: NDArray[np.bool_], fusion: FloatArray) -> TaskFeatures:
     """Return `features` without the sensors of `is_unfused`, except in the rows that have no other."""
     if not is_unfused.any():
@@ -92,8 +119,7 @@ def _find_replaceable_sensors(readings: list[FloatArray], targets: FloatArray) -
     def compute_error(distances: Matrix) -> float:
         return _compute_neighbor_error(targets, find_neighbors(distances))
 
-    distances = [compute_squared_distances(item - item.mean(axis=0, dtype=np.float64), rows) for item in readings]
-    distances = [item / max(item.mean(), 1e-30) for item in distances]
+    distances = list(map(_compute_distances, readings))
     errors, sizes = list(map(compute_error, distances)), [int(item.any(axis=0).sum()) for item in readings]
     is_drive = np.square(np.diff(targets, axis=0)).mean() < MAX_DRIVE_ERROR * 2 * targets.var(axis=0).mean()
     for own, other in permutations(range(len(readings)), 2):
@@ -103,31 +129,35 @@ def _find_replaceable_sensors(readings: list[FloatArray], targets: FloatArray) -
             if errors[other] <= min(max_error, MAX_ERROR_RATIO * errors[own]):
                 is_clear = errors[other] < CLEAR_ERROR < errors[own] - errors[other]
                 is_replaceable[own] |= is_drive or is_clear or _are_shuffled_drives(distances[own], matched_distances)
-        # One pass, or rows in no order, do not show which frames are of other drives.
-        is_unsketched = sizes[other] < readings[other].shape[1]
-        if (
-            sizes[own] <= MAX_POSITION_SIZE < sizes[other]
-            and is_unsketched
-            and (not is_drive or errors[own] > MIN_SINGLE_PASS_ERROR)
-        ):
-            is_replaceable[own] |= _matches_position(distances[own], distances[other], targets, is_drive)
+        if sizes[own] <= MAX_POSITION_SIZE < sizes[other] < readings[other].shape[1]:
+            # One pass, or curves in no order, do not show which frames are of other drives.
+            is_curved = _compute_curve_ratio(distances[own]) > MIN_CURVE_DISTANCE_RATIO
+            if errors[own] > MIN_SINGLE_PASS_ERROR if is_drive else is_curved:
+                is_replaceable[own] |= _matches_position(distances[own], distances[other], targets)
     return is_replaceable
 
 
 def _compute_neighbor_error(targets: FloatArray, neighbors: NDArray[np.intp]) -> float:
-    return float(np.square(targets - targets[neighbors]).sum(axis=1).mean() / (2 * targets.var(axis=0).sum()))
+    return float(np.square(targets - targets[neighbors]).sum(axis=1).mean() / max(2 * targets.var(axis=0).sum(), 1e-30))
 
 
-def _matches_position(own_distances: Matrix, other_distances: Matrix, targets: FloatArray, is_drive: bool) -> bool:
+def _compute_nearest_error(distances: Matrix, targets: FloatArray) -> float:
+    return _compute_neighbor_error(targets, np.where(np.eye(len(targets)), np.inf, distances).argmin(axis=1))
+
+
+def _compute_distances(readings: FloatArray) -> Matrix:
+    """Return the squared distances between the rows, over their mean."""
+    distances = compute_squared_distances(readings - readings.mean(axis=0, dtype=np.float64), np.arange(len(readings)))
+    return np.asarray(distances / max(distances.mean(), 1e-30))
+
+
+def _matches_position(own_distances: Matrix, other_distances: Matrix, targets: FloatArray) -> bool:
     """Return whether the other sensor predicts as well from all other rows, which flatter a drive's positions."""
     own_error, other_error, joint_error = (
-        _compute_neighbor_error(targets, np.where(np.eye(len(targets)), np.inf, item).argmin(axis=1))
+        _compute_nearest_error(item, targets)
         for item in (own_distances, other_distances, own_distances + other_distances)
     )
-    max_ratio = (
-        MAX_FLATTERED_ERROR_RATIO if is_drive or _compute_curve_ratio(own_distances) > MIN_CURVE_DISTANCE_RATIO else 1
-    )
-    return other_error < min(MAX_MATCHING_ERROR, max_ratio * own_error, MAX_FLATTERED_ERROR_RATIO * joint_error)
+    return other_error < min(MAX_MATCHING_ERROR, MAX_FLATTERED_ERROR_RATIO * min(own_error, joint_error))
 
 
 def _find_sensors_with_own_output(

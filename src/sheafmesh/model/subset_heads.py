@@ -3,13 +3,15 @@
 A task's linear head is fitted on the fusion of all sensors, and fits the fusion of fewer badly. So each subset gets a
 correction of that head, and its own weight of the code head. A task ignores a sensor on which it has not trained.
 A fallback sensor has only rows that are older than the task's head, or `sensor_choice.py` has excluded it. It answers a
-row that has no fused sensor. A node with many sensors has heads for only some subsets, of which a row uses the best.
+row that has no fused sensor, or only those that it outranks.
+A node with many sensors has heads for only some subsets, of which a row uses the best.
 """
 
 from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.nn import functional
 
@@ -20,6 +22,7 @@ from sheafmesh.tasks.features import scale_task_features
 SUBSET_KEY_PREFIX = "subset/"  # In `ModelState.private`, followed by task/field and /sensor for each sensor.
 UNTRAINED_KEY_PREFIX = "untrained/"  # Followed by task/sensor.
 FALLBACK_KEY_PREFIX = "fallback/"  # Followed by task/sensor: its priority.
+OUTRANKED_KEY_PREFIX = "outranked/"  # Followed by task/fallback sensor/fused sensor.
 
 
 def has_subset_heads(private: Mapping[str, FloatArray]) -> bool:
@@ -39,10 +42,41 @@ def list_sensor_priorities(private: Mapping[str, FloatArray], task: str, sensors
     return [float(priority[0]) for priority in priorities]
 
 
+def encode_outranked_sensors(
+    task: str, sensors: Sequence[str], is_outranked: NDArray[np.bool_]
+) -> dict[str, FloatArray]:
+    """Return the entries of `ModelState.private` for a result of `find_outranked_sensors`."""
+    pairs = ((sensors[own], sensors[other]) for own, other in np.argwhere(is_outranked))
+    return {f"{OUTRANKED_KEY_PREFIX}{task}/{own}/{other}": np.ones(1, np.float32) for own, other in pairs}
+
+
 def select_used_sensors(priorities: Tensor, is_present: Tensor | None) -> Tensor:
     """Return which of each row's present sensors have its highest positive value of `priorities` (1, sensors)."""
     priorities = priorities if is_present is None else priorities.where(is_present, 0)
     return (priorities > 0) & (priorities >= priorities.amax(dim=1, keepdim=True))
+
+
+class PriorityRaiser(nn.Module):
+    """Ranks a fallback sensor of the task `name` first in the rows whose fused sensors it all outranks."""
+
+    is_raisable: Tensor
+    is_preferred: Tensor  # Whether each fused sensor is preferred to each other sensor, (other, fused).
+
+    def __init__(self, name: str, sensors: Sequence[str], private: Mapping[str, FloatArray]) -> None:
+        super().__init__()
+        flags = [[f"{OUTRANKED_KEY_PREFIX}{name}/{own}/{other}" in private for other in sensors] for own in sensors]
+        self._is_needed = any(map(any, flags))
+        if self._is_needed:
+            is_fused = torch.tensor(list_sensor_priorities(private, name, sensors)) == 1
+            self.register_buffer("is_raisable", torch.tensor(flags).any(dim=1))
+            self.register_buffer("is_preferred", is_fused & ~torch.tensor(flags))
+
+    def forward(self, priorities: Tensor, is_present: Tensor | None) -> Tensor:
+        """Return `priorities` (1, sensors) for each row of `is_present`."""
+        if not self._is_needed:
+            return priorities
+        is_preferred = self.is_preferred[None] if is_present is None else is_present[:, None] & self.is_preferred
+        return priorities + (self.is_raisable & ~is_preferred.any(dim=2)).float()
 
 
 class SubsetSelector(nn.Module):

@@ -14,7 +14,7 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import CorrectedLabels, LabelHistory
 from sheafmesh.tasks.beam import outcomes
 from sheafmesh.tasks.beam.confirmation import has_angular_order
-from sheafmesh.tasks.beam.displacement import find_peaks
+from sheafmesh.tasks.beam.extent import compute_change_ratio, is_rotation_widespread
 from sheafmesh.tasks.beam.ordering import estimate_beam_order
 from sheafmesh.tasks.beam.rotation import Alignment, align_beam_powers
 from sheafmesh.tasks.drift.changepoints import MIN_OLD_ROWS, list_change_points
@@ -25,8 +25,6 @@ from sheafmesh.tasks.features import compute_squared_distances
 DONOR_ROW_COUNT = 64  # A partial sweep follows the most similar of this many full sweeps before it,
 REFERENCE_ROW_COUNT = 4  # if it then agrees better with this many of the most similar full sweeps.
 MAX_CHANGE_POINT_ERROR = 8  # In full sweeps.
-SCATTER_ROW_COUNT = 256
-ADJACENT_FRACTION = 1 / 8  # Rows this close in time may be frames of one user.
 
 
 def correct_beam_labels(
@@ -65,34 +63,18 @@ def _correct_full_sweeps(history: LabelHistory, prior: RotationPrior, is_numbere
     # A report concerns an axis of angles, which beam indices and a flattened grid of beams do not confirm.
     filter_prior = prior if has_angular_order(ordered) else RotationPrior()
     transitions = outcomes.build_rotation_transitions(beam_count)
-    rotation = RotationModel(transitions, outcomes.rotate_powers, estimate_rotation, filter_prior)
+    rotation = RotationModel(
+        transitions, outcomes.rotate_powers, estimate_rotation, partial(is_rotation_widespread, features), filter_prior
+    )
     model = OutcomeModel(
         outcomes.find_best_sectors,
         outcomes.build_confusions(beam_count),
         rotation,
-        compute_change_ratio=partial(_compute_change_ratio, features),
+        compute_change_ratio=partial(compute_change_ratio, features),
     )
     result = filter_labels(model, history._replace(labels=ordered))
     is_unchanged = result.labels is ordered
     return result._replace(labels=labels if is_unchanged else round_indices(result.labels)[:, order.argsort()])
-
-
-def _compute_change_ratio(
-    features: FloatArray, powers: FloatArray, corrected: FloatArray, consistent: FloatArray
-) -> float:
-    """Return how far the best beams have moved, over their median distance between similar `consistent` rows."""
-    peaks, (row_count, beam_count) = find_peaks(consistent), consistent.shape
-
-    def compute_distances(differences: FloatArray) -> FloatArray:
-        return np.asarray(np.abs((differences + beam_count / 2) % beam_count - beam_count / 2))
-
-    rows = np.random.default_rng(0).permutation(row_count)[:SCATTER_ROW_COUNT]
-    is_adjacent = np.abs(rows[:, None] - np.arange(row_count)) <= ADJACENT_FRACTION * row_count
-    distances = compute_squared_distances(features[rows], features[:row_count])
-    neighbors = np.where(is_adjacent, np.inf, distances).argmin(axis=1)
-    scatter = float(np.median(compute_distances(peaks[rows] - peaks[neighbors])))
-    shifts = compute_distances(find_peaks(corrected) - find_peaks(powers))
-    return float(shifts @ shifts) / max(float(shifts.sum()) * scatter, 1e-12)  # Each row weighs as much as it moved.
 
 
 def _shift_partial_sweeps(history: LabelHistory, full_rows: NDArray[np.intp], corrected: FloatArray) -> None:

@@ -61,11 +61,13 @@ class RotationModel(NamedTuple):
     """`transitions` are (rotations, outcomes, outcomes). `rotate_labels` takes each rotation's probability.
 
     `estimate_rotation` returns aligned labels, or its argument, and the probability of a recent rotation.
+    `is_widespread` takes the labels before and after a rotation, and returns whether several areas show it.
     """
 
     transitions: FloatArray
     rotate_labels: Callable[[FloatArray, FloatArray], FloatArray]
     estimate_rotation: Callable[[FloatArray], tuple[FloatArray, float]]
+    is_widespread: Callable[[FloatArray, FloatArray], bool]
     prior: RotationPrior
 
 
@@ -146,10 +148,15 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
 def _discard_small_change(
     model: OutcomeModel, change: Hypothesis | None, labels: FloatArray, corrected: FloatArray
 ) -> FloatArray:
-    """Return `corrected`, or `labels` if the `change` is within their scatter. None is the task's own rotation."""
+    """Return `corrected`, or `labels` if the `change` is within their scatter or a rotation of one area.
+
+    A `change` of None is the task's own rotation.
+    """
     kind, consistent = (change.kind, labels[: change.start]) if change else (Kind.ROTATION, corrected)
     if model.compute_change_ratio is None or kind not in MIN_CHANGE_RATIOS or np.array_equal(labels, corrected):
         return corrected
+    if kind is Kind.ROTATION and model.rotation and not model.rotation.is_widespread(labels, corrected):
+        return labels
     return corrected if model.compute_change_ratio(labels, corrected, consistent) > MIN_CHANGE_RATIOS[kind] else labels
 
 
@@ -247,7 +254,11 @@ def _replace_outdated_labels(search: HypothesisSearch, start: int, labels: Float
         compute_log_ratios((hits @ mask + prior_mass * base) / (weights @ mask + prior_mass), base)
         for mask in (is_new, rows < start)
     )
-    votes *= new_ratios - old_ratios > MIN_CONTRADICTION_LOG_RATIO
+    if not (is_contradicting := new_ratios - old_ratios > MIN_CONTRADICTION_LOG_RATIO).any():
+        return labels
+    # The frames of standing users cover less than the few isolated rows beside them do.
+    votes *= _compute_votes(search, np.arange(start), is_new, is_contradicting)[0].any(axis=1, keepdims=True)
+    votes *= is_contradicting
     indices, result = np.flatnonzero(votes.sum(axis=1) > 0.5), labels.copy()
     result[indices] = votes[indices] @ labels[rows[is_new]] / votes[indices].sum(axis=1, keepdims=True)
     return result
@@ -272,16 +283,22 @@ def _replace_invalid_labels(search: HypothesisSearch, start: int, stop: int, lab
 
 
 def _compute_votes(
-    search: HypothesisSearch, rows: Indices, is_source: NDArray[np.bool_]
+    search: HypothesisSearch,
+    rows: Indices,
+    is_source: NDArray[np.bool_],
+    is_reference: NDArray[np.bool_] | slice = slice(None),
 ) -> tuple[FloatArray, FloatArray]:
     """Return the (rows, sources) weights, which sum to 1 for a row that the sources cover and to 0 for any other.
 
     The sources are those of `search.rows` at `is_source`. The second result is their weights of all `search.rows`.
+    Coverage is relative to that of the sources at `is_reference`.
     """
     kernel, sources, blocks = search.model.kernel, search.rows[is_source], search.model.blocks
     weights = kernel.compute_weights(sources, search.rows) * search.strides
     weights *= blocks[sources, None] != blocks[search.rows]
-    min_mass = COVERAGE_FRACTION * np.quantile(weights @ is_source, COVERAGE_QUANTILE) + kernel.prior_mass
+    min_mass = (
+        COVERAGE_FRACTION * np.quantile((weights @ is_source)[is_reference], COVERAGE_QUANTILE) + kernel.prior_mass
+    )
     votes = kernel.compute_weights(rows, sources) * search.strides[is_source]
     mass = votes.sum(axis=1, keepdims=True)
     return votes * (mass >= min_mass) / mass, weights

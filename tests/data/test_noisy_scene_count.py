@@ -167,9 +167,51 @@ def test_independent_features_that_correlate_by_chance_have_no_repeats(kind):
     assert count_repeated_scenes(features) == np.inf
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-noisy-positions-count-as-distinct.md")
+def count_position_scenes(readings, labels):
+    sketches = compute_similarity_sketches(readings)
+    clusters = find_scene_clusters(sketches, compute_sketches(labels), (readings, np.arange(len(readings))))
+    return estimate_scene_count(sketches, clusters)
+
+
 def test_noisy_static_positions_count_once():
     frames = render_samples(build_config(("position",)), 20).select_rows(np.arange(500) % 20)
     readings = np.random.default_rng(0).normal(frames.inputs["position"], 0.6)
 
     assert count_distinct_samples(readings, frames.labels["beam"].argmax(axis=1), readings.shape[1:]) <= 40
+
+
+@pytest.mark.parametrize("label_kind", ["index", "flags", "fading sweep"])
+@pytest.mark.parametrize("row_count", [120, 500, 3000])
+@pytest.mark.parametrize(("scene_count", "noise"), [(5, 0.4), (5, 1.0), (10, 0.2), (10, 0.6), (20, 0.2), (20, 0.6)])
+def test_few_overlapping_positions_count_about_once(scene_count, noise, row_count, label_kind):
+    frames = render_samples(build_config(("position",)), scene_count).select_rows(np.arange(row_count) % scene_count)
+    rng, powers = np.random.default_rng(0), frames.labels["beam"]
+    labels = {
+        "index": np.eye(32)[powers.argmax(axis=1)],
+        "flags": frames.labels["blockage"],
+        "fading sweep": powers * 10 ** rng.normal(0, 0.2, powers.shape),
+    }[label_kind]
+
+    assert count_position_scenes(rng.normal(frames.inputs["position"], noise), labels) <= scene_count + 5
+
+
+def test_overlapping_scenes_of_short_readings_count_once_in_any_units():
+    rng, scenes = np.random.default_rng(0), np.arange(500) % 6
+    readings = rng.normal(rng.choice([-1, 1], (6, 20))[scenes], 1.5) * 10 ** rng.uniform(-2, 2, 20)
+
+    assert count_position_scenes(readings, np.eye(6)[scenes]) <= 12
+
+
+@pytest.mark.parametrize("row_count", [40, 60, 120, 500])
+@pytest.mark.parametrize("value_count", [6, 12, 24])
+@pytest.mark.parametrize("kind", ["white", "units", "correlated"])
+def test_independent_short_readings_that_determine_their_labels_keep_their_count(kind, value_count, row_count):
+    rng = np.random.default_rng(0)
+    features = rng.normal(size=(row_count, value_count))
+    mixing = {
+        "white": np.eye(value_count),
+        "units": np.diag(10 ** rng.uniform(-1, 1, value_count)),
+        "correlated": rng.normal(size=(value_count, value_count)),
+    }[kind]
+
+    assert count_position_scenes(features @ mixing, np.eye(4)[features[:, :4].argmax(axis=1)]) >= 0.9 * row_count

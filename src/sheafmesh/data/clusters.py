@@ -19,6 +19,7 @@ from scipy.spatial.distance import squareform
 from sheafmesh.data import overlap
 from sheafmesh.data.dependence import Matrix, score_rank_dependence, score_whitened_dependence
 from sheafmesh.data.duplicates import compute_squared_distances
+from sheafmesh.data.noise_floor import count_short_scenes
 from sheafmesh.data.repeated_frames import count_repeated_scenes
 from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE, compute_cell_shape, pool_readings
 from sheafmesh.storage.ragged import is_ragged
@@ -105,6 +106,8 @@ def find_scene_clusters(
             break
     load_cells = None if source is None else lambda members: pool_readings(source[0], source[1][rows[members]])
     max_count = _count_overlapping_scenes(points, labels, load_cells) if is_free.any() else np.inf
+    pooled_rows = slice(PARAMETERS.max_pooled_row_count)
+    max_count = min(max_count, count_short_scenes(points[pooled_rows], labels[pooled_rows]))
     if source and is_free.any() and len(source[1]) < PARAMETERS.max_clustered_row_count and not is_ragged(source[0]):
         cells = pool_readings(*source).reshape(len(rows), *compute_cell_shape(source[0]))
         max_count = min(max_count, count_repeated_scenes(cells))

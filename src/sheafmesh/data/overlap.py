@@ -21,7 +21,7 @@ class OverlapParameters:
 
     # With less of the variance in noise, scenes are isolated, and rows that overlap are those of a moving object.
     min_noise_fraction: float = 0.7
-    # The spectrum of fewer rows or values does not show the noise. Fresh readings of so few values are as near, too.
+    # The spectrum of fewer rows or values does not show the noise. `noise_floor.py` counts shorter readings.
     min_row_count: int = 16
     min_value_count: int = 32
     # Independent samples of a noisy sensor overlap in groups of up to 2.3 rows on average.
@@ -60,20 +60,23 @@ def count_resolvable_scenes(points: Matrix, min_noise_fraction: float = PARAMETE
     if len(points) < PARAMETERS.min_row_count or points.shape[1] < PARAMETERS.min_value_count:
         return np.inf
     noise_fraction, values = _compute_components(points)
-    # One scene's squared distances have a chi-squared distribution, whose cube root is normal (Wilson and Hilferty).
-    variance = 2 / (9 * (rank := values.shape[1]))
-    distances = compute_squared_distances(values.astype(np.float64), np.arange(len(values))) / (
-        2 * noise_fraction * rank
-    )
-    median, maximum = ((1 - variance + score * variance**0.5) ** 3 for score in (0, 2))
-    half_sizes, sizes, wide_sizes = (
-        (distances <= limit).sum(axis=1).clip(min=1) for limit in (median, maximum, 2 * maximum)
-    )
+    half_sizes, sizes, wide_sizes = count_neighbours(values, noise_fraction)
     if noise_fraction >= min_noise_fraction and np.mean(1 / (2 * half_sizes - 1)) * PARAMETERS.min_scene_size <= 1:
         return float(len(points) / np.mean(2 * half_sizes - 1))
     count = float(np.sum(1 / sizes))
     is_separate = count <= PARAMETERS.max_size_growth * np.sum(1 / wide_sizes)
     return count if is_separate and count * PARAMETERS.min_separate_scene_size <= len(points) else np.inf
+
+
+def count_neighbours(values: Matrix, noise_variance: float) -> list[NDArray[np.intp]]:
+    """Return each row's count of rows within the median, the maximum and twice the maximum of a scene's distances."""
+    # One scene's squared distances have a chi-squared distribution, whose cube root is normal (Wilson and Hilferty).
+    variance = 2 / (9 * (rank := values.shape[1]))
+    distances = compute_squared_distances(values.astype(np.float64), np.arange(len(values))) / (
+        2 * noise_variance * rank
+    )
+    median, maximum = ((1 - variance + score * variance**0.5) ** 3 for score in (0, 2))
+    return [(distances <= limit).sum(axis=1).clip(min=1) for limit in (median, maximum, 2 * maximum)]
 
 
 def are_label_means_distant(points: Matrix, labels: Matrix) -> bool:

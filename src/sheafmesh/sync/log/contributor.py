@@ -59,7 +59,9 @@ class Contributor:
         self._has_had_peers = record is not None or context.port.has_peers()
         self.ledger = ExposureLedger(record)
         self._contributions = ContributionHistory(sensor, context.records, stored_tip, self.ledger.account.exposure)
-        self.deletion_tracker = DeletionTracker(sensor, context.config.id, context.records, store.order.deletions)
+        self.deletion_tracker = DeletionTracker(
+            sensor, context.config.id, context.records, store.order.deletions, stored_tip.fields.round
+        )
         self._freshness = FreshnessTracker(sensor, context.records)
         self._entry_capacity, self._is_spent = 0.0, False  # As of the latest survey.
         self._masking = MaskedWeightCounter(sensor, context.records, stored_tip)

@@ -2,6 +2,9 @@
 
 The store's count of withdrawn samples and this tracker's record are both durable, so a crash loses or repeats no
 deletion. An eviction does not raise that count, so it is no deletion.
+
+A restored store repeats the deletions since its backup, which the log may have applied. So the deletions that a start
+finds are dated at the stored entry, and a branch with a later record of the holder ignores them.
 """
 
 import math
@@ -34,6 +37,7 @@ class TrackerRecord(msgspec.Struct):
     deletions: list[Deletion] = []  # Also those of other holders.
     trained_round: int = 0  # Of the last entry in `trained_entry_count`.
     is_idle_since_deletion: bool = False  # Whether the holder could not contribute since its latest record.
+    backdated: Deletion | None = None  # The latest record, if a branch may have a later one from before a restore.
 
 
 def get_tracker_key(sensor: str) -> str:
@@ -42,15 +46,23 @@ def get_tracker_key(sensor: str) -> str:
 
 
 class DeletionTracker:
-    """One holder's deletions. It also stores the node's `deletions`."""
+    """One holder's deletions. It also stores the node's `deletions`. `stored_round` is that of the stored entry."""
 
-    def __init__(self, sensor: str, node_id: str, records: Mapping[str, bytes], deletions: DeletionSet) -> None:
+    def __init__(
+        self,
+        sensor: str,
+        node_id: str,
+        records: Mapping[str, bytes],
+        deletions: DeletionSet,
+        stored_round: int | None = None,
+    ) -> None:
         self._key = get_tracker_key(sensor)
         self._holder_id = compute_holder_id(node_id)
         self._deletions = deletions
         self._stored = records.get(self._key) or msgspec.msgpack.encode(TrackerRecord())
         self._record = msgspec.msgpack.decode(self._stored, type=TrackerRecord)
         deletions.add_records(self._record.deletions)
+        self._stored_round, self._stored_deletion = stored_round, deletions.get_latest(self._holder_id)
 
     def is_relearning(self, tip: EntryFields) -> bool:
         """Return whether the branch of `tip` has retrained, and this holder has trained from too few later entries."""
@@ -73,8 +85,11 @@ class DeletionTracker:
             self._limit_deleted_count(0)
         elif has_lost_fork:
             self._limit_deleted_count(credit.label_count)
+        if credit.holder_id == self._holder_id:
+            self._adopt_applied_record(credit.deletion, round_number)
         if withdrawn_count := self._count_withdrawn_labels(update):
-            self._add_deletion(withdrawn_count, credit.label_count, round_number)
+            self._add_unrecorded_deletion(withdrawn_count, credit, round_number)
+        self._stored_round = None
         record.is_idle_since_deletion = not summary.holder_weight and (
             record.is_idle_since_deletion or withdrawn_count > 0
         )
@@ -106,9 +121,27 @@ class DeletionTracker:
         scale = math.sqrt(scale)
         record.deleted_weight, record.peak_weight = scale * record.deleted_weight, scale * record.peak_weight
 
+    def _add_unrecorded_deletion(self, withdrawn_count: int, credit: Credit, round_number: int) -> None:
+        stored, latest = self._stored_deletion, self._deletions.get_latest(self._holder_id)
+        if self._stored_round is not None and latest.round < max(self._stored_round, stored.round + 1):
+            self._add_deletion(withdrawn_count, credit.label_count, self._stored_round)
+            self._record.backdated = self._deletions.get_latest(self._holder_id)
+            return
+        withdrawn_count -= 0 if self._stored_round is None else latest.count_deleted_since(stored)
+        if withdrawn_count > 0:
+            self._add_deletion(withdrawn_count, credit.label_count, round_number)
+
+    def _adopt_applied_record(self, applied: Deletion, round_number: int) -> None:
+        """After a restore only the ledger has the latest record. Renew a backdated one that has further deletions."""
+        self._deletions.add_records([applied])
+        if (backdated := self._record.backdated) and applied.round >= backdated.round and applied != backdated:
+            self._record.backdated = None
+            if backdated.total_count > applied.total_count:
+                self._deletions.add_records([replace(backdated, round=max(round_number, applied.round + 1))])
+
     def _add_deletion(self, withdrawn_count: int, credit_count: int, round_number: int) -> None:
         record, latest = self._record, self._deletions.get_latest(self._holder_id)
-        fraction = withdrawn_count / record.stored_count
+        record.backdated, fraction = None, withdrawn_count / record.stored_count
         counts = round((1 - fraction) * record.surveyed_count), latest.total_count + withdrawn_count
         self._deletions.add_records([Deletion(self._holder_id, max(round_number, latest.round + 1), *counts)])
         learned_count = min(record.surveyed_count, credit_count)

@@ -23,6 +23,10 @@ class Deletion(msgspec.Struct, array_like=True, frozen=True, order=True):
     remaining_count: Count = 0
     total_count: Count = 0
 
+    def count_deleted_since(self, earlier: "Deletion") -> int:
+        """Return the labels deleted after `earlier`. A holder that has lost its disk has lost the earlier total too."""
+        return self.total_count - earlier.total_count * (self.total_count > earlier.total_count)
+
 
 class DeletionSet:
     """Keeps the holders that deleted most recently, and for each its latest record and its largest earlier ones."""

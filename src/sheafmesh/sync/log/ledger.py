@@ -50,9 +50,7 @@ class Credit(msgspec.Struct, array_like=True, frozen=True):
         """Return the credit after the holder's later records. Those before `intact_round` spare `present_count`."""
         credit = self
         for record in deletions.list_later(self.deletion):
-            deleted_count = record.total_count - credit.deletion.total_count
-            if deleted_count <= 0:  # The holder has lost its disk, and with it the earlier total.
-                deleted_count = record.total_count
+            deleted_count = record.count_deleted_since(credit.deletion)
             intact_count = self.present_count if record.round < intact_round else 0
             max_count = max(record.remaining_count, credit.label_count - deleted_count, intact_count)
             present_count = min(credit.present_count, max(record.remaining_count, intact_count))

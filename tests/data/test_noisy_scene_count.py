@@ -181,7 +181,7 @@ def test_noisy_static_positions_count_once():
 
 
 @pytest.mark.parametrize("label_kind", ["index", "flags", "fading sweep"])
-@pytest.mark.parametrize("row_count", [120, 500, 3000])
+@pytest.mark.parametrize("row_count", [60, 500, 3000])
 @pytest.mark.parametrize(("scene_count", "noise"), [(5, 0.4), (5, 1.0), (10, 0.2), (10, 0.6), (20, 0.2), (20, 0.6)])
 def test_few_overlapping_positions_count_about_once(scene_count, noise, row_count, label_kind):
     frames = render_samples(build_config(("position",)), scene_count).select_rows(np.arange(row_count) % scene_count)
@@ -215,3 +215,11 @@ def test_independent_short_readings_that_determine_their_labels_keep_their_count
     }[kind]
 
     assert count_position_scenes(features @ mixing, np.eye(4)[features[:, :4].argmax(axis=1)]) >= 0.9 * row_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-noisy-positions-count-as-distinct.md")
+def test_two_short_scenes_that_differ_by_less_than_their_noise_count_once():
+    rng, scenes = np.random.default_rng(0), np.arange(500) % 2
+    readings = rng.normal(1 + 0.5 * np.eye(12)[scenes], 1.2)
+
+    assert count_position_scenes(readings, np.eye(2)[scenes]) <= 20

@@ -19,7 +19,7 @@ class NoiseFloorParameters:
 
     # With fewer values, fresh readings are as near to an attack's estimates as the stored ones.
     min_value_count: int = 6
-    min_rows_per_value: int = 4
+    min_rows_per_value: int = 2
     # The least eigenvalue, as a fraction of that of white noise. Independent positions reach 0.2.
     min_flatness: float = 0.7
     # The greatest eigenvalue's excess over that of white rows, in units of the Tracy-Widom distribution.

@@ -208,3 +208,18 @@ def test_mailbox_holds_a_message_of_any_size(mailbox, size_bytes, has_descriptor
             if has_descriptor:
                 assert os.path.sameopenfile(descriptor, mailbox.event_descriptor)
                 os.close(descriptor)
+
+
+@pytest.mark.parametrize("publications", [[READY, DELETED], [READY, DELETED._replace(is_stopping=True)]])
+def test_server_that_resumes_after_the_deadline_answers_from_the_unread_refit(publications, monkeypatch):
+    async def get_round():
+        monkeypatch.setattr(models, "read_node_seconds", lambda: 0)
+        with closing(Mailbox()) as mailbox, closing(models.ModelRepository(mailbox)) as repository:
+            for publication in publications:
+                mailbox.replace_message(publication.encode_message(), [])
+                repository.load_publication()
+            mailbox.replace_message(REFITTED.encode_message(), [])
+            monkeypatch.setattr(models, "read_node_seconds", lambda: 1000)
+            return (model := repository.get_model()) and model.description.round
+
+    assert asyncio.run(get_round()) == 8

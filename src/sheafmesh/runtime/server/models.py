@@ -87,6 +87,12 @@ class ModelRepository:
 
     def get_model(self) -> LoadedModel | None:
         """Return the model that may answer now."""
+        if self._check_deadlines() is None:  # After a pause of this process, the mailbox may have a later one.
+            with suppress(OSError):  # `_handle_event` retries.
+                self.load_publication()
+        return self._check_deadlines()
+
+    def _check_deadlines(self) -> LoadedModel | None:
         if self._expiry_time < math.inf and read_node_seconds() >= self._expiry_time:
             self._set_model(None)
         deadline = max(self._withdrawal_deadline, self._silence_deadline)
@@ -160,7 +166,7 @@ class ModelRepository:
 
     def _apply_publication(self, publication: Publication, descriptor: int | None) -> None:
         is_first_publication = self._latest is None
-        self.get_model()  # The model may have expired.
+        self._check_deadlines()  # The model may have expired.
         if (model := publication.model) and model.withdrawn_count < min(
             self._ended_withdrawn_count + 1, publication.withdrawn_count
         ):

@@ -183,3 +183,18 @@ def test_rows_of_one_feedback_may_have_different_forms(node):
     labels = np.array([sample["labels"]["beam"] for sample in samples], float)
     assert np.nanargmax(labels, axis=1).tolist() == [12, 9, POWERS[3].argmax()]
     np.testing.assert_allclose(labels[1, 9:12], [1, 0.1, np.nan], rtol=1e-4)
+
+
+def test_strongest_beam_alone_trains_and_calibrates_as_its_index(tmp_path):
+    with NodeProcess(build_beam_config(tmp_path)) as node:
+        client, best_beams = node.client, POWERS.argmax(axis=1)
+        sweeps = [{int(beam): -60.0} for beam in best_beams]
+        assert get_error(client.predict, "beam", {"position": POSITIONS[:300]}, "first")[0] == 503
+        assert client.send_feedback("first", {"beam": sweeps[:300]}, includes_best_beam=True)["unusable_count"] == 0
+        labels = [sample["labels"]["beam"] for sample in client.list_samples()]
+        np.testing.assert_array_equal(labels, np.eye(32)[best_beams[:300]])
+        node.wait_until_ready()
+        client.advise_beams("beam", {"position": POSITIONS[300:390]}, "second")
+        client.send_feedback("second", {"beam": sweeps[300:390]}, includes_best_beam=True)
+        assert not client.advise_beams("beam", {"position": POSITIONS[390:]}, "third").beam_set.all()
+        assert client.send_feedback("third", {"beam": sweeps[390:]})["unusable_count"] == 10

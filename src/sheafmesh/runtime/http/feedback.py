@@ -39,6 +39,8 @@ class FeedbackRoutes:
 
         def store_samples(store: Store) -> tuple[tuple[dict[str, Any], SampleBatch], SampleBatch | None]:
             batch = _convert_feedback(self._config, inputs, labels)
+            if table["includes_best_beam"]:
+                batch = _convert_single_beams(self._config, batch)
             is_labelled = np.any(list(map(find_labelled_rows, batch.labels.values())), axis=0)
             if not len(rows := np.flatnonzero(is_labelled)):
                 raise InputError(f"labels = {labels!a:.80}: expected a label for at least one row")
@@ -81,6 +83,15 @@ def _convert_feedback(config: NodeConfig, inputs: Mapping[str, Any], labels: Map
             converted = batches.convert_samples(config, readings | {name: array}).labels[name]
             merged[name] = np.where(find_labelled_rows(converted)[:, None], converted, merged[name])
     return SampleBatch(batch.inputs, merged)
+
+
+def _convert_single_beams(config: NodeConfig, batch: SampleBatch) -> SampleBatch:
+    """Return `batch` with the index of the best beam in place of each sweep that has only that beam's power."""
+    labels = dict(batch.labels)
+    for name in list_beam_tasks(config).keys() & labels.keys():
+        is_single = np.count_nonzero(~np.isnan(labels[name]), axis=1) == 1
+        labels[name] = np.where(is_single[:, None], np.nan_to_num(labels[name]), labels[name])
+    return SampleBatch(batch.inputs, labels)
 
 
 def _split_forms(rows: list[Any]) -> list[list[Any]]:

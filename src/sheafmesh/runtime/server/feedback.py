@@ -39,7 +39,8 @@ class FeedbackRoutes:
         check_json_size(body := await read_body(request), "label fewer rows in one request")
         feedback = convert_table(parse_json(body), _Feedback, "request")
         entry = self._get_logged_request(feedback.id)
-        table = {"labels": feedback.labels, "sample_ids": self._state.request_log.list_sample_ids(entry)}
+        sample_ids = self._state.request_log.list_sample_ids(entry)
+        table = {"labels": feedback.labels, "sample_ids": sample_ids, "includes_best_beam": feedback.includes_best_beam}
         async with self._proxy.send_request(request, encode_arrays(table, entry.inputs)) as response:
             if response.status != 200:
                 return await response.relay_to_client(request)

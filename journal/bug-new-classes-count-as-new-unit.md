@@ -22,6 +22,7 @@ The newest rows must cover the earlier labels, and only those that match them ar
 
 An offset no longer stops any row from training. Instead the input stage translates the later cluster to 3 deviations beside the first,
 across its long axis, so that one frame resolves both (`data/origins.py`). The translation is three optional rows of the input state, and the code head uses it too.
+The out-of-distribution flag counts the translated samples at once, and measures distances without the gap between the roads.
 A change of scale must also show in the distances within each part, since the rows of two roads together have a large variance.
 
 DeepSense 6G positions, 1,000 frames and then others with an offset, one round for each batch, on frames 1,900 to 2,400. Each cell has the score at the first origin and at the second:

@@ -76,6 +76,12 @@ def test_few_distant_samples_do_not_hide_a_shift():
     assert find_outliers(samples, create_drives(3, 2) + np.array([0, 4e-4])).mean() > 0.95
 
 
+def test_distant_second_road_does_not_hide_a_shift():
+    samples, requests = np.concatenate([create_drives(10, 1), create_drives(10, 2) + 0.1]), create_drives(3, 3) + 0.1
+    assert find_outliers(samples, requests).mean() < 0.1
+    assert find_outliers(samples, requests + np.array([0, 4e-4])).mean() > 0.95
+
+
 def test_discrete_readings_are_known_in_any_precision():
     samples = np.c_[np.arange(100) % 3 * 0.1, np.full(100, 33.4)]
     requests = np.array([[0.1, 33.4], [0.15, 33.4], [0.1, 33.5], [np.nan, 0]], np.float32)

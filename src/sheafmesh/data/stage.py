@@ -63,6 +63,11 @@ def decode_translations(state: FloatArray | None, shape: tuple[int, ...]) -> lis
     return [Translation(*state[index : index + 3]) for index in range(_FIRST_TRANSLATION_ROW, len(state), 3)]
 
 
+def has_translations(state: FloatArray | None) -> bool:
+    """Return whether `state` moves any readings."""
+    return state is not None and len(state) > _FIRST_TRANSLATION_ROW
+
+
 def encode_scale(scale: float) -> FloatArray:
     """Return a state that only multiplies by `scale`. Its gain keeps all values within the linear range."""
     return np.array([0, 0, _UNIT_GAIN / scale, _UNIT_GAIN], np.float32)

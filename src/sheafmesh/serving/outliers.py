@@ -32,6 +32,8 @@ MAX_EXCLUDED_NEIGHBOR_COUNT = 32  # On each side, and at most a sixteenth of the
 # Discrete readings have a distance of 0. These two allow for a request's rounding to float32.
 MIN_DISTANCE = 1e-2
 CONSTANT_SCALE_FRACTION = 1e-4
+MAX_GAP_COUNT, MIN_GAP_RATIO = 4, 8.0
+MIN_CLUSTER_FRACTION = 1e-6  # Of the values' magnitude. Narrower clusters are discrete values with rounding errors.
 CHUNK_ROW_COUNT = 256
 
 
@@ -56,13 +58,15 @@ class SensorReference(NamedTuple):
         return np.asarray(distances > self.max_squared_distance)
 
 
-def select_reference_rows(sketches: Matrix) -> Matrix:
+def select_reference_rows(sketches: Matrix, is_translated: bool = False) -> Matrix:
     """Return the rows for `fit_reference`, from the samples' similarity sketches in order of arrival, with NaN rows.
 
     The first samples after an input shift are omitted: dark frames are so alike that one would match all others.
+    If the sensor `is_translated`, the model has adopted its distant samples, so they count.
     """
     rows = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1))
-    if 0 < (shifted_count := count_shifted_rows(sketches, MIN_SHIFTED_ROW_COUNT)) < MIN_SHIFTED_ROW_COUNT:
+    shifted_count = 0 if is_translated else count_shifted_rows(sketches, MIN_SHIFTED_ROW_COUNT)
+    if 0 < shifted_count < MIN_SHIFTED_ROW_COUNT:
         rows = rows[:-shifted_count]
     return sketches[rows[np.linspace(0, len(rows) - 1, min(len(rows), MAX_REFERENCE_ROW_COUNT)).astype(np.intp)]]
 
@@ -72,7 +76,7 @@ def fit_reference(sketches: Matrix) -> SensorReference | None:
     if len(sketches) < MIN_REFERENCE_ROW_COUNT:
         return None
     low, centre, high = np.quantile(sketches, [0.1, 0.5, 0.9], axis=0)
-    scales = np.where(high > low, high - low, np.ptp(sketches, axis=0))
+    scales = np.where(high > low, _measure_occupied_ranges(sketches.clip(low, high)), np.ptp(sketches, axis=0))
     scales = np.where(scales > 0, scales, np.maximum(CONSTANT_SCALE_FRACTION * np.abs(centre), 1e-12))
     points = (sketches - centre) / scales
     reference = SensorReference(centre, scales, points, np.vecdot(points, points), 0.0)
@@ -80,6 +84,15 @@ def fit_reference(sketches: Matrix) -> SensorReference | None:
     distances[np.abs(indices[:, None] - indices) <= min(len(points) // 16, MAX_EXCLUDED_NEIGHBOR_COUNT)] = np.inf
     limit = DISTANCE_FACTOR**2 * float(np.quantile(distances.min(axis=1), DISTANCE_QUANTILE))
     return reference._replace(max_squared_distance=max(limit, MIN_DISTANCE**2))
+
+
+def _measure_occupied_ranges(values: Matrix) -> Matrix:
+    """Return each column's range without its widest gaps, if those lie between clusters such as distant roads."""
+    steps = np.sort(np.diff(np.sort(values, axis=0), axis=0), axis=0)
+    ranges = steps.cumsum(axis=0)
+    is_gap = steps[-MAX_GAP_COUNT:] > MIN_GAP_RATIO * (remainders := ranges[-MAX_GAP_COUNT - 1 : -1])
+    is_gap &= remainders > MIN_CLUSTER_FRACTION * np.abs(values).max(axis=0)
+    return np.asarray(np.where(is_gap, remainders, ranges[-1]).min(axis=0))
 
 
 class ReferenceCache:

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import create_example_readings
+from sheafmesh.data.stage import get_state_key, has_translations
 from sheafmesh.executor.program import Signature
 from sheafmesh.model.compiler import Inputs, ModelCompiler
 from sheafmesh.model.predictor import Predictor
@@ -315,7 +316,11 @@ def create_model_file(
     try:
         with io.FileIO(os.memfd_create("sheafmesh-model"), "r+") as file:
             codes = compiler.compile_model(model, signatures, examples, file.fileno())
-            finish_model_file(file.fileno(), codes, {name: select_reference_rows(x) for name, x in sketches.items()})
+            references = {
+                name: select_reference_rows(rows, has_translations(model.private.get(get_state_key(name))))
+                for name, rows in sketches.items()
+            }
+            finish_model_file(file.fileno(), codes, references)
             return io.FileIO(os.dup(file.fileno()), "r+")
     except OSError as error:
         logger.warning("the trainer answers predictions, because it cannot share the model: %s", error)

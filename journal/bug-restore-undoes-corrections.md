@@ -35,4 +35,4 @@ The file may use a quarter of the reserve. Beyond that, a deletion on a full dis
 restore before the disk has space again still undoes it. `evaluate` scores a restored
 directory's model as it is.
 
-A restored node whose disk refuses the missing corrections does not start.
+A backup includes a reserve of 512 KiB, with which a restored node applies the missing corrections on a full disk. If they need more, it does not start.

@@ -10,12 +10,15 @@ import pytest
 from sheafmesh.config import InputError
 from sheafmesh.runtime import backup
 from sheafmesh.runtime.backup import write_backup
+from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.evaluation import load_durable_model
+from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.storage import reader as reader_module
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import ConcurrentWriteError, CorruptStorageError, StorageError
 from sheafmesh.storage.files import lock_directory
 from sheafmesh.storage.reader import StoreReader, open_reader
+from sheafmesh.storage.types import SampleSelection
 from tests.runtime.support import NodeProcess, build_config, wait_until
 from tests.storage.full_disk import fill_disk
 from tests.storage.test_reserve import run_on_small_file_system
@@ -156,11 +159,26 @@ def copy_to_and_from_a_mount_point(directory):
     assert write_backup(config, directory.parent / "copy").sample_count == 200
 
 
-def test_backup_fills_a_mount_point_and_reads_a_full_disk(tmp_path):
+def restore_on_a_full_disk(directory):
+    with open_node(config := build_config(directory)) as node:
+        node.add_samples(*create_samples(20))
+    write_backup(config, directory.parent / "copy")
+    with open_node(config) as node:
+        node.delete_samples(SampleSelection(ids=["0-0"]))
+    shutil.rmtree(config.data_directory)
+    shutil.copytree(directory.parent / "copy", config.data_directory)
+    fill_disk(directory)
+    with DiskStore(config) as store:
+        store.attach_corrections(get_external_path(config, "corrections"))
+        assert store.manifest.sample_count == 19
+
+
+@pytest.mark.parametrize("function", [copy_to_and_from_a_mount_point, restore_on_a_full_disk])
+def test_backup_fills_a_mount_point_and_reads_a_full_disk(tmp_path, function):
     (directory := tmp_path / "volume").mkdir()
     if not shutil.which("unshare") or run_on_small_file_system(directory, "true").returncode:
         pytest.skip("mounting a tmpfs needs unprivileged user namespaces")
-    code = f"import pathlib, sys, {__name__} as tests; tests.copy_to_and_from_a_mount_point(pathlib.Path(sys.argv[1]))"
+    code = f"import pathlib, sys, {__name__} as tests; tests.{function.__name__}(pathlib.Path(sys.argv[1]))"
     result = run_on_small_file_system(directory, sys.executable, "-c", code, directory)
     assert result.returncode == 0, result.stderr
 

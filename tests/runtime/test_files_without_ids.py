@@ -2,6 +2,7 @@
 
 import io
 import json
+import shutil
 from contextlib import nullcontext
 
 import numpy as np
@@ -159,3 +160,13 @@ def test_ingest_tells_a_replaced_file_from_a_grown_one(config, tmp_path, monkeyp
         ingest_file("has replaced the one")
         ingest_file("Stored 1 ", "--first-row-index=0")
         ingest_file("Stored 0 ")
+
+
+def test_file_of_several_requests_continues_its_export_after_a_wipe(config):
+    with NodeProcess(config) as node:
+        node.client.ingest(create_rows(range(20)), source="log")
+        sample_ids = [sample["id"] for sample in node.client.list_samples()]
+    shutil.rmtree(config.data_directory)
+    with NodeProcess(config) as node:
+        node.client.ingest({"id": sample_ids, **create_rows(range(20))})
+        assert node.client.ingest(create_rows(range(25)), source="log")["sample_count"] == 25

@@ -548,3 +548,18 @@ def test_backup_from_after_a_machine_image_gets_the_corrections_of_the_restored_
     correct_samples(config, [-1])
     restore_backup(config)
     assert SAMPLE_IDS[9] not in load_beams(config)
+
+
+@pytest.mark.parametrize("earlier_count", [0, 1])
+def test_export_from_before_a_wipe_fills_a_store_with_another_recording_of_its_path(tmp_path, earlier_count):
+    def add_recording(rows):
+        for _ in range(earlier_count):
+            add_rows(config, Source("drive"), slice(2))
+        add_rows(config, Source("drive"), rows)
+
+    config = build_config(tmp_path)
+    add_recording(slice(2, 10))
+    exported_ids = list(load_beams(config))[-8:]
+    wipe_store(config)
+    add_recording(slice(10, 18))
+    assert add_rows(config, exported_ids, slice(2, 10))["added_count"] == 8

@@ -12,9 +12,9 @@ from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.migrations.database import open_store_reader
 from sheafmesh.runtime.node_location import check_installed_config, find_running_copy
 from sheafmesh.storage.errors import ConcurrentWriteError
-from sheafmesh.storage.files import PRIVATE_MODE, lock_directory, sync_path
+from sheafmesh.storage.files import PRIVATE_MODE, lock_directory, replace_file, sync_path
 from sheafmesh.storage.reader import open_reader
-from sheafmesh.storage.reserve import RESERVE_FILENAME
+from sheafmesh.storage.reserve import RESERVE_BYTES, RESERVE_FILENAME
 from sheafmesh.storage.schema import DATABASE_FILENAME, Manifest
 from sheafmesh.storage.watermark import WATERMARK_FILENAME, write_watermark
 
@@ -41,6 +41,8 @@ def write_backup(config: NodeConfig, output_directory: Path, is_installed: bool 
             reader.check_contents()
             manifest = reader.load_manifest()
         write_watermark(directory, manifest.transaction_count)
+        # A restored node needs it to repeat later corrections on a full disk. Written zeros stay allocated in a copy.
+        replace_file(directory / RESERVE_FILENAME, bytes(RESERVE_BYTES), PRIVATE_MODE)
         for path in filter(_is_independent_file, list(data_directory.iterdir())):
             with suppress(FileNotFoundError):  # The node has deleted a saved model.
                 status = path.stat()  # A saved model's time is that of its file.

@@ -420,7 +420,10 @@ class NodeClient:
         comparisons: dict[int, RowComparison] = {}
 
         def compare_part(start: int, part: Mapping[str, NDArray[Any]]) -> None:
-            query = _encode_source(replace(source, name=comparisons[0].name) if start else source, start)
+            query = _encode_source(
+                replace(source, name=comparisons[0].name, source_id=comparisons[0].source_id) if start else source,
+                start,
+            )
             if source.first_row_index and not start:
                 query += "&is_first_part=true"
             comparisons[start] = RowComparison(

@@ -43,9 +43,13 @@ class SourceInserter(SampleInserter):
     _index_matches = IndexMatches({}, {})
 
     def compare_rows(self, source: Source) -> RowComparison:
-        """Compare the batch with the latest source of that name and with all other samples. Nothing is written."""
+        """Compare the batch with the latest source of that name and with all other samples. Nothing is written.
+
+        A later part of a file has the `source_id` of the first part's comparison.
+        """
         name = source.name or f"{_compute_source_id(next(self.iterate_rows()).fingerprints[False].inputs):016x}"
-        source_id, known_row_count = self._load_source(name)
+        first_source_id = self._compute_first_source_id(name)
+        source_id, known_row_count = self._load_source(name, source.source_id or first_source_id)
         if source.first_row_index and not source.may_be_later_part:
             self._check_alignment(source, source_id, known_row_count)
         if source.has_reusable_name and source.equal_rows == "refuse":
@@ -53,7 +57,7 @@ class SourceInserter(SampleInserter):
             self._check_imported_rows(source, source_id, known_row_count)
         # After a restore, only `correction_version` tells the store from the one that created an imported source.
         manifest = self._manifest
-        new_source_id = _compute_source_id(name, manifest.last_sequence, manifest.correction_version, manifest.owner)
+        new_source_id = _compute_source_id(first_source_id, manifest.last_sequence, manifest.correction_version)
         different_row = appended_equal_row = equal_row = None
         new_rows: list[RowHashes | None] = [None] * len(self._batch)
         first_index = source.first_row_index or 0
@@ -84,6 +88,9 @@ class SourceInserter(SampleInserter):
         """Insert each row of a resolved `source`. The checks repeat, since another writer may have come between."""
         assert source.source_id is not None
         first_index, initial_sequence = source.first_row_index or 0, self._manifest.last_sequence
+        latest = self._histories.load_source(_compute_source_id(source.name))
+        if latest and latest[0] != source.source_id == self._compute_first_source_id(source.name):
+            raise SampleConflictError(0, format_row_id(latest[0], first_index))
         self.extend_reading_index(initial_sequence)
         is_other = self._is_other_recording(source.source_id, first_index)
         if self._manifest.has_absent_corrections and source.equal_rows in ("skip", "resume"):
@@ -201,16 +208,21 @@ class SourceInserter(SampleInserter):
                 histories = [self._add_alias(sample_id, row, original)]
         return self._insert_known_key(sample_id, row, histories)
 
-    def _load_source(self, name: str) -> tuple[int, int]:
+    def _compute_first_source_id(self, name: str) -> int:
+        """An export keeps the ids, so they differ between nodes, and between recordings before and after a wipe."""
+        readings = next(self.iterate_rows()).fingerprints[False].inputs
+        return _compute_source_id(name, self._manifest.owner, sorted(readings.items()))
+
+    def _load_source(self, name: str, first_source_id: int) -> tuple[int, int]:
         """Return the id and the row count of the latest source of `name`.
 
-        The first one's id differs between nodes, since exports keep it. Release 0.5.0 derived it from `name` alone.
+        The first one gets `first_source_id`. Release 0.5.0 derived that from `name` alone.
         """
         key = _compute_source_id(name)
         if latest := self._histories.load_source(key):
             return latest
         is_exported = bool(self._histories.find_all(format_row_id(key, 0)))
-        return key if is_exported else _compute_source_id(name, self._manifest.owner), 0
+        return key if is_exported else first_source_id, 0
 
     def _check_comparable(self, source: Source, row: Row) -> None:
         """Refuse a new row that lacks an array without which a deleted sample cannot be recognised."""

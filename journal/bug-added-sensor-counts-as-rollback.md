@@ -17,3 +17,7 @@ The rollout ended after 2 rounds, once at a gain of -7.4.
 ## Fix
 
 `find_withdrawal` tests each sensor of the retained model by itself, and an added one is not among them. The script's rollout stays open.
+
+## Cost
+
+Such a rollout now lasts until its comparison ends it, like any other.

@@ -17,3 +17,7 @@ The constant lidar counted as present, so the kernel heads needed it. A radar re
 ## Fix
 
 A task's heads do not fuse a sensor whose readings are all equal (`model/sensor_choice.py`). The script's loss is at most 1.8 points.
+
+## Cost
+
+A request with only such a sensor beside others gets the others' answer. The check's time was not measured.

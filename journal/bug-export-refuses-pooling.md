@@ -17,3 +17,7 @@ The replacement of a global pooling read only positional arguments. PyTorch's gu
 ## Fix
 
 The replacement takes keyword arguments and sequences, and the export removes that guard.
+
+## Cost
+
+Such an export needs PyTorch 2.13.

@@ -17,3 +17,7 @@ Failures were counted by reading, and a single reading has no padding.
 ## Fix
 
 The counter `failed_steps` has every skipped step, and the log names the padding as the likely cause. Such an encoder still does not train on padded batches.
+
+## Cost
+
+None: it adds a counter and a log line.

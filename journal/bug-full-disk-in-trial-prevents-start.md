@@ -17,3 +17,7 @@ Five of five starts exited with ENOSPC.
 ## Fix
 
 A start that cannot be recorded does not count, and a revert that cannot be stored applies in memory. The script's node answers after its restart.
+
+## Cost
+
+While the disk is full, failed starts do not count toward a trial's revert, and a restart repeats a trial that was reverted only in memory.

@@ -17,3 +17,7 @@ The live score took float32 norms of the predictions, which overflow from 1.8e19
 ## Fix
 
 Its distances are computed in float64, and a step is limited to a million units.
+
+## Cost
+
+Those distances take twice the memory. Their time was not measured.

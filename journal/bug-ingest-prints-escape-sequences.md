@@ -17,3 +17,7 @@ Both messages quoted the name without `repr`.
 ## Fix
 
 The note and every command's error line escape unprintable characters.
+
+## Cost
+
+None: printable text is unchanged.

@@ -19,3 +19,7 @@ A radar with a reading in every second sample gained an offset. Its requests sco
 It takes only the rows that have the sensor.
 
 A tester showed that the first version never ended the shift of a sensor that had since failed (`failed_sensor_stays_shifted`). It now ends after 256 samples without a reading, or after as many as the last 12 readings span.
+
+## Cost
+
+A sensor that fails during a shift stays `shifted` until that many samples have arrived.

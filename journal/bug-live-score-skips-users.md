@@ -21,3 +21,7 @@ pseudo-random offset from each block (`data/subsampling.py`).
 
 The margin also took interleaved drives for independent rows, and covered the true score in 28 and 39% of windows with two and three users. It now finds a row's
 previous frame among the last 8 rows, and covers 97 and 99% (`tests/node/test_live_score.py::test_margin_covers_the_true_score_of_interleaved_drives`).
+
+## Cost
+
+The margin of interleaved drives is wider. As many rows are predicted as before; the time was not measured.

@@ -16,4 +16,8 @@ The exemption of dark frames covered all integers from 0 to 255.
 
 ## Fix
 
-It applies only if a reading has two different positive values. That costs nothing.
+It applies only if a reading has two different positive values.
+
+## Cost
+
+None.

@@ -17,3 +17,7 @@ Release 0.3.0 stored the retained model of a rollout or a blend with `private = 
 ## Fix
 
 `migrations/mixtures.py` gives such a model an empty set of arrays. The conversion is in memory until a commit, so a node that 0.5.0 left crashing starts too.
+
+## Cost
+
+None: the stored format is unchanged.

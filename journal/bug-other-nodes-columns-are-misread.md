@@ -17,3 +17,7 @@ On a node with `radar`, the columns `radar1_0` to `radar1_3` were stored as `rad
 ## Fix
 
 A heading that starts with a longer name of the fleet is skipped, with the usual note.
+
+## Cost
+
+A node's own column whose heading starts with such a name is skipped too, and needs another heading.

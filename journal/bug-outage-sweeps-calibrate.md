@@ -17,3 +17,7 @@ Every beam of a sweep with one power is within the tolerance, so each set was a 
 ## Fix
 
 Such a sweep does not calibrate.
+
+## Cost
+
+Calibration has fewer rows by those sweeps, so it takes longer to start.

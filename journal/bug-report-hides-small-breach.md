@@ -17,3 +17,7 @@ Values had a fixed number of digits, the reason had no case for an overlapping f
 ## Fix
 
 A value gets as many digits as tell it from its limit. A heal's reason names the probe's round and encoder, or the earlier fault. Files have their own card. No verdict changes.
+
+## Cost
+
+None: only the page's text changes.

@@ -17,4 +17,8 @@ Every retraining drops the points, but the entry's `good_index` was cleared only
 
 ## Fix
 
-A retraining clears both indices. The script has an approved point after 3 rounds. It costs nothing.
+A retraining clears both indices. The script has an approved point after 3 rounds.
+
+## Cost
+
+None.

@@ -1,11 +1,10 @@
 # A wiped node that served its local model answers from a far worse one
 
-- State: fixed for a wiped or restored node; open for a new or reinstalled node whose site the shared encoders do not explain
+- State: fixed
 - Rank: 1
 - Scripts: `wipe_discards_local_model`
 - Found by: an independent model that tested the core
-- Tests: `tests/node/test_lost_local_model.py`
-- Expected to fail: `tests/node/test_unexplained_site.py`. Fifteen rounds after its start, a new node with 1,000 labels scores 62 beside a neighbour with another site, and 84 alone.
+- Tests: `tests/node/test_lost_local_model.py`, `tests/node/test_unexplained_site.py`
 
 ## How it showed
 
@@ -26,5 +25,24 @@ and such a disk serves while it trains on. The wait also ends once the lower bou
 
 ## Cost
 
-The node answers later: 1,000 samples earn 82 updates, which take at least 6 rounds, and 82 if every job is late. A machine that is set up again has no record, and starts like a new node.
-A new node serves `shared` until `local` has had enough updates. In one tester's fleet that took up to 80 rounds, at 40 to 48 points in place of 92.
+The node answers later: 1,000 samples earn 82 updates, which take at least 6 rounds, and 82 if every job is late.
+
+## A new or reinstalled node
+
+It has no record, and served `shared` until its idle `local` had had enough updates. In one tester's fleet that took up to 80 rounds, at 40 to 48 points in place of 92.
+
+Such a node now runs a [trial](../docs/mixture.md#joining-a-trained-fleet) of `local` during its catch-up, and the usual comparison decides. It needs no detector of an unexplained site, and no wait.
+A simulated node with 1,000 labels joins a neighbour with 10,000 of another site, on an encoder of four hidden units:
+
+| | first answer | 11 rounds later |
+| --- | --- | --- |
+| before | 57, after 4 rounds | 62 |
+| with the trial | 86, after 4 rounds | 87 |
+| alone | 74, after 1 round | 84 |
+
+**Cost.** A node that joins, is wiped, is upgraded or doubles its samples takes 16 to 48 updates of `local`, in up to half of each round.
+If every job is late, the trial takes one update in a round, as training alone does, and the node answers from `shared` until `local` leads.
+A node with under 10 independent held-out rows or with costly encoders runs none: that is [the open bug of few labels](bug-worse-than-alone.md).
+
+**An attempt that failed.** A trial on every node at its log's 16th entry also moved ordinary nodes of new fleets to `local`, in three tests: a young log is still 3 or 4 points behind on a large node.
+So labels that a node has served from in the logs' first 8 entries need none. In the fleet above, the small node then scores 80 on `shared` if both start together.

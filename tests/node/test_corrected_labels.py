@@ -71,3 +71,21 @@ def test_stepped_weights_start_anew_after_a_relabelling_of_a_stopped_node():
     ]
 
     assert ages[0] > ages[1] == 0
+
+
+def test_idle_local_model_starts_anew_after_a_relabelling():
+    encoders, plan = create_encoders(CONFIG), TrainingPlan(evidence={"radar": LogEvidence(np.inf, np.inf)})
+
+    def train_idle_model(*batches):
+        trainer, local = create_trainer(CONFIG, batches[0]), LocalModel(CONFIG, DIGESTS, {})
+        for index, batch in enumerate(batches):
+            if index:
+                trainer.add_samples(batch)
+            shared = trainer.train_round(encoders, {}, None, plan)
+            shared_round = SharedRound(index, shared, encoders, plan, trainer.buffer, LabelCoupler({}), b"", ())
+            result = local.train_round(shared_round, is_chosen=False, is_scored=True, is_urgent=True)
+        return result.model.encoders["radar"]
+
+    corrected, expected = train_idle_model(SHUFFLED, CORRECTION), train_idle_model(SAMPLES)
+
+    assert np.linalg.norm(corrected - expected) < 0.5 * np.linalg.norm(expected - encoders["radar"])

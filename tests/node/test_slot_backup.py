@@ -3,9 +3,13 @@
 import numpy as np
 import pytest
 import safetensors.numpy
+import safetensors.torch
 from msgspec.structs import replace
 
 from sheafmesh.mixture.selection import Source
+from sheafmesh.model.encoders import build_mlp_encoder
+from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
+from sheafmesh.node import encoder_history, slots
 from sheafmesh.node.slot_backup import decode_backup, encode_backup
 from sheafmesh.runtime.daemon.slot_file import SlotFile
 from sheafmesh.storage.types import SampleSelection
@@ -31,6 +35,91 @@ def test_first_model_after_a_wipe_has_the_members_of_the_log_that_it_follows(sim
     wait_until_ready(simulation, wipe_hosts(simulation, [0] if is_log_kept else [0, 1]), 12)
 
     np.testing.assert_equal([dict(item.encoders) for item in get_members(simulation)], encoders if is_log_kept else [])
+
+
+def get_stepped_weights(model):
+    return np.concatenate([model.private[STEPPED_KEY_PREFIX + sensor] for sensor in sorted(model.encoders)], dtype="f4")
+
+
+NO_HISTORY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-loses-stepped-weights.md")
+
+
+@pytest.mark.parametrize(
+    "has_history", [pytest.param(True, id="small"), pytest.param(False, id="too_large", marks=NO_HISTORY)]
+)
+def test_wiped_node_rebuilds_the_stepped_weights_of_its_members_and_its_current_model(has_history, monkeypatch):
+    if not has_history:
+        monkeypatch.setattr(encoder_history, "MAX_PARAMETER_COUNT", 0)
+    simulation = create_pair()
+    run_round(simulation, FULL_ROUND)
+    host = simulation.hosts[0]
+    lost_models = [*get_members(simulation), host.node.served.model]
+    host.kill_process()
+    host.start_process()
+    run_round(simulation, FULL_ROUND + 2)
+
+    wait_until_ready(simulation, wipe_hosts(simulation, [0]), 12)
+
+    for lost, model in zip(lost_models, [*get_members(simulation), host.node.served.model], strict=True):
+        shared_weights = np.concatenate([lost.encoders[sensor] for sensor in sorted(lost.encoders)])
+        error = np.linalg.norm(get_stepped_weights(model) - get_stepped_weights(lost))
+        # The ratios are 0.07 to 0.33, and 0.85 to 0.97 for averages that start anew.
+        assert error < 0.6 * np.linalg.norm(get_stepped_weights(lost) - shared_weights)
+
+
+def test_members_without_an_encoder_history_return_after_a_wipe(monkeypatch):
+    monkeypatch.setattr(encoder_history, "MAX_PARAMETER_COUNT", 0)
+    simulation = create_pair()
+    run_round(simulation, FULL_ROUND)
+    assert [item.model.encoder_history for item in decode_backup(simulation.hosts[0].slot_backup)] == [(), ()]
+
+    wait_until_ready(simulation, wipe_hosts(simulation, [0]), 12)
+
+    assert len(get_members(simulation)) == 2
+
+
+@pytest.mark.parametrize("has_rollout", [False, True])
+def test_members_return_after_a_wipe_that_has_deleted_the_copy_of_their_pretrained_weights(tmp_path, has_rollout):
+    simulation = create_pair()
+    deployment, copy_path, path = simulation.deployment, tmp_path / "copy.safetensors", tmp_path / "radar.safetensors"
+    fleet, radar, host = deployment.fleet, deployment.fleet.encoders["radar"], simulation.hosts[0]
+    module = build_mlp_encoder(radar.input_shape, fleet.embedding_size, **radar.arguments)
+    for item in (copy_path, path):
+        safetensors.torch.save_file(module.state_dict(), item)
+
+    def change_radar(**fields):
+        return replace(fleet, encoders=fleet.encoders | {"radar": replace(radar, **fields)})
+
+    deployment.fleet = change_radar(pretrained_weights=str(copy_path))
+    run_round(simulation, FULL_ROUND)
+    expected, build_config = [slot.slot.round for slot in decode_backup(host.slot_backup)], deployment.build_node_config
+    deployment.fleet = earlier = change_radar(pretrained_weights=str(path))
+    if has_rollout:
+        deployment.fleet = change_radar(arguments={"hidden_sizes": [1]})
+        deployment.build_node_config = lambda *items: replace(build_config(*items), earlier_fleets=(earlier,))
+        for item in simulation.hosts.values():
+            item.restart_process()
+        run_round(simulation, FULL_ROUND + 3)
+    copy_path.unlink()
+
+    wait_until_ready(simulation, wipe_hosts(simulation, [0]), 30)
+
+    assert bool(host.get_status().rollout) == has_rollout
+    assert {slot.round for slot in host.node._selector.selection.slots.values()} & set(expected)
+
+
+def test_member_that_cannot_be_built_is_dropped_after_a_wipe(simulation, monkeypatch, caplog):
+    def break_factory(saved, _):
+        definition = saved.model.definition
+        encoders = {name: replace(item, factory="deleted_module:build") for name, item in definition.encoders.items()}
+        return saved._replace(model=replace(saved.model, definition=replace(definition, encoders=encoders)))
+
+    monkeypatch.setattr(slots, "relocate_weights", break_factory)
+
+    wait_until_ready(simulation, wipe_hosts(simulation, [0]), 12)
+
+    assert get_members(simulation) == []
+    assert sum("drops its snapshot" in message for message in caplog.messages) == 2
 
 
 def test_file_has_no_private_arrays_and_its_faults_are_only_logged(simulation, tmp_path, caplog):

@@ -1,27 +1,91 @@
-"""A new node whose labels depend on other latent values than those that the shared encoder has learned."""
+"""A node whose labels depend on other latent values than those that the shared encoder has learned."""
+
+from functools import cache
 
 import pytest
 
+from sheafmesh.mixture.selection import Source
+from sheafmesh.node import local_trial
+from sheafmesh.node.local_model import LocalModel
 from tests.sync.log.radar_fleet import create_star, measure_accuracy, store_site_samples
 from tests.sync.log.support import run_round
 
-JOIN_ROUND, SCORED_ROUND, SITE_LATENT_INDEX = 20, 35, 2
+JOIN_ROUND, READY_ROUND, SCORED_ROUND, SITE_LATENT_INDEX = 20, 24, 35, 2
+
+
+def start_new_node(is_linked=True, neighbor_row_count=10_000, row_count=1000, latent_index=SITE_LATENT_INDEX):
+    """Return the simulation at JOIN_ROUND, and the host that starts then."""
+    simulation = create_star(2, {"hidden_sizes": [4]}, neighbors=None if is_linked else [[], []])
+    neighbor, host = simulation.hosts.values()
+    store_site_samples(neighbor, neighbor_row_count if is_linked else 0)
+    run_round(simulation, 1)
+    host.replace_disk()
+    store_site_samples(host, row_count, latent_index)
+    run_round(simulation, JOIN_ROUND)
+    host.start_process()
+    return simulation, host
 
 
 def score_new_node(is_linked):
-    """Return the accuracy at SCORED_ROUND of a node with 1,000 labels, whose only possible neighbour has 10,000."""
-    simulation = create_star(2, {"hidden_sizes": [4]}, neighbors=None if is_linked else [[], []])
-    neighbor, host = simulation.hosts.values()
-    store_site_samples(neighbor, 10_000 if is_linked else 0)
-    run_round(simulation, 1)
-    host.replace_disk()
-    store_site_samples(host, 1000, SITE_LATENT_INDEX)
-    run_round(simulation, JOIN_ROUND)
-    host.start_process()
-    run_round(simulation, SCORED_ROUND)
-    return measure_accuracy(host, SITE_LATENT_INDEX)
+    """Return the accuracy in each round from READY_ROUND to SCORED_ROUND."""
+    simulation, host = start_new_node(is_linked)
+    scores = []
+    for round_number in range(READY_ROUND, SCORED_ROUND + 1):
+        run_round(simulation, round_number)
+        scores.append(measure_accuracy(host, SITE_LATENT_INDEX))
+    return scores
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-discards-local.md")
+@cache
+def list_unlinked_scores():
+    return score_new_node(is_linked=False)
+
+
 def test_new_node_scores_as_well_beside_a_neighbor_with_another_site_as_alone():
-    assert score_new_node(is_linked=True) >= score_new_node(is_linked=False) - 2
+    scores, unlinked_scores = score_new_node(is_linked=True), list_unlinked_scores()
+
+    assert scores[-1] >= unlinked_scores[-1] - 2
+    assert min(scores) >= unlinked_scores[0] - 2
+
+
+def test_first_answer_is_as_good_as_alone_if_the_labels_arrive_after_the_catch_up():
+    simulation, host = start_new_node(row_count=0)
+    run_round(simulation, READY_ROUND + 2)
+
+    store_site_samples(host, 1000, SITE_LATENT_INDEX)
+    run_round(simulation, READY_ROUND + 3)
+
+    assert measure_accuracy(host, SITE_LATENT_INDEX) >= list_unlinked_scores()[0] - 2
+
+
+@pytest.fixture
+def local_models(monkeypatch):
+    """Return a list that gets each `LocalModel` when its node starts."""
+    models, initialize = [], LocalModel.__init__
+    monkeypatch.setattr(LocalModel, "__init__", lambda self, *args: (initialize(self, *args), models.append(self))[0])
+    return models
+
+
+def test_trial_neither_delays_a_node_with_an_explained_site_nor_repeats_after_a_restart(local_models):
+    simulation, host = start_new_node(neighbor_row_count=3000, row_count=200, latent_index=0)
+    run_round(simulation, READY_ROUND)
+    assert host.node.served.is_in_sync
+    assert local_models[-1].update_count >= local_trial.MIN_UPDATE_COUNT
+    run_round(simulation, READY_ROUND + 2)
+
+    host.kill_process()
+    host.start_process()
+    run_round(simulation, READY_ROUND + 6)
+
+    assert host.node.served.sources == (Source.SHARED,)
+    assert local_models[-1].update_count == 0
+
+
+def test_nodes_that_start_with_their_log_run_no_trial(local_models):
+    simulation = create_star(2, {"hidden_sizes": [4]})
+    for host in simulation.hosts.values():
+        store_site_samples(host, 500)
+
+    run_round(simulation, local_trial.MIN_UPDATE_COUNT + 4)
+
+    assert [model.update_count for model in local_models] == [0, 0]

@@ -53,13 +53,7 @@ def test_small_node_keeps_its_score_while_the_shared_encoder_gets_worse_for_it()
 
 
 def test_small_node_keeps_its_score_through_a_wipe():
-    """It loses up to 3.6 points under about one rounding in five. Only that node's loss of under 5 is expected."""
-    failures = run_eroding_fleet(30)
-    known_failure = re.compile(r"regression: .* 1 ready nodes of group near score [234]\.\d points below")
-
-    if failures and all(map(known_failure.match, failures)):
-        pytest.xfail("journal/bug-score-dips-in-label-stream.md")
-    assert failures == []
+    assert run_eroding_fleet(30) == []
 
 
 @pytest.mark.parametrize("seed", [62033, 34])

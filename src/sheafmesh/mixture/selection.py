@@ -98,6 +98,7 @@ class Slot(Struct, frozen=True, kw_only=True):
     A slot `is_fetched` if it stands in for a model that the node has lost with its disk. Its encoders train alone for
     `due_update_count` further rounds. One from the backup has stepped weights from `restored_label_count` labels.
     `row_blocks` describes the rows that the node had then, and is empty if those are unknown.
+    `order_rounds` has, by sensor, the round of the latest revert order that has not undone the model.
     """
 
     round: int
@@ -115,6 +116,7 @@ class Slot(Struct, frozen=True, kw_only=True):
     weights: MemberWeights = {}
     idle_round_count: int = 0
     stored_weight: int = 0  # The sum of the logs' `LogEvidence.stored_weight`, or 0 if it is unknown.
+    order_rounds: dict[str, int] = {}
 
     @property
     def is_shared(self) -> bool:
@@ -143,6 +145,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     the round and the `withdrawn_count` of each slot that has yet to return from the backup.
     The node `awaits_local` while it retrains a LOCAL that it has lost with its disk, and must not serve meanwhile.
     A rollback also gives the `unproven_sensors` new encoders, which it does not force on the node.
+    `trial_row_count` is the `row_count` of `node/local_trial.py`.
     """
 
     trained_source: Source = Source.SHARED
@@ -162,6 +165,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     final_gains: dict[int, Gain] = {}
     awaits_local: bool = False
     unproven_sensors: tuple[str, ...] = ()
+    trial_row_count: int = 0
 
     @property
     def replaced_id(self) -> int | None:
@@ -217,6 +221,7 @@ class Observation(Struct, frozen=True, kw_only=True):
     expected_evidence: float = 0.0  # The mean that `evidence` will reach, as far as the logs can predict it.
     baseline_gain: Comparison = Comparison()
     awaits_local: bool = False
+    trial_row_count: int = 0
 
 
 class MeshState(NamedTuple):
@@ -253,6 +258,7 @@ def select_mixture(previous: Selection, observation: Observation, mesh: MeshStat
         withdrawn_count=observation.withdrawn_count,
         pending_slots=observation.pending_slots,
         awaits_local=observation.awaits_local,
+        trial_row_count=observation.trial_row_count,
         gains={key: gain for key, gain in decayed.items() if gain.row_count >= 1} | _list_own_gains(observation),
     )
     if selection.replaced_id is not None:

@@ -138,11 +138,13 @@ class LogPosition(NamedTuple):
     """The entry whose weights a round serves, and a test of whether it is another entry or descends from that.
 
     In the round that first follows an operator's revert, the entries after `restored_index` are undone.
+    `order_round` is that of the latest such order on this branch, or 0.
     """
 
     entry_id: tuple[int, int, int]
     has_ancestor: Callable[[tuple[int, int, int]], bool]
     restored_index: int | None = None
+    order_round: int = 0
 
 
 class RetiredLog(NamedTuple):

@@ -4,6 +4,7 @@ The steps are taken for the shared encoders anyway. A second kernel head on thei
 learned from this node, and costs no bytes and no privacy (journal/kernel-head.md).
 """
 
+import math
 from collections.abc import Collection, Mapping
 
 import numpy as np
@@ -11,14 +12,14 @@ import torch
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.embeddings import EmbeddingCache
-from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX, has_kernel_head
+from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX, TUNING_KEY_PREFIX, has_kernel_head
 from sheafmesh.model.layers import sketch_rows
 from sheafmesh.model.mixing import MEMORISED_LABEL_COUNT
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.progress import AVERAGED_ROUND_COUNT, PROGRESS_KEY, HeadProgress
 from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import Scheduler
-from sheafmesh.model.state import RowIndices
+from sheafmesh.model.state import ModelState, RowIndices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.features import TaskFeatures
 
@@ -42,18 +43,45 @@ def are_steps_settling(private: Mapping[str, FloatArray]) -> bool:
     return is_recent and has_stepped_weights(private)
 
 
+def continue_steps(
+    model: ModelState, earlier: Mapping[str, FloatArray], label_count: float
+) -> Mapping[str, FloatArray]:
+    """Return the private parameters of `model`, continuing the average in `earlier`, from an ancestor of its encoders.
+
+    That average decays with the encoders' movement since then, as it would have in the rounds between. Nothing
+    changes unless it has settled, and the average of `model` has not. `label_count` is as in `measure_movement`.
+    """
+    private = model.private
+    if not are_steps_settling(private) or not has_stepped_weights(earlier) or are_steps_settling(earlier):
+        return private
+    fraction = math.exp(-_measure_distance(earlier, model.encoders) * _compute_unmemorised_fraction(label_count))
+    arrays = {key: earlier[key] for key in earlier if key.startswith(TUNING_KEY_PREFIX)}
+    for key in (STEPPED_KEY_PREFIX + sensor for sensor in model.encoders):
+        arrays[key] = fraction * earlier[key] + (1 - fraction) * private[key]
+    progress = HeadProgress(round(fraction * int(earlier[PROGRESS_KEY][0]))).restore_unexplained_fraction(private)
+    return {**private, **arrays, PROGRESS_KEY: progress.encode_array()}
+
+
 def measure_movement(private: Mapping[str, FloatArray], served: Mapping[str, FloatArray], label_count: float) -> float:
     """Return how far the served encoders have moved since the round of `private`. 1 or more is a jump.
 
     Encoders with a small `label_count` move by memorising, so only their large movements count.
     """
+    distance = _measure_distance(private, served)
+    return distance * max(distance, _compute_unmemorised_fraction(label_count))
+
+
+def _measure_distance(private: Mapping[str, FloatArray], served: Mapping[str, FloatArray]) -> float:
     ratios = (
         float(np.linalg.norm(_sketch_weights(weights) - reference[:SKETCH_SIZE]) / (reference[-1] + 1e-30))
         for sensor, weights in served.items()
         if (reference := private.get(f"{STEPPED_KEY_PREFIX}{sensor}/reference")) is not None
     )
-    movement = FOLLOWING_RATE * max(ratios, default=0)
-    return movement * max(movement, 1 - MEMORISED_LABEL_COUNT / max(label_count, 1))
+    return FOLLOWING_RATE * max(ratios, default=0)
+
+
+def _compute_unmemorised_fraction(label_count: float) -> float:
+    return max(1 - MEMORISED_LABEL_COUNT / max(label_count, 1), 0)
 
 
 def average_steps(

@@ -13,12 +13,14 @@ from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.comparison import compare_candidates, compute_task_errors, select_trained_source
 from sheafmesh.mixture.pool import create_direction
+from sheafmesh.mixture.records import decode_selection
 from sheafmesh.mixture.selection import Case, Observation, Origin, Selection, Slot, Source
 from sheafmesh.mixture.stacking import ErrorModel
 from sheafmesh.model.state import ModelState, TrainingResult
 from sheafmesh.node.definition import describe_model
 from sheafmesh.node.external_record import LocalChoice
 from sheafmesh.node.local_model import LocalModel, SharedRound, count_earned_updates
+from sheafmesh.node.local_trial import LocalTrial
 from sheafmesh.node.replaced_logs import ReplacedLogs, ServedLogs
 from sheafmesh.node.slots import SlotTable
 from sheafmesh.node.validation_set import ValidationSet, list_validated_cases
@@ -36,7 +38,8 @@ class RoundCandidates(NamedTuple):
     all scored rows and on the new samples among them. `local_reliability` is that of LOCAL's updates, once LOCAL has
     a significantly lower error than SHARED, and no significantly lower score. The labels then only look random, since
     the shared encoders have discarded what they depend on. The next three fields are from `ReplacedLogs`.
-    `local_choice` belongs in the external record.
+    `local_choice` belongs in the external record. `replayed_private` has the private parameters of the latest
+    snapshot that has returned from the backup in this round.
     """
 
     current: TrainingResult = TrainingResult(ModelState({}, {}), {}, None)
@@ -50,6 +53,7 @@ class RoundCandidates(NamedTuple):
     is_fetching: bool = False
     tolerated_loss_points: float = 0.0
     local_choice: LocalChoice | None = None
+    replayed_private: Mapping[str, FloatArray] = {}
 
 
 class CandidateTrainer:
@@ -60,6 +64,7 @@ class CandidateTrainer:
         self._definition = describe_model(config, digests)
         self._direction = create_direction(config.id)
         self._local = LocalModel(config, digests, records)
+        self._trial = LocalTrial(decode_selection(records).trial_row_count)
         self.slots = SlotTable(config, self._definition, records)
         self._replaced_logs = ReplacedLogs(config, digests)
         self._frozen: dict[int, TrainingResult] = {}
@@ -100,7 +105,11 @@ class CandidateTrainer:
         slots.update_slots(selection, source, freezable, shared, has_added_task)
         # New encoders may be too untrained to detect a drift.
         drift, frozen, gains = None if slots.replaced else current.drift, {}, RoundCandidates().rollout_gains
+        replayed_private: Mapping[str, FloatArray] = {}
         for key, model in sorted(slots.models.items(), key=lambda item: item[1] is not slots.replaced):
+            if model.needs_replay:
+                model.replay_steps(shared, drift, replayed_private)
+                replayed_private = model.result.model.private
             is_refitted = model.fit_heads(shared, drift) or key not in self._frozen
             frozen[key] = self._apply_validation(model.result) if is_refitted else self._frozen[key]
             records |= model.records
@@ -122,6 +131,7 @@ class CandidateTrainer:
             logs.is_fetching,
             logs.tolerated_loss_points,
             self._describe_local_choice(source, current, shared),
+            {} if slots.replaced else replayed_private,
         )
 
     def _describe_local_choice(
@@ -147,7 +157,9 @@ class CandidateTrainer:
         result, was_log_weaker = self._apply_validation(shared.result), bool(self._local.required_evidence)
         previous = Source.LOCAL if self._awaits_local else previous
         is_chosen, is_scored = previous is Source.LOCAL, bool(result.task_scores)
-        is_urgent = any(item.is_negative for item in self._expiring_comparisons)
+        is_trial = self._trial.start_round(shared, result) and not (self.slots.replaced or self._local.lost_row_count)
+        is_urgent = (is_trial and not is_chosen) or any(item.is_negative for item in self._expiring_comparisons)
+        previous_update_count = self._local.update_count
         if not (local := self._local.train_round(shared, is_chosen, is_scored, is_urgent)):
             return Source.SHARED, result, {}
         local, is_log_weaker = self._apply_validation(local), bool(self._local.required_evidence)
@@ -159,6 +171,9 @@ class CandidateTrainer:
         is_relearning = any(log.is_relearning for log in shared.plan.evidence.values())
         if self._expiring_comparisons and is_relearning and not is_log_weaker:
             source = previous  # The slot still serves, and a switch would displace the other one.
+        if is_trial and not is_log_weaker:
+            trial_update_count = self._local.update_count - previous_update_count
+            self._trial.record_round(len(shared.buffer.samples), trial_update_count, gain, source is Source.LOCAL)
         if self._awaits_local:
             # New samples do not extend the wait. Failing steps give no update, so a round also counts as one.
             self._awaited_round_count += bool(local.model.private)
@@ -214,6 +229,7 @@ class CandidateTrainer:
             label_counts={task: _count_varying_labels(rows) for task, rows in labels.items()},
             baseline_gain=self._baseline_gain or Comparison(),
             awaits_local=self._awaits_local,
+            trial_row_count=self._trial.row_count,
         )
 
     def _apply_validation(self, result: TrainingResult) -> TrainingResult:

@@ -19,10 +19,11 @@ from sheafmesh.mixture.selection import Slot
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.state import LogEvidence, TrainingPlan, TrainingResult
-from sheafmesh.model.stepped import are_steps_settling
+from sheafmesh.model.stepped import are_steps_settling, continue_steps
 from sheafmesh.model.trainer import Trainer, has_new_withdrawals
 from sheafmesh.model.validation import Residuals, ScoredRows
 from sheafmesh.node.definition import describe_model
+from sheafmesh.node.encoder_history import decode_history
 from sheafmesh.node.engines import STALKS
 from sheafmesh.node.local_model import (
     SharedRound,
@@ -93,6 +94,27 @@ class FrozenModel:
             self.slot = structs.replace(self.slot, restored_label_count=label_count)
             self._model, self._drift = replace(self._model, private=select_row_history(self._model.private)), None
 
+    @property
+    def needs_replay(self) -> bool:
+        """Whether the slot is from the backup, and has no heads yet."""
+        return self.slot.restored_label_count > 0 and self._model.private.keys().isdisjoint(self.config.tasks)
+
+    def replay_steps(self, shared: SharedRound, drift: DriftState | None, earlier: Mapping[str, FloatArray]) -> None:
+        """Rebuild the stepped weights, which the backup omits, by repeating the steps of its `encoder_history`.
+
+        `earlier` has the private parameters of the preceding snapshot, if any. Call `fit_heads` afterwards.
+        """
+        encoders, label_count = self._model.encoders, min(self.slot.evidence.values(), default=0)
+        *history, last = decode_history(self._saved.encoder_history, encoders)
+        for index, weights in enumerate([*history, last._replace(served=encoders)]):
+            if index < len(history) and shared.is_serving and shared.is_late():
+                continue
+            self._model = replace(self._model, encoders=weights.served)
+            plan = self._plan_refit(shared.buffer, drift)
+            self._fit_round(shared, replace(plan, encoders=weights.start, is_frozen=False))
+            self._model = replace(self._model, private=continue_steps(self._model, earlier, label_count))
+            earlier = {}
+
     def fit_heads(self, shared: SharedRound, drift: DriftState | None) -> bool:
         """Follow the rows and the current model's `drift` correction, and return whether `result` has changed.
 
@@ -117,17 +139,20 @@ class FrozenModel:
                 return True
         withdrawn_count = rows.withdrawn_row_count - (previous_rows or rows).withdrawn_row_count
         plan = replace(plan, keeps_tuning=0 < withdrawn_count < MAX_UNFITTED_FRACTION * len(rows.keys))
-        self._trainer = self._trainer or Trainer(self.config, 0, buffer=buffer)
         self._fitted_interval, self._fitted_row_stop = interval, rows.added_row_count
+        self._fit_round(shared, plan)
+        self._deltas = {name: item.delta for name, item in self.result.updates.items() if name in unfetched}
+        self.slot = structs.replace(self.slot, due_update_count=max(self.slot.due_update_count - bool(self._deltas), 0))
+        return True
+
+    def _fit_round(self, shared: SharedRound, plan: TrainingPlan) -> None:
+        self._trainer = self._trainer or Trainer(self.config, 0, buffer=shared.buffer)
         self._sheaf.start_round(shared.round, {}, {})
         model, coupler = self._model, self._sheaf if self._sheaf_state else shared.coupler
         result = self._trainer.train_round(model.encoders, model.private, coupler, plan, shared.neighbor_reports)
         self._model = replace(result.model, config=self.config)
         self.result = replace(result, model=self._model)
         self.records = self.records | encode_slot_heads(self._id, self._definition, self._model.private)
-        self._deltas = {name: item.delta for name, item in result.updates.items() if name in unfetched}
-        self.slot = structs.replace(self.slot, due_update_count=max(self.slot.due_update_count - bool(self._deltas), 0))
-        return True
 
     def _replace_encoders(self, encoders: Mapping[str, FloatArray]) -> None:
         self._model = replace(self._model, encoders={**self._model.encoders, **encoders})

@@ -13,6 +13,7 @@ from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
 from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult
+from sheafmesh.model.stepped import continue_steps
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
 from sheafmesh.node.candidates import RoundCandidates
@@ -129,6 +130,9 @@ class Learner:
             self._trainer.is_late,
         )
         fitted = job.train_candidates(shared) if job.train_candidates else None
+        if fitted:
+            label_count = min((item.learned for item in plan.evidence.values()), default=0)
+            self._private = continue_steps(training.model, fitted.replayed_private, label_count)
         if fitted and (reliability := fitted.local_reliability):
             updates = {
                 sensor: replace(update, reliability=max(update.reliability, reliability), is_unlearned=True)

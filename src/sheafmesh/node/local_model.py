@@ -5,7 +5,7 @@ to contribute (`sync/privacy.py`), LOCAL replaces that sensor's encoder and trai
 all encoders and trains in some rounds, as the node would alone. It never produces an update or a sheaf message.
 
 Encoders that have memorised wrong labels do not recover by training on. So once many labels have been withdrawn, new
-encoders train beside them, and replace them when they have had all their updates.
+encoders train beside them, and replace them when they have had all their updates. An idle LOCAL starts anew at once.
 
 A LOCAL that had served is lost with the disk. It then trains anew, with several updates in each round.
 """
@@ -230,6 +230,8 @@ class LocalModel:
 
     def _train_once(self, shared: SharedRound, is_chosen: bool, is_scored: bool) -> TrainingResult | None:
         plan, buffer = shared.plan, shared.buffer
+        if not (is_chosen or self.required_evidence) and (self._successor or self._has_many_withdrawals(buffer)):
+            self._discard_encoders()
         if not self._weights:
             self._withdrawn_count = buffer.withdrawn_row_count
         self._observe_logs(shared, is_chosen)
@@ -276,11 +278,19 @@ class LocalModel:
             for sensor in self.required_evidence or self._config.sensors
         }
 
+    def _has_many_withdrawals(self, buffer: SampleBuffer) -> bool:
+        withdrawn_count = buffer.withdrawn_row_count - self._withdrawn_count
+        return withdrawn_count > 0 and withdrawn_count >= LOCAL.retraining_fraction * len(buffer.samples)
+
+    def _discard_encoders(self) -> None:
+        """The next fit starts from the initial weights, and earns the updates of all rows."""
+        self._weights, self._private, self._trainer, self._successor = {}, select_row_history(self._private), None, None
+        self._row_stop, self._label_checksum, self._missing_update_count = None, LocalState().label_checksum, inf
+
     def _train_successor(self, shared: SharedRound) -> None:
         """Take one update of the encoders that are to replace those with withdrawn labels, if any are due."""
         buffer, successor = shared.buffer, self._successor
-        withdrawn_count = buffer.withdrawn_row_count - self._withdrawn_count
-        if successor is None and 0 < LOCAL.retraining_fraction * len(buffer.samples) <= withdrawn_count:
+        if successor is None and len(buffer.samples) and self._has_many_withdrawals(buffer):
             successor = self._successor = _Successor(
                 Trainer(self._config, 0, buffer=buffer),
                 _OuterOptimizer(self._config),

@@ -26,7 +26,10 @@ from sheafmesh.tasks import get_tasks
 
 
 class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
-    """The model that was served in `round`. `encoders` and `private` are results of `encode_arrays`."""
+    """The model that was served in `round`. `encoders` and `private` are results of `encode_arrays`.
+
+    A snapshot's `encoder_history` is a result of `EncoderHistory.encode_rounds`.
+    """
 
     round: int
     definition: ModelDefinition
@@ -34,6 +37,7 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
     private: bytes
     score: float | None = None
     members: tuple[tuple["SavedModel", MemberWeights], ...] = ()
+    encoder_history: tuple[bytes, ...] = ()
 
     @classmethod
     def create(

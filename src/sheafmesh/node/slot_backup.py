@@ -10,6 +10,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from sheafmesh.config import FleetDefinition
 from sheafmesh.mixture.records import get_slot_keys
 from sheafmesh.mixture.selection import Selection, Slot
 from sheafmesh.node.saved_model import SavedModel, decode_saved_model, encode_arrays
@@ -54,6 +55,19 @@ def verify_backup(backup: bytes) -> bytes:
 def decode_backup(backup: bytes) -> list[SavedSlot]:
     """Return the slots of a result of `encode_backup`. They have no heads."""
     return msgspec.msgpack.decode(verify_backup(backup), type=list[SavedSlot])
+
+
+def relocate_weights(saved: SavedSlot, fleet: FleetDefinition) -> SavedSlot:
+    """Return `saved` with the paths of the pretrained weights in `fleet`, whose encoders have the same digests.
+
+    Its own paths may name copies in the lost data directory.
+    """
+    definition = saved.model.definition
+    encoders = {
+        sensor: replace(encoder, pretrained_weights=fleet.encoders.get(sensor, encoder).pretrained_weights)
+        for sensor, encoder in definition.encoders.items()
+    }
+    return saved._replace(model=replace(saved.model, definition=replace(definition, encoders=encoders)))
 
 
 def list_pending_slots(backup: Sequence[SavedSlot], selection: Selection, is_disk_intact: bool) -> list[SavedSlot]:

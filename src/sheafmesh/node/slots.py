@@ -10,6 +10,7 @@ after another holder's deletion, or has undone its weights on an operator's orde
 `mixture/selection.py` removes the slots that have no weight, and those that the current model has superseded.
 """
 
+import logging
 import zlib
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
@@ -26,10 +27,11 @@ from sheafmesh.model.state import ModelState
 from sheafmesh.model.stepped import has_stepped_weights
 from sheafmesh.node.checkpoint import ServingState, decode_serving_state
 from sheafmesh.node.definition import ModelDefinition
+from sheafmesh.node.encoder_history import EncoderHistory, RoundWeights
 from sheafmesh.node.frozen_model import FrozenModel
 from sheafmesh.node.local_model import LOCAL, SharedRound
 from sheafmesh.node.saved_model import SavedModel, decode_whole_slot_model
-from sheafmesh.node.slot_backup import SavedSlot
+from sheafmesh.node.slot_backup import SavedSlot, relocate_weights
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import find_labelled_rows
 
@@ -39,6 +41,8 @@ MAX_LABEL_GROWTH = 2
 ROW_BLOCK_COUNT = 12
 # Of an encoder's new weights from its old ones, over their norm. Anchored branches are closer.
 MIN_JUMP_DISTANCE = 0.25
+
+_logger = logging.getLogger(__name__)
 
 
 class _Round(NamedTuple):
@@ -76,6 +80,7 @@ class SlotTable:
         self._next_id = max(self.models, default=0) + 1
         self._has_served = decode_serving_state(records) is not ServingState.NEVER_SERVED
         self._previous: _Round | None = None
+        self._history = EncoderHistory()
 
     @property
     def replaced(self) -> FrozenModel | None:
@@ -108,6 +113,7 @@ class SlotTable:
             self.remove_slots([key for key in later_ids if self.models[key] is not self.replaced])
         outdated_ids = [key for key, item in self.models.items() if self._is_outdated(item.slot, shared)]
         self.remove_slots(outdated_ids)
+        self._record_encoders(current)
         if outdated_ids or self.replaced or not (model.private and shared.plan.evidence):
             self.snapshot_age = 0
         elif shared.result.updates and shared.is_serving and self.snapshot_age < max(SNAPSHOT_ORIGINS):
@@ -123,6 +129,17 @@ class SlotTable:
             return origin is Origin.ROLLOUT, key in restored_ids, not origin.is_snapshot, weight
 
         self.remove_slots(sorted(self.models, key=rank_slot)[:-SLOT_COUNT])
+
+    def _record_encoders(self, current: _Round) -> None:
+        """Extend the next snapshot's `encoder_history`, which may hold only weights that the mesh has shared."""
+        shared, encoders = current.shared, current.model.encoders
+        is_shared = current.source is Source.SHARED and not shared.plan.retired_logs
+        is_needed = is_shared and self.snapshot_age < max(SNAPSHOT_ORIGINS)
+        is_reverted = any(position.restored_index is not None for position in shared.plan.positions.values())
+        if not is_needed or is_reverted or any(log.has_lost_fork for log in shared.plan.evidence.values()):
+            self._history.clear_rounds()
+        if is_needed and shared.result.updates:
+            self._history.add_round(RoundWeights(encoders, {**encoders, **shared.plan.encoders}))
 
     def _freeze_previous_model(self, previous: _Round, current: _Round) -> None:
         """Freeze `previous` if `current` does not continue it."""
@@ -149,8 +166,11 @@ class SlotTable:
             row_blocks=_split_rows(current.rows),
             entry_ids={sensor: item.entry_id for sensor, item in shared.plan.positions.items() if has_entries},
             unlearning_ids=current.unlearning_ids,
+            order_rounds=self._get_order_rounds(self._definition.digests, shared),
         )
         saved = SavedModel.create(shared.round, self._definition, current.model)
+        if has_entries:
+            saved = replace(saved, encoder_history=self._history.encode_rounds(current.model.encoders))
         self._add_slot(SavedSlot(slot, saved, shared.sheaf_state if is_shared else b""))
 
     def _add_slot(self, saved: SavedSlot) -> int:
@@ -166,13 +186,18 @@ class SlotTable:
             slot = replace(
                 item.slot, withdrawn_count=min(item.slot.withdrawn_count or 0, shared.buffer.withdrawn_row_count)
             )
-            if _has_many_withdrawals(slot.withdrawn_count, shared.buffer):
+            if _has_many_withdrawals(slot.withdrawn_count, shared.buffer) or self._has_missed_revert(slot, shared):
                 continue
             is_replaced = self.replaced is not None and slot.digests == self.replaced.slot.digests
             is_current = slot.digests == self._definition.digests and _is_ancestor(slot, shared)
             if current.model.private and (is_current or is_replaced):
                 slot = replace(slot, label_count=max(slot.label_count, label_count), restored_label_count=label_count)
-                slot_ids.append(self._add_slot(item._replace(slot=slot)))
+                fleet = (self.replaced.config if self.replaced and not is_current else self._config).fleet
+                try:
+                    slot_ids.append(self._add_slot(relocate_weights(item._replace(slot=slot), fleet)))
+                except ValueError as error:
+                    _logger.warning("node %s drops its snapshot of round %d: %s", self._config.id, slot.round, error)
+                    continue
                 age = next(age for age, origin in SNAPSHOT_ORIGINS.items() if origin is slot.origin)
                 self.snapshot_age = max(self.snapshot_age, age)
             else:
@@ -180,12 +205,27 @@ class SlotTable:
         self.pending = () if self.models and shared.is_in_sync else pending
         return slot_ids
 
+    def _has_missed_revert(self, slot: Slot, shared: SharedRound) -> bool:
+        """Return whether a log of the pending `slot` has applied a further order, whose point is no longer known."""
+        orders = self._get_order_rounds(slot.digests, shared).items()
+        return any(order_round > slot.order_rounds.get(sensor, 0) for sensor, order_round in orders)
+
+    def _get_order_rounds(self, digests: Mapping[str, str], shared: SharedRound) -> dict[str, int]:
+        """Return the round of the latest revert order of each log that has one, and whose encoder is in `digests`."""
+        return {
+            sensor: position.order_round
+            for sensor, position in shared.plan.positions.items()
+            if position.order_round and digests.get(sensor) == self._definition.digests[sensor]
+        }
+
     def _update_description(self, model: FrozenModel, shared: SharedRound) -> None:
         """Clear `entry_ids` once a log has left one of them. A log names only its recent terms."""
         slot = model.slot
         is_log_known = shared.is_in_sync or not self.replaced  # A restored definition may begin with an empty log.
         if is_log_known and slot.digests == self._definition.digests and not _is_ancestor(slot, shared):
             model.slot = replace(slot, entry_ids={})
+        if order_rounds := self._get_order_rounds(slot.digests, shared):  # `_is_outdated` judges a new order.
+            model.slot = replace(model.slot, order_rounds=slot.order_rounds | order_rounds)
         if slot.withdrawn_count is None:
             model.slot = replace(model.slot, withdrawn_count=shared.buffer.withdrawn_row_count)
         if slot.restored_label_count:

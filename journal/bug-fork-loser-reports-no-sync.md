@@ -18,3 +18,6 @@ The flag is true only for `shared` alone. A lost branch stays in the mixture whi
 The flag could mean only that the node follows its logs. An independent model objected: it would then be true while the whole answer comes from a lost branch, which is
 [an earlier bug](bug-sync-flag-ignores-earlier-models.md). A time limit on the branch would [discard a better model](bug-fork-loser-discards-better-model.md).
 So both stay. The alerts use each encoder's `is_in_sync`, which shows the heal.
+
+Two promises of 0.5.0 imply this together: the flag is true only for `shared` alone, and a loser keeps its branch until the winner is clearly better. A time limit would break one of them.
+The other ways in which that slot leaves are not new: the manual of 48160976 has the 10 rounds without weight, the third model and the quarter of the norm in the same words.

@@ -104,26 +104,21 @@ def test_private_encoder_is_deleted_when_the_shared_log_has_learned_from_more_la
     assert not [key for key in records if "/private/" in key or key.startswith("local")]
 
 
-def list_sources_through_a_switch(hub_row_count):
-    mesh, _, _ = join_hub(200, hub_row_count)
+def test_switch_from_local_to_shared_is_mixed_with_the_local_model():
+    """SHARED is 4 points better. The 20 held-out rows cannot always show that, so a validation file ends the mix."""
+    mesh, _, transcript = join_hub(200, 200)
     served = []
     for round_number in range(SOLO_ROUND_COUNT + 2, 60):
         mesh.run_until(round_number * ROUND_SECONDS)
         served.append(mesh.nodes["leaf"].served)
+        if [item.sources[0] for item in served].count("shared") == 1:
+            mesh.start_node("leaf", transcript.stored)
+            mesh.nodes["leaf"].set_validation_samples(transcript.control)
 
     before, after = next(pair for pair in pairwise(served) if pair[1].sources[0] == "shared")
     np.testing.assert_array_equal(after.model.members[-1].model.encoders["position"], before.model.encoders["position"])
-    return [sources for sources, _ in groupby(item.sources for item in served)]
-
-
-def test_switch_from_local_to_shared_is_mixed_with_the_local_model():
-    expected = [("local",), ("shared", "retained"), ("shared",)]
-
-    histories = [list_sources_through_a_switch(hub_row_count) for hub_row_count in range(200, 204)]
-
-    # In about one run of five, the rows never show that the retained model is worse, so it stays.
-    assert all(history in (expected, expected[:2]) for history in histories)
-    assert expected in histories
+    history = [sources for sources, _ in groupby(item.sources for item in served)]
+    assert history == [("local",), ("shared", "retained"), ("shared",)]
 
 
 def test_encoder_is_shared_if_its_samples_need_no_budget():
@@ -255,8 +250,8 @@ def score_on_noisy_classes(peer_ids, seed):
 def test_node_without_a_privacy_budget_learns_as_well_as_a_node_without_peers():
     gains = [
         score_on_noisy_classes({"a": ["b"], "b": ["a"]}, seed) - score_on_noisy_classes({"a": []}, seed)
-        for seed in range(2, 7)
+        for seed in range(2, 14)
     ]
 
-    # Rounding alone moves one gain by 0.3, and their mean by 0.13. Without the outer optimizer it is -2.
-    assert np.mean(gains) >= -0.75
+    # Rounding alone moves one gain by 0.3, and their mean of -0.27 by 0.09. Without the outer optimizer it is -2.
+    assert np.mean(gains) >= -0.5

@@ -7,7 +7,7 @@ from tests.sync.log.radar_fleet import create_star, measure_accuracy, store_site
 from tests.sync.log.support import run_round
 
 SITE_LATENT_INDEX = 2
-SEED_COUNT = 3  # The size of a drop depends on the CPU's rounding.
+SEED_COUNT = 8  # The size of a drop depends on the CPU's rounding. The first seed that exceeds the limit ends the test.
 
 
 def measure_drop(seed):
@@ -24,6 +24,5 @@ def measure_drop(seed):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-few-labels-fall-below-best.md")
 def test_unlinked_node_with_a_narrow_encoder_keeps_its_best_score():
-    drops = [round(float(measure_drop(seed)), 1) for seed in range(SEED_COUNT)]
-
-    assert max(drops) <= MAX_DROP_POINTS, drops
+    for seed in range(SEED_COUNT):
+        assert measure_drop(seed) <= MAX_DROP_POINTS

@@ -98,4 +98,14 @@ mostly within 10 points of `shared`, and once 29 F1 points below it. So the node
 
 The small fleets' losses depend on rounding. Fleets 62073 and 210114 lose 3.0 and 2.5 points, and pass with `--perturb-weights` 1, 2 and 3. Fleets 34, 71026 and 170065 pass.
 So the test has a larger node: it is unlinked, and has 1,000 labels and an encoder with two hidden units. Its first seed loses 2.8 to 5.1 points under five kinds of rounding, and its second 2.1 to 2.7.
-That breaks the same promise. Its cause is not diagnosed, and may differ from the small nodes'.
+That breaks the same promise. Three of its eight seeds do so with the default kernels, and the test fails at the first.
+In the first seed, the current model falls from 73.8 to 67.6 in one round while the linear head's squared error falls. The kernel heads' leave-one-out accuracy jumps between 60 and 72 in those rounds, probably because their outputs for two beams nearly tie.
+The cause may differ from the small nodes'.
+
+Two more attempts failed, on the 118 nodes of 23 unused fault-free fleets from seed 300, over 45 rounds:
+
+| | largest drop | nodes over 2 | mean drop | mean final score | the narrow node's seeds over 2, of 8 |
+| --- | --- | --- | --- | --- | --- |
+| unchanged | 3.05 | 1 | 0.23 | 76.43 | 3 |
+| A reported gain never decays, which keeps the largest pool | 3.05 | 1 | 0.23 | 76.43 | it has no neighbour |
+| The readings' head has at least 0.15 of the kernels' weight | 2.66 | 1 | 0.24 | 76.40 | 4 |

@@ -1,11 +1,11 @@
 # Copies can disagree at the bound behind failing links, or while an entry is in flight
 
-- State: open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound.
+- State: fixed for copies that have agreed, apart from the unlimited entries below. [The heal itself can still be late](bug-heal-across-failing-links.md) across several failing links in series.
 - Rank: 2
 - Promises: P18, P59
 - Scripts: none
 - Found by: the journal
-- Tests: `tests/sync/log/test_agreement_under_loss.py::test_copies_that_have_agreed_stay_equal_if_one_entry_is_delayed`, `tests/simulator/test_fault_search.py::test_fault_schedule_of_an_open_bug_breaks_no_promise`
+- Tests: `tests/sync/log/test_agreement_under_loss.py::test_copies_that_have_agreed_stay_within_the_threshold_during_and_after_an_outage`, `tests/sync/log/test_movement_limit.py`, `tests/simulator/test_fault_search.py::test_fault_schedule_of_an_open_bug_breaks_no_promise`
 
 ## How it showed
 
@@ -25,19 +25,43 @@ In `valley`, the disagreement rose from 0.004 within three rounds, probably by a
 
 ## Fix
 
-In part. A fleet with lagging holders takes its periodic snapshot from the 40th entry on, as soon as a survey is complete. In one run
-of seed 8809, it was then at 0.013 at the bound, and no probe after the agreement was over 0.035.
+No protocol lets two nodes switch at the same moment over a link that can lose the last message, so only small steps can keep the promise at every moment.
+The sequencer now lowers an entry's averaging rate until the movement that holders have not confirmed is within 0.8 x the threshold. [The protocol](../docs/protocol.md#the-movement-limit) has the rules.
+In the first test, the disagreement reached 0.18 after one delayed entry and 0.87 in a fork of 20 rounds without the limit.
 
-After the later changes to catch-up, seed 154 and `valley` with seed 8809 each passed in one run. Seed 203 still takes 54 rounds.
-After the change to short outages, seed 8809 passed again, with 29 rounds, and seed 203 took 54.
-Nothing removed the cause in seed 154, so its pass is chance. No protocol lets two nodes switch at the same moment over a link that can lose the last message, so only small steps can
-keep the promise at every moment.
+- **Dead holders.** A sequencer cannot tell one from a holder behind a failing link. It tracks a sample of 32, so the chance that it waits does not grow with the fleet. The budget applies to the root mean square
+  of the slowest eighth, so one missing holder of 32 only slows the average, for 12 entries. Below 16 holders, one stops it for 24.
+- **The event loop.** Holders measure the gap in their jobs, with two forward passes. The sequencer only multiplies and adds.
+- **Privacy.** One of 41 levels leaves a node, a ratio of two means over at least 16 readings. It has no noise, like the votes, which are finer. No attack was run on it.
+- **Release 0.5.0** knows the `AveragingRule` that carries the rate. It replayed a chain with 21 limited entries to the same bytes. It cannot compute a fine snapshot, so there is none for 20 entries after a survey
+  with such a holder. Its sequencers do not limit, and its holders are not waited for.
+
+These runs were simulated, and probed in every round. *Over* counts the rounds from the bound on. `stream-valley` has 12 nodes with arriving labels, two failing links in series and a power cut.
+`stream-partition` has 20 such nodes and a partition.
+
+| scenario | version, seeds | over 0.05 | worst | points at round 30 | 50 | 70 | 90 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `stream-valley` | before, 1 and 2 | 23 of 65 | 0.364 | 74.5 | 79.8 | 81.4 | 82.9 |
+| | first prototype, 1 and 2 | 0 of 65 | 0.035 | 74.8 | 78.2 | 80.3 | 81.3 |
+| | after, 201 to 205 | 0 of 195 | 0.027 | 77.0 | 81.1 | 83.2 | 84.7 |
+
+Entries that are not limited: a log's first 16, a retraining's first 16, 8 after a large restart, a revert, and the rounding of a snapshot that a returning holder needs. A holder that misses one differs until it has it.
+A fleet in which no holder has 16 labelled readings measures no gap, and is not limited.
 
 ## Cost
 
-None.
+Streaming fleets lose 1 to 3 points, and are 20 rounds later. Surveys grow by up to 200 bytes, entries by up to 40, and periodic snapshots by a bit per weight.
 
 ## Attempts that failed
+
+While we built the limit:
+
+- Gaussian inputs in place of readings gave 0.9 to 1.5 times the gap of the built-in encoders. We did not use them, since an encoder that pools over an image would have almost no spread on noise.
+- Without the 8 entries after a large restart, a small node scored 31 points 25 rounds after a large holder's late start, where its test requires over 65.
+- Deferring a requested snapshot at a congested hub made its 7 leaves replay 20 entries each, past the bound.
+- With the usual snapshot step, a holder that missed only a snapshot was at 0.047 in `valley` and 0.046 in `district`. A young log's rounding moves the outputs by 0.05 to 0.1.
+
+Before it, a fleet with lagging holders got its periodic snapshot from the 40th entry on, which is kept.
 
 We limited the served average's rate to 0.05, on seed 154 with the join at round 60 and the same gain of mesh time.
 
@@ -97,5 +121,4 @@ This was the untried idea above. We replayed the states of `district`, seed 1, a
 It can help after one missed entry, and is worse after two or more, so it was not built. No row keeps the threshold.
 
 [Relays that keep room in their budgets](busy-relays.md) lower the lag on four of six fresh runs. On seed 701, `district` is over the threshold in 1 of the rounds 15 to 24, from 5.
-The 100 streaming nodes are over it in all of them, before and after. The cause remains: one entry can move the outputs further than the threshold.
-That is a trade-off against the speed of learning and no impossibility, so this stays a known issue.
+The 100 streaming nodes are over it in all of them, before and after. The cause remained: one entry could move the outputs further than the threshold.

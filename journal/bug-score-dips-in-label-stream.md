@@ -1,11 +1,11 @@
 # A node's score dips while labels keep arriving
 
-- State: open: A wiped node can score up to 3.6 points less than before. While beam indices keep arriving, a node with only a linear head can dip by 3 points, and by 7 if all nodes are late.
+- State: open: A wiped node can score up to 3.6 points less than before. The dips of nodes with only a linear head have shrunk with the movement limit.
 - Rank: 2
 - Promises: P63
 - Found by: [the audit](audit.md), check `node_regression`
 - Tests: `tests/sync/test_plan.py::test_average_is_longer_only_for_few_fresh_labels_beside_many_learned_ones`, `tests/sync/test_freshness.py::test_late_holder_reports_the_freshness_of_a_timely_one`, `tests/sync/log/test_labels.py::test_deletion_counts_once_in_a_survey_that_has_its_holder_twice`
-- Expected to fail: `tests/node/test_label_stream_dips.py`, for late nodes with a linear head. `test_small_node_keeps_its_score_through_a_wipe` shows the loss after a wipe under some roundings. No test shows the dip of a timely node.
+- Expected to fail: `test_small_node_keeps_its_score_through_a_wipe` shows the loss after a wipe under some roundings. No test shows the dip of a timely node.
 
 ## How it showed
 
@@ -92,8 +92,9 @@ Wrong guess: that a ridge head masks one beam at a time. It does in the first 20
 In another audit, two nodes stayed 2 to 2.8 points lower for over 80 rounds after wrong labels were deleted. On the one that we read, a snapshot of round 16 had had all of the beam weight, and left when those labels arrived.
 The held-out rows gave the next snapshot all of the weight too, so the retrained encoders were no better. A rollout and a wipe followed. It was not reproduced. None of seven simulations with a deleted wrong batch showed it either.
 
-## The expected failure
+## Late nodes with a linear head
 
 Four simulated nodes have the audit's samples with 32 values, linear heads and about 5 new beam indices a round each. From round 35 to 130, every job takes 2.8 rounds.
 Their largest drops are 2.7, 6.7, 4.2 and 6.0 points on seed 2. Under other rounding, the largest was 2.8 to 5.8 in six runs of three seeds.
 With jobs of 2.2 rounds the largest is 3.3 on seed 1 and 4.1 on seed 2. With timely jobs it is 1.8 in 99 rounds of seed 1, which is within the limit.
+With [the movement limit](bug-copies-disagree-at-bound.md), the largest drops on seeds 1 to 3 are 1.5, 0.8 and 1.3, and `tests/node/test_label_stream_dips.py` passes.

@@ -3,7 +3,6 @@
 from unittest.mock import Mock
 
 import numpy as np
-import pytest
 
 from audit.checks.regression import MAX_DROP_POINTS, _compute_drops
 from audit.samples import INITIAL_BATCH_INDEX, SampleSource
@@ -56,7 +55,6 @@ def measure_drops(seed):
     return [max(_compute_drops(node_scores).values()) for node_scores in scores]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-score-dips-in-label-stream.md")
 def test_late_nodes_with_a_linear_head_keep_their_scores_while_labels_arrive(monkeypatch):
     monkeypatch.setattr(served_head, "compute_source_weights", lambda *_: {})
     monkeypatch.setattr(radar_fleet, "BEAM_COUNT", BEAM_COUNT)

@@ -66,3 +66,19 @@ def test_the_anchor_stays_exact_while_the_served_weights_move():
 
 def test_weights_of_zero_as_in_a_pretrained_encoder_are_exact():
     assert not repeat_snapshots(Replica.create(0 * draw_weights(0)), np.float32(0), 2).served_weights.any()
+
+
+@pytest.mark.parametrize("movement", [0.02, 1.0])
+def test_fine_snapshot_halves_the_error_also_after_a_coarse_one(movement):
+    previous_data = encode_snapshot(Replica.create(draw_weights(0)), LAYOUT)
+    weights = decode_snapshot(previous_data, LAYOUT).served_weights + np.float32(movement) * draw_weights(1)
+    snapshots = (encode_snapshot(Replica.create(weights), LAYOUT, previous_data, is_fine) for is_fine in (False, True))
+    coarse_error, fine_error = (np.linalg.norm(decode_snapshot(data, LAYOUT).weights - weights) for data in snapshots)
+    assert fine_error < 0.7 * coarse_error
+
+
+def test_fine_snapshot_keeps_weights_that_have_not_moved():
+    previous_data = encode_snapshot(Replica.create(draw_weights(0)), LAYOUT)
+    replica = decode_snapshot(previous_data, LAYOUT)
+    restored = decode_snapshot(encode_snapshot(replica, LAYOUT, previous_data, is_fine=True), LAYOUT)
+    np.testing.assert_array_equal(restored.weights, replica.weights)

@@ -163,6 +163,12 @@ def apply_entry(
     return Replica(weights, momentum, served_weights, anchor)
 
 
+def predict_served_weights(replica: Replica, averaging_rate: float) -> FloatArray:
+    """Return the served weights after an entry with `averaging_rate`, as far as the momentum predicts its step."""
+    weights = replica.weights + replica.momentum * np.float32(_MOMENTUM**2)
+    return replica.served_weights + (weights - replica.served_weights) * np.float32(averaging_rate)
+
+
 def expand_factor(codec: FactorCodec, encoded_factor: bytes, basis: Basis) -> FloatArray:
     """Return the flat step `U` of an entry's factor, or raise `ValueError`."""
     parts = codec.split_factor(codec.decode_factor(encoded_factor, basis), basis.shape)

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from sheafmesh.model.parameters import STEPS
-from sheafmesh.sync.progress import FRESHNESS_UNITS, Progress
+from sheafmesh.sync.progress import FRESHNESS_UNITS, AveragingRule, Progress
 
 
 @dataclass(frozen=True)
@@ -105,8 +105,15 @@ def compute_step_plan(progress: Progress, lag: float = 0.0, weight: int = 0, ent
 
 def is_converged(progress: Progress, entry_capacity: float) -> bool:
     """Return whether no label is fresh, and further steps would hardly move the served weights."""
+    if progress.averaging_rule and not progress.averaging_rule.step_count:  # See `limit_averaging_rate`.
+        progress = replace(progress, averaging_rule=None)
     min_rate = PARAMETERS.converged_averaging_rate * entry_capacity
     return not progress.freshness and _compute_averaging_rate(progress, entry_capacity) < min_rate
+
+
+def limit_averaging_rate(progress: Progress, averaging_rate: float) -> Progress:
+    """Return the progress for an entry with `averaging_rate`, which is at most 1. The next step removes the rule."""
+    return replace(progress, averaging_rule=AveragingRule(0, 1, averaging_rate, 1))
 
 
 def limit_freshness(progress: Progress, lag: float) -> Progress:

@@ -70,7 +70,7 @@ _Rate = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
 
 class AveragingRule(msgspec.Struct, array_like=True, frozen=True):
-    """Replaces the step plan's constants for the served average, so that a migrated entry replays bit for bit."""
+    """Replaces the step plan's constants for the served average, in a migrated entry or one with a limited rate."""
 
     step_count: _Count
     base_rate: _Rate
@@ -140,7 +140,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         known_weight = max(1, self.known_stored_weight)
         kept_weight, present_weight = max(0, known_weight - deleted_weight), min(known_weight, stored_weight)
         is_large = deleted_fraction > PARAMETERS.large_deletion_fraction
-        restart_step = self._compute_restart_step((spent_weight if is_large else kept_weight) / known_weight)
+        restart_step = self.compute_restart_step((spent_weight if is_large else kept_weight) / known_weight)
         erased_fraction = min(deleted_fraction, max(0.0, 1 - spent_weight / known_weight)) if is_large else 0.0
         state = replace(
             self,
@@ -175,7 +175,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
             return replace(self, reliable_percentage=percentage)
         if percentage <= max_ratio * known_percentage or holder_weight <= self.coverage:
             return self
-        step_count = min(self.step_count, self._compute_restart_step(known_percentage / percentage))
+        step_count = min(self.step_count, self.compute_restart_step(known_percentage / percentage))
         return replace(self, step_count=step_count, reliable_percentage=percentage)
 
     def is_restart_weight(self, weight: int) -> bool:
@@ -190,7 +190,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         if not self.is_restart_weight(masked_weight):
             return self
         changed_fraction = masked_weight / (self.known_stored_weight + masked_weight)
-        step_count = self._compute_restart_step(1 - changed_fraction)
+        step_count = self.compute_restart_step(1 - changed_fraction)
         if self.step_count <= step_count + PARAMETERS.settling_step_count:
             return self
         anchoring = self.anchoring.relax(changed_fraction)
@@ -209,7 +209,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         reliable_percentage = self.reliable_percentage
         root = self.scaled_evidence_root / UNITS
         if changed_weight > PARAMETERS.restart_weight_fraction * known_weight:
-            step_count = min(step_count, self._compute_restart_step(known_weight / confirmed_weight))
+            step_count = min(step_count, self.compute_restart_step(known_weight / confirmed_weight))
             anchoring = anchoring.relax(changed_weight / confirmed_weight)
             known_weight, reliable_percentage = confirmed_weight, 0
             # The mean of the smaller fleet would give the larger one too strong a weight decay.
@@ -232,7 +232,8 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
             reliable_percentage=reliable_percentage,
         )
 
-    def _compute_restart_step(self, known_fraction: float) -> int:
+    def compute_restart_step(self, known_fraction: float) -> int:
+        """Return the step to which the schedule moves back if `known_fraction` of the labels' weight is not new."""
         return math.ceil(PARAMETERS.restart_step_ratio * known_fraction * (self.scaled_evidence_root / UNITS)) + 1
 
     @staticmethod

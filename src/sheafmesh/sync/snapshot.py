@@ -6,6 +6,7 @@ has barely moved therefore stays on the grid of the previous snapshot, where the
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -28,6 +29,7 @@ class SnapshotParameters:
     deviation_relative_step: float = 1.2
     # A deviation from the anchor below this fraction of the anchor's mean magnitude is dropped, with its bytes.
     min_deviation_fraction: float = 0.01
+    fine_step_fraction: float = 0.5
 
 
 PARAMETERS = SnapshotParameters()
@@ -45,19 +47,23 @@ class Snapshot(msgspec.Struct, array_like=True, frozen=True):
 _decode_fields = msgspec.msgpack.Decoder(Snapshot).decode
 
 
-def encode_snapshot(replica: Replica, layout: EncoderLayout, previous_data: bytes = b"") -> bytes:
+def encode_snapshot(
+    replica: Replica, layout: EncoderLayout, previous_data: bytes = b"", is_fine: bool = False
+) -> bytes:
     """Return the served weights at 3 to 5 bits each, and 2 more beside an anchor. Training restarts from them.
 
-    `previous_data` is the chain's previous snapshot, if it has one.
+    `previous_data` is the chain's previous snapshot, if it has one. One that `is_fine` takes another bit per weight.
     """
     previous = _decode_fields(previous_data) if previous_data else Snapshot()
     weights = replica.served_weights if replica.anchor is None else replica.anchor
-    base = _encode_matrices(weights, layout, [_choose_relative_step(*shape) for shape in layout], previous.base)
+    base = _encode_matrices(
+        weights, layout, [_choose_relative_step(*shape) for shape in layout], previous.base, is_fine
+    )
     deviation: tuple[bytes, ...] = ()
     difference = replica.served_weights - weights
     if _sum_magnitudes(difference) > PARAMETERS.min_deviation_fraction * _sum_magnitudes(weights):
         relative_steps = [PARAMETERS.deviation_relative_step if min(shape) > 1 else 0.0 for shape in layout]
-        deviation = _encode_matrices(difference, layout, relative_steps, previous.deviation)
+        deviation = _encode_matrices(difference, layout, relative_steps, previous.deviation, is_fine)
     return msgspec.msgpack.encode(Snapshot(base, replica.anchor is not None, deviation))
 
 
@@ -82,13 +88,25 @@ def _sum_magnitudes(values: FloatArray) -> int:
 
 
 def _encode_matrices(
-    values: FloatArray, layout: EncoderLayout, relative_steps: Sequence[float], previous_encodings: Sequence[bytes]
+    values: FloatArray,
+    layout: EncoderLayout,
+    relative_steps: Sequence[float],
+    previous_encodings: Sequence[bytes],
+    is_fine: bool,
 ) -> tuple[bytes, ...]:
     encodings = []
     for index, (matrix, relative_step) in enumerate(zip(split_matrices(values, layout), relative_steps, strict=True)):
-        encoding = encode_on_same_grid(matrix.ravel(), previous_encodings[index]) if previous_encodings else None
-        encodings.append(encoding or encode_blocks(matrix.ravel(), [matrix.size], relative_step))
+        flat = matrix.ravel()
+        encoding = encode_on_same_grid(flat, previous_encodings[index]) if previous_encodings else None
+        if is_fine:  # The previous grid may be coarse.
+            fine_encoding = encode_blocks(flat, [flat.size], PARAMETERS.fine_step_fraction * relative_step)
+            encoding = min(encoding or fine_encoding, fine_encoding, key=partial(_sum_errors, flat))
+        encodings.append(encoding or encode_blocks(flat, [flat.size], relative_step))
     return tuple(encodings)
+
+
+def _sum_errors(values: FloatArray, encoding: bytes) -> int:
+    return _sum_magnitudes(decode_blocks(encoding, [values.size]) - values)
 
 
 def _decode_matrices(encodings: Sequence[bytes], layout: EncoderLayout) -> FloatArray:

@@ -2,28 +2,62 @@ import numpy as np
 import pytest
 
 from sheafmesh.mesh import outbox
+from sheafmesh.model.predictor import encode_readings
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Kind
 from sheafmesh.sync.log.messages import Announcement, Chunk
+from sheafmesh.testbed.record.probes import compute_disagreement, render_probes, summarize_outputs
+from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.sync.log.support import (
     block_downloads,
     count_events,
     create_line,
+    cut_link,
     find_sequencer_index,
     get_log_weights,
     get_relay,
+    is_agreed,
     run_round,
 )
 
+BOUND_ROUND = 24
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a holder serves an entry that its neighbour may lack")
-def test_copies_that_have_agreed_stay_equal_if_one_entry_is_delayed():
-    simulation = create_line(["camera"] * 2)
-    run_round(simulation, 8)
-    block_downloads(simulation, 0)
-    block_downloads(simulation, 1)
-    run_round(simulation, 9)
-    assert np.array_equal(*map(get_log_weights, simulation.hosts.values()))
+
+def create_healed_stream():
+    """Return two holders with arriving labels, at the bound of a partition that has healed."""
+    group = {"name": "n", "node_count": 2, "sensor_sets": ["camera"], "packet_loss": 0}
+    group |= {"sample_count_range": [20, 20], "sample_rate_per_round": 5}
+    simulation = create_simulation(group=[group])
+    run_round(simulation, 3)
+    cut_link(simulation, 0, 1)
+    run_round(simulation, 5)
+    simulation.blocked_links.clear()
+    run_round(simulation, BOUND_ROUND)
+    assert is_agreed(simulation)
+    return simulation
+
+
+def measure_disagreement(simulation):
+    """Return the checker's value if each holder is a group."""
+    (inputs,), fleet = render_probes(simulation.deployment, "camera"), simulation.deployment.fleet
+    outputs = (encode_readings(fleet, "camera", get_log_weights(host), inputs) for host in simulation.hosts.values())
+    return compute_disagreement([summarize_outputs(0, "", str(i), [item], 2) for i, item in enumerate(outputs)])
+
+
+@pytest.mark.parametrize("outage_round_count", [1, 20], ids=["delayed_entry", "fork"])
+def test_copies_that_have_agreed_stay_within_the_threshold_during_and_after_an_outage(outage_round_count):
+    simulation, values = create_healed_stream(), []
+    old_weights = get_log_weights(simulation.hosts[0])
+    cut_link(simulation, 0, 1)
+    for offset in range(1, outage_round_count + 11):
+        run_round(simulation, BOUND_ROUND + offset)
+        values.append(measure_disagreement(simulation))
+        if offset == outage_round_count:
+            simulation.blocked_links.clear()
+    assert values[0] > 0
+    assert max(values) < simulation.deployment.fleet.disagreement_threshold
+    assert is_agreed(simulation)
+    assert not np.array_equal(old_weights, get_log_weights(simulation.hosts[0]))
 
 
 def drop_next_chunk(monkeypatch, chunk_index):

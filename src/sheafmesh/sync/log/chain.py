@@ -154,7 +154,8 @@ def replay_chain(
         elif entry.is_snapshot:
             if entry.fields.restores_anchor and replica.anchor is not None:
                 replica = Replica.create(replica.anchor, replica.anchor)
-            chain = chain.replace_base(entry, encode_snapshot(replica, codec.layout, chain.snapshot))
+            snapshot = encode_snapshot(replica, codec.layout, chain.snapshot, entry.fields.is_snapshot_fine)
+            chain = chain.replace_base(entry, snapshot)
             replica = decode_snapshot(chain.snapshot, codec.layout)
         if checks.point_index == entry.index:
             snapshot = chain.snapshot if entry.is_snapshot else encode_snapshot(replica, codec.layout, chain.snapshot)

@@ -11,7 +11,7 @@ import msgspec
 
 from sheafmesh.sync.log.ledger import Ledger
 from sheafmesh.sync.log.order import HeadSummary
-from sheafmesh.sync.log.parameters import CATCH_UP, SUMS
+from sheafmesh.sync.log.parameters import CATCH_UP, MOVEMENT, SUMS
 from sheafmesh.sync.progress import Progress
 
 HASH_BYTES = 8
@@ -88,6 +88,13 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     checks: EntryChecks = EntryChecks()
     # The number of rounds after this one in which the sequencer appends no entry, since a relay is congested.
     skipped_round_count: Annotated[int, msgspec.Meta(ge=0, lt=CATCH_UP.congested_interval)] = 0
+    # Byte n counts the tracked holders that the last n surveys lacked (`movement.py`). It is None if none is tracked.
+    silence_counts: Annotated[bytes, msgspec.Meta(max_length=MOVEMENT.holder_timeout_entry_count)] | None = None
+    # The number of entries, from this one on, whose movement is not limited.
+    unlimited_count: Annotated[int, msgspec.Meta(ge=0, le=MOVEMENT.unlimited_entry_count)] = 0
+    # The number of consecutive surveys, up to a limit, in which every holder sent a `MovementReport`.
+    reported_survey_count: Count = 0
+    is_snapshot_fine: bool = False  # See `encode_snapshot`. Release 0.5.0 ignores it, and would compute other weights.
 
     @property
     def has_sufficient_contributors(self) -> bool:
@@ -142,7 +149,8 @@ class Entry:
 
     def encode_header(self) -> bytes:
         """Return what a relay needs to add sums on this entry's basis."""
-        return msgspec.msgpack.encode((self.hash, msgspec.structs.replace(self.fields, factor=b"", recent_terms=())))
+        fields = msgspec.structs.replace(self.fields, factor=b"", recent_terms=(), silence_counts=None)
+        return msgspec.msgpack.encode((self.hash, fields))
 
     @property
     def index(self) -> int:

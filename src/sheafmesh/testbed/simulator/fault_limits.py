@@ -9,16 +9,12 @@ from math import inf
 import networkx as nx
 
 from sheafmesh.testbed.checkers.availability import FAILED_REQUEST_DETAIL
-from sheafmesh.testbed.checkers.reconvergence import HealOutcome, compute_disagreements, evaluate_heals
+from sheafmesh.testbed.checkers.reconvergence import HealOutcome, evaluate_heals
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.plan import RESTART_DELAY_ROUNDS
 from sheafmesh.testbed.record.format import Finding
 from sheafmesh.testbed.simulator.fault_schedule import Fault
 from sheafmesh.testbed.simulator.log_invariants import LogInvariants
-
-# Copies that are one entry apart at the bound must be equal, up to rounding, at one of this many later probes.
-MAX_IN_FLIGHT_ROUNDS = 3
-MAX_EQUAL_DISAGREEMENT = 1e-6
 
 
 def find_limit(run: Run, finding: Finding, faults: Sequence[Fault], log: LogInvariants | None) -> str | None:
@@ -31,22 +27,14 @@ def find_limit(run: Run, finding: Finding, faults: Sequence[Fault], log: LogInva
         return "engine_without_bound"
     failed_heals = (heal for heal in evaluate_heals(run) if heal.verdict == "failed" and heal.round == finding.round)
     slowest_heal = max(failed_heals, key=lambda heal: inf if heal.heal_rounds is None else heal.heal_rounds)
-    return _find_heal_limit(run, slowest_heal, faults, log)
+    return "fault_within_bound" if _is_heal_disturbed(slowest_heal, faults) else None
 
 
-def _find_heal_limit(run: Run, heal: HealOutcome, faults: Sequence[Fault], log: LogInvariants) -> str | None:
+def _is_heal_disturbed(heal: HealOutcome, faults: Sequence[Fault]) -> bool:
     """The end of a later fault starts a new bound, which `LogInvariants.check_convergence` evaluates."""
     bound_round = heal.round + (heal.bound_rounds or 0)
     # A restored disk's own restart ends less than a round after its heal.
-    if any(start < bound_round and end > heal.round + RESTART_DELAY_ROUNDS for start, end, _ in faults):
-        return "fault_within_bound"
-    has_agreed = heal.heal_rounds is not None and heal.round + heal.heal_rounds <= bound_round
-    is_transient = any(
-        max(values.values()) <= MAX_EQUAL_DISAGREEMENT
-        for round_number, values in compute_disagreements(run).items()
-        if bound_round < round_number <= bound_round + MAX_IN_FLIGHT_ROUNDS
-    )
-    return "entry_in_flight" if has_agreed and is_transient and log.is_entry_in_flight(bound_round) else None
+    return any(start < bound_round and end > heal.round + RESTART_DELAY_ROUNDS for start, end, _ in faults)
 
 
 def _is_catch_up_disturbed(run: Run, finding: Finding, faults: Sequence[Fault]) -> bool:

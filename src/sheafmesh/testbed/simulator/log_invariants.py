@@ -143,16 +143,6 @@ class LogInvariants(Observer):
                 detail = f"the {sensor} holders {sorted(holder_ids)} shared no sequencer and entry since {window[0]}"
                 self._add_failure("convergence", window[1], detail)
 
-    def is_entry_in_flight(self, time: float) -> bool:
-        """Return whether, at `time`, each sensor's holders serve the last two entries of one term."""
-        for served in self._served.values():
-            statuses = {node_id: status for served_time, node_id, status in served if served_time <= time}.values()
-            indices = [status.entry_index or 0 for status in statuses]
-            terms = {(status.sequencer, status.term) for status in statuses}
-            if len(terms) > 1 or max(indices, default=0) - min(indices, default=0) > 1:
-                return False
-        return True
-
     def _is_new_entry(self, entry: Entry, mesh_time: float, time: float) -> bool:
         """The sender's clock may have stepped back since it appended the entry, so the testbed's time counts too."""
         age_rounds = max(mesh_time - entry.fields.round, time - self._first_training_times.get(entry.hash.hex(), time))

@@ -1,0 +1,187 @@
+"""The sequencer's limit on unconfirmed movement, with scripted surveys. test_agreement_under_loss.py trains."""
+
+import random
+from functools import reduce
+from itertools import pairwise
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.sync.log.entry import GENESIS, Entry, EntryChecks, EntryFields
+from sheafmesh.sync.log.messages import MovementReport, SubtreeStatistics
+from sheafmesh.sync.log.movement import MovementLimiter, count_unlimited_entries, create_report
+from sheafmesh.sync.log.parameters import CATCH_UP, MOVEMENT
+from sheafmesh.sync.log.ranges import find_survey_violation
+from sheafmesh.sync.plan import compute_step_plan, is_converged, limit_averaging_rate
+from sheafmesh.sync.progress import FRESHNESS_UNITS, UNITS, Progress
+
+THRESHOLD = 0.05
+GAP = 2.0
+TIMEOUT = MOVEMENT.holder_timeout_entry_count
+STREAM_PROGRESS = Progress(100, 20 * UNITS, scaled_mean_weight=40 * UNITS, scaled_freshness=FRESHNESS_UNITS // 2)
+
+
+class ScriptedFleet:
+    """A log whose unlimited entries would each move the outputs by 0.4. `totals` has the movement up to each entry."""
+
+    def __init__(self, holder_count):
+        self.limiter, self.head = MovementLimiter(THRESHOLD), Entry.create(EntryFields(index=20, snapshot_index=20))
+        self.served = {f"n-{index}": self.head for index in range(holder_count)}
+        self.totals = {self.head.index: 0.0}
+        self.old_holder_count = 0
+        self.append_entries(3)
+
+    def take_survey(self, silent_ids=(), stalled_ids=(), needs_snapshot=False):
+        """Holders in `stalled_ids` report, but do not apply the head."""
+        present_ids = [node_id for node_id in self.served if node_id not in silent_ids]
+        self.served |= {node_id: self.head for node_id in present_ids if node_id not in stalled_ids}
+        reports = (create_report(node_id, self.head, self.served[node_id], GAP) for node_id in present_ids)
+        survey = SubtreeStatistics(len(present_ids) + self.old_holder_count, needs_snapshot=needs_snapshot)
+        survey = replace(survey, movement=reduce(MovementReport.merge, reports))
+        self.limiter.record_survey(self.head, survey)
+        return survey
+
+    def defer_snapshot(self, **arguments):
+        self.take_survey(**arguments)
+        return self.limiter.defer_snapshot(self.head)
+
+    def append_entries(self, count, silent_ids=(), stalled_ids=(), **fields):
+        """Return the movement of the new entries."""
+        start_total = self.totals[self.head.index]
+        for _ in range(count):
+            fields["holder_count"] = self.take_survey(silent_ids, stalled_ids).holder_count
+            step = {
+                "index": self.head.index + 1,
+                "progress": STREAM_PROGRESS,
+                "factor": b"step",
+                "silence_counts": None,
+            }
+            self.head = self.limiter.limit_entry(Entry.create(replace(self.head.fields, **step, **fields)), 1.0)
+            rate = compute_step_plan(Entry.decode(self.head.data).fields.progress).averaging_rate
+            self.totals[self.head.index] = self.totals[self.head.index - 1] + GAP * rate
+        return self.totals[self.head.index] - start_total
+
+    def get_distance(self, node_id):
+        return self.totals[self.head.index] - self.totals[self.served[node_id].index]
+
+
+def test_each_entry_moves_less_than_the_threshold_while_all_holders_confirm():
+    fleet = ScriptedFleet(3)
+    assert all(THRESHOLD / 2 < fleet.append_entries(1) < THRESHOLD for _ in range(10))
+
+
+def test_lone_holder_is_not_limited():
+    assert ScriptedFleet(1).append_entries(1) == pytest.approx(GAP * compute_step_plan(STREAM_PROGRESS).averaging_rate)
+
+
+@pytest.mark.parametrize(("holder_count", "silent_count"), [(2, 1), (12, 1), (100, 30), (1000, 300)])
+def test_silent_holders_stay_within_the_threshold_until_the_timeout(holder_count, silent_count):
+    fleet, silent_ids = ScriptedFleet(holder_count), {f"n-{index}" for index in range(silent_count)}
+    fleet.append_entries(TIMEOUT - 1, silent_ids)
+    assert fleet.get_distance("n-0") < THRESHOLD
+    assert fleet.append_entries(10, silent_ids, mean_holder_count=holder_count) > 5 * THRESHOLD
+
+
+def test_holder_that_reports_but_never_catches_up_stops_the_average_once():
+    fleet = ScriptedFleet(3)
+    fleet.append_entries(MOVEMENT.max_unconfirmed_entry_count, stalled_ids={"n-0"})
+    assert fleet.get_distance("n-0") < THRESHOLD
+    assert fleet.append_entries(100, stalled_ids={"n-0"}) > 50 * THRESHOLD
+
+
+def test_new_sequencers_leave_the_budget_to_the_other_branch_without_extending_the_timeout():
+    fleet, movements = ScriptedFleet(4), []
+    for _ in range(TIMEOUT // 2 + 2):
+        fleet.limiter = MovementLimiter(THRESHOLD)
+        movements.append(fleet.append_entries(2, {"n-0"}))
+    assert not any(movements[: TIMEOUT // 2 - 1])
+    assert movements[-1] > THRESHOLD
+
+
+def test_successor_moves_the_average_once_all_holders_have_confirmed():
+    fleet = ScriptedFleet(100)
+    fleet.limiter = MovementLimiter(THRESHOLD)
+    assert fleet.append_entries(1) > THRESHOLD / 2
+
+
+@pytest.mark.parametrize("holder_count", [100, 1000])
+def test_fleet_that_always_has_dead_holders_keeps_half_of_its_speed(holder_count):
+    """The holders die at 20 times the rate of the brief's restarts, at 2 seconds per round, and none returns."""
+    fleet, generator, dead_ids, movement = ScriptedFleet(holder_count), random.Random(0), {"n-0"}, 0.0
+    for _ in range(300):
+        dead_ids |= {node_id for node_id in fleet.served if generator.random() < 1 / 1800}
+        movement += fleet.append_entries(1, dead_ids)
+    assert movement > 0.5 * 300 * MOVEMENT.budget_fraction * THRESHOLD
+
+
+@pytest.mark.parametrize("fields", [{"unlimited_count": 1}, {"checks": EntryChecks(restored_index=4)}])
+def test_holder_that_lacks_an_unlimited_entry_does_not_stop_the_average(fields):
+    fleet = ScriptedFleet(3)
+    assert fleet.append_entries(1, {"n-0"}, **fields) > 5 * THRESHOLD
+    assert fleet.append_entries(4, {"n-0"}, unlimited_count=0, checks=EntryChecks()) > 2 * THRESHOLD
+
+
+def test_periodic_snapshot_waits_until_all_holders_have_confirmed():
+    fleet = ScriptedFleet(3)
+    assert fleet.defer_snapshot(silent_ids={"n-0"})
+    assert fleet.defer_snapshot(stalled_ids={"n-0"})
+    assert not fleet.defer_snapshot()
+    fleet.append_entries(CATCH_UP.max_snapshot_interval + TIMEOUT - 4)
+    assert not fleet.defer_snapshot(silent_ids={"n-0"})
+
+
+def test_requested_snapshot_waits_only_if_all_reporting_holders_agree():
+    fleet = ScriptedFleet(3)
+    fleet.append_entries(12, {"n-0"})
+    assert fleet.defer_snapshot(stalled_ids={"n-0"}, needs_snapshot=True)
+    fleet.served["wiped"] = GENESIS
+    assert not fleet.defer_snapshot(stalled_ids={"n-0", "wiped"}, needs_snapshot=True)
+
+
+@pytest.mark.parametrize(("old_holder_count", "is_fine_expected"), [(0, True), (1, False)])
+def test_snapshot_is_fine_unless_a_recent_survey_had_a_holder_without_a_report(old_holder_count, is_fine_expected):
+    fleet = ScriptedFleet(3)
+    fleet.append_entries(30)
+    fleet.old_holder_count = old_holder_count
+    fleet.append_entries(1)
+    fleet.old_holder_count = 0
+    fleet.append_entries(10)
+    fleet.append_entries(1, snapshot_index=fleet.head.index + 1)
+    assert fleet.head.fields.is_snapshot_fine == is_fine_expected
+
+
+def test_only_a_new_log_a_retraining_and_a_large_restart_are_unlimited():
+    parent = EntryFields(index=100, progress=STREAM_PROGRESS)
+    changes = [{"step_count": 101}, {"step_count": 9}, {"step_count": 6}, {"retraining_round": 100}]
+    counts = [count_unlimited_entries(parent, replace(STREAM_PROGRESS, **change)) for change in changes]
+    assert counts == [0, 0, MOVEMENT.restart_entry_count, MOVEMENT.unlimited_entry_count]
+    counts = [count_unlimited_entries(GENESIS.fields, Progress())]
+    while counts[-1]:
+        counts.append(count_unlimited_entries(EntryFields(index=len(counts), unlimited_count=counts[-1]), Progress()))
+    assert counts[0] == MOVEMENT.unlimited_entry_count
+    assert all(old == new + 1 for old, new in pairwise(counts))
+
+
+@pytest.mark.parametrize("entry_capacity", [0.1, 1.0])
+def test_limited_rate_is_exact_and_is_no_convergence(entry_capacity):
+    for rate in (0.0, 0.00123):
+        progress = limit_averaging_rate(replace(STREAM_PROGRESS, step_count=20, scaled_freshness=0), rate)
+        progress = msgspec.msgpack.decode(msgspec.msgpack.encode(progress), type=Progress)
+        assert compute_step_plan(progress, entry_capacity=entry_capacity).averaging_rate == rate
+        assert not is_converged(progress, entry_capacity)
+
+
+def test_report_has_a_bounded_size_and_only_a_coarse_gap():
+    assert len(msgspec.msgpack.encode(ScriptedFleet(1000).take_survey().movement)) < 210
+    reports = [create_report("n-0", GENESIS, GENESIS, gap) for gap in (0.95, 1.05, 1e30)]
+    assert reports[0] == reports[1] != reports[2]
+    assert not find_survey_violation(SubtreeStatistics(1, movement=reports[2]))
+    assert "gap_level_sum" in find_survey_violation(SubtreeStatistics(1, movement=MovementReport({}, 1, 1, 1000)))
+
+
+def test_snapshot_for_a_congested_relay_does_not_wait():
+    fleet = ScriptedFleet(8)
+    fleet.append_entries(12, {"n-0"})
+    assert fleet.defer_snapshot(stalled_ids={"n-0"}, needs_snapshot=True)
+    assert not fleet.limiter.defer_snapshot(fleet.head, is_congested=True)

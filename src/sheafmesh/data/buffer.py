@@ -146,7 +146,7 @@ class SampleBuffer:
             self._sequences.append_rows(sequences[rows[chunk]])
 
     def count_withdrawn_samples(self, sensor: str) -> int:
-        """Return the part of `withdrawn_row_count` that may have had a reading of `sensor`."""
+        """Return the withdrawn samples that may have had a reading of `sensor`, with those from before a wipe."""
         return self.withdrawn_row_count - self._unrelated_withdrawal_counts.get(sensor, 0)
 
     def count_distinct_samples(self, sensor: str) -> int:
@@ -179,7 +179,8 @@ class SampleBuffer:
         rows, index = self.get_rows(), self._indexes[sensor]
         sketches = rows.sketches[list(self._indexes).index(sensor)]
         if index.reading_set is None or index.reading_set.sketches is not sketches:
-            index.reading_set = ReadingSet(sketches, self.count_distinct_samples(sensor), rows.repeat_ranks)
+            distinct_count = self.count_distinct_samples(sensor)
+            index.reading_set = ReadingSet(sketches, distinct_count, rows.repeat_ranks, *self._list_label_keys(index))
         return index.reading_set
 
     def compute_fingerprint(self, sensor: str) -> int:
@@ -293,6 +294,16 @@ class SampleBuffer:
 
     def _compute_keys(self) -> Digests:
         return self._reading_digests.values + self._occurrences.values * retention.GOLDEN_INCREMENT
+
+    def _list_label_keys(self, index: "_SensorIndex") -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
+        """Return `label_keys` and `scene_keys` of a `ReadingSet`."""
+        rows = np.flatnonzero(index.find_present_rows() & ~index.is_outdated)
+        digests = (self._reading_digests.values ^ self._label_digests.values)[rows] * retention.GOLDEN_INCREMENT
+        keys, scenes = (digests >> np.uint64(32)).astype(np.uint32), self._scenes[rows]
+        if len(rows) and len(index.clusters.means):
+            clusters = index.clusters.assign_rows(index.sketches.values[rows])
+            scenes = np.where(clusters < 0, scenes, -1 - clusters)
+        return keys, np.sort(keys[np.unique(scenes, return_index=True)[1]])
 
     def _select_training_rows(self) -> TrainingRows:
         keys = self._compute_keys()

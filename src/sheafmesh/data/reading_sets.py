@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from sheafmesh.data.duplicates import Matrix, compute_squared_distances
 
 _DIGEST_DTYPE = np.dtype("<u4")
+_NO_KEYS = np.zeros(0, np.uint32)
 _PROBE_COUNT = 16
 _PROBE_BITS = 64
 _MAX_PROBED_ROW_COUNT = 1024
@@ -63,11 +64,19 @@ def merge_hashes(latest: ReadingHashes, others: Sequence[ReadingHashes]) -> Read
 class ReadingSet:
     """One sensor's readings, as similarity sketches that are NaN for a missing one.
 
-    The digests in `hashes` ascend, so any prefix is a uniform sample.
+    The digests in `hashes` ascend, so any prefix is a uniform sample. `label_keys` has a pseudo-random key for each
+    buffered row's readings and labels, and `scene_keys` those of each scene's first row, in ascending order.
     """
 
-    def __init__(self, sketches: Matrix, distinct_count: int, repeat_ranks: NDArray[np.intp]) -> None:
-        self.sketches = sketches
+    def __init__(
+        self,
+        sketches: Matrix,
+        distinct_count: int,
+        repeat_ranks: NDArray[np.intp],
+        label_keys: NDArray[np.uint32] = _NO_KEYS,
+        scene_keys: NDArray[np.uint32] = _NO_KEYS,
+    ) -> None:
+        self.sketches, self.label_keys, self.scene_keys = sketches, label_keys, scene_keys
         rows = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1))
         self._probed_rows = rows[np.argsort(repeat_ranks[rows], kind="stable")[:_MAX_PROBED_ROW_COUNT]]
         words = np.ascontiguousarray(sketches[rows]).view(np.uint32)

@@ -81,6 +81,7 @@ from sheafmesh.storage.types import Checkpoint, Commit, FloatArray, Readings, Sa
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.exposure import merge_exposure_records
 from sheafmesh.sync.log.engine import LogEngine
+from sheafmesh.sync.log.tracker_backup import restore_trackers, update_tracker_backups
 from sheafmesh.sync.records import get_engine_key, get_engine_records
 
 __all__ = ["JobResult", "Node"]
@@ -149,6 +150,8 @@ class Node:
         self._history = history
         self._selector.recover_local_model(history)
         history.records = merge_exposure_records(history.records, stored)
+        trackers = restore_trackers(history.tracker_backups, stored)
+        history.tracker_backups = update_tracker_backups(history.tracker_backups, {**stored, **trackers}, config.id)
         durable_round = checkpoint.round if checkpoint else None
         self._rounds = RoundCounter(self._clock, durable_round, had_model, history.first_unused_round)
         link_table = LinkTable(fleet, compute_fleet_digest(config, digests), identity, boot_id, config.candidates)
@@ -164,7 +167,7 @@ class Node:
             config,
             get_layouts(fleet),
             records.get_initial_weights(config),
-            get_engine_records({**stored, **history.records}, digests),
+            get_engine_records({**stored, **history.records, **trackers}, digests),
             seed,
             self._exchange,
             identity.derive_secret_seed(boot_id),
@@ -472,7 +475,9 @@ class Node:
         mesh_round = current_round if self._committed_result is None else min(self._result.round, current_round)
         for key, value in self._engine.take_records().items():
             self._uncommitted_records[get_engine_key(self._digests, key)] = value
-        self._history.records = merge_exposure_records(self._history.records, self._uncommitted_records)
+        history, changed = self._history, self._uncommitted_records
+        history.records = merge_exposure_records(history.records, changed)
+        history.tracker_backups = update_tracker_backups(history.tracker_backups, changed, self._config.id)
         self._uncommitted_records |= self._result.records
         if (live_score_record := self._result.live_scores.record) != self._live_score_record:
             self._uncommitted_records[LIVE_SCORE_RECORD] = self._live_score_record = live_score_record

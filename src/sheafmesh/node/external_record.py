@@ -50,12 +50,14 @@ class ExternalRecord(msgspec.Struct, frozen=True, kw_only=True):
     records: dict[str, bytes]
     host_time: HostTime | None = None
     local_choice: LocalChoice | None = None
+    tracker_backups: dict[str, bytes] = {}
 
 
 class CommitHistory:
     """Compares the checkpoint of a start with the external `record`, and creates the records of later commits.
 
-    `records` and `local_choice` are carried from each external record to the next. Set them before `create_record`.
+    `records`, `tracker_backups` and `local_choice` are carried from each external record to the next. Set them
+    before `create_record`.
     A checkpoint without an external record, as that of an earlier release, may be an old copy.
     """
 
@@ -76,6 +78,7 @@ class CommitHistory:
         self._commit_count = 0
         self._commit_id = self._durable_id = checkpoint.records.get(COMMIT_ID_RECORD, b"") if checkpoint else b""
         self.records = dict(last.records) if last else {}
+        self.tracker_backups = last.tracker_backups if last else {}
         self.first_unused_round = last.first_unused_round if last else 0
         if last and checkpoint and not self._durable_id and checkpoint.round > last.round:
             last = None  # An earlier release has run since.
@@ -128,6 +131,7 @@ class CommitHistory:
             records=self.records,
             host_time=host_time,
             local_choice=self.local_choice,
+            tracker_backups=self.tracker_backups,
         )
         return msgspec.msgpack.encode(record)
 

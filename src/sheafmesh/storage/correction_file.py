@@ -62,6 +62,7 @@ class CorrectionFile:
     """`version` is 0 while the file has no records of `owner`. It is created with the user of `database_path`.
 
     `parameters` has the lineage and the `HASH_PARAMETERS` of the store that last wrote the file before it was opened.
+    Its `withdrawal_offsets` are that store's lifetime withdrawals.
     """
 
     def __init__(self, path: Path, owner: str, database_path: Path, verifies_records: bool = True) -> None:
@@ -119,9 +120,8 @@ class CorrectionFile:
                 record_id, value = item.history.get_record_id(), msgspec.msgpack.encode(item)
                 row = record_id, version, item.history.sequence, schema.compute_checksum(str(record_id), value), value
                 connection.execute("REPLACE INTO corrections VALUES (?, ?, ?, ?, ?)", row)
-            value = msgspec.msgpack.encode(
-                {name: getattr(manifest, name) for name in ("owner", "correction_lineage", *HASH_PARAMETERS)}
-            )
+            fields = {name: getattr(manifest, name) for name in ("owner", "correction_lineage", *HASH_PARAMETERS)}
+            value = msgspec.msgpack.encode(fields | {"withdrawal_offsets": dict(manifest.count_lifetime_withdrawals())})
             connection.execute(
                 "REPLACE INTO header (rowid, owner, version, checksum, value) VALUES (1, ?, ?, ?, ?)",
                 (self._owner, version, schema.compute_checksum(str(version), value), value),

@@ -266,6 +266,8 @@ class DiskStore(Store):
                 has_own_corrections = manifest.correction_version > applied_version
                 manifest.correction_version = max(manifest.correction_version, file.version)
                 manifest.correction_lineage = file.parameters.correction_lineage
+                if counts := file.parameters.withdrawal_offsets:  # Else an earlier release wrote the file.
+                    manifest.continue_withdrawals(counts)
                 if has_own_corrections:
                     manifest.record_correction(1, manifest.last_sequence)
 

@@ -3,7 +3,8 @@
 import secrets
 import sqlite3
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 
 import msgspec
@@ -105,6 +106,8 @@ class Manifest(msgspec.Struct):
     attributed_withdrawal_count: int = 0
     withdrawn_array_counts: dict[str, int] = {}
     correction_lineage: int = 0  # Random. Values of `correction_version` are comparable only within one lineage.
+    # What continues the result of `count_lifetime_withdrawals` over a wipe or a restore.
+    withdrawal_offsets: dict[str, int] = {}
 
     @property
     def needs_erasure(self) -> bool:
@@ -149,9 +152,24 @@ class Manifest(msgspec.Struct):
         for name in array_names:
             self.withdrawn_array_counts[name] = self.withdrawn_array_counts.get(name, 0) + sample_count
 
+    def count_lifetime_withdrawals(self) -> Counter[str]:
+        """Return the withdrawals of this store and its predecessors, by array. Those of unknown arrays have key ""."""
+        counts = Counter({"": self.withdrawn_sample_count - self.attributed_withdrawal_count})
+        counts.update(self.withdrawn_array_counts)
+        counts.update(self.withdrawal_offsets)
+        return counts
+
+    def continue_withdrawals(self, counts: Mapping[str, int]) -> None:
+        """Make `counts` the result of `count_lifetime_withdrawals`."""
+        offsets = Counter(self.withdrawal_offsets)
+        offsets.update(counts)
+        offsets.subtract(self.count_lifetime_withdrawals())
+        self.withdrawal_offsets = dict(offsets)
+
     def count_unrelated_withdrawals(self, sensor: str) -> int:
-        """Return how many withdrawn samples are known to have had no reading of `sensor`."""
-        return self.attributed_withdrawal_count - self.withdrawn_array_counts.get(sensor, 0)
+        """Return `withdrawn_sample_count`, less the lifetime withdrawals that may have had a reading of `sensor`."""
+        counts = self.count_lifetime_withdrawals()
+        return self.withdrawn_sample_count - counts[""] - counts[sensor]
 
 
 # Converts a database of another format version, inside a transaction that then stores the manifest.

@@ -79,3 +79,41 @@ def test_deletion_beyond_those_that_a_restored_store_repeats_is_recorded():
 
     assert get_tip_fields(pole).progress.retraining_round >= 20
     assert get_tip_fields(pole).ledger.label_count <= 100
+
+
+@pytest.mark.parametrize("is_wiped", [True, False], ids=["wiped", "restored"])
+def test_deletion_that_no_neighbour_has_heard_of_outlasts_the_disk(is_wiped):
+    simulation = create_trained_star(range(13, 19))
+    pole, roof, _ = simulation.hosts.values()
+    image = roof.store.copy_image()
+    run_round(simulation, 13)
+    delete_all_samples(roof)
+    run_round(simulation, 17)
+
+    roof.replace_disk(None if is_wiped else image)
+    delete_all_samples(roof)
+    roof.start_process()
+    run_round(simulation, 32)
+
+    assert get_tip_fields(pole).progress.retraining_round >= 19
+    assert get_tip_fields(pole).ledger.label_count <= 100
+
+
+def test_wipe_starts_no_retraining_and_hides_no_later_deletion():
+    simulation = create_trained_star()
+    pole, roof, _ = simulation.hosts.values()
+    delete_all_samples(roof)
+    run_round(simulation, 15)
+    roof.store_samples(range(3000, 4000), create_samples(1000, 7, 2))
+    run_round(simulation, 24)
+    retraining_round = get_tip_fields(pole).progress.retraining_round
+
+    roof.replace_disk()
+    roof.start_process()
+    store_site_samples(roof, 1000, 2)
+    run_round(simulation, 36)
+    assert get_tip_fields(pole).progress.retraining_round == retraining_round > 0
+
+    delete_all_samples(roof)
+    run_round(simulation, 42)
+    assert get_tip_fields(pole).progress.retraining_round >= 36

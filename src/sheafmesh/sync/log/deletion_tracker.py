@@ -3,7 +3,8 @@
 The store's count of withdrawn samples and this tracker's record are both durable, so a crash loses or repeats no
 deletion. An eviction does not raise that count, so it is no deletion.
 
-A restored store repeats the deletions since its backup, which the log may have applied. So the deletions that a start
+Both outlast a wipe or a restore (`tracker_backup.py`). But on another machine, or after an earlier release, a
+restored store repeats the deletions since its backup, which the log may have applied. So the deletions that a start
 finds are dated at the stored entry, and a branch with a later record of the holder ignores them.
 """
 
@@ -11,6 +12,7 @@ import math
 from collections.abc import Mapping
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from sheafmesh.model.state import EncoderUpdate
@@ -19,6 +21,8 @@ from sheafmesh.sync.log.entry import EntryFields
 from sheafmesh.sync.log.labels import DeletedLabels, HolderDeletion, LabelSummary
 from sheafmesh.sync.log.ledger import NAMED_FRACTION, Credit, Ledger, compute_holder_id
 from sheafmesh.sync.progress import PARAMETERS
+
+SAMPLED_SCENE_COUNT = 128
 
 
 class TrackerRecord(msgspec.Struct):
@@ -38,6 +42,7 @@ class TrackerRecord(msgspec.Struct):
     trained_round: int = 0  # Of the last entry in `trained_entry_count`.
     is_idle_since_deletion: bool = False  # Whether the holder could not contribute since its latest record.
     backdated: Deletion | None = None  # The latest record, if a branch may have a later one from before a restore.
+    scene_keys: list[int] = []  # A sample of `ReadingSet.scene_keys`, if some rows repeat a scene.
 
 
 def get_tracker_key(sensor: str) -> str:
@@ -89,13 +94,17 @@ class DeletionTracker:
             self._adopt_applied_record(credit.deletion, round_number)
         if withdrawn_count := self._count_withdrawn_labels(update):
             self._add_unrecorded_deletion(withdrawn_count, credit, round_number)
-        self._stored_round = None
+        if self._stored_round is not None:  # A store that has lost its corrections counts from a lower value.
+            record.withdrawn_count, self._stored_round = update.withdrawn_count, None
         record.is_idle_since_deletion = not summary.holder_weight and (
             record.is_idle_since_deletion or withdrawn_count > 0
         )
         if record.is_idle_since_deletion:  # No branch has learned the labels that replace the deleted ones.
             summary = summary.limit_labels(self._deletions.get_latest(self._holder_id).remaining_count)
         record.stored_count, record.surveyed_count = update.label_count, summary.label_count
+        readings, record.scene_keys = update.readings, []
+        if readings and len(readings.scene_keys) < len(readings.label_keys):
+            record.scene_keys = readings.scene_keys[:SAMPLED_SCENE_COUNT].tolist()
         record.withdrawn_count = max(record.withdrawn_count, update.withdrawn_count)
         if self.is_relearning(tip) and tip.round != record.trained_round:
             record.trained_entry_count, record.trained_round = record.trained_entry_count + 1, tip.round
@@ -112,7 +121,16 @@ class DeletionTracker:
         return {} if stored == self._stored else {self._key: self._stored}
 
     def _count_withdrawn_labels(self, update: EncoderUpdate) -> int:
-        return max(0, min(update.withdrawn_count - self._record.withdrawn_count, self._record.stored_count))
+        """The store counts rows, but `label_count` has the repeats of a scene once. So the lost scenes limit those."""
+        record = self._record
+        withdrawn_count = max(0, min(update.withdrawn_count - record.withdrawn_count, record.stored_count))
+        if not (withdrawn_count and record.scene_keys and update.readings):
+            return withdrawn_count
+        lost_count = float(np.isin(record.scene_keys, update.readings.label_keys, invert=True).sum())
+        if len(record.scene_keys) == SAMPLED_SCENE_COUNT:  # An upper confidence limit.
+            lost_count += 1 + 2 * math.sqrt(lost_count)
+        max_count = math.ceil(record.stored_count * lost_count / len(record.scene_keys))
+        return min(withdrawn_count, max(max_count, record.stored_count - update.label_count))
 
     def _limit_deleted_count(self, max_count: int) -> None:
         record = self._record

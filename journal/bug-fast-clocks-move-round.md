@@ -31,7 +31,22 @@ The same holds for [a fast clock beside a reset one](bug-reset-clock-spreads-fas
 
 ## Attempts that failed
 
-None. A longer wait for a running node would only move the limit, and would delay every pair with right clocks.
+A longer wait for a running node would only move the limit, and would delay every pair with right clocks.
+
+A prototype let the larger side's time win. In a simulated line of six, two nodes ran for 15 rounds with clocks that were 1,000 rounds fast. At the heal, the test told them that they were the smaller side.
+
+| how the pair took the fleet's time | the fleet's round 35 rounds later | holders in the survey | cause |
+| --- | --- | --- | --- |
+| control, with right clocks | 61 | 6 | |
+| Its running clocks stepped back. | 61 | 5 | The sender's last sum and the receiver's mark were of round 1,025. |
+| Both nodes restarted. | 61 | 5 | The mark refused 29 sums. [That is now fixed](bug-corrected-clocks-refuse-updates.md), so an operator can do this. |
+
+Neither was kept as an automatic rule:
+
+- A running clock that steps back breaks the promise that a confirmed one never does. Every timeout of the engine is in mesh time, and would last for the whole error.
+- An automatic restart makes a node answer 503 because of a neighbour's clock.
+- Both need each side's size before either side follows the other. The first datagram of a later clock moves a node of any released version, so one such node moves the whole fleet.
+- A larger side whose clocks are slow would set right clocks back, and their round numbers would then lead mesh time for good.
 
 ## Reopened
 
@@ -40,4 +55,4 @@ the updates. With separate sequence numbers, the larger side's time could win.
 
 A second argument was rejected by another independent model: that promise 1 forces the step, since the pair has reported its rounds. A lone fast node has too, and it rejoins
 without moving the fleet, because its reported round may lead mesh time. Only a fast side that is the larger one is unavoidable. A fix needs each side's size, and marks that
-survive a step back. It has not been attempted.
+survive a step back. The marks now do; [the attempt](#attempts-that-failed) has what else is missing.

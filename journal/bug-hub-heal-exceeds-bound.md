@@ -123,3 +123,30 @@ A sequencer that fails while it skips rounds is replaced up to three rounds late
 The bound for sixteen leaves fell from 77 to 67. It is up to 3% larger than before at 160,000 bytes with one sensor, and larger with `max_stale_rounds` = 1.
 An independent model accepted [the argument](../docs/guarantees.md#what-a-hub-cannot-send) that a bound must grow with the leaves. It kept the known issue, since the bytes do not rule out
 24 rounds for twelve. It also accepted two changed tests: `test_hub_heal.py` asserts the smaller bound, and `test_lossy_leaves.py` counts missed steps by round, which includes skipped ones.
+
+## Smaller snapshots
+
+For twelve leaves with one sensor, the hub now sends 16.1 budgets of snapshots and 3.5 of entries and their messages in 29 rounds. The first three rounds pass before the snapshot exists.
+Headers and hellos take 13% of the budget, so these snapshots alone need 20 rounds, and those of 14 leaves 23. Only a smaller snapshot can therefore meet 24 with a margin. None of these attempts was kept.
+
+Rounds to heal in the engine-only model, with one run each:
+
+| leaves, sensors | 12, 1 | 14, 1 | 16, 1 | 12, 4 |
+| --- | --- | --- | --- | --- |
+| further copies at the budget's whole rate | 28 | 34 | 38 | 37 |
+| snapshots of 70% of the size | 22 | 25 | 28 | 28 |
+
+The encoder of 101,000 parameters after 30 rounds of training, on three seeds:
+
+| quantiser step | bytes | error of the outputs, over their deviation | change of a linear probe, in points |
+| --- | --- | --- | --- |
+| as now | 39,700 to 42,300 | 0.10 | -0.5 to +0.5 |
+| twice | 28,200 to 30,700 | 0.17 to 0.20 | -0.9 to 0 |
+| four times | 18,600 to 21,400 | 0.37 to 0.43 | -2.6 to 0 |
+
+- A coarse first snapshot that only the leaves serve leaves them that error away from the fleet, so they do not agree any sooner. It only delays the exact one.
+- If every holder rounds to the coarse snapshot, twelve leaves with one sensor meet the bound, and the other three cases do not. The fleet's outputs would jump twice as far at that entry, which breaks the threshold for
+  each holder that gets it late. Holders with spent privacy budgets cannot teach the loss again.
+- A lossless code against the initial weights, which every leaf has, is larger: an entropy of 51,000 bytes after 15 rounds and 55,000 after 45, against 42,000.
+
+The checker's bound stays. Its excess over these heals comes from the largest snapshot, with an anchor and a deviation, and from an election; a heal can need both.

@@ -3,9 +3,13 @@
 import shutil
 from pathlib import Path
 
+import safetensors.torch
+
 from sheafmesh.config import format_toml, load_node_config, read_toml
 from sheafmesh.config.loading import load_with_overlay
 from sheafmesh.control.manifest import FleetManifest, sign_manifest, verify_document
+from sheafmesh.mesh.blobs import encode_blocks
+from sheafmesh.model.encoders import build_mlp_encoder
 from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.fleet.enrollment import MANIFEST_FILENAME, load_authority
 from sheafmesh.runtime.fleet.revisions import build_overlay, describe_revision
@@ -18,12 +22,23 @@ class MemoryControlClient:
 
     def __init__(self, config):
         self.config, self.document, self.failure, self.revoked_keys = config, None, None, set()
+        self.public_key, self.files = None, set()
 
     def is_cut_off(self):
         return False
 
     def get_document(self):
         return self.document
+
+    def get_public_key(self):
+        return self.public_key
+
+    def put_file(self, content):
+        self.files.add(encode_blocks(content)[0])
+
+    def list_incomplete_file_ids(self):
+        manifest = verify_document(self.document, self.config.fleet.authority_key).decode_content()
+        return [info.id.hex() for info in manifest.list_files() if info not in self.files]
 
     def get_revision(self, has_files):
         return describe_revision(self.config.fleet, has_files)
@@ -61,6 +76,12 @@ class OfflineFleet(RunningFleet):
 
     def set_hidden_size(self, hidden_size, sensor="position"):
         self.edit_encoder(sensor, arguments={"hidden_sizes": [hidden_size]})
+
+    def set_weights_file(self, hidden_size):
+        module, filename = build_mlp_encoder((2,), 48, hidden_sizes=[hidden_size]), f"{hidden_size}.safetensors"
+        if not (path := Path("fleet", filename)).exists():
+            safetensors.torch.save_file(module.state_dict(), path)
+        self.edit_encoder("position", arguments={"hidden_sizes": [hidden_size]}, pretrained_weights=filename)
 
     def install_nodes(self, node_ids="abc"):
         for node_id in node_ids:

@@ -1,6 +1,7 @@
 """Stored labels keep their classes on a node that misses manifests."""
 
 import random
+import shutil
 
 import numpy as np
 import pytest
@@ -54,6 +55,28 @@ def test_class_that_is_added_after_a_missed_removal_gets_no_labels(fleet):
         fleet.publish_fleet()
 
     assert "tram" not in list_label_names(fleet.get_config("b")).values()
+
+
+@pytest.mark.parametrize("is_directory_lost", [False, True])
+@pytest.mark.parametrize(
+    ("class_lists", "expected"),
+    [
+        ((["car", "bus"], ["car", "bus", "tram"]), {}),
+        ((["auto", "bus", "bike"], ["bike", "bus", "auto"]), {0: "auto", 1: "bus", 2: "bike"}),
+    ],
+)
+def test_old_disk_on_a_new_machine_follows_the_missed_classes(fleet, class_lists, expected, is_directory_lost):
+    """The node starts from the directory's files, before it has a manifest."""
+    for classes in class_lists:
+        set_classes(fleet, classes)
+        fleet.enroll_nodes()
+        fleet.publish_fleet()
+    if is_directory_lost:
+        shutil.rmtree("fleet/nodes/b")
+        fleet.enroll_nodes()
+    fleet.install_nodes("b")
+
+    assert list_label_names(load_node_config("b/node.toml")) == expected
 
 
 def test_class_of_a_canary_after_a_missed_abort_gets_no_labels(fleet):

@@ -58,6 +58,68 @@ def test_abort_removes_the_sensors_and_tasks_of_the_canary(fleet, sensors, tasks
     assert get_hidden_sizes(fleet) == [16] * 3
 
 
+def list_adapter_arguments(fleet):
+    return [item.arguments if (item := fleet.get_config(i).adapters.get("position")) else None for i in "abc"]
+
+
+@pytest.mark.parametrize("failure", [None, "reply"])
+@pytest.mark.parametrize("command", ["abort", "promote"])
+def test_adapter_for_a_canarys_input_shape_applies_only_with_that_shape(fleet, command, failure):
+    """Node c has had an adapter before."""
+    old, new = {"axes": [1, 0]}, {"axes": [0]}
+    fleet.edit_node("c", adapters={"position": {"input_shape": [1, 2], "arguments": old}})
+    fleet.publish_fleet()
+    fleet.edit_encoder("position", input_shape=[4])
+    for node_id in "abc":
+        fleet.edit_node(node_id, adapters={"position": {"input_shape": [2], "arguments": new}})
+    for hidden_size in (24, 32):
+        start_canary(fleet, hidden_size)
+        assert list_adapter_arguments(fleet) == [None, new, old]
+
+    if failure:
+        fleet.client.failure = failure
+        fleet.end_canary(command, 1)
+    fleet.end_canary(command)
+
+    expected = [None, None, old] if command == "abort" else [new] * 3
+    assert list_adapter_arguments(fleet) == expected
+    if command == "abort":
+        fleet.edit_encoder("position", input_shape=[2], arguments={"hidden_sizes": [16]})
+    fleet.publish_fleet()
+    assert list_adapter_arguments(fleet) == expected
+
+
+def test_installed_adapter_from_another_shape_outlasts_a_first_canary(fleet):
+    for node_id in "ab":
+        fleet.edit_node(node_id, adapters={"position": {"input_shape": [3]}})
+    fleet.edit_encoder("position", input_shape=[4])
+    start_canary(fleet)
+
+    fleet.end_canary("abort")
+
+    assert list_adapter_arguments(fleet) == [{}, {}, None]
+
+
+def test_canary_whose_upload_has_failed_is_not_promoted(fleet):
+    fleet.set_weights_file(8)
+    fleet.publish_fleet("--group test")
+    fleet.client.files.clear()
+
+    assert "lacks a part of the canary's position weights file" in fleet.end_canary("promote", 2)
+    fleet.publish_fleet("--group test")
+    fleet.end_canary("promote")
+
+
+def test_node_that_runs_with_a_reissued_key_is_no_entry_point(fleet):
+    fleet.client.public_key = read_registry(Path("fleet")).issued_keys["a"]
+    fleet.run_command("enroll fleet inventory.csv --reissue a")
+
+    assert "node a still runs with a revoked key" in fleet.publish_fleet(expected_status=2)
+    assert not fleet.client.revoked_keys
+    fleet.client.public_key = read_registry(Path("fleet")).issued_keys["a"]
+    fleet.publish_fleet()
+
+
 def test_promotion_that_other_nodes_would_reject_is_refused(fleet):
     fleet.set_row("c", "radar", "b")
     fleet.enroll_nodes()

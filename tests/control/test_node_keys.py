@@ -6,6 +6,7 @@ import random
 import shutil
 import uuid
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -14,7 +15,13 @@ from msgspec.structs import replace
 
 from sheafmesh.config import format_toml, load_node_config, read_toml
 from sheafmesh.config.overlay import OverlayState, get_overlay_path
-from sheafmesh.control.manifest import FleetManifest, compute_node_tag, group_node_keys, sign_manifest
+from sheafmesh.control.manifest import (
+    MAX_CONTENT_BYTES,
+    FleetManifest,
+    compute_node_tag,
+    group_node_keys,
+    sign_manifest,
+)
 from sheafmesh.mesh.blobs import store_content
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.model.encoders import build_mlp_encoder
@@ -316,6 +323,35 @@ def test_node_of_an_earlier_release_keeps_its_own_files_keys_until_they_are_publ
         fleet.enroll_nodes()
         fleet.publish_fleet()
         assert fleet.get_config("b").settings.storage.sample_limit_bytes == expected_limit
+
+
+def test_upgraded_node_without_a_baseline_keeps_its_own_value_until_the_directory_changes(offline_fleet):
+    fleet = offline_fleet
+    fleet.edit_node("b", settings=EVICTING)
+    fleet.install_nodes()
+    Path("b/node.toml").write_text(format_toml(read_toml(Path("b/node.toml")) | {"settings": LARGE}))
+    Path("fleet/baselines.json").unlink()
+    fleet.run_command("upgrade fleet")
+
+    for settings, expected_limit in ((EVICTING, 2**30), (None, 2**28)):
+        fleet.edit_node("b", settings=settings)
+        fleet.publish_fleet()
+        assert fleet.get_config("b").settings.storage.sample_limit_bytes == expected_limit
+
+
+def test_file_that_exceeds_the_free_space_leaves_room_for_a_manifest(offline_fleet, monkeypatch):
+    def get_disk_usage(path):
+        return SimpleNamespace(free=volume_bytes - sum(item.stat().st_size for item in Path("b").rglob("*.blocks")))
+
+    offline_fleet.install_nodes()
+    volume_bytes, files = 2**21, PublishedFiles(load_node_config("b/node.toml"))
+    monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
+
+    with pytest.raises(OSError, match="too little"):
+        store_content(bytes(2 * volume_bytes), files)
+
+    assert get_disk_usage("b").free > 0.45 * volume_bytes
+    store_content(bytes(MAX_CONTENT_BYTES), files)
 
 
 def test_keys_of_12000_nodes_with_long_ids_and_different_uplinks_fit(offline_fleet):

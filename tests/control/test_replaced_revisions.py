@@ -8,6 +8,7 @@ from sheafmesh.config import load_node_config
 from sheafmesh.node.checkpoint import list_replaced_definitions
 from sheafmesh.node.definition import compute_encoder_digests
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
+from sheafmesh.runtime.fleet.revisions import build_overlay
 from tests.control.offline_fleet import OfflineFleet
 
 
@@ -56,3 +57,27 @@ def test_manifest_offers_each_replaced_encoder_and_no_withdrawn_one(fleet):
     fleet.publish_fleet()
 
     assert list_replaced_digests(fleet.get_config("a")) == [digests[0]]
+
+
+def test_file_of_a_withdrawn_encoder_is_not_distributed(fleet):
+    file_counts = []
+    for hidden_size in (8, 4, 8):
+        fleet.set_weights_file(hidden_size)
+        fleet.publish_fleet()
+        file_counts.append(len(fleet.get_manifest().decode_content().list_distributed_files()))
+
+    assert file_counts == [1, 2, 1]
+
+
+def test_relay_keeps_the_log_that_holders_run_while_their_files_are_incomplete(fleet):
+    fleet.set_row("b", "radar", "a")
+    fleet.enroll_nodes()
+    for hidden_size in (8, 4):
+        fleet.set_weights_file(hidden_size)
+        fleet.publish_fleet()
+    signed, base = fleet.get_manifest(), load_node_config("b/node.toml")
+    files = signed.decode_content().list_distributed_files()
+
+    for incomplete_files, is_relayed in ((files, True), ((), False)):
+        relayed_logs = build_overlay(signed, base, incomplete_files)[0].fleet["relayed_logs"]
+        assert (get_digest(fleet.client.config) in {log["digest"] for log in relayed_logs.values()}) == is_relayed

@@ -1,13 +1,10 @@
 """A node without `fleet.earlier-*.toml` whose neighbours reject a rollout's encoder."""
 
-from pathlib import Path
 
 import pytest
-import safetensors.torch
 from msgspec.structs import replace
 
 from sheafmesh.mixture.selection import Source
-from sheafmesh.model.encoders import build_mlp_encoder
 from sheafmesh.node import peer_definitions
 from sheafmesh.node.definition import compute_encoder_digests, describe_model, get_log_ids
 from tests.control.offline_fleet import OfflineFleet
@@ -76,11 +73,8 @@ def test_manifest_offers_a_replaced_encoder_that_had_another_weights_file(tmp_pa
     monkeypatch.chdir(tmp_path)
     fleet = OfflineFleet(monkeypatch, capsys)
     fleet.install_nodes()
-    fleet.client.put_file = lambda content: None
     for hidden_size in (8, 1):
-        module, filename = build_mlp_encoder((2,), 48, hidden_sizes=[hidden_size]), f"{hidden_size}.safetensors"
-        safetensors.torch.save_file(module.state_dict(), Path("fleet", filename))
-        fleet.edit_encoder("position", arguments={"hidden_sizes": [hidden_size]}, pretrained_weights=filename)
+        fleet.set_weights_file(hidden_size)
         fleet.publish_fleet()
 
     offered_arguments = [

@@ -12,6 +12,7 @@ from sheafmesh.config.relayed_logs import add_relayed_logs
 from sheafmesh.config.schema import (
     DEFAULT_IDENTITY_FILE,
     FLEET_FORMAT_VERSION,
+    ClassHistory,
     EncoderDefinition,
     FleetDefinition,
     NodeConfig,
@@ -24,6 +25,8 @@ from sheafmesh.config.validation import validate_fleet, validate_node_config
 
 # The definitions that `enroll` or a rollout has replaced. The field is the time of the replacement.
 EARLIER_FLEET_FILENAME = "fleet.earlier-{}.toml"
+# The published `class_histories`, for a node that has not applied a manifest.
+CLASS_HISTORIES_FILENAME = "class-histories.toml"
 
 
 def load_fleet_definition(path: Path) -> FleetDefinition:
@@ -91,6 +94,9 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
         validate_node_config(config)
     if (tls := config.tls) is not None:
         tls = TlsFiles(certificate_file=str(directory / tls.certificate_file), key_file=str(directory / tls.key_file))
+    if config.class_histories is None and (histories_path := directory / CLASS_HISTORIES_FILENAME).exists():
+        histories = convert_table(read_toml(histories_path), dict[str, ClassHistory], histories_path)
+        config = replace(config, class_histories=histories)
     earlier_paths = list_earlier_fleet_paths(directory, (directory / config.identity_file).parent)
     return replace(
         config,

@@ -15,7 +15,8 @@ class Overlay(msgspec.Struct, frozen=True, kw_only=True):
     """A manifest as one node reads it: the table of its fleet, and keys of its `node.toml`, which None removes.
 
     `manifest_id` distinguishes two manifests with one `version`. With `is_promoted`, a rollout of `promoted_sensors`
-    ends whatever it scores. An earlier release wrote none of the fields after `is_promoted`.
+    ends whatever it scores. An earlier release wrote none of the fields after `is_promoted`. The node relays
+    replaced logs until it has the files `awaited_file_ids`, for which their holders wait.
     """
 
     version: int
@@ -28,6 +29,7 @@ class Overlay(msgspec.Struct, frozen=True, kw_only=True):
     encoder_histories: dict[str, EncoderHistory] | None = None
     class_histories: dict[str, ClassHistory] | None = None
     earlier_fleets: tuple[dict[str, Any], ...] = ()
+    awaited_file_ids: tuple[str, ...] = ()
 
     def belongs_to(self, authority_key: object, node_id: object) -> bool:
         """Return whether the overlay was built for this node, and not for an earlier one on its machine."""

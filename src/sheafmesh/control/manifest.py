@@ -77,7 +77,8 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """`canary_ids`, the nodes of `canary_groups`, run `canary`, and all others `stable`.
 
     `node_groups` has each node's published keys, in a large fleet without links. `nodes` overrides them with those
-    changed since a node's enrolment, where None removes a key. An abort adds `stable_keys` to those.
+    changed since a node's enrolment, where None removes a key. `stable_keys` override those for a node
+    that runs `stable` beside a canary, and an abort keeps them.
 
     `histories` and `canary_histories` are by sensor, and end with the encoders of their revisions. A rollout to
     `promoted_digests` ends whatever it scores, except for a node's `expired_promotions`. `aborted_digests` are those of
@@ -141,8 +142,16 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
         return list(dict.fromkeys(info for revision in self.list_revisions() for info in revision.files.values()))
 
     def list_distributed_files(self) -> list[BlobInfo]:
-        """Return `list_files`, and as many files of the latest `replaced` revisions as the limit allows."""
-        replaced = [info for revision in reversed(self.replaced) for info in revision.files.values()]
+        """Return `list_files`, and as many files of the latest `replaced` revisions as the limit allows.
+
+        No node needs that of a withdrawn encoder.
+        """
+        replaced = [
+            info
+            for revision in reversed(self.replaced)
+            for sensor, info in revision.files.items()
+            if revision.logs[sensor].digest not in self.histories.get(sensor, EncoderHistory()).withdrawn
+        ]
         return list(dict.fromkeys([*self.list_files(), *replaced]))[:MAX_FILE_COUNT]
 
 

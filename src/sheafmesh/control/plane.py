@@ -40,7 +40,7 @@ class ControlPlane:
         urgent_bytes = max(int(_URGENT_BUDGET_FRACTION * config.fleet.budget_bytes), 2 * MAX_DATAGRAM_BYTES)
         self._urgent_window = BudgetWindow(urgent_bytes, self._round_seconds)
         self._now = -inf
-        self._node_id = config.id
+        self._node_id, self.public_key = config.id, transport.link_table.public_key
         self._linked_manifest: SignedManifest | None = None
         self.distributor = ManifestDistributor(
             config.fleet.authority_key, self, store, config.fleet.file_budget_bytes or config.fleet.budget_bytes

@@ -152,6 +152,10 @@ class LinkTable:
         self._verify_introduction(identity.node_id, self._introduction)
 
     @property
+    def public_key(self) -> str:
+        return self._identity.public_key
+
+    @property
     def needs_new_boot_id(self) -> bool:
         """Whether the counter, which is a part of each nonce, is nearing its limit."""
         return self._counter >= REKEY_DATAGRAM_COUNT

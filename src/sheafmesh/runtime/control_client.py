@@ -40,6 +40,16 @@ class ControlClient:
         document = self._client.request_json("GET", "/v1/manifest")["document"]
         return base64.b64decode(document) if document else None
 
+    def get_public_key(self) -> str | None:
+        """Return the key with which the node runs. Release 0.5.0 does not report it."""
+        key: str | None = self._client.request_json("GET", "/v1/manifest").get("public_key")
+        return key
+
+    def list_incomplete_file_ids(self) -> list[str]:
+        """Return the files of the node's manifest of which it lacks blocks."""
+        files = self._client.request_json("GET", "/v1/manifest")["files"]
+        return [file_id for file_id, item in files.items() if item["stored_block_count"] < item["block_count"]]
+
     def get_revision(self, has_files: bool) -> FleetRevision:
         """Return the fleet definition that the node runs. For `has_files`, it must have all the weights files."""
         path = f"/v1/manifest/revision?files={str(has_files).lower()}"

@@ -173,8 +173,12 @@ class ManifestAgent:
         return unpromoted != set(rollout.sensors) and unpromoted.issubset(rollout.added_sensors)
 
     def _is_unapplied(self, manifest: SignedManifest) -> bool:
-        """The overlay can be ahead if the stored manifest was lost."""
+        """The overlay can be ahead if the stored manifest was lost. It is built again once an awaited file is here."""
         applied = self._trials.state.applied
+        if applied and applied.awaited_file_ids and applied.manifest_id == manifest.header.encode_id():
+            return any(
+                blob.is_complete and blob.info.id.hex() in applied.awaited_file_ids for blob in self.list_files()
+            )
         return not applied or (
             applied.manifest_id != manifest.header.encode_id() and applied.version <= manifest.header.version
         )
@@ -251,7 +255,8 @@ class ManifestAgent:
 
     async def _apply_manifest(self, manifest: SignedManifest) -> None:
         trials, config = self._trials, self._driver.config
-        overlay, infos = build_overlay(manifest, await self._run_blocking(trials.load_config, None))
+        incomplete_files = [blob.info for blob in self.list_files() if not blob.is_complete]
+        overlay, infos = build_overlay(manifest, await self._run_blocking(trials.load_config, None), incomplete_files)
         if manifest is not self._distributor.manifest:
             return
         blobs = [self._distributor.transfer.get_blob(info) for info in infos]

@@ -1,13 +1,15 @@
 """The directory beside `identity_file` with the latest manifest, its blobs, its weights files and the overlay."""
 
+import errno
 import logging
+import shutil
 from collections.abc import Iterable
 from pathlib import Path
 
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.config.overlay import OverlayState, encode_overlay_state, get_overlay_path, read_overlay_state
-from sheafmesh.control.manifest import SignedManifest, verify_document
-from sheafmesh.mesh.blobs import Blob, BlobInfo, encode_blocks, store_content
+from sheafmesh.control.manifest import MAX_CONTENT_BYTES, SignedManifest, verify_document
+from sheafmesh.mesh.blobs import BLOCK_BYTES, Blob, BlobInfo, encode_blocks, store_content
 from sheafmesh.runtime.daemon.blob_directory import BlobDirectory
 from sheafmesh.runtime.daemon.record_file import get_identity_path
 from sheafmesh.runtime.fleet.revisions import get_weights_filename
@@ -24,6 +26,12 @@ class PublishedFiles(BlobDirectory):
         super().__init__(get_overlay_path(self._identity_path).parent)
         self._manifest_path = self._directory / "manifest"
         self._authority_key, self._node_id = config.fleet.authority_key, config.id
+
+    def write_block(self, blob_id: bytes, index: int, block: bytes) -> None:
+        """A blob that is larger than any manifest takes at most half of the free space."""
+        if (stored_bytes := index * BLOCK_BYTES) > 2 * MAX_CONTENT_BYTES:
+            self._verify_free_space(stored_bytes)
+        super().write_block(blob_id, index, block)
 
     def sync_blob(self, info: BlobInfo) -> None:
         """Make the stored blocks durable."""
@@ -65,6 +73,7 @@ class PublishedFiles(BlobDirectory):
         """Write the content of a complete blob where an overlay expects it, unless that file is intact."""
         path, content = self._directory / get_weights_filename(blob.info), b"".join(blob.iterate_content())
         if not path.exists() or path.read_bytes() != content:
+            self._verify_free_space(len(content) * 3 // 2)
             self._write_durably(path, content)
 
     def has_weights_file(self, info: BlobInfo) -> bool:
@@ -77,6 +86,11 @@ class PublishedFiles(BlobDirectory):
         for path in self._directory.glob("*.safetensors"):
             if path.name not in kept_names:
                 path.unlink()
+
+    def _verify_free_space(self, required_bytes: int) -> None:
+        """On a full disk the node would store no sample, and not the manifest that undoes the change."""
+        if (free_bytes := shutil.disk_usage(self._identity_path.parent).free) < required_bytes:
+            raise OSError(errno.ENOSPC, f"the weights file would leave too little of the {free_bytes} free bytes")
 
     def _write_durably(self, path: Path, content: bytes) -> None:
         self._directory.mkdir(exist_ok=True)

@@ -39,6 +39,13 @@ def write_baselines(directory: Path, baselines: NodeTables) -> None:
     replace_file(directory / BASELINES_FILENAME, json.dumps(baselines).encode())
 
 
+def add_missing_baselines(directory: Path, node_filename: str) -> None:
+    """Take the present file of each node without a baseline for the installed one, so that only later edits count."""
+    baselines, paths = read_baselines(directory), sorted(directory.glob(f"nodes/*/{node_filename}"))
+    if missing := {path.parent.name: read_toml(path) for path in paths if path.parent.name not in baselines}:
+        write_baselines(directory, baselines | convert_to_table(missing))
+
+
 def keep_baselines(
     directory: Path, tables: Mapping[str, Any], node_filename: str, installed_ids: Collection[str] = ()
 ) -> NodeTables:

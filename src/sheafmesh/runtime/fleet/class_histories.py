@@ -1,11 +1,15 @@
 """Decides once, for all nodes, which earlier class each name of a task's published `classes` denotes."""
 
+from collections.abc import Iterable, Mapping
 from itertools import count
+from pathlib import Path
 
-from sheafmesh.config import InputError
+from sheafmesh.config import InputError, format_toml
+from sheafmesh.config.loading import CLASS_HISTORIES_FILENAME
 from sheafmesh.config.schema import ClassHistory, ClassVersion
 from sheafmesh.config.validation import check_unique
 from sheafmesh.storage.class_changes import update_class_lists
+from sheafmesh.storage.files import replace_file
 from sheafmesh.storage.types import ClassList
 
 
@@ -51,6 +55,15 @@ def promote_class_version(history: ClassHistory, names: tuple[str, ...]) -> Clas
     """Return `history` with the open canary's list `names` as the stable one."""
     keys = next(version.keys for version in reversed(history) if version.names == names)
     return _append_version(history, ClassVersion(names, keys, False))
+
+
+def write_class_histories(node_directories: Iterable[Path], histories: Mapping[str, ClassHistory]) -> None:
+    """Give a manifest's `histories` to the nodes' files. A new machine opens a backup before it has a manifest."""
+    if any(len(history) > 1 for history in histories.values()):
+        content = format_toml(histories).encode()
+        for path in (directory / CLASS_HISTORIES_FILENAME for directory in node_directories):
+            if not path.exists() or path.read_bytes() != content:
+                replace_file(path, content)
 
 
 def _append_version(history: ClassHistory, version: ClassVersion) -> ClassHistory:

@@ -27,6 +27,7 @@ from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.runtime.fleet.baselines import keep_baselines
 from sheafmesh.runtime.fleet.certificates import CertificateAuthority
 from sheafmesh.runtime.fleet.changes import describe_changes
+from sheafmesh.runtime.fleet.class_histories import write_class_histories
 from sheafmesh.runtime.fleet.earlier_fleets import keep_earlier_fleets
 from sheafmesh.runtime.fleet.inventory import Inventory
 from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME, decode_revocations, encode_revocations
@@ -168,10 +169,12 @@ def _enroll_nodes(
     registry.removed_ids = removed_ids
     result = EnrollmentResult(configs, issued_ids, sorted(excluded_ids & inventory.nodes.keys()), changes)
     logs = _describe_logs(fleet) if configs else {}
+    class_histories = {}
     if (manifest_path := directory / MANIFEST_FILENAME).exists():
         with configuration.prefix_input_errors(str(manifest_path)):
             manifest = verify_document(manifest_path.read_bytes(), fleet.authority_key).decode_content()
         manifest.check_not_aborted(logs)
+        class_histories = manifest.class_histories
     if is_dry_run:
         return result
 
@@ -191,6 +194,7 @@ def _enroll_nodes(
         if config.id not in registry.issued_keys or config.id in reissued_ids:
             registry.issued_keys[config.id] = _issue_key(node_directory, config, authority)
     _write_toml(directory / REGISTRY_FILENAME, registry)
+    write_class_histories((directory / "nodes" / node_id for node_id in node_ids), class_histories)
     _issue_certificates(directory, CertificateAuthority(fleet.name, authority.seed), inventory, configs, issued_ids)
     for node_id in node_ids:
         cells[node_id] = msgspec.convert(inventory.nodes[node_id], EnrolledCells, from_attributes=True)

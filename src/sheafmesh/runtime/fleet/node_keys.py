@@ -110,6 +110,16 @@ class EnrolledNodes:
             grouped = {tag: {key: keys[key] for key in GROUPED_KEYS if key in keys} for tag, keys in grouped.items()}
         return replace(manifest, nodes=nodes, node_groups=group_node_keys(grouped))
 
+    def write_stable_adapters(self, aborted: FleetManifest) -> None:
+        """Remove the adapters of the `aborted` canary from the nodes' files, or the next manifest would have them."""
+        for node_id, keys in aborted.stable_keys.items():
+            if (table := self.tables.get(node_id)) and "adapters" in keys:
+                adapters = table.get("adapters", {})
+                if (restored := restore_stable_adapters(aborted, adapters, keys["adapters"] or {})) != adapters:
+                    table = convert_to_table(table | {"adapters": restored or None})
+                    replace_file(self._get_path(node_id), format_toml(table).encode())
+                    _logger.warning("%s gets its adapters from before the canary", self._get_path(node_id))
+
     def _get_path(self, node_id: str) -> Path:
         return self._directory / "nodes" / node_id / enrollment.NODE_FILENAME
 
@@ -125,6 +135,25 @@ def list_stable_keys(stable: FleetRevision, table: Mapping[str, Any], earlier: M
         adapters = (earlier.get("adapters") or {}) | table.get("adapters", {})
         keys["adapters"] = {sensor: item for sensor, item in adapters.items() if sensor in keys["sensors"]} or None
     return keys
+
+
+def restore_stable_adapters(
+    manifest: FleetManifest, adapters: Mapping[str, Any], earlier: Mapping[str, Any]
+) -> dict[str, Any]:
+    """Return `adapters` with the `earlier` one of each sensor whose `input_shape` the canary of `manifest` changes.
+
+    An adapter from another shape than the stable one stays if none is known, since the node cannot have lacked it.
+    """
+    restored, canary_encoders = dict(adapters), (manifest.canary or manifest.stable).table["encoders"]
+    for sensor, encoder in manifest.stable.table["encoders"].items():
+        shape = list(encoder["input_shape"])
+        if list(canary_encoders.get(sensor, encoder)["input_shape"]) == shape:
+            continue
+        if sensor in earlier:
+            restored[sensor] = earlier[sensor]
+        elif sensor in adapters and list(adapters[sensor]["input_shape"]) == shape:
+            del restored[sensor]
+    return restored
 
 
 def validate_nodes(manifest: FleetManifest, tables: NodeTables, sync: str, loaded_ids: Collection[str] = ()) -> None:

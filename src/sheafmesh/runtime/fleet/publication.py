@@ -18,8 +18,15 @@ from sheafmesh.model.encoders import verify_declarations
 from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.control_client import ControlClient
 from sheafmesh.runtime.fleet import enrollment, transitions
+from sheafmesh.runtime.fleet.class_histories import write_class_histories
 from sheafmesh.runtime.fleet.merging import list_undone_keys
-from sheafmesh.runtime.fleet.node_keys import EnrolledNodes, list_stable_keys, validate_nodes, verify_connected
+from sheafmesh.runtime.fleet.node_keys import (
+    EnrolledNodes,
+    list_stable_keys,
+    restore_stable_adapters,
+    validate_nodes,
+    verify_connected,
+)
 from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS, describe_revision
 from sheafmesh.storage.files import lock_directory, replace_file, sync_path
 
@@ -71,6 +78,7 @@ def publish_fleet(
         manifest = _add_stable_keys(transitions.expire_promotions(manifest, gaining_ids), previous, nodes)
         (directory / BASE_FILENAME).unlink(missing_ok=True)
         signed = publication.send_manifest(manifest, previous)
+        write_class_histories((directory / "nodes" / node_id for node_id in nodes.tables), manifest.class_histories)
     for encoder in fleet.encoders.values():
         if encoder.pretrained_weights is not None:
             client.put_file(Path(encoder.pretrained_weights).read_bytes())
@@ -88,10 +96,14 @@ def end_canary(directory: Path, client: ControlClient, is_promoted: bool) -> Sig
             publication.verify_canary_shown(previous.canary)
             manifest = transitions.promote_canary(previous)
         else:
-            manifest = transitions.abort_canary(_add_stable_keys(previous, previous, publication.nodes))
+            aborted = _add_stable_keys(previous, previous, publication.nodes)
+            manifest = transitions.abort_canary(aborted)
         validate_nodes(manifest, publication.nodes.resolve_tables(manifest), client.config.settings.encoder.sync)
         publication.nodes.restore_lost_keys(publication.get_own_manifest(), previous)
-        return publication.send_manifest(manifest, previous)
+        signed = publication.send_manifest(manifest, previous)
+        if not is_promoted:
+            publication.nodes.write_stable_adapters(aborted)
+        return signed
 
 
 class _Publication:
@@ -104,6 +116,8 @@ class _Publication:
         self._registry = enrollment.read_revoked_keys(directory, self.fleet)
         if client.config.id in self._registry.list_retired_ids():
             raise InputError(f"--via: node {client.config.id} is revoked or has left the inventory; use another node")
+        if self._registry.revoked_keys and client.get_public_key() in self._registry.revoked_keys:
+            raise InputError(f"--via: node {client.config.id} still runs with a revoked key; use another node")
         if self._registry.revoked_keys:  # First, so that no refusal of the manifest leaves a key valid.
             client.post_revocations(enrollment.write_revoked_keys(directory, self._registry, self._authority))
         self.nodes = EnrolledNodes(directory, self._registry)
@@ -142,6 +156,13 @@ class _Publication:
                 f"--via: node {self._client.config.id} lacks the canary of manifest {self.latest.header.version}; "
                 "use a node that has it, or `publish --group` again"
             )
+        incomplete_ids = self._client.list_incomplete_file_ids() if canary.files else []
+        for sensor, info in canary.files.items():
+            if info.id.hex() in incomplete_ids and info not in remote.stable.files.values():
+                raise InputError(
+                    f"--via: node {self._client.config.id} lacks a part of the canary's {sensor} weights file; "
+                    "wait for it, or `publish --group` again if its upload has failed"
+                )
 
     def repeat_canary_end(self, is_promoted: bool) -> SignedManifest:
         """Finish an abort or a promotion whose command has failed. Raise `InputError` if there is none."""
@@ -149,7 +170,10 @@ class _Publication:
         if self.latest and earlier and earlier.canary:
             latest = self.latest.decode_content()
             if latest.stable == (earlier.canary if is_promoted else earlier.stable):
-                return self._deliver_manifest(self.latest)
+                signed = self._deliver_manifest(self.latest)
+                if not is_promoted:
+                    self.nodes.write_stable_adapters(earlier)
+                return signed
         raise InputError("no rollout to a group is open; `sheafmesh publish --group` starts one")
 
     def send_manifest(self, manifest: FleetManifest, previous: FleetManifest) -> SignedManifest:
@@ -224,13 +248,19 @@ def _resolve_groups(directory: Path, groups: Sequence[str]) -> tuple[list[str], 
 
 
 def _add_stable_keys(manifest: FleetManifest, previous: FleetManifest, nodes: EnrolledNodes) -> FleetManifest:
-    """Return `manifest` with the keys that an abort of its canary gives to the nodes."""
-    tables, earlier_tables, stable_keys = nodes.resolve_tables(manifest), nodes.resolve_tables(previous), {}
-    for node_id in filter(tables.__contains__, manifest.canary_ids):
+    """Return `manifest` with the keys that the nodes need for its stable revision, if it has a canary."""
+    tables = nodes.resolve_tables(replace(manifest, stable_keys={}))
+    earlier_tables, stable_keys, canary_ids = nodes.resolve_tables(previous), {}, set(manifest.canary_ids)
+    for node_id, table in tables.items() if manifest.canary else ():
         earlier = earlier_tables[node_id] | previous.stable_keys.get(node_id, {})
         if manifest is previous and node_id not in previous.stable_keys:  # An earlier release has started the canary.
             earlier = nodes.baselines[node_id]
-        if keys := list_stable_keys(manifest.stable, tables[node_id], earlier):
+        keys = list_stable_keys(manifest.stable, table, earlier) if node_id in canary_ids else {}
+        adapters = keys.get("adapters", table.get("adapters")) or {}
+        if manifest is not previous or node_id in previous.stable_keys or not previous.histories:
+            restored = restore_stable_adapters(manifest, adapters, earlier.get("adapters") or {})
+            keys |= {"adapters": restored or None} if restored != adapters else {}
+        if keys:
             stable_keys[node_id] = keys
-    unknown = {i: keys for i, keys in previous.stable_keys.items() if i in manifest.canary_ids and i not in tables}
+    unknown = {i: keys for i, keys in previous.stable_keys.items() if manifest.canary and i not in tables}
     return replace(manifest, stable_keys=stable_keys | unknown)

@@ -1,6 +1,6 @@
 """Converts a fleet definition to a manifest's revision, and a manifest to one node's overlay."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -52,14 +52,19 @@ def list_node_keys(manifest: FleetManifest, node_ids: Iterable[str]) -> dict[str
     for node_id in node_ids:
         keys = grouped.get(compute_node_tag(node_id))
         table = ({} if keys is None else dict.fromkeys(GROUPED_KEYS) | keys) | manifest.nodes.get(node_id, {})
+        if node_id in manifest.stable_keys and node_id not in manifest.canary_ids:
+            table |= manifest.stable_keys[node_id]
         tables[node_id] = {key: value for key, value in table.items() if key in PUBLISHED_NODE_KEYS}
     return tables
 
 
-def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, list[BlobInfo]]:
+def build_overlay(
+    signed: SignedManifest, base: NodeConfig, incomplete_files: Collection[BlobInfo] = ()
+) -> tuple[Overlay, list[BlobInfo]]:
     """Return what a manifest means for the node whose own files give `base`, and the files that this needs.
 
     The node builds only its own sensors' encoders. It relays the other logs, among them those of the other revision.
+    The holders of a sensor whose file is among `incomplete_files` still run a replaced log, so it relays that too.
     """
     manifest = signed.decode_content()
     revision = manifest.get_revision(base.id)
@@ -68,6 +73,13 @@ def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, li
     relayed_logs = {sensor: log for sensor, log in revision.logs.items() if sensor not in sensors}
     for other in manifest.list_revisions():
         relayed_logs |= {f"{sensor}@{log.digest}": log for sensor, log in other.list_new_logs(revision).items()}
+    awaited_file_ids = []
+    for sensor, info in manifest.stable.files.items():
+        earlier = [item for item in manifest.replaced if sensor in item.list_new_logs(manifest.stable)]
+        earlier = [item for item in earlier if item.files.get(sensor) not in incomplete_files] or earlier
+        if info in incomplete_files and sensor not in sensors and earlier:
+            relayed_logs[f"{sensor}@{earlier[-1].logs[sensor].digest}"] = earlier[-1].logs[sensor]
+            awaited_file_ids.append(info.id.hex())
     files = {sensor: info for sensor, info in revision.files.items() if sensor in sensors}
     fleet = _add_weights_filenames(revision, sensors) | {"relayed_logs": convert_to_table(relayed_logs)}
     distributed_files = manifest.list_distributed_files()
@@ -90,6 +102,7 @@ def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, li
         class_histories=manifest.class_histories or None,
         promoted_sensors=promoted_sensors,
         earlier_fleets=earlier_fleets,
+        awaited_file_ids=tuple(awaited_file_ids),
         encoder_histories={sensor: history for sensor, history in histories.items() if sensor in sensors} or None,
     )
     return overlay, list(files.values())

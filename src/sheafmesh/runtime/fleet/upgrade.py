@@ -30,6 +30,7 @@ from sheafmesh.config.schema import FLEET_FORMAT_VERSION, InheritedEncoder
 from sheafmesh.migrations.fleets import declare_inherited_scaling, upgrade_fleet
 from sheafmesh.migrations.scalings import Scalings, read_stored_scalings
 from sheafmesh.model.encoders import get_prototype
+from sheafmesh.runtime.fleet.baselines import add_missing_baselines
 from sheafmesh.runtime.fleet.enrollment import FLEET_FILENAME, NODE_FILENAME
 from sheafmesh.storage.files import lock_directory, replace_file, sync_path
 from sheafmesh.tasks.isolation import is_user_factory
@@ -48,6 +49,8 @@ def upgrade_directory(
         raise InputError(f"{directory} is in use by another command")
     try:
         contents = _convert_files(directory, scalings, replaces_stored)
+        if not is_dry_run:
+            add_missing_baselines(directory, NODE_FILENAME)
         for path, content in contents.items() if not is_dry_run else ():
             replace_file(path, content.encode())
             sync_path(path.parent)

@@ -106,6 +106,7 @@ class _ManifestRoutes:
         node = self._driver.node
         manifest = node.control.distributor.manifest
         return msgspec.structs.asdict(node.manifest_status) | {
+            "public_key": node.control.public_key,
             "document": manifest and manifest.encode_document(),
             "files": {
                 blob.info.id.hex(): {"block_count": blob.info.block_count, "stored_block_count": blob.stored_count}

@@ -1,6 +1,6 @@
 # The first `publish` after an upgrade replaces a key that nobody has changed
 
-- State: fixed for a directory that `upgrade` has seen
+- State: fixed for a directory that `upgrade` has seen; open otherwise, for which its test has a case that is expected to fail
 - Rank: 2
 - Scripts: `first_publish_replaces_unchanged_key`
 - Found by: an independent model that tested the operator's tools

@@ -1,10 +1,10 @@
 # Relays drop the log that holders run while they wait for a weights file
 
-- State: fixed while the relays' own transfer lasts
+- State: fixed
 - Rank: 2
 - Scripts: `weights_transfer_splits_served_encoder`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/control/test_replaced_revisions.py::test_relay_keeps_the_log_that_holders_run_while_their_files_are_incomplete`
+- Tests: `tests/control/test_replaced_revisions.py::test_relay_keeps_the_log_that_holders_run_while_their_files_are_incomplete`, `tests/control/test_publish.py::test_relay_passes_on_the_replaced_log_until_its_neighbours_have_the_weights_file`
 
 ## How it showed
 
@@ -16,8 +16,13 @@ A node without the sensor applies the manifest at once, and relayed only the log
 
 ## Fix
 
-It also relays the replaced log until its own blocks of the file are complete, and then builds its overlay again. It passes on each block at once, so the holders behind it finish at about that time.
+Each node also relays the replaced log until it has the file and no neighbour has asked for that in 6 rounds, and then builds its overlay again.
 
 ## Cost
 
-A second reload of each relay, and the two logs share its budget meanwhile. A node that has the whole file no longer relays the replaced log, so holders that lag behind it, or that reject the manifest, are cut off from each other.
+A second reload of each such node, and the two logs share its budget meanwhile. A node all of whose neighbours have the file relays the replaced log no more, as after any change.
+Holders that reject the manifest, or that wait at two distant ends of the mesh, are then cut off from each other.
+
+## Attempts that failed
+
+Relaying only while the node's own blocks were incomplete. The node that gets the upload has them all at once.

@@ -325,13 +325,15 @@ def test_node_of_an_earlier_release_keeps_its_own_files_keys_until_they_are_publ
         assert fleet.get_config("b").settings.storage.sample_limit_bytes == expected_limit
 
 
-def test_upgraded_node_without_a_baseline_keeps_its_own_value_until_the_directory_changes(offline_fleet):
+@pytest.mark.parametrize("is_upgraded", [True, mark_open_bug(False, "bug-first-publish-replaces-unchanged-key.md")])
+def test_upgraded_node_without_a_baseline_keeps_its_own_value_until_the_directory_changes(offline_fleet, is_upgraded):
     fleet = offline_fleet
     fleet.edit_node("b", settings=EVICTING)
     fleet.install_nodes()
     Path("b/node.toml").write_text(format_toml(read_toml(Path("b/node.toml")) | {"settings": LARGE}))
     Path("fleet/baselines.json").unlink()
-    fleet.run_command("upgrade fleet")
+    if is_upgraded:
+        fleet.run_command("upgrade fleet")
 
     for settings, expected_limit in ((EVICTING, 2**30), (None, 2**28)):
         fleet.edit_node("b", settings=settings)

@@ -14,6 +14,7 @@ import safetensors.torch
 
 from sheafmesh.config import Peer, format_toml, load_fleet_definition, load_node_config, read_toml
 from sheafmesh.control.manifest import FleetManifest, sign_manifest, verify_document
+from sheafmesh.mesh.blobs import encode_blocks
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.model.encoders import build_mlp_encoder
 from sheafmesh.node.definition import compute_encoder_digest, list_earlier_definitions
@@ -350,6 +351,29 @@ def test_weights_file_spreads_by_hash_and_resumes_after_a_kill(fleet):
     published_path = Path(load_node_config("c/node.toml").fleet.encoders["radar"].pretrained_weights)
     assert published_path.read_bytes() == Path("fleet/radar.safetensors").read_bytes()
     assert fleet.get_status("c")["encoder_digests"]["radar"] == get_digest("radar")
+
+
+def test_relay_passes_on_the_replaced_log_until_its_neighbours_have_the_weights_file(fleet):
+    def list_relayed_digests():
+        return [log.digest for log in (load_node_config("relay/node.toml").fleet.relayed_logs or {}).values()]
+
+    fleet.start_line({"a": "radar", "relay": "position"})
+    replaced_digest = get_digest("radar")
+    fleet.kill_node("a")
+    Path("a/identity.key.published").mkdir(exist_ok=True)
+    safetensors.torch.save_file(build_mlp_encoder((2, 3), 48, [16]).state_dict(), "fleet/radar.safetensors")
+    fleet.edit_encoder("radar", pretrained_weights="radar.safetensors")
+    info = encode_blocks(Path("fleet/radar.safetensors").read_bytes())[0]
+    (obstacle := Path("a/identity.key.published", f"{info.id.hex()}.blocks")).mkdir()  # The holder can store no block.
+    fleet.start_node("a")
+    wait_until(lambda: fleet.is_linked("relay"))
+
+    fleet.run_command("publish fleet --via relay/node.toml")
+
+    wait_until(lambda: replaced_digest in list_relayed_digests() and get_digest("radar") in list_relayed_digests())
+    obstacle.rmdir()
+    fleet.wait_for_manifest(1, "a")
+    wait_until(lambda: replaced_digest not in list_relayed_digests())
 
 
 @pytest.mark.parametrize("command", ["abort", "promote"])

@@ -69,8 +69,9 @@ def test_file_of_a_withdrawn_encoder_is_not_distributed(fleet):
     assert file_counts == [1, 2, 1]
 
 
-def test_relay_keeps_the_log_that_holders_run_while_their_files_are_incomplete(fleet):
-    fleet.set_row("b", "radar", "a")
+@pytest.mark.parametrize("sensor", ["radar", "position"])
+def test_relay_keeps_the_log_that_holders_run_while_their_files_are_incomplete(fleet, sensor):
+    fleet.set_row("b", sensor, "a")
     fleet.enroll_nodes()
     for hidden_size in (8, 4):
         fleet.set_weights_file(hidden_size)

@@ -1,6 +1,5 @@
 """A node without `fleet.earlier-*.toml` whose neighbours reject a rollout's encoder."""
 
-
 import pytest
 from msgspec.structs import replace
 

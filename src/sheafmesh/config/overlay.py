@@ -16,7 +16,7 @@ class Overlay(msgspec.Struct, frozen=True, kw_only=True):
 
     `manifest_id` distinguishes two manifests with one `version`. With `is_promoted`, a rollout of `promoted_sensors`
     ends whatever it scores. An earlier release wrote none of the fields after `is_promoted`. The node relays
-    replaced logs until it has the files `awaited_file_ids`, for which their holders wait.
+    replaced logs until it and its neighbours have the files `awaited_file_ids`.
     """
 
     version: int

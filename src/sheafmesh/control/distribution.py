@@ -16,7 +16,7 @@ from sheafmesh.config import InputError
 from sheafmesh.control.manifest import ManifestHeader, SignedManifest, verify_header
 from sheafmesh.control.port import ControlPort, Lane
 from sheafmesh.mesh.blobs import Blob, BlobInfo, BlobStore, store_content
-from sheafmesh.mesh.transfer import BlockClass, Transfer
+from sheafmesh.mesh.transfer import BlockClass, Query, Request, Transfer
 from sheafmesh.mesh.wire import FrameType
 
 _logger = logging.getLogger(__name__)
@@ -33,13 +33,17 @@ class _Kind(IntEnum):
 
 
 class FileTransfer(Transfer):
-    """Fetches only the blobs that a signed manifest names, by their ids. Those in `file_ids` take `Lane.FILES`."""
+    """Fetches only the blobs that a signed manifest names, by their ids. Those in `file_ids` take `Lane.FILES`.
+
+    `demand_times` has when a neighbour that lacks blocks last asked for each of those.
+    """
 
     def __init__(
         self, port: ControlPort, store: BlobStore, budget_bytes: int, on_complete: Callable[[Blob, float], None]
     ) -> None:
         super().__init__(budget_bytes, port.get_live_peers, lambda: store)
         self.file_ids: set[bytes] = set()
+        self.demand_times: dict[bytes, float] = {}
         self._port, self._on_complete = port, on_complete
 
     def get_blob(self, info: BlobInfo) -> Blob:
@@ -59,6 +63,18 @@ class FileTransfer(Transfer):
 
     def finish_download(self, name: bytes, blob: Blob, time: float) -> None:
         self._on_complete(blob, time)
+
+    def _receive_query(self, peer_id: str, query: Query, time: float) -> None:
+        self._record_demand(query.name, time)
+        super()._receive_query(peer_id, query, time)
+
+    def _receive_request(self, peer_id: str, request: Request, time: float) -> None:
+        self._record_demand(request.name, time)
+        super()._receive_request(peer_id, request, time)
+
+    def _record_demand(self, name: bytes, time: float) -> None:
+        if name in self.file_ids:
+            self.demand_times[name] = time
 
 
 class ManifestDistributor:

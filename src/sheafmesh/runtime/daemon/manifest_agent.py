@@ -13,7 +13,7 @@ from typing import Any, NamedTuple, Protocol
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.config.overlay import Overlay, Trial
 from sheafmesh.control.manifest import SignedManifest, verify_document
-from sheafmesh.mesh.blobs import BLOCK_BYTES, Blob
+from sheafmesh.mesh.blobs import BLOCK_BYTES, Blob, BlobInfo
 from sheafmesh.node.core import Node
 from sheafmesh.node.status import ManifestStatus
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
@@ -37,6 +37,8 @@ class AgentParameters:
     """A node reverts if this long after its restart it has lost all links, or one whose address has changed."""
     retry_interval_rounds: float = 12.0
     """It doubles with each reverted trial."""
+    demand_timeout_rounds: float = 6.0
+    """A neighbour that has not asked for a file for this long has it, and has reloaded."""
 
 
 AGENT = AgentParameters()
@@ -173,15 +175,22 @@ class ManifestAgent:
         return unpromoted != set(rollout.sensors) and unpromoted.issubset(rollout.added_sensors)
 
     def _is_unapplied(self, manifest: SignedManifest) -> bool:
-        """The overlay can be ahead if the stored manifest was lost. It is built again once an awaited file is here."""
+        """The overlay can be ahead if the stored manifest was lost. It changes once an awaited file has spread."""
         applied = self._trials.state.applied
         if applied and applied.awaited_file_ids and applied.manifest_id == manifest.header.encode_id():
-            return any(
-                blob.is_complete and blob.info.id.hex() in applied.awaited_file_ids for blob in self.list_files()
-            )
+            spreading_ids = {info.id.hex() for info in self._list_spreading_files()}
+            is_settled = self._get_age_rounds() > AGENT.demand_timeout_rounds
+            return is_settled and not spreading_ids.issuperset(applied.awaited_file_ids)
         return not applied or (
             applied.manifest_id != manifest.header.encode_id() and applied.version <= manifest.header.version
         )
+
+    def _list_spreading_files(self) -> list[BlobInfo]:
+        """Return the files that this node or a neighbour lacks."""
+        min_time = self._read_seconds() / self._driver.config.fleet.round_seconds - AGENT.demand_timeout_rounds
+        demand_times = self._distributor.transfer.demand_times
+        blobs = self.list_files()
+        return [blob.info for blob in blobs if not blob.is_complete or demand_times.get(blob.info.id, -inf) > min_time]
 
     async def _store_manifest(self, manifest: SignedManifest) -> None:
         async with self._store_lock:
@@ -255,8 +264,8 @@ class ManifestAgent:
 
     async def _apply_manifest(self, manifest: SignedManifest) -> None:
         trials, config = self._trials, self._driver.config
-        incomplete_files = [blob.info for blob in self.list_files() if not blob.is_complete]
-        overlay, infos = build_overlay(manifest, await self._run_blocking(trials.load_config, None), incomplete_files)
+        base = await self._run_blocking(trials.load_config, None)
+        overlay, infos = build_overlay(manifest, base, self._list_spreading_files())
         if manifest is not self._distributor.manifest:
             return
         blobs = [self._distributor.transfer.get_blob(info) for info in infos]

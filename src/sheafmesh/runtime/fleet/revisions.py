@@ -77,7 +77,7 @@ def build_overlay(
     for sensor, info in manifest.stable.files.items():
         earlier = [item for item in manifest.replaced if sensor in item.list_new_logs(manifest.stable)]
         earlier = [item for item in earlier if item.files.get(sensor) not in incomplete_files] or earlier
-        if info in incomplete_files and sensor not in sensors and earlier:
+        if info in incomplete_files and earlier:
             relayed_logs[f"{sensor}@{earlier[-1].logs[sensor].digest}"] = earlier[-1].logs[sensor]
             awaited_file_ids.append(info.id.hex())
     files = {sensor: info for sensor, info in revision.files.items() if sensor in sensors}

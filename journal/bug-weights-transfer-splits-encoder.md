@@ -20,9 +20,11 @@ Each node also relays the replaced log until it has the file and no neighbour ha
 
 ## Cost
 
-A second reload of each such node, and the two logs share its budget meanwhile. A node all of whose neighbours have the file relays the replaced log no more, as after any change.
+A second reload of each node, and the two logs share its budget meanwhile. A node all of whose neighbours have the file relays the replaced log no more, as after any change.
 Holders that reject the manifest, or that wait at two distant ends of the mesh, are then cut off from each other.
 
 ## Attempts that failed
 
 Relaying only while the node's own blocks were incomplete. The node that gets the upload has them all at once.
+
+Beginning to relay only after a neighbour's request. The node may apply the manifest before that arrives.

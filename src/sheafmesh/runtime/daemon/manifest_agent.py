@@ -15,6 +15,7 @@ from sheafmesh.config.overlay import Overlay, Trial
 from sheafmesh.control.manifest import SignedManifest, verify_document
 from sheafmesh.mesh.blobs import BLOCK_BYTES, Blob, BlobInfo
 from sheafmesh.node.core import Node
+from sheafmesh.node.definition import compute_log_digests
 from sheafmesh.node.status import ManifestStatus
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
@@ -265,7 +266,10 @@ class ManifestAgent:
     async def _apply_manifest(self, manifest: SignedManifest) -> None:
         trials, config = self._trials, self._driver.config
         base = await self._run_blocking(trials.load_config, None)
-        overlay, infos = build_overlay(manifest, base, self._list_spreading_files())
+        # The neighbours may not have asked for a new encoder's file yet.
+        stable, digests = manifest.decode_content().stable, await self._run_blocking(compute_log_digests, config.fleet)
+        new_files = [info for name, info in stable.files.items() if stable.logs[name].digest not in digests.values()]
+        overlay, infos = build_overlay(manifest, base, [*new_files, *self._list_spreading_files()])
         if manifest is not self._distributor.manifest:
             return
         blobs = [self._distributor.transfer.get_blob(info) for info in infos]

@@ -563,3 +563,34 @@ def test_export_from_before_a_wipe_fills_a_store_with_another_recording_of_its_p
     wipe_store(config)
     add_recording(slice(10, 18))
     assert add_rows(config, exported_ids, slice(2, 10))["added_count"] == 8
+
+
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["wiped", "replaced"])
+def test_backup_gets_the_corrections_of_a_store_that_began_after_a_reordering(tmp_path, is_replaced):
+    def add_file(config, row_count):
+        names = np.array(["car", "bus", "van"] * 2)[:row_count]
+        with open_node(config) as node:
+            node.add_samples(
+                *validate_samples(config, {"position": np.c_[:row_count, :row_count], "kind": names}, Source("drive"))
+            )
+
+    def list_samples():
+        with open_node(config), open_reader(tmp_path / "data") as reader:
+            return {item.id: item.labels["kind"].tolist() for item in reader.list_samples(SampleSelection())}
+
+    add_file(build_class_config(tmp_path / "data", ["car", "bus", "van"]), 3)
+    add_file(config := build_class_config(tmp_path / "data", ["bus", "van", "car"]), 3)
+    write_backup(config, tmp_path / "backup")
+    wipe_store(config)
+    if is_replaced:
+        get_external_path(config, "corrections").unlink(missing_ok=True)
+    add_file(config, row_count := 3 if is_replaced else 6)
+    sample_ids = list(list_samples())
+    with open_node(config) as node:
+        node.delete_samples(SampleSelection(ids=sample_ids[:1]))
+        node.relabel_samples(sample_ids[1::3], {"kind": np.array(["car"] * len(sample_ids[1::3]))})
+    expected = list_samples()
+    restore_backup(config)
+    if not is_replaced:
+        add_file(config, row_count)
+    assert list_samples() == expected

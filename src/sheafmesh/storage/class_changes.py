@@ -78,6 +78,16 @@ def _assign_keys(class_lists: list[ClassList], names: tuple[str, ...]) -> list[s
     return keys
 
 
+def list_class_keys(class_lists: Mapping[str, Sequence[ClassList]]) -> set[tuple[str, str, str]]:
+    """Return the task, the name and the key of each class."""
+    return {
+        (task, *pair)
+        for task, items in class_lists.items()
+        for item in items
+        for pair in zip(item.names, item.keys, strict=True)
+    }
+
+
 def align_new_keys(
     class_lists: Sequence[ClassList], initial_lists: Sequence[ClassList], other_lists: Sequence[ClassList]
 ) -> list[ClassList]:

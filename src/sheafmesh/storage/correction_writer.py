@@ -5,7 +5,7 @@ store, so its readings suffice if they are unique in both. A record without such
 `is_imported`, which the inserters find by key or by readings, like that of any other removed sample.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import islice
 
 import numpy as np
@@ -62,14 +62,21 @@ class CorrectionWriter(SampleWriter):
         return {hash_bytes(sample_id.encode()): sequence for sequence, sample_id in rows}
 
     def apply_corrections(
-        self, corrections: Iterable[Correction], sequences: Mapping[int, int], class_names: ClassNames
+        self,
+        corrections: Iterable[Correction],
+        sequences: Mapping[int, int],
+        class_names: ClassNames,
+        incomparable_tasks: Collection[str],
     ) -> None:
-        """Repeat in an old copy of the store what it lacks. `sequences` is the result of `map_id_hashes`."""
+        """Repeat in an old copy of the store what it lacks. `sequences` is the result of `map_id_hashes`.
+
+        The records hash the labels of `incomparable_tasks` with other class keys than the store.
+        """
         manifest = self._manifest
         unsaved = manifest.correction_version, list(manifest.unsaved_corrections)
         for item in corrections:
             manifest.has_rounded_readings |= item.history.is_rounded
-            history = self._find_sample(item, sequences)
+            history = self._find_sample(item, sequences, incomparable_tasks)
             if history is None or (history.eviction_index and item.history.is_deleted):
                 self._import_history(item)
             elif not history.eviction_index:
@@ -120,7 +127,9 @@ class CorrectionWriter(SampleWriter):
             for count, other in enumerate(others)
         )
 
-    def _find_sample(self, correction: Correction, sequences: Mapping[int, int]) -> SampleHistory | None:
+    def _find_sample(
+        self, correction: Correction, sequences: Mapping[int, int], incomparable_tasks: Collection[str]
+    ) -> SampleHistory | None:
         """Return the history of the record's sample: preferably a stored one, and last an evicted one."""
         histories = []
         for id_hash in correction.list_id_hashes():
@@ -128,11 +137,15 @@ class CorrectionWriter(SampleWriter):
             for history in stored + self._histories.find_by_id_hash(id_hash):
                 while history.original_sequence and self._histories.has_history(history.original_sequence):
                     history = self._histories.load_history(history.original_sequence)
-                if not history.is_alias and _is_same_sample(history, correction.history):
+                if not history.is_alias and _is_same_sample(history, correction.history, incomparable_tasks):
                     histories.append(history)
         if not histories and correction.has_unique_readings:
             equal = list(map(self._histories.load_history, self._list_equal_samples(correction.history)))
-            if len(equal) == 1 and equal[0].source_id and _is_same_sample(equal[0], correction.history):
+            if (
+                len(equal) == 1
+                and equal[0].source_id
+                and _is_same_sample(equal[0], correction.history, incomparable_tasks)
+            ):
                 return equal[0]
         return min(histories, key=lambda item: (item.id_hash is not None, bool(item.eviction_index)), default=None)
 
@@ -221,7 +234,7 @@ def _merge_labels(history: SampleHistory, record: SampleHistory, tasks: Iterable
         own_hashes += [item for item in record.labels.get(task, ()) if item not in own_hashes]
 
 
-def _is_same_sample(history: SampleHistory, record: SampleHistory) -> bool:
+def _is_same_sample(history: SampleHistory, record: SampleHistory, incomparable_tasks: Collection[str]) -> bool:
     """A key can name other content after an eviction, a restoration or a wipe. A source's row includes its labels."""
     row = Fingerprint(record.inputs, {task: items[-1] for task, items in record.labels.items() if items})
     if history.is_rounded == record.is_rounded and not history.matches_readings(row):
@@ -229,4 +242,5 @@ def _is_same_sample(history: SampleHistory, record: SampleHistory) -> bool:
     return not history.source_id or all(
         any(record.has_label(task, label) for label in history.list_labels(task))
         for task in history.list_changed_tasks(row)
+        if task not in incomparable_tasks
     )

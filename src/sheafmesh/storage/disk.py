@@ -26,7 +26,7 @@ from pathlib import Path
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import align_new_keys
+from sheafmesh.storage.class_changes import align_new_keys, list_class_keys
 from sheafmesh.storage.correction_file import HASH_PARAMETERS, CorrectionFile
 from sheafmesh.storage.correction_writer import CorrectionWriter
 from sheafmesh.storage.errors import (
@@ -242,6 +242,10 @@ class DiskStore(Store):
                 if not file.version:  # A backup of this lineage may have corrections that were lost with the file.
                     manifest.correction_lineage = 0
                 manifest.record_correction(1, manifest.last_sequence)
+        elif list_class_keys(self.manifest.class_lists) - list_class_keys(file.parameters.class_lists):
+            # A store that follows a wipe must number the classes as this one's backups do.
+            with suppress(StorageError), self._begin_write() as manifest:
+                manifest.record_correction(0, 0)  # No sample has that sequence, so only the header is written.
 
     def _import_corrections(self, file: CorrectionFile) -> None:
         if not self.manifest.last_sequence:
@@ -254,12 +258,17 @@ class DiskStore(Store):
             self._unadopted_config = self._config
             self._adopt_classes()
         applied_version = file.get_applied_version(self.manifest)
+        keys, file_keys = (list_class_keys(item.class_lists) for item in (self.manifest, file.parameters))
+        named_classes = {(task, name) for task, name, _ in keys}
+        other_tasks = {task for task, name, _ in file_keys - keys if (task, name) in named_classes}
         with self._begin_transaction() as manifest:
             sequences = CorrectionWriter(self._connection, manifest).map_id_hashes()
 
         def apply_step() -> None:
             with self._begin_write() as manifest:
-                CorrectionWriter(self._connection, manifest).apply_corrections(step, sequences, self._class_names)
+                CorrectionWriter(self._connection, manifest).apply_corrections(
+                    step, sequences, self._class_names, other_tasks
+                )
 
         def finish_import() -> None:
             with self._begin_write() as manifest:

@@ -1,6 +1,6 @@
 # New classes or a second road stop all earlier rows from training
 
-- State: fixed
+- State: fixed; open for a second road with the same beams and 8 times the length, or an eighth
 - Rank: 1
 - Scripts: `new_classes_discard_earlier_samples`
 - Found by: an independent model that tested learning
@@ -36,7 +36,7 @@ DeepSense 6G positions, 1,000 frames and then others with an offset, one round f
 | 8, 500 m | 100; 200; 500 | 13, 42; 20, 32; 20, 33 | 35, 44; 38, 44; 37, 40 |
 | synthetic, 2,048 values plus 30 | 150; 500 | 5, 73; 5, 92 | 94, 86; 93, 93 |
 
-Without an offset, and with a factor of 0.02, all 18 scores on those three scenarios are unchanged.
+Without an offset, and with a factor of 0.02, 17 of 18 runs on those three scenarios are unchanged. In the other, the unit is adopted after 100 labels in place of 200.
 
 ## Cost
 
@@ -44,7 +44,8 @@ A new unit or origin is adopted only once its labels cover the earlier ones. In 
 On a synthetic road, 150 labels give 81 to 85 against 79 to 86, and 63 to 68 if the second road is reversed.
 
 The clusters are found on the first two features, among at most about 1,000 rows of a large sensor, which then needs more labels in a full buffer.
-A second road with the same beams that is 8 times as long or as short is still the same data as a change of scale.
+A second road with the same beams that is 8 times as long or as short is still the same data as a change of scale,
+so the first stops training until it has labels again (the expected failure `test_first_road_keeps_training_beside_a_far_longer_road`).
 
 ## Attempts that failed
 

@@ -67,6 +67,11 @@ def test_rows_of_two_roads_together_are_no_larger_unit(row_counts):
     assert len(list_training_sequences(*batches)) == sum(row_counts)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-classes-count-as-new-unit.md")
+def test_first_road_keeps_training_beside_a_far_longer_road():
+    assert np.sum(list_training_sequences(draw_samples(600, 0), draw_samples(200, 1, 20, 300)) < 600) > 300
+
+
 def test_three_roads_in_any_order_get_one_frame():
     samples = join_batches(draw_samples(600, 0), draw_samples(200, 1, 1, 40), draw_samples(200, 2, 1, (-70, 5)))
     order = np.append(np.arange(300), 300 + np.random.default_rng(0).permutation(700))

@@ -107,7 +107,7 @@ def test_successor_moves_the_average_once_all_holders_have_confirmed():
 
 @pytest.mark.parametrize("holder_count", [100, 1000])
 def test_fleet_that_always_has_dead_holders_keeps_half_of_its_speed(holder_count):
-    """The holders die at 20 times the rate of the brief's restarts, at 2 seconds per round, and none returns."""
+    """The holders die at 20% per hour, in rounds of 10 seconds, and none returns."""
     fleet, generator, dead_ids, movement = ScriptedFleet(holder_count), random.Random(0), {"n-0"}, 0.0
     for _ in range(300):
         dead_ids |= {node_id for node_id in fleet.served if generator.random() < 1 / 1800}

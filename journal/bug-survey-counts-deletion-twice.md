@@ -1,23 +1,33 @@
 # A survey counts a smaller deletion twice
 
-- State: open: With more than eight holders that have deleted since a retraining, a survey can count one of the smaller deletions twice, and retrain the log early.
+- State: fixed
 - Rank: 2
 - Scripts: none
 - Found by: [the audit](bug-score-dips-in-label-stream.md)
-- Tests: `tests/sync/log/test_labels.py::test_smaller_deletion_counts_once_in_subtrees_with_different_largest_holders`, `tests/sync/log/test_labels.py::test_deletions_that_an_earlier_release_reports_without_parts_are_added`, `tests/sync/log/test_labels.py::test_deletion_counts_once_beside_more_larger_ones_than_a_survey_tracks`
+- Tests: `tests/sync/log/test_deletion_survey.py`, `tests/sync/log/test_labels.py::test_smaller_deletion_counts_once_in_subtrees_with_different_largest_holders`, `tests/sync/log/test_labels.py::test_deletions_that_an_earlier_release_reports_without_parts_are_added`
+
+## How it showed
+
+Thirty simulated holders behind failing links each reported one deleted label. The sequencer counted up to 32, which can retrain a log for deletions that do not suffice.
 
 ## Cause
 
-After a change of the tree, or after a late survey, a holder is in two of the subtrees that a node merges. A survey named only the holder with the largest deletion.
+A holder is in two of the subtrees that a node merges if its earlier survey is late, or if an unacknowledged survey goes to a second neighbour. A survey listed only the eight largest deletions by holder.
 
-## What is fixed
+## Fix
 
-A survey lists the eight largest deletions by holder, in an optional field. Up to eight deleting holders are therefore counted exactly. Beyond that, of two subtrees that share a listed holder only the
-larger counts. The cost is up to eight entries of four integers in a survey, and only after deletions.
+A node assigns its deletions to the round of its head, once. A survey has a sum for each of its six latest rounds, and a second neighbour gets it without those. No sum can then have a holder twice.
+The sequencer adds the sums of one round over its entries, so subtrees that are always late count too. The total is the greatest sum, or that of the eight listed holders.
 
-## What remains
+The same fleet now counts exactly 30 in every entry from the 14th on; it had counted 20 to 32.
 
-A deletion that is smaller than eight others of its subtree is not listed. No summary of a fixed size counts any number of holders exactly. The next step is to let the sequencer take the lower of two consecutive
-surveys, which would delay each such retraining by an entry.
+## Cost
 
-A wrong deletion count within the limits of a survey is still believed, since the holder could have made that deletion.
+Up to six entries of four integers in a survey, and only after deletions. The count can err low: a survey that is lost, rerouted or over five entries later than the others adds only its listed holders.
+The next complete round corrects that.
+
+A relay of an earlier release still adds its subtrees as before. A wrong count within the limits of a survey is believed, since the holder could have made that deletion.
+
+## Attempts that failed
+
+Listing holders alone, first one and then eight. No summary of a fixed size tells an unlisted holder from a new one.

@@ -3,14 +3,13 @@ from functools import reduce
 
 import msgspec
 import numpy as np
-import pytest
 from msgspec.structs import astuple, replace
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.log.deletion_tracker import DeletionTracker
 from sheafmesh.sync.log.deletions import DeletionSet
 from sheafmesh.sync.log.entry import GENESIS
-from sheafmesh.sync.log.labels import MAX_TRACKED_DELETION_COUNT, DeletedLabels, LabelSummary
+from sheafmesh.sync.log.labels import DeletedLabels, LabelSummary
 from sheafmesh.sync.log.ledger import Credit, Ledger
 
 
@@ -80,12 +79,3 @@ def test_deletions_that_an_earlier_release_reports_without_parts_are_added():
     earlier = msgspec.msgpack.decode(msgspec.msgpack.encode(astuple(large.deleted)[:5]), type=DeletedLabels)
 
     assert earlier.merge(small.deleted).label_count == earlier.merge(small.deleted).merge(earlier).label_count == 630
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-survey-counts-deletion-twice.md")
-def test_deletion_counts_once_beside_more_larger_ones_than_a_survey_tracks():
-    small = summarize_deletion("small", 30)
-    large = [summarize_deletion(f"large-{index}", 100) for index in range(MAX_TRACKED_DELETION_COUNT)]
-    survey = reduce(LabelSummary.merge, large, small)
-
-    assert survey.merge(small).deleted.label_count == survey.deleted.label_count

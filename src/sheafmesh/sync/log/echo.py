@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log.blob import Blob
 from sheafmesh.sync.log.channel import Channel, estimate_message_bytes
+from sheafmesh.sync.log.deletion_survey import remove_deletion_sums
 from sheafmesh.sync.log.entry import Entry, ObjectKey
 from sheafmesh.sync.log.inspection import Inspector
 from sheafmesh.sync.log.messages import (
@@ -50,12 +51,14 @@ class _OutgoingSum:
     """An offer, the neighbour that has granted it until `grant_end_time`, and the encoded sum once that has left.
 
     `offer_times` has the first unanswered offer to each neighbour, and `attempt_count` counts those to `target`.
+    `survey_target` is the first neighbour to which the offer went with its statistics.
     """
 
     offer: Offer
     basis_entry: Entry
     retry_time: float = -inf
     target: str | None = None
+    survey_target: str | None = None
     attempt_count: int = 0
     offer_times: dict[str, float] = field(default_factory=dict)
     receiver: str = ""
@@ -118,7 +121,8 @@ class Echo:
 
     def start_position(self, position: FloodPosition) -> None:
         """Begin to collect for a new head. The contributions that are still here have missed it."""
-        if self._outgoing is not None and not self._sum_index:  # The children will report again.
+        is_unsent = not self._sum_index and (self._outgoing is not None or not self._position.upstream)
+        if is_unsent:  # The children will report again.
             self._statistics = SubtreeStatistics()
         if position.head.is_in_term_of(self._position.head):
             late_count = self._accumulator.get_contributor_count()
@@ -338,6 +342,10 @@ class Echo:
             if target is not None:
                 outgoing.offer_times.setdefault(target, time)
                 offer = replace(outgoing.offer, contributor_count=contributor_count, is_repeated=not has_route)
+                if offer.statistics is not None:
+                    outgoing.survey_target = outgoing.survey_target or target
+                    if target != outgoing.survey_target:
+                        offer = replace(offer, statistics=remove_deletion_sums(offer.statistics))
                 self._channel.send_message(target, replace(offer, failed_links=router.reported_links), time)
         return outgoing.retry_time
 

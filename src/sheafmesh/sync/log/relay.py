@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from sheafmesh.sync.engine import FaultStatus, SyncContext
 from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.deletion_survey import DeletionSurvey
 from sheafmesh.sync.log.deletions import Deletion
 from sheafmesh.sync.log.download import Downloader
 from sheafmesh.sync.log.echo import Echo
@@ -98,6 +99,7 @@ class Relay:
         snapshots.logs[modality] = SnapshotLog(self.store, self.downloader.list_backlog_sources, self._handle_snapshot)
         self.rivals = Rivals(self.state, channel, self.store)
         self._uploader = uploader
+        self._deletion_survey = DeletionSurvey()
         self.quarantine = Quarantine(context.config.id, sensor, channel.port)
         self.inspector = Inspector(modality, channel, self.store, self.accumulator, self.quarantine)
         self.revert_orders = RevertOrders(fleet.authority_key, self.state, channel)
@@ -186,7 +188,10 @@ class Relay:
             max_factor_bytes=self._uploader.compute_max_factor_bytes(time),
             is_congested=self._uploader.update_congestion(time) and self._uploader.compute_waiting_share(time) == 1,
         )
-        return self._participant.extend_statistics(self.echo.take_statistics().merge(below), time)
+        statistics = self._participant.extend_statistics(self.echo.take_statistics().merge(below), time)
+        survey, head = self._deletion_survey, self.state.position.head
+        statistics = survey.assign_round(statistics, head)
+        return survey.add_collected_sums(statistics, head) if self.state.is_collecting else statistics
 
     def start_flood(self, time: float) -> None:
         """Start the round of a head that `state` has just taken."""

@@ -38,6 +38,7 @@ from sheafmesh.node.definition import (
     list_usable_sensors,
 )
 from sheafmesh.node.engines import ENGINES
+from sheafmesh.node.intermediate_models import add_intermediate_model, compute_current_weights, remove_withdrawn_models
 from sheafmesh.node.manifests import MANIFESTS_RECORD, encode_manifests, log_manifest_changes
 from sheafmesh.node.saved_model import (
     PinnedModel,
@@ -139,8 +140,9 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
         records = {key: value for key, value in records.items() if key not in replaced_keys}
         records[SENSORS_RECORD] = msgspec.json.encode([name for name in stored.digests if name not in new_sensors])
     if new_sensors:
-        # The encoders of the last configuration and of the retained model remain, so that the change can be undone.
+        # The encoders of the last configuration and of the retained models remain, so that the change can be undone.
         kept = {*digests.values(), *stored.digests.values(), *(retained or stored).digests.values()}
+        kept.update(digest for slot in selection.slots.values() for digest in slot.digests.values())
         records = {
             key: value
             for key, value in records.items()
@@ -348,10 +350,18 @@ def _update_rollout(
     A superseded model leaves at once. The last trained one takes its slot. Without that the disk counts as outdated, so
     that the node fetches the model that other holders retain, and serves no unproven encoder meanwhile.
     A withdrawal ends no comparison that is open for another sensor, whose better encoder only the slot has.
+    A further change in an open rollout also freezes the last trained model, if that has weight and is not withdrawn.
     """
     stored, slot, changes, superseded = decode_definition(records), None, dict[str, bytes](), None
     has_changed = not digests.items() <= stored.digests.items()
-    if selection.replaced_id is not None and (has_changed or config.encoder_histories):
+
+    def is_withdrawn(model: Digests) -> bool:
+        return find_withdrawal(config, digests, selection, model, stored.digests) is not Withdrawal.NONE
+
+    is_reviewed = selection.is_rollout_open and bool(has_changed or config.encoder_histories)
+    if is_reviewed:
+        selection = remove_withdrawn_models(selection, digests, is_withdrawn)
+    if is_reviewed and selection.replaced_id is not None:
         served = selection.slots[selection.replaced_id].digests
         withdrawal = find_withdrawal(config, digests, selection, served, stored.digests)
         unproven = list_unproven_sensors(config, digests, selection, served, stored.digests)
@@ -360,7 +370,14 @@ def _update_rollout(
         if withdrawal is not Withdrawal.SUPERSEDED:
             if withdrawal is Withdrawal.ROLLED_BACK and (has_changed or selection.rollback_evidence is None):
                 return start_rollback(selection, digests, None, unproven), {}
-            return change_encoders(selection, digests, None, False) if has_changed else selection, {}
+            if not has_changed:
+                return selection, {}
+            is_intermediate = served not in (digests, stored.digests) and list_usable_sensors(config, stored)
+            if is_intermediate and compute_current_weights(selection) and not is_withdrawn(stored.digests):
+                slot, changes = _freeze_current_model(config, stored, round_number, selection, records)
+            if slot:
+                return add_intermediate_model(selection, digests, slot), changes
+            return change_encoders(selection, digests, None, False), {}
         selection, superseded = _remove_all_slots(selection), served
     if has_changed:
         withdrawal = find_withdrawal(config, digests, selection, stored.digests, stored.digests)
@@ -392,7 +409,7 @@ def _remove_unusable_slots(config: NodeConfig, digests: Mapping[str, str], recor
         usable = {sensor: definition.digests[sensor] for sensor in list_usable_sensors(config, definition)}
         if usable and (is_compared or (usable == digests and slot.origin is not Origin.ROLLOUT)):
             slots[key] = replace(slot, digests=usable)
-    if slots.keys() == selection.slots.keys():
+    if slots.keys() == selection.slots.keys() or selection.replaced_id in slots:
         return replace(selection, slots=slots)
     return _remove_all_slots(selection)
 

@@ -11,6 +11,7 @@ from sheafmesh.config.loading import get_served_digests_path, list_earlier_fleet
 from sheafmesh.mixture.records import decode_selection
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import ModelDefinition, build_fleet, compute_encoder_digests, describe_model
+from sheafmesh.node.intermediate_models import compute_current_weights
 from sheafmesh.node.saved_model import decode_slot_model
 from sheafmesh.runtime.fleet.changes import find_replaced_sensors
 from sheafmesh.runtime.fleet.earlier_fleets import create_earlier_filename
@@ -20,13 +21,16 @@ logger = logging.getLogger(__name__)
 
 
 def keep_replaced_definition(config: NodeConfig, records: Mapping[str, bytes]) -> None:
-    """Write the definition that `records` serve, as `keep_definition` does."""
+    """Write the definitions that `records` serve, as `keep_definition` does."""
     if checkpoint.DEFINITION_RECORD not in records:
         return
-    definition = checkpoint.decode_definition(records)
-    if (slot_id := decode_selection(records).replaced_id) is not None:
-        definition = decode_slot_model(records, slot_id).definition
+    selection, definition = decode_selection(records), checkpoint.decode_definition(records)
+    trained = definition
+    if selection.replaced_id is not None:
+        definition = decode_slot_model(records, selection.replaced_id).definition
     keep_definition(config, definition)
+    if trained.digests != definition.digests and compute_current_weights(selection):
+        keep_definition(config, trained)
     _keep_restored_definition(config)
     _keep_served_digests(config, definition)
 

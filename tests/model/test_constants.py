@@ -10,7 +10,6 @@ from sheafmesh.config import EncoderDefinition
 from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.model import encoders
 from sheafmesh.model.prototype import EncoderSource, build_prototype
-from sheafmesh.node.definition import compute_encoder_digest
 from sheafmesh.node.saved_model import save_model
 from tests.node.lone_node import INPUT_SIZE, LONE_CONFIG, LoneNode, change_fleet
 
@@ -81,14 +80,6 @@ def test_stored_model_is_refused_if_its_constants_are_drawn_differently(trained,
     with pytest.raises(ValueError, match="builds other frozen weights or constants"):
         saved.restore_state(config)
     assert replace(saved, definition=replace(saved.definition, fingerprints={})).restore_state(config)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nodes do not compare their constants with each other.")
-def test_new_node_with_other_constants_shares_no_log(trained, monkeypatch):
-    config, _, saved = trained
-    monkeypatch.setattr(ProjectingEncoder, "skipped_draw_count", 1)
-
-    assert compute_encoder_digest(config.fleet, "radar") != saved.definition.digests["radar"]
 
 
 @pytest.mark.parametrize(("attribute", "value"), [("rounding_error", 1e-6), ("name", "renamed")])

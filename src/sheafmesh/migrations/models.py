@@ -16,7 +16,7 @@ from sheafmesh.migrations.first_logs import upgrade_first_logs
 from sheafmesh.migrations.held_out import derive_held_out_record, remove_markers, remove_pinned_markers
 from sheafmesh.migrations.logs import upgrade_logs
 from sheafmesh.migrations.mixtures import convert_members, move_members, upgrade_mixture
-from sheafmesh.node.checkpoint import decode_definition
+from sheafmesh.node.checkpoint import ServingState, decode_definition, decode_serving_state
 from sheafmesh.node.definition import compute_encoder_digest, verify_constants
 from sheafmesh.node.slot_backup import SavedSlot, decode_backup, verify_backup
 from sheafmesh.storage.types import Checkpoint, SampleBatch
@@ -42,7 +42,8 @@ def upgrade_checkpoint(config: NodeConfig, checkpoint: Checkpoint, samples: Samp
     for upgrade_records in CHECKPOINT_STEPS:
         records = upgrade_records(config, records)
     definition = decode_definition(records)
-    for sensor in config.sensors:
+    # A node that has stopped in its catch-up, for other constants than the holders', must start once it has theirs.
+    for sensor in config.sensors if decode_serving_state(records) is not ServingState.NEVER_SERVED else ():
         if definition.digests.get(sensor) == compute_encoder_digest(config.fleet, sensor):
             verify_constants(config.fleet, definition, sensor)
     return Checkpoint(checkpoint.round, records)

@@ -23,18 +23,22 @@ A new log is untrained at first. So while an encoder is being replaced and no ho
 outdated disk stays EMPTY until that log or its own RETAINED candidate has the evidence of the other holders' RETAINED.
 With a RETAINED it waits at most for the reconvergence bound. Without one it waits that long, and longer only while
 the log has under half of that evidence, a neighbour has another version, or the holders nearby have rejected the log.
+
+A holder announces the constants of each encoder that is VERIFIED or OUTDATED. If another holder has other constants, a
+node whose encoder is in one of those states is not in sync, and any other node stops.
 """
 
 import logging
 from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import StrEnum
+from importlib.metadata import version
 from math import inf
 
 import msgspec
 from msgspec.structs import replace
 
-from sheafmesh.config import NodeConfig
+from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.mesh.clock import MeshClock
 from sheafmesh.mesh.links import LinkRole
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
@@ -42,6 +46,7 @@ from sheafmesh.mesh.transport import Transport
 from sheafmesh.mixture.acceptance import MIN_GAIN_POINTS
 from sheafmesh.mixture.selection import MeshState, Selection
 from sheafmesh.mixture.stacking import Gain
+from sheafmesh.model.encoders import get_prototype
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.external_record import CommitHistory
@@ -94,6 +99,7 @@ class EncoderState(StrEnum):
 
 
 _WAITING_STATES = (EncoderState.OUTDATED, EncoderState.EMPTY)
+_ESTABLISHED_STATES = (EncoderState.VERIFIED, EncoderState.OUTDATED)
 
 
 class Readiness:
@@ -125,6 +131,8 @@ class Readiness:
         # The other engines have no catch-up.
         sensors = [sensor for sensor, status in self._committed_statuses.items() if status.entry_index is not None]
         self._stored_states = _decode_states(records, sensors)
+        self._fingerprints = {name: item for name in sensors if (item := get_prototype(config.fleet, name).fingerprint)}
+        self._contradicted_sensors: set[str] = set()
         self._timeout_seconds = READINESS.timeout_rounds * config.fleet.round_seconds
         bound_rounds = compute_reconvergence_bound_rounds(config.fleet, get_layouts(config.fleet), 0)
         # The next commit can be up to two rounds later.
@@ -192,6 +200,7 @@ class Readiness:
     def get_encoder_statuses(self, now: float) -> dict[str, EncoderStatus]:
         """Return the engine's statuses. With peers, `is_in_sync` needs a verified encoder and clock, and a link."""
         statuses = self._engine.get_status()
+        statuses = statuses | {name: replace(statuses[name], is_in_sync=False) for name in self._contradicted_sensors}
         if not self._has_peers():
             return statuses
         is_connected = self._clock.is_confirmed and not self.is_isolated(now)
@@ -217,8 +226,11 @@ class Readiness:
         values |= {Subject(sensor, Claim.REPLACEMENT): value for sensor, value in evidence.items()}
         values |= {Subject(sensor, Claim.RETAINED): log_id for sensor, log_id in self.retained_log_ids.items()}
         joining = self._joining.is_new, self._joining.list_confirmed_peers(self._reports.get_recent_reports(time))
+        fingerprints = {
+            sensor: item for sensor, item in self._fingerprints.items() if self._states[sensor] in _ESTABLISHED_STATES
+        }
         return self._reports.encode_report(
-            self._compute_radius(now), values, gains, time, self._compute_search_radius(now), joining
+            self._compute_radius(now), values, gains, time, self._compute_search_radius(now), joining, fingerprints
         )
 
     def get_mesh_state(self, now: float) -> MeshState:
@@ -272,10 +284,14 @@ class Readiness:
                 self._set_state(sensor, EncoderState.VERIFIED)
 
     def observe_mesh(self, now: float) -> bool:
-        """Take note of the clock, links and reports. Return whether the neighbours need a new report at once."""
+        """Take note of the clock, links and reports. Return whether the neighbours need a new report at once.
+
+        Raise `InputError` if the node would join a log whose holders have other constants.
+        """
         if self._clock.is_confirmed and not self._was_clock_confirmed:
             self._was_clock_confirmed = True
             self._revise_boot_states(now)
+        self._compare_constants(self._clock.get_time(now))
         self._may_be_cut_off = self._may_be_cut_off and not self._transport.get_live_peers(now)
         sensors = self._list_unverified_sensors()
         self._transport.discovery.needs_all_answers = bool(sensors)
@@ -337,6 +353,20 @@ class Readiness:
             checkpoint.OUTDATED_RECORD: b"1" if is_waiting else None,
             JOINING_RECORD: self._joining.encode_record(),
         }
+
+    def _compare_constants(self, time: float) -> None:
+        fingerprints = self._fingerprints.items()
+        sensors = {name for name, item in fingerprints if self._reports.has_other_constants(name, item, time)}
+        for sensor in sorted(sensors - self._contradicted_sensors):
+            message = (
+                f"node {self._config.id}: encoders.{sensor}: {self._config.fleet.encoders[sensor].factory} builds "
+                f"other frozen weights or constants under PyTorch {version('torch')} than on another holder of its "
+                "log; install the same factory and version of PyTorch on all holders"
+            )
+            if self._states[sensor] not in _ESTABLISHED_STATES:
+                raise InputError(message)
+            _logger.error(message)
+        self._contradicted_sensors = sensors
 
     def _is_awaiting_replacement(self, sensor: str, log_evidence: int, now: float) -> bool:
         time, is_compared = self._clock.get_time(now), self._config.settings.encoder.rollout == "compared"

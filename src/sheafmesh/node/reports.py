@@ -17,6 +17,7 @@ Each hello carries a `Report` with three things:
 - The pooled `Gain` of each comparison with a frozen model (mixture/pool.py).
 - Whether the sender's identity has never served, and of which neighbours it confirms that (joining.py).
 - The totals of the sender's privacy accounts, and those that it keeps for the receiver (peer_exposures.py).
+- The latest `ConstantsFingerprint` that a holder has announced for each log. It is passed on like an attestation.
 """
 
 import random
@@ -32,6 +33,7 @@ from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES
 from sheafmesh.mixture.pool import decode_gain, encode_gain
 from sheafmesh.mixture.stacking import Gain
+from sheafmesh.model.constants import ConstantsFingerprint
 from sheafmesh.sync.exposure import ExposureTotal
 
 MAX_RADIUS_HOPS = 12
@@ -60,6 +62,7 @@ class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     confirmed_peers: tuple[_Count, ...] = ()
     sender_exposures: dict[int, ExposureTotal] = {}
     receiver_exposures: dict[int, ExposureTotal] = {}
+    fingerprints: dict[int, tuple[_Count, _Count, tuple[float, float, float]]] = {}  # Each follows its round.
 
 
 class _EncodedReport(Report, frozen=True):
@@ -111,7 +114,8 @@ def add_exposures(
 
 def _encode_to_fit(report: _EncodedReport, time: float) -> bytes:
     """Remove from `report` what exceeds a datagram: the last gains, and then other logs in each round."""
-    omitted_ids, tables = None, (report.attestations, report.sender_exposures, report.receiver_exposures)
+    omitted_ids = None
+    tables = report.attestations, report.sender_exposures, report.receiver_exposures, report.fingerprints
     while len(payload := msgspec.msgpack.encode(report)) > MAX_PAYLOAD_BYTES:
         if len(report.gains) > _MIN_GAIN_COUNT:
             report.gains.popitem()
@@ -124,6 +128,11 @@ def _encode_to_fit(report: _EncodedReport, time: float) -> bytes:
     return payload
 
 
+def _decode_round(remainder: int, time: float) -> int:
+    """The sender's clock may already be in the next round."""
+    return floor(time) + 1 - (floor(time) + 1 - remainder) % _ROUND_MODULUS
+
+
 class ReportTable:
     """The latest attestations and the neighbours' reports. An attestation is live if it is recent or advancing."""
 
@@ -134,6 +143,7 @@ class ReportTable:
         self._reports: dict[str, tuple[Report, float]] = {}
         self._live_times: dict[Subject, float] = {}
         self._attestations: dict[Subject, Attestation] = {}
+        self._fingerprints: dict[str, tuple[int, ConstantsFingerprint]] = {}  # By sensor, with their rounds.
 
     def receive_report(self, peer_id: str, payload: bytes, time: float) -> Report:
         """Merge and return a neighbour's report. Raise `ValueError`, with nothing changed, if it is invalid."""
@@ -144,14 +154,22 @@ class ReportTable:
             items = report.attestations.get(self._log_ids[subject.sensor])
             if items is None or (item := items[subject.claim]) is None:
                 continue
-            # The sender's clock may already be in the next round.
-            age_rounds = (floor(time) + 1 - item[0]) % _ROUND_MODULUS - 1
-            attestation, known = Attestation(floor(time) - age_rounds, item[1]), self._attestations.get(subject)
+            attestation, known = Attestation(_decode_round(item[0], time), item[1]), self._attestations.get(subject)
             if known is None or attestation.round > known.round:
                 self._attestations[subject] = attestation
-                if known is not None or age_rounds <= self._recent_rounds:
+                if known is not None or floor(time) - attestation.round <= self._recent_rounds:
                     self._live_times[subject] = time
+        for sensor, log_id in self._log_ids.items():
+            if announced := report.fingerprints.get(log_id):
+                round_number = _decode_round(announced[0], time)
+                if sensor not in self._fingerprints or round_number >= self._fingerprints[sensor][0]:
+                    self._fingerprints[sensor] = round_number, ConstantsFingerprint(*announced[1:])
         return report
+
+    def has_other_constants(self, sensor: str, own: ConstantsFingerprint, time: float) -> bool:
+        """Return whether a neighbour's report has a fingerprint for the sensor's log that contradicts `own`."""
+        items = (report.fingerprints.get(self._log_ids[sensor]) for report in self.get_recent_reports(time).values())
+        return any(own.contradicts(ConstantsFingerprint(*item[1:])) for item in items if item)
 
     def get_live_attestation(self, subject: Subject, time: float) -> Attestation | None:
         """Return the attestation of `subject` if its holder was reachable in the last `recent_rounds`."""
@@ -216,6 +234,7 @@ class ReportTable:
         time: float,
         search_hops: int = 0,
         joining: tuple[bool, tuple[int, ...]] = (False, ()),
+        own_fingerprints: Mapping[str, ConstantsFingerprint] = {},
     ) -> bytes:
         """Return this node's report. `own_values` has what it attests itself, and `joining` the fields of that.
 
@@ -231,4 +250,11 @@ class ReportTable:
         claims = zip(items[::4], items[1::4], items[2::4], items[3::4], strict=True)
         attestations = dict(zip(log_ids, claims, strict=True))
         encoded_gains = {key: encode_gain(gain) for key, gain in gains.items()}
-        return _encode_to_fit(_EncodedReport(radius_hops, attestations, encoded_gains, search_hops, *joining), time)
+        announced = self._fingerprints | {sensor: (floor(time), item) for sensor, item in own_fingerprints.items()}
+        fingerprints = {
+            self._log_ids[sensor]: (round_number % _ROUND_MODULUS, *fingerprint)
+            for sensor, (round_number, fingerprint) in announced.items()
+            if time - round_number < _MAX_AGE_ROUNDS
+        }
+        report = _EncodedReport(radius_hops, attestations, encoded_gains, search_hops, *joining)
+        return _encode_to_fit(replace(report, fingerprints=fingerprints), time)

@@ -146,7 +146,7 @@ def test_raw_readings_that_release_0_5_0_gave_a_plain_encoder_are_normalised_aga
 
 def test_options_correct_a_converted_fleet_and_replace_a_stored_choice_only_on_request(run_command):
     node_path = enroll_fleet(run_command, SCALE, format_version=4)
-    digests = store_earlier_model(node_path, None, 1000, {"normalization": "none"})
+    digests = store_earlier_model(node_path, None, 1000)
     run_command("upgrade fleet")
 
     for options, expected in (("", "none"), ("--replace-stored", "auto")):
@@ -247,11 +247,35 @@ def test_new_fleet_is_refused_until_it_has_its_declarations(run_command):
     assert upgrade_config(config) == config
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A guess that release 0.5.0 stored looks like a choice.")
-def test_scaling_that_release_0_5_0_guessed_on_a_wiped_node_yields_to_the_declaration(run_command):
+@pytest.mark.parametrize("start_count", [0, 2])
+def test_scaling_that_release_0_5_0_guessed_on_a_wiped_node_yields_to_the_declaration(run_command, start_count):
     node_path = enroll_fleet(run_command, SCALE, format_version=4)
     store_earlier_model(node_path, None, 1000, {"normalization": "none"})
+    for _ in range(start_count):
+        assert get_scaling(node_path) == ("none", None)
 
     run_command("upgrade fleet --normalization radar=auto")
 
     assert get_scaling(node_path) == ("auto", None)
+
+
+def test_choice_that_release_0_5_0_converted_outlasts_a_declaration_of_its_guess(run_command):
+    node_path = enroll_fleet(run_command, SCALE, format_version=4)
+    store_earlier_model(node_path, FRAME, 1000, {"normalization": "auto"})
+
+    run_command("upgrade fleet --normalization radar=none")
+
+    assert get_scaling(node_path) == ("auto", None)
+
+
+def test_choice_of_release_0_4_0_that_equals_the_guess_stays_after_its_conversion(run_command):
+    node_path = enroll_fleet(run_command, SCALE, format_version=4)
+    store_earlier_model(node_path, None)
+    config = upgrade_config(load_node_config(node_path))
+    with open_store(config) as store:
+        definition = describe_model(config, compute_encoder_digests(config.fleet))
+        store.write_commit(Commit(2, {"definition": encode(definition)}, ()))
+
+    run_command("upgrade fleet --normalization radar=auto")
+
+    assert get_scaling(node_path) == ("none", None)

@@ -19,7 +19,7 @@ from sheafmesh.model import prototype as prototypes
 from sheafmesh.model.cnn import select_factory
 from sheafmesh.model.declarations import Dependence, find_unit_dependences, find_zero_weight
 from sheafmesh.model.manifest import DIGEST_BYTES, EncoderManifest, hash_weights_file, resolve_buffers
-from sheafmesh.model.prototype import EncoderSource
+from sheafmesh.model.prototype import EncoderSource, Prototype
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.isolation import is_user_factory
 
@@ -65,6 +65,21 @@ def has_unchanged_input(source: EncoderSource) -> bool:
     with source.guard_build():
         module, _, example = prototypes.create_module(source)
         return encoder_probes.find_evident_normalization(module, example) == "auto"
+
+
+def find_guessed_normalization(source: EncoderSource, prototype: Prototype) -> str | None:
+    """Return what release 0.5.0 guessed for an inherited encoder, or None if it refused or the module is evident."""
+    module = prototype.module
+    with source.guard_build():
+        if encoder_probes.find_evident_normalization(module, example := source.create_example()):
+            return None
+        dependences = find_unit_dependences(module, example, max_layer_count=1).keys() - {Dependence.THRESHOLD}
+    keeps_unit = prototype.is_fine_tuned or any(
+        item.ndim > 1 and not item.requires_grad for item in module.parameters()
+    )
+    has_factor = not keeps_unit if Dependence.LOGARITHM in dependences else Dependence.GAIN in dependences
+    is_version_4 = not prototype.manifest.rules.uses_import_seed
+    return None if is_version_4 and has_factor else "none" if dependences else "auto"
 
 
 def upgrade_encoder(source: EncoderSource, version: int, has_empty_slots: bool = False) -> UpgradedEncoder:

@@ -11,7 +11,7 @@ from sheafmesh.config.schema import FLEET_FORMAT_VERSION
 from sheafmesh.data.factories import import_user_modules
 from sheafmesh.migrations.definitions import declare_mixed_columns
 from sheafmesh.migrations.encoders import UpgradedEncoder, upgrade_encoder
-from sheafmesh.migrations.scalings import Scalings, keep_scalings, read_stored_scalings
+from sheafmesh.migrations.scalings import PossibleGuess, Scalings, keep_scalings, read_stored_scalings
 from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.prototype import EncoderSource
 from sheafmesh.node.definition import compute_encoder_digest
@@ -76,7 +76,7 @@ def _upgrade_fleet_encoder(
 def upgrade_config(config: NodeConfig) -> NodeConfig:
     """Import the node's factories, and return `config` in the current format. Raise `InputError` if that fails.
 
-    An inherited encoder keeps the scaling under which this node's stored model was fitted.
+    An inherited encoder keeps the scaling under which this node's stored model was fitted, unless that may be a guess.
     """
     ensure_temporary_directory(Path(config.identity_file).parent)
     import_user_modules(config)
@@ -121,6 +121,12 @@ def _keep_scaling(config: NodeConfig, fleet: FleetDefinition, sensor: str, scali
     if sensor not in config.sensors or not encoder.inherited or encoder.inherited.replaces_stored_scaling:
         return encoder
     if not scalings or (scaling := scalings.get(compute_encoder_digest(fleet, sensor))) is None:
+        return encoder
+    if isinstance(scaling, PossibleGuess) and scaling["normalization"] != encoder.normalization:
+        _logger.warning(
+            "node %s gives %s the declared normalization %s, since release 0.5.0 may have guessed the stored %s",
+            *(config.id, sensor, encoder.normalization, scaling["normalization"]),
+        )
         return encoder
     if scaling:
         values = ", ".join(f"{key} {value or 1}" for key, value in scaling.items())

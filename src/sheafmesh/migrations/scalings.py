@@ -2,6 +2,7 @@
 
 A model without an input state shows a choice of raw readings only if the node has readings that needed one.
 A file beside `identity_file` keeps the choices, which a rollback or a wipe needs after their model is gone.
+Release 0.5.0 stored a guess like a choice, so a scaling that equals its guess yields to a declared one.
 """
 
 from collections.abc import Iterator, Mapping
@@ -20,10 +21,11 @@ from sheafmesh.data import frames
 from sheafmesh.data.normalization import compute_input_statistics, fit_input_state
 from sheafmesh.data.stage import get_state_key
 from sheafmesh.migrations.database import read_newest_readings, read_records
-from sheafmesh.migrations.encoders import describe_state, has_unchanged_input
+from sheafmesh.migrations.encoders import describe_state, find_guessed_normalization, has_unchanged_input
+from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.prototype import EncoderSource
 from sheafmesh.model.subset_heads import list_trained_sensors
-from sheafmesh.node.definition import ModelDefinition, locate_weights
+from sheafmesh.node.definition import ModelDefinition, build_fleet, locate_weights
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.files import replace_file
 from sheafmesh.storage.schema import DATABASE_FILENAME
@@ -37,9 +39,18 @@ Scalings = Mapping[str, Mapping[str, object]]
 _RECORD_PATTERNS = ("definition", "private", "local_state", "previous/private*", "slot/*/heads")
 
 
+class PossibleGuess(dict[str, object]):
+    """A scaling that equals the guess of release 0.5.0, and that no record of an earlier release confirms."""
+
+
 class _KeptScaling(msgspec.Struct):
     normalization: Literal["auto", "none"] | None = None
     input_scale: float | None = None
+    is_possible_guess: bool = False
+
+    def describe_scaling(self) -> Mapping[str, object]:
+        scaling: dict[str, object] = {"normalization": self.normalization, "input_scale": self.input_scale}
+        return {} if self == _KeptScaling() else PossibleGuess(scaling) if self.is_possible_guess else scaling
 
 
 def read_stored_scalings(config: NodeConfig) -> tuple[ModelDefinition | None, Scalings]:
@@ -59,18 +70,21 @@ def read_stored_scalings(config: NodeConfig) -> tuple[ModelDefinition | None, Sc
                     digest not in scalings
                     and (scaling := _read_scaling(config, definition, sensor, private)) is not None
                 ):
-                    scalings[digest] = scaling
+                    is_guess = scaling != kept.get(digest) and _equals_guess(config, definition, sensor, scaling)
+                    scalings[digest] = PossibleGuess(scaling) if is_guess else scaling
     except StorageError as error:
         raise InputError(str(error)) from error
-    choices = {digest: scaling for digest, scaling in scalings.items() if scaling}
+    choices = {digest: scaling for digest, scaling in scalings.items() if scaling and scaling != kept.get(digest)}
     return models[0][0] if models else None, scalings | kept | choices
 
 
 def keep_scalings(config: NodeConfig, scalings: Scalings) -> None:
     """Write a result of `read_stored_scalings`. If the disk refuses, the next start tries again."""
     if scalings != _read_kept_scalings(config):
+        flags = {key: {"is_possible_guess": True} for key, item in scalings.items() if isinstance(item, PossibleGuess)}
+        content = msgspec.json.encode({digest: {**item, **flags.get(digest, {})} for digest, item in scalings.items()})
         with suppress(OSError):
-            replace_file(_get_kept_path(config), msgspec.json.encode(scalings))
+            replace_file(_get_kept_path(config), content)
 
 
 def _get_kept_path(config: NodeConfig) -> Path:
@@ -84,7 +98,7 @@ def _read_kept_scalings(config: NodeConfig) -> dict[str, Mapping[str, object]]:
         return {}
     except (OSError, msgspec.DecodeError) as error:
         raise InputError(f"{path}: {error}; without the file, the node has only its stored model's scalings") from error
-    return {digest: {} if item == _KeptScaling() else msgspec.structs.asdict(item) for digest, item in kept.items()}
+    return {digest: item.describe_scaling() for digest, item in kept.items()}
 
 
 def _decode_models(records: Mapping[str, bytes]) -> Iterator[tuple[ModelDefinition, dict[str, FloatArray]]]:
@@ -132,6 +146,18 @@ def _read_scaling(
     if not frames.is_well_scaled(statistics) and _has_unchanged_input(config, definition, sensor):
         return None
     return describe_state(None)
+
+
+def _equals_guess(config: NodeConfig, definition: ModelDefinition, sensor: str, scaling: Mapping[str, object]) -> bool:
+    if definition.format_version < FLEET_FORMAT_VERSION or not scaling or scaling["input_scale"]:
+        return False
+    encoder = locate_weights(config, definition, sensor)
+    try:
+        prototype = get_prototype(build_fleet(config.fleet, definition, {sensor: encoder}), sensor)
+        source = EncoderSource(sensor, encoder, definition.embedding_size, definition.seed)
+        return scaling["normalization"] == find_guessed_normalization(source, prototype)
+    except (OSError, ValueError):  # The factory or its weights are gone, so no model with this encoder runs.
+        return False
 
 
 def _has_unchanged_input(config: NodeConfig, definition: ModelDefinition, sensor: str) -> bool:

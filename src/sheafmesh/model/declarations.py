@@ -78,16 +78,19 @@ def describe_dependences(dependences: Mapping[Dependence, str]) -> str:
     return " and ".join(kind.value + detail for kind, detail in list(dependences.items())[:2])
 
 
-def find_unit_dependences(module: nn.Module, example: Tensor, is_strict: bool = False) -> dict[Dependence, str]:
+def find_unit_dependences(
+    module: nn.Module, example: Tensor, is_strict: bool = False, max_layer_count: float = math.inf
+) -> dict[Dependence, str]:
     """Return each dependence that normalised readings show, in the order of the operators, with its details.
 
     Angles and differences count only if `is_strict`. Release 0.5.0 ran such encoders, so a node still starts with one.
+    The operators after `max_layer_count` layers that take readings count only if they fail.
     """
     generator, shape = torch.Generator().manual_seed(0), (2, *example.shape[1:])
     # The offsets keep the deviation of a mean over a row, and the noise that of a difference within it.
     offsets = torch.tensor([-0.5, 0.5]).reshape(-1, *[1] * (len(shape) - 1))
     inputs = offsets + 3 * (torch.rand(shape, generator=generator) - 0.5)
-    tracker = _UnitTracker(module := copy_module(module), inputs, is_strict)
+    tracker = _UnitTracker(module := copy_module(module), inputs, is_strict, max_layer_count)
     try:
         with torch.no_grad(), torch.random.fork_rng(devices=[]), tracker:
             outputs = module(inputs)
@@ -99,10 +102,10 @@ def find_unit_dependences(module: nn.Module, example: Tensor, is_strict: bool = 
 class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
     """Follows the readings by address up to the layers, which are the operators with weights, other than arithmetic."""
 
-    def __init__(self, module: nn.Module, inputs: Tensor, is_strict: bool) -> None:
+    def __init__(self, module: nn.Module, inputs: Tensor, is_strict: bool, max_layer_count: float) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self.dependences: dict[Dependence, str] = {}
-        self._is_strict = is_strict
+        self._is_strict, self._remaining_layer_count = is_strict, max_layer_count
         self._masks: dict[int, Tensor] = {}  # Results of thresholds. One that only an `if` reads checks the input.
         self._weights, self._readings = index_tensors(list_dense_tensors([*module.parameters()])), index_tensors(inputs)
         self._features: dict[int, Tensor] = {}  # Results of layers, masks and indices, which have no unit.
@@ -118,6 +121,8 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         return False
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if not self._remaining_layer_count:
+            return func(*args, **(kwargs or {}))
         name, tensors = func.overloadpacket.__name__.rstrip("_"), list_read_tensors(func, args)
         readings, weights, features = (
             [tensor for tensor in tensors if get_address(tensor) in table]
@@ -128,6 +133,7 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         is_power = name in _POWER_NAMES or any(get_address(tensor) in self._powers for tensor in readings)
         if is_layer:
             self.dependences |= _check_scale(max(readings, key=Tensor.numel))
+            self._remaining_layer_count -= 1
         elif readings and not features:
             constants = [item for item in args if not any(item is tensor for tensor in readings)]
             kind = _classify_operator(name, constants, (kwargs or {}).get("dtype"))

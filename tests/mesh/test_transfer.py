@@ -138,6 +138,24 @@ def test_restarted_node_continues_after_the_blocks_on_its_disk(node_id):
     assert max(network.block_counts.values()) < 1.05 * BLOCK_COUNT
 
 
+@pytest.mark.parametrize("offset", [0, -1], ids=["hash", "content"])
+@pytest.mark.parametrize("index", [0, 120])
+def test_block_that_is_damaged_after_its_arrival_is_fetched_again(index, offset):
+    network = Network(nx.path_graph(3), [1])
+    network.run_rounds(1.1 * COPY_ROUNDS)
+    relay = network.members[1]
+    blob, relay.content = relay.streams[NAME].blob, None
+    block = bytearray(blob.read_block(index))
+    block[offset] ^= 1
+    blob._store.write_block(blob.info.id, index, bytes(block))
+
+    network.members[2].set_required({NAME: None}, network.time)
+    network.run_rounds(2 * COPY_ROUNDS)
+
+    assert network.list_complete_ids() == [0, 1, 2]
+    assert not network.refusals
+
+
 def test_full_disk_does_not_stop_a_snapshot():
     network = Network(nx.path_graph(2), [1])
     network.members[1].disk_store.write_block = Mock(side_effect=OSError)

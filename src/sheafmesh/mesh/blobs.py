@@ -99,6 +99,11 @@ class Blob:
     def read_block(self, index: int) -> bytes:
         return self._store.read_block(self.info.id, index)
 
+    def is_block_damaged(self, index: int, block: bytes) -> bool:
+        """Return whether the stored `block` contradicts the one before it. A failed read, which may pass, does not."""
+        expected_hash = self.read_block(index - 1)[:HASH_BYTES] if index else self.info.id
+        return bool(block and expected_hash) and _hash_block(block) != expected_hash
+
     def iterate_content(self) -> Iterator[bytes]:
         """Yield the content of the stored blocks."""
         return (self.read_block(index)[HASH_BYTES:] for index in range(self.stored_count))

@@ -424,8 +424,14 @@ class Transfer(ABC):
                 min_class = BlockClass.FIRST_COPY
                 continue
             index, item.send_time = item.indices.pop(0), time
+            if blob.is_block_damaged(index, data := blob.read_block(index)):
+                _logger.error("block %d of file %s is damaged on this disk", index, blob.info.id.hex())
+                blob.verify_blocks()
+                self._set_blob(stream, blob, time)
+                self._update_demand(stream, time)
+                continue
             stream.sent_count = max(stream.sent_count, index + 1)
-            block = Block(stream.blob_tag, index, self._count_other_requests(peer_id), blob.read_block(index))
+            block = Block(stream.blob_tag, index, self._count_other_requests(peer_id), data)
             self.send_payload(peer_id, _encode_message(block), block_class, time)
 
     def _classify_block(self, stream: Stream, index: int) -> BlockClass:

@@ -196,6 +196,19 @@ def test_status_describes_the_model_that_answers(mailbox, monkeypatch, publicati
     assert status["served_sources"] == (["local"] if status["is_ready"] else [])
 
 
+@pytest.mark.parametrize(("served_pin", "trainer_pin"), [(5, None), (None, 5)])
+def test_status_has_the_pin_of_the_model_that_answers(mailbox, monkeypatch, served_pin, trainer_pin):
+    body = json.dumps({"round": 8, "is_ready": True, "pinned_round": trainer_pin})
+    proxy = Mock(send_request=lambda *_: nullcontext(Mock(status=200, read_body=AsyncMock(return_value=body))))
+
+    async def read_status():
+        repository = TimedRepository(mailbox, monkeypatch)
+        repository.publish(0, ANSWERING._replace(model=ANSWERING.model._replace(pinned_round=served_pin)))
+        return json.loads((await get_status(proxy, repository.models, Mock())).body)
+
+    assert asyncio.run(read_status())["pinned_round"] == served_pin
+
+
 @pytest.mark.parametrize("size_bytes", [1, 2**16, 2**16 + 1, 2**22])
 @pytest.mark.parametrize("has_descriptor", [False, True])
 def test_mailbox_holds_a_message_of_any_size(mailbox, size_bytes, has_descriptor):

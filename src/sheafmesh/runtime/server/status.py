@@ -9,13 +9,14 @@ from sheafmesh.runtime.server.proxy import ManagementProxy
 
 
 async def get_status(proxy: ManagementProxy, models: ModelRepository, request: web.Request) -> web.StreamResponse:
-    """Return a status whose round, readiness, tasks and sources agree with the next prediction."""
+    """Return a status whose round, readiness, tasks, sources and pin agree with the next prediction."""
     async with proxy.send_request(request, b"") as response:
         if response.status != 200:
             return await response.relay_to_client(request)
         status = msgspec.json.decode(await response.read_body())
     model, states = models.get_model(), list(models.list_model_states())
     status |= model.description.status_fields if model else {"served_sources": [], "earlier_models": []}
+    status |= {"pinned_round": model.description.pinned_round} if model else {}
     status |= {
         "round": models.get_round(None if status["is_ready"] else status["round"]),
         "is_ready": model is not None,

@@ -8,7 +8,7 @@
 
 ## How it showed
 
-A node retained a bad encoder A, and served B in an open rollout. A change to C took its score from about 90 to 8. In the test, the accuracy fell from over 80 to below it at the restart, and the rollout then compared C only with A.
+A node retained a bad encoder A, and served B in an open rollout. A change to C took its score from about 90 to 8. In the test, the accuracy fell from 84 to that of A at the restart, and the rollout then compared C only with A.
 
 ## Cause
 

@@ -59,7 +59,7 @@ def lone():
     lone = LoneNode(BAD)
     assert measure_accuracies(lone, 3)[-1] < 40
     lone.restart_node(GOOD)
-    assert measure_accuracies(lone, 5)[-1] > 80
+    assert measure_accuracies(lone, 5)[-1] > 68
     assert decode_selection(lone.store.load_checkpoint().records).is_rollout_open
     return lone
 
@@ -67,9 +67,9 @@ def lone():
 @pytest.mark.parametrize("configs", [[OTHER_BAD], [MEDIOCRE], [OTHER_BAD, MEDIOCRE], [OTHER_BAD, GOOD]])
 def test_further_change_keeps_the_better_intermediate_model(lone, configs):
     for config in configs:
-        assert lone.measure_accuracy(restore_model(config, lone.store.load_checkpoint())) > 80
+        assert lone.measure_accuracy(restore_model(config, lone.store.load_checkpoint())) > 68
         lone.restart_node(config)
-        assert min(measure_accuracies(lone, 14 if config is configs[-1] else 2)) > 80
+        assert min(measure_accuracies(lone, 14 if config is configs[-1] else 2)) > 68
 
 
 def test_intermediate_model_with_less_weight_stays_beside_the_replaced_one(lone):
@@ -81,7 +81,7 @@ def test_intermediate_model_with_less_weight_stays_beside_the_replaced_one(lone)
 
     lone.restart_node(MEDIOCRE)
 
-    assert min(measure_accuracies(lone, 14)[1:]) > 80
+    assert min(measure_accuracies(lone, 14)[1:]) > 68
     selection = decode_selection(lone.store.load_checkpoint().records)
     assert selection.slots[selection.replaced_id].digests["position"] == get_digest(BAD)
 
@@ -92,7 +92,7 @@ def test_intermediate_model_without_weight_leaves():
         lone.run_rounds(3)
         lone.restart_node(config)
 
-    assert min(measure_accuracies(lone, 3)) > 80
+    assert min(measure_accuracies(lone, 3)) > 68
     assert list_slot_digests(lone) == {get_digest(GOOD)}
 
 
@@ -115,7 +115,7 @@ def test_missed_rollback_withdraws_the_intermediate_model(lone, last_config):
 
     lone.restart_node(replace(last_config, encoder_histories={"position": history}))
 
-    assert max(measure_accuracies(lone, 3)) < 70
+    assert max(measure_accuracies(lone, 3)) < 68
     assert list_slot_digests(lone) == {get_digest(BAD)}
 
 

@@ -1,7 +1,10 @@
 """The database format: tables and checksums."""
 
 import secrets
+import errno
+import os
 import sqlite3
+import tempfile
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -213,6 +216,16 @@ def load_sample_row(connection: sqlite3.Connection, sequence: int) -> tuple[str,
     return row[0], value
 
 
+def _has_write_errors(database_path: str) -> bool:
+    """Return whether a write beside the database gets EIO. SQLite has one code for every failure to grow its index."""
+    try:
+        with tempfile.TemporaryFile(dir=os.path.dirname(database_path)) as file:
+            os.pwrite(file.fileno(), b"\0", 0)
+    except OSError as error:
+        return error.errno == errno.EIO
+    return False
+
+
 @contextmanager
 def translate_errors(location: str) -> Iterator[None]:
     """Raise SQLite and file system failures as `StorageError`, with `location` in the message."""
@@ -222,7 +235,7 @@ def translate_errors(location: str) -> Iterator[None]:
         raise CorruptStorageError(f"{location} is corrupt: {error}") from error
     except sqlite3.Error as error:
         code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT)
-        if code in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE):
+        if code == sqlite3.SQLITE_FULL or (code == sqlite3.SQLITE_IOERR_SHMSIZE and not _has_write_errors(location)):
             raise StorageFullError(f"{location}: {error}") from error
         # The statements are constant, so SQLITE_ERROR means a damaged schema.
         if code & 0xFF in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):

@@ -1,14 +1,15 @@
 """The database format: tables and checksums."""
 
-import secrets
 import errno
 import os
+import secrets
 import sqlite3
 import tempfile
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from pathlib import Path
 
 import msgspec
 
@@ -219,7 +220,7 @@ def load_sample_row(connection: sqlite3.Connection, sequence: int) -> tuple[str,
 def _has_write_errors(database_path: str) -> bool:
     """Return whether a write beside the database gets EIO. SQLite has one code for every failure to grow its index."""
     try:
-        with tempfile.TemporaryFile(dir=os.path.dirname(database_path)) as file:
+        with tempfile.TemporaryFile(dir=Path(database_path).parent) as file:
             os.pwrite(file.fileno(), b"\0", 0)
     except OSError as error:
         return error.errno == errno.EIO

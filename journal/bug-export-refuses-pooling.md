@@ -16,7 +16,7 @@ The replacement of a global pooling read only positional arguments. PyTorch's gu
 
 ## Fix
 
-The replacement takes keyword arguments and sequences, and the export removes that guard.
+The replacement takes keyword arguments and sequences, and the export removes that guard. The first fix missed its form `16 * (length // 2) != 16`, which the script's `--variant gru` has.
 
 ## Cost
 

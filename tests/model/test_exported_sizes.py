@@ -61,6 +61,17 @@ class PooledRecurrence(Convolution):
         return self.recurrence(nn.functional.avg_pool1d(hidden, 2).transpose(1, 2))[1][0]
 
 
+class PooledPointRecurrence(PooledRecurrence):
+    """The pooling gets a transposed tensor, so the guard is on a stride of several values."""
+
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(input_shape, embedding_size)
+        self.first = nn.Linear(input_shape[1], 8)
+
+    def forward(self, readings):
+        return self.last(self.reduce_points(self.first(readings.nan_to_num()).relu().transpose(1, 2)))
+
+
 class Distances(Convolution):
     def reduce_points(self, hidden):
         return torch.cdist(hidden.transpose(1, 2), torch.eye(8)[None]).mean(1)
@@ -112,8 +123,9 @@ def test_pooling_over_the_whole_length_is_exported_with_keyword_arguments(encode
 
 
 @pytest.mark.filterwarnings("ignore:The tensor attributes")
-def test_export_accepts_a_length_that_a_pooling_reduces_to_one(tmp_path):
-    assert_export_matches_node(build_config(PooledRecurrence, shape=VARIABLE_SHAPE), tmp_path, ((1, 2), (3, 3), (2, 9)))
+@pytest.mark.parametrize("encoder", [PooledRecurrence, PooledPointRecurrence])
+def test_export_accepts_a_length_that_a_pooling_reduces_to_one(encoder, tmp_path):
+    assert_export_matches_node(build_config(encoder, shape=VARIABLE_SHAPE), tmp_path, ((1, 2), (3, 3), (2, 9)))
 
 
 def test_task_that_returns_integer_indices_is_exported(tmp_path):

@@ -31,7 +31,8 @@ from sheafmesh.tasks.guard import GuardedTask
 from sheafmesh.tasks.isolation import USER_ERRORS
 
 _POOLING_REDUCTIONS: dict[str, Callable[..., Tensor]] = {"max_pool1d": torch.amax, "avg_pool1d": torch.mean}
-_STRIDE_GUARD = re.compile(r"max\(1, .*\) != 1")  # On a derived length, such as that after a pooling.
+# On a derived length, such as that after a pooling, or on its product with a fixed size.
+_STRIDE_GUARD = re.compile(r"max\(1, .*\) != 1|\((\d+)\*\(.*\)\) != \1")
 
 
 def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> None:

@@ -5,47 +5,45 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 4 | 19 | 10 |
+| open | 2 | 19 | 10 |
 | given up | 0 | 1 | 3 |
 | closed as a limit | 0 | 2 | 6 |
-| fixed | 122 | 225 | 177 |
+| fixed | 132 | 240 | 188 |
 
 | rank | bug | state |
 | --- | --- | --- |
-| 1 | [A node guesses the input scaling of an inherited encoder](bug-node-guesses-input-scaling.md) | fixed; open for a scaling that 0.5.0 has guessed, which the operator must replace |
-| 1 | [A wiped node that served its local model answers from a far worse one](bug-wipe-discards-local.md) | fixed for a wiped or restored node; open for a new or reinstalled node whose site the shared encoders do not explain |
-| 1 | [New classes or a second road stop all earlier rows from training](bug-new-classes-count-as-new-unit.md) | fixed for new classes, other beams and world coordinates; open for a second road with the same beams, over 8 deviations away in a local frame |
-| 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed if the node answers, or the fleet directory places it on another machine; open for `ingest` with any other copy |
-| 2 | [A change from powers to beam indices fires the accuracy alert](bug-index-labels-raise-alert.md) | open |
-| 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for drives in recorded order; open for three or more shuffled drives |
-| 2 | [A file that is ingested after a restore or a wipe undoes corrections](bug-wipe-undoes-corrections-without-ids.md) | fixed; open for the last case under Cost |
+| 1 | [New classes or a second road stop all earlier rows from training](bug-new-classes-count-as-new-unit.md) | fixed; open for a second road with the same beams and 8 times the length, or an eighth |
+| 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Open; the rest is open |
+| 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for drives in recorded order; open for some shuffled drives, and for masks with about 100 labels |
+| 2 | [A file that is ingested after a restore or a wipe undoes corrections](bug-wipe-undoes-corrections-without-ids.md) | fixed; the rest is open |
+| 2 | [A heal across several failing links in series can miss its bound](bug-heal-across-failing-links.md) | open: across three links in series that are each down a fifth of the time, a fork can outlast the bound by a few rounds. |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 183 small fleets, a node still falls 2.1 to 2.5 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
-| 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open: A wiped node can score up to 3.6 points less than before. While beam indices keep arriving, a node with only a linear head can dip by 3 points, and by 7 if all nodes are late. |
-| 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes; open if the change was not published, or if the replaced encoder had another weights file |
-| 2 | [A survey counts a smaller deletion twice](bug-survey-counts-deletion-twice.md) | open: With more than eight holders that have deleted since a retraining, a survey can count one of the smaller deletions twice, and retrain the log early. |
-| 2 | [After a wipe, corrections apply to other recordings](bug-wipe-corrects-other-recordings.md) | fixed; open for a new row without an id that equals a corrected one, which 48160976 stored, and for the recurring rows of a moved file |
-| 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed for stored models; open for a new node under another PyTorch |
-| 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
+| 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open: A wiped node can score up to 3.6 points less than before. The dips of nodes with only a linear head have shrunk with the movement limit. |
+| 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
+| 2 | [A wiped node with few labels scores less than before](bug-wipe-loses-stepped-weights.md) | fixed for encoders of up to 115,000 parameters in all; open for larger ones, up to the 524,288 at which stepped weights end |
+| 2 | [After a wipe, corrections apply to other recordings](bug-wipe-corrects-other-recordings.md) | fixed, except for a row that equals a unique corrected one in path, index and content; the rest is open |
+| 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bug-restore-after-wipe-returns-class-samples.md) | fixed; after a replaced machine, only for the samples in the backup; the rest is open |
+| 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed; the rest is open |
+| 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | fixed for copies that have agreed, apart from the unlimited entries below. [The heal itself can still be late](bug-heal-across-failing-links.md) across several failing links in series; the rest is open |
 | 2 | [Most positions with an offset are not out of distribution](bug-shifted-positions-are-not-flagged.md) | open: `is_out_of_distribution` flags only 27 to 51% of the positions that are shifted by one standard deviation, at three of four real sites. |
-| 2 | [Nodes disagree on a class that one canary renames and the next moves](bug-canary-groups-disagree-on-classes.md) | open |
-| 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | open |
-| 2 | [The interleaved frames of two users make the drift correction overwrite correct labels](bug-interleaved-users-rotate-labels.md) | fixed for up to 12 users; open for about 16 or more fast ones |
+| 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | fixed from about 60 frames on; open for fewer, and for scenes that differ by less than about half their noise |
+| 2 | [The backup of a replaced machine undoes the new machine's corrections](bug-replaced-machine-backup-undoes-corrections.md) | fixed; open after a restore of a machine image |
+| 2 | [The first `publish` after an upgrade replaces a key that nobody has changed](bug-first-publish-replaces-unchanged-key.md) | fixed for a directory that `upgrade` has seen; open otherwise, for which its test has a case that is expected to fail |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
 | 2 | [The live score of a slow drive overstates the accuracy elsewhere](bug-live-score-overstates-new-site.md) | open |
-| 2 | [Without a manifest, a change to an enrolled draft counts as a rollback](bug-enrolled-draft-counts-as-rollback.md) | open: In a fleet without a manifest, a change to an encoder that was enrolled before the served one, but never installed, replaces the served model without a comparison; delete its `fleet.earlier-*.toml` files first. |
-| 2 | [Wrong addresses that split the mesh are not reverted](bug-wrong-address-splits-mesh.md) | open: Published addresses that are wrong, split the mesh and leave each node a link stay applied; publish the correction through one node of each part. |
+| 2 | [Wrong addresses that split the mesh are not reverted](bug-wrong-address-splits-mesh.md) | fixed for changed addresses; open for a new link that does not work, and replaces the only one between two parts |
 | 3 | [A busy node needs more CPU than in 0.4.0](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
-| 3 | [A link that is added, installed and removed by hand stays in force](bug-unseen-edit-stays-in-force.md) | open: A link that is edited in `nodes/ID/node.toml`, installed and edited back with no `enroll` or `publish` in between stays on the node, as does any other such key of a node that release 0.5.0 has enrolled. |
+| 3 | [A link that is added, installed and removed by hand stays in force](bug-unseen-edit-stays-in-force.md) | fixed for fleets whose keys and links compress to 16 KiB; open for larger ones, and for any key of a node that release 0.5.0 has enrolled |
 | 3 | [A new fleet whose labels arrive as a stream misses its target at round 20](bug-streamed-labels-close-gap-late.md) | open: A new fleet of small nodes whose labels arrive as a stream closes 59 to 74% of its gap to central training by round 20, against a target of 90%. |
-| 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | open |
-| 3 | [A node without guest links misses the manifest that moves its links](bug-relinked-node-without-guests.md) | open: A node with `max_guest_links = 0` whose links all move while it is down stays isolated until its files are copied. |
-| 3 | [A published port moves the default `http_address` only in the fleet directory](bug-published-port-moves-http-address.md) | open: After a published change of a node's port, its file in the fleet directory has another default `http_address` than the node; put `http_address` in the inventory first. |
+| 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | fixed for a replaced file whose predecessor had only equal rows; open for a file that is truncated in place |
+| 3 | [A published port moves the default `http_address` only in the fleet directory](bug-published-port-moves-http-address.md) | fixed for a fleet that has a manifest; open if the first manifest changes the port |
+| 3 | [A restored node exits on a full disk if samples were deleted after its backup](bug-restored-node-exits-on-full-disk.md) | fixed for corrections that fit the reserve; the rest is open |
+| 3 | [A small node's score dips while a fleet of 0.1.0 is upgraded](bug-score-dips-in-upgrade-from-first-release.md) | traced; the part after the node's own upgrade is within the limit of 2 points; the rest is open |
 | 3 | [Another node's export collides with a recording of the same path](bug-exports-of-two-nodes-collide.md) | fixed for new sources; open for those of 0.5.0 |
 | 3 | [Independent frames with one background and one label count as one scene](bug-independent-rows-count-as-scene.md) | open |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
-| 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | open: If the labels are beam indices, a turned antenna is corrected only after about 12 new ones; after a neighbour's report 4 to 6 suffice, if the task declares `is_numbered_by_angle`. |
-| 2 | [A machine that is restored with its clock while cut off reports an older round](bug-restored-machine-reports-older-round.md) | given up: the node cannot tell the two cases apart, and another model has checked that argument |
+| 2 | [A machine that is restored with its clock while cut off reports an older round](bug-restored-machine-reports-older-round.md) | fixed if the host has not rebooted; given up after a reboot or a resumed snapshot, where another model has checked that no fix is possible |
 | 3 | [A sensor that alternates between two units trains on both](bug-alternating-units.md) | given up |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 83% of its gap to central training, where `drift-small` expects 90%. |
@@ -60,6 +58,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [64 labels of a stuck receiver replace 1,000 correct ones](bug-stuck-receiver-replaces-labels.md) | fixed |
 | 1 | [A backup with read-only access exits with 0, and is corrupt](bug-unlocked-backup-is-corrupt.md) | fixed |
 | 1 | [A branch that loses to a log with four times its evidence is discarded uncompared](bug-lost-fork-skips-blend.md) | fixed |
+| 1 | [A canary's adapter feeds the stable encoder](bug-abort-keeps-canary-adapter.md) | fixed |
 | 1 | [A change of the fleet discards the better half of a served blend](bug-change-discards-blend.md) | fixed |
 | 1 | [A class that is added after another was removed inherits its samples](bug-added-class-inherits-labels.md) | fixed |
 | 1 | [A client changes whichever node answers at the address](bug-request-reaches-another-node.md) | fixed |
@@ -70,14 +69,17 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A deletion that a full disk refuses leaves a database that no start accepts](bug-refused-deletion-marks-database-corrupt.md) | fixed |
 | 1 | [A failed export destroys the earlier file, and exports are readable by all users](bug-export-overwrites-in-place.md) | fixed |
 | 1 | [A few blockages keep a node on a far worse shared encoder](bug-rare-task-blocks-local.md) | fixed |
+| 1 | [A further change in an open rollout drops the better model](bug-further-change-drops-better-model.md) | fixed |
 | 1 | [A gain from another comparison ends a node's rollout to a worse encoder](bug-gains-of-other-comparisons.md) | fixed |
 | 1 | [A moving average in a parameter without gradients is neither stored nor kept apart](bug-frozen-parameter-state-is-lost.md) | fixed |
 | 1 | [A neighbour could rebuild a node's static scenes from its sections](bug-sections-reveal-static-scenes.md) | fixed |
 | 1 | [A neighbour's rows end the rollout of a node with many consecutive frames](bug-neighbor-ends-rollout.md) | fixed |
+| 1 | [A node guesses the input scaling of an inherited encoder](bug-node-guesses-input-scaling.md) | fixed; a scaling that 0.5.0 has guessed recovers once `fleet.toml` is converted |
 | 1 | [A node loses points that release 0.4.0 kept](bug-mixture-loses-points.md) | fixed |
 | 1 | [A node of 0.3.0 in a rollout crashes at every start after the upgrade](bug-open-rollout-prevents-start.md) | fixed |
 | 1 | [A node that has deleted all its samples wins a fork](bug-emptied-node-wins-fork.md) | fixed |
 | 1 | [A node that is wiped during a rollout serves the rejected encoder, or never answers](bug-wiped-node-in-rollout.md) | fixed |
+| 1 | [A node that is wiped in a rollout of pretrained weights crashes at every start](bug-backup-names-lost-weights-copy.md) | fixed |
 | 1 | [A node that keeps a window of samples erases what absent holders taught](bug-sample-window.md) | fixed |
 | 1 | [A node's own export erases labels or is refused](bug-export-unreadable-after-change.md) | fixed |
 | 1 | [A null, a repeated parameter or a truncated body widens a deletion](bug-request-widens-deletion.md) | fixed |
@@ -93,14 +95,17 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A request was answered from other clients' rows (K11)](bug-requests-share-rows.md) | fixed |
 | 1 | [A request with some of a node's sensors gets a head that was not fitted for them](bug-sensor-subsets.md) | fixed |
 | 1 | [A restart undoes the correction of an antenna turn](bug-restart-discards-correction.md) | fixed |
+| 1 | [A restored backup makes the fleet erase its encoder a second time](bug-restore-repeats-deletion-in-log.md) | fixed |
 | 1 | [A revert from a partition stalls the fleet's log, or is dropped](bug-revert-order-names-foreign-point.md) | fixed |
 | 1 | [A revoked node's token and certificate stay valid after a reissue](bug-reissue-keeps-credentials.md) | fixed |
 | 1 | [A rollback of one sensor forces a worse new encoder of another](bug-rollback-forces-other-sensor.md) | fixed |
+| 1 | [A rotation during a sensor's outage is not corrected](bug-outage-undoes-rotation-correction.md) | fixed |
 | 1 | [A row got another answer alone than in a batch](bug-single-row-changes-hidden-layer.md) | fixed |
 | 1 | [A run of equal labels, or two interleaved users, discard the history](bug-constant-labels-discard-history.md) | fixed |
 | 1 | [A sequencer with three leaves sends 7% of its sections](bug-entries-starve-sections.md) | fixed |
 | 1 | [A slowly drifting altitude ruins the model for later drives](bug-drifting-altitude.md) | fixed |
 | 1 | [A small sensor that alone shows a rare class is not fused](bug-small-sensor-of-rare-class.md) | fixed; no release had it |
+| 1 | [A standing user on a reflected beam rotates all labels](bug-standing-user-rotates-site.md) | fixed |
 | 1 | [A start loads unusable rows in place of usable ones, or decodes the whole store](bug-loaded-rows.md) | fixed |
 | 1 | [A substitute stops training when it begins to serve](bug-substitute-frozen-on-first-labels.md) | fixed |
 | 1 | [A successful ingest leaves a node that can neither commit nor delete](bug-ingest-fills-disk-with-log.md) | fixed |
@@ -109,6 +114,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A trace with its coordinates on the first axis is normalised to a constant](bug-channels-first.md) | fixed |
 | 1 | [A trained node that restarts while cut off neither answers nor commits for 6 rounds](bug-cut-off-restart-refuses.md) | fixed |
 | 1 | [A vehicle that parks for minutes erases the model, while the status says 100](bug-parked-vehicle.md) | fixed |
+| 1 | [A wiped node that served its local model answers from a far worse one](bug-wipe-discards-local.md) | fixed |
 | 1 | [A wiped node with few labels serves its substitute in place of a trained log](bug-substitute-displaces-trained-log.md) | fixed |
 | 1 | [A wiped or restored node reports an earlier round, or reuses a number](bug-round-goes-back.md) | fixed |
 | 1 | [After `round_seconds` is raised, nodes misjudge the age of their disks](bug-disk-age-after-longer-round.md) | fixed |
@@ -140,6 +146,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [Heads serve without one of the sensors for which they were fitted](bug-unfitted-heads-serve.md) | fixed |
 | 1 | [Holders keep their own log although a trained one is three relays away](bug-fetch-of-winning-branch-restarts.md) | fixed |
 | 1 | [Independent readings with heavy tails count as one static scene](bug-heavy-tails-count-as-scene.md) | fixed |
+| 1 | [Labels from the edge of an obstacle stop the whole site from training](bug-small-area-counts-as-new-unit.md) | fixed |
 | 1 | [Linear labels without their marker are read as dB](bug-linear-labels-read-as-decibels.md) | fixed |
 | 1 | [MATLAB struct matrices lose samples, and flat rows are permuted](bug-matlab-order-and-count.md) | fixed |
 | 1 | [Night frames count as one scene](bug-night-frames-count-as-one-scene.md) | fixed |
@@ -166,6 +173,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [The changelog's step for misread CSV files leaves a node without samples](bug-upgrade-step-loses-samples.md) | fixed |
 | 1 | [The client stores masked values as data](bug-client-ignores-masks.md) | fixed |
 | 1 | [The equal frames of an empty road train as one row](bug-frequent-state-counts-as-copy.md) | fixed |
+| 1 | [The interleaved frames of two users make the drift correction overwrite correct labels](bug-interleaved-users-rotate-labels.md) | fixed |
 | 1 | [The labels of a retired or wiped holder keep the shared encoder from learning new ones](bug-lost-labels-mask-new-ones.md) | fixed |
 | 1 | [The recorded program gave other answers than the module, and passed its check](bug-recorded-program-gives-wrong-answers.md) | fixed |
 | 1 | [The shared encoder does not learn the largest site if its holder starts a few rounds late](bug-largest-site-loses-weight.md) | fixed |
@@ -182,9 +190,11 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [2 MB of gRPC messages without a token take 800 MiB](bug-grpc-messages-exhaust-memory.md) | fixed |
 | 2 | [A CSV file that is saved again with 15 digits brings back its deleted rows](bug-rounded-copy-restores-deleted-rows.md) | fixed |
 | 2 | [A backup from before a finished rollout cannot start](bug-restore-after-finished-rollout-prevents-start.md) | fixed |
+| 2 | [A backup on a new machine gives a removed class's labels to another](bug-replaced-machine-renames-removed-class.md) | fixed |
 | 2 | [A backup that is restored while its node is cut off can bring the deleted labels' branch back](bug-cut-off-backup-undoes-deletion.md) | fixed |
 | 2 | [A bus asks a candidate only at the address to which it last followed it](bug-candidate-keeps-obsolete-address.md) | fixed |
 | 2 | [A bystander's backup, or a holder that leaves at a deletion, brings the deleted labels' branch back](bug-backup-undoes-deletion.md) | fixed |
+| 2 | [A change from powers to beam indices fires the accuracy alert](bug-index-labels-raise-alert.md) | fixed |
 | 2 | [A change soon after a reboot opens no rollout](bug-change-after-reboot-skips-rollout.md) | fixed |
 | 2 | [A change that leaves one best beam for all users is not corrected](bug-constant-new-labels.md) | fixed |
 | 2 | [A cleared inventory cell keeps its value](bug-enroll-keeps-cleared-cells.md) | fixed |
@@ -226,6 +236,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A new node on a retired node's machine runs that node's keys](bug-new-node-runs-other-nodes-keys.md) | fixed |
 | 2 | [A node in a rollout refuses requests when it reaches the fleet's log](bug-catch-up-interrupts-rollout.md) | fixed |
 | 2 | [A node leaves a better local model when the comparison becomes undecided](bug-undecided-comparison-drops-local.md) | fixed |
+| 2 | [A node selects a local model that has learned its deleted labels](bug-idle-local-keeps-deleted-labels.md) | fixed |
 | 2 | [A node that applies a manifest before its neighbours rejects it permanently](bug-early-node-rejects-manifest-permanently.md) | fixed |
 | 2 | [A node that deleted samples under an earlier release reports a false score after the upgrade](bug-upgrade-keeps-inflated-score.md) | fixed |
 | 2 | [A node that is down turns a report's checks off](bug-absent-nodes-disable-checks.md) | fixed |
@@ -239,6 +250,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | fixed |
 | 2 | [A node writes an earlier definition that stops its later starts](bug-node-writes-invalid-earlier-fleet.md) | fixed |
 | 2 | [A node's score falls while a narrow encoder trains](bug-narrow-encoder-displaces-readings.md) | fixed |
+| 2 | [A parked vehicle makes an earlier unit train again](bug-steady-labels-undo-unit-change.md) | fixed |
 | 2 | [A parked vehicle or a period without blockage fires the accuracy alert](bug-steady-labels-raise-alert.md) | fixed |
 | 2 | [A party without a key moves a working link to its own address](bug-replay-moves-link.md) | fixed |
 | 2 | [A paused node, or a host whose guests have left, answers with encoders_in_sync true](bug-sync-flag-outlives-links.md) | fixed |
@@ -252,6 +264,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A restart leaves an output with only its few recent labels](bug-restart-drops-sparse-output.md) | fixed |
 | 2 | [A restarted host answers from an outdated disk before its guest has linked](bug-outdated-host-answers-before-guest.md) | fixed |
 | 2 | [A restore deletes samples that nobody has deleted](bug-restore-deletes-other-samples.md) | fixed |
+| 2 | [A restore from before a task or a class loses its relabellings](bug-restore-loses-class-relabelling.md) | fixed |
 | 2 | [A restore undoes deletions and relabellings, and the node learns them again](bug-restore-undoes-corrections.md) | fixed |
 | 2 | [A resumed shard blames a node for the testbed's wipe](bug-resume-forgets-wipe.md) | fixed |
 | 2 | [A retained model never regains a sensor that the node had lost meanwhile](bug-undone-change-loses-sensor.md) | fixed |
@@ -271,6 +284,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A stored peer list returns after it has ended, or prevents the start](bug-stored-peer-lists.md) | fixed |
 | 2 | [A stream of correct labels makes a healthy fleet revert its log](bug-healthy-stream-reverts-log.md) | fixed |
 | 2 | [A substitute keeps its own rollout open after the fleet's has ended](bug-finished-rollout-reopens.md) | fixed |
+| 2 | [A survey counts a smaller deletion twice](bug-survey-counts-deletion-twice.md) | fixed |
 | 2 | [A suspended machine's clock stands still, and sets a neighbour's round back](bug-suspended-clock.md) | fixed |
 | 2 | [A trace with an axis of size 1 is normalised to a constant](bug-singleton-axis-trace.md) | fixed |
 | 2 | [A turned antenna is not corrected on drives in recorded order](bug-turn-on-recorded-drives.md) | fixed |
@@ -278,6 +292,8 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A validation file hides the loss of one sensor](bug-validation-file-hides-sensor-loss.md) | fixed |
 | 2 | [A validation file with only an added sensor ends the node at every start](bug-validation-file-stops-node.md) | fixed |
 | 2 | [A validation file with sparse labels, or one failing row, is ignored](bug-validation-rows.md) | fixed |
+| 2 | [A weak sensor overrides the position while the better one is missing](bug-outage-ignores-unfused-position.md) | fixed |
+| 2 | [A weights file fills a node's disk, and the undo cannot be stored](bug-weights-file-fills-disk.md) | fixed |
 | 2 | [A wipe erases a small node's earlier models, and its score falls](bug-wipe-erases-earlier-models.md) | fixed |
 | 2 | [A wiped holder does not catch up beside a quarantined one](bug-quarantined-holder-stalls-log.md) | fixed |
 | 2 | [A wiped holder never contributes again, even with new samples](bug-wiped-holder-keeps-spent-budget.md) | fixed |
@@ -290,6 +306,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [After a class is added, relabelled samples stop training](bug-corrected-labels-keep-old-size.md) | fixed |
 | 2 | [After a neighbour's rotation, two outliers rotate all labels](bug-outliers-after-report-rotate-labels.md) | fixed |
 | 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | fixed |
+| 2 | [After a restore, the exports of a stopped node hold deleted samples](bug-export-after-restore-holds-deleted-samples.md) | fixed |
 | 2 | [After a second deletion, a backup from before the first brings the deleted labels' branch back](bug-second-deletion-lets-backup-win.md) | fixed |
 | 2 | [After a short disk fault, a deletion's retry gets 200, and the deleted samples still answer](bug-failed-reload-keeps-deleted-samples.md) | fixed |
 | 2 | [After a swap of all sensors and a new `embedding_size`, every prediction gets 500](bug-sensor-swap-keeps-old-fusion-size.md) | fixed |
@@ -328,6 +345,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [By default, any local user can export, relabel or delete samples](bug-local-users-change-samples.md) | fixed |
 | 2 | [Columns x0, y0, z0, ... are stored transposed](bug-point-columns-transposed.md) | fixed |
 | 2 | [Copies of fewer than 16 samples train as independent rows](bug-few-copied-samples.md) | fixed |
+| 2 | [Deleting a parked vehicle's frames counts as deleting the whole site](bug-deleted-repeats-erase-encoder.md) | fixed |
 | 2 | [Deleting all of one sensor's samples never reaches that sensor's log](bug-deleted-sensor-is-never-unlearned.md) | fixed |
 | 2 | [Each new sample replaces most centres of a kernel head, which moves the score by over 2 points](bug-new-rows-redraw-kernel-centres.md) | fixed |
 | 2 | [Each reload keeps the previous node in memory](bug-reload-leaks-node.md) | fixed |
@@ -345,8 +363,10 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Lossy leaves of one hub lower the level of nodes on lossless links](bug-endless-congestion.md) | fixed |
 | 2 | [MATLAB files of one sample, or with complex readings, are misread or refused](bug-matlab-misread.md) | fixed |
 | 2 | [Malformed requests flood the log, and can put the token there](bug-malformed-http-in-log.md) | fixed |
+| 2 | [Neighbours refuse each other's updates after their fast clocks are corrected](bug-corrected-clocks-refuse-updates.md) | fixed |
 | 2 | [New frames of noisy static scenes renew the privacy budget](bug-noisy-scenes-renew-budget.md) | fixed |
 | 2 | [No node starts with the lowest PyTorch that the package allows](bug-lowest-torch-cannot-start.md) | fixed |
+| 2 | [Nodes disagree on a class that one canary renames and the next moves](bug-canary-groups-disagree-on-classes.md) | fixed |
 | 2 | [Noisy repeats of many static scenes earn a privacy budget (K14)](bug-unrecognised-static-scenes.md) | fixed |
 | 2 | [On a full Btrfs volume, the trainer dies of SIGBUS, and a start cannot commit](bug-full-btrfs-refuses-overwrites.md) | fixed |
 | 2 | [On a full XFS volume, a start never uses its reserve](bug-full-xfs-leaves-reserve-unused.md) | fixed |
@@ -359,6 +379,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [One long point cloud took over a gigabyte in a prediction](bug-long-reading-memory.md) | fixed |
 | 2 | [One restart on a cut-off side makes its own deletion count against the fleet](bug-restart-in-partition-shares-deletion.md) | fixed |
 | 2 | [Rare spikes keep a clamped logarithm from being centred](bug-spikes-prevent-logarithm-unit.md) | fixed |
+| 2 | [Relays drop the log that holders run while they wait for a weights file](bug-weights-transfer-splits-encoder.md) | fixed |
 | 2 | [Repeats of a few exact states of 24 or more values train once](bug-few-wide-states.md) | fixed |
 | 2 | [Requests that wait for the trainer delay all other predictions](bug-waiting-requests-delay-programs.md) | fixed |
 | 2 | [Restoring a backup from before the first link renews a spent privacy budget](bug-restore-renews-privacy-budget.md) | fixed |
@@ -393,11 +414,13 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [With 40 or more sensor types, a published change ends nodes](bug-large-readiness-report-ends-trainer.md) | fixed |
 | 2 | [With `inf` in `arguments`, every start after a publication fails](bug-infinite-argument-prevents-restart.md) | fixed |
 | 2 | [With five sensors, a pair answers worse than either sensor](bug-five-sensors-lack-subset-heads.md) | fixed |
+| 2 | [Without a manifest, a change to an enrolled draft counts as a rollback](bug-enrolled-draft-counts-as-rollback.md) | fixed |
 | 2 | [Without ids, rows of files with different arrays can be paired wrongly](bug-rows-without-ids-are-ambiguous.md) | fixed |
 | 2 | [`evaluate` and `export` use a head in its earlier class order](bug-stored-head-ignores-class-order.md) | fixed |
 | 2 | [`export` and `evaluate` use a model that the node does not serve](bug-export-writes-untrained-model.md) | fixed |
 | 2 | [`publish` from an edited older copy undoes later changes](bug-edited-older-copy-undoes-changes.md) | fixed |
 | 2 | [`resume` drops a log's new rows after partial sweeps](bug-resume-pairs-discarded-sweeps.md) | fixed |
+| 2 | [`rollout promote` accepts a canary whose upload has failed](bug-promote-accepts-failed-upload.md) | fixed |
 | 2 | [`rollout status` shows the replaced model's score for a canary](bug-canary-shows-replaced-score.md) | fixed |
 | 2 | [`sheafmesh_ready` is 1 while a task answers 503](bug-ready-metric-ignores-tasks.md) | fixed |
 | 2 | [`status --fleet` calls healthy nodes late after `round_seconds` was raised](bug-round-lead-reports-nodes-late.md) | fixed |
@@ -435,6 +458,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A model that ended for withdrawn samples answers again after a reload](bug-ended-model-answers-after-reload.md) | fixed |
 | 3 | [A model that is exported in the rollout of an added sensor refuses that sensor](bug-export-refuses-added-sensor.md) | fixed |
 | 3 | [A node exits at its start if the disk refuses every write](bug-start-needs-a-writable-disk.md) | fixed |
+| 3 | [A node sends a damaged block until its restart](bug-damaged-block-is-served.md) | fixed |
 | 3 | [A node stays healthy after an input shift](bug-healthy-after-input-shift.md) | fixed |
 | 3 | [A node that an earlier release promoted on trial keeps the rejected encoder after the change is undone](bug-upgraded-trial-keeps-rejected-encoder.md) | fixed |
 | 3 | [A node that is upgraded for a second time takes its current disk for an outdated one](bug-second-upgrade-waits-for-catch-up.md) | fixed |
@@ -445,6 +469,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A node whose peer list was emptied reports being in sync](bug-empty-peer-list-in-sync.md) | fixed |
 | 3 | [A node whose samples often lack a sensor logs a traceback and predicts slowly](bug-sensor-gaps-disable-program.md) | fixed |
 | 3 | [A node with a closed standard descriptor exits with 1](bug-closed-standard-descriptor.md) | fixed |
+| 3 | [A node without guest links misses the manifest that moves its links](bug-relinked-node-without-guests.md) | fixed |
 | 3 | [A paused trainer leaves deleted labels in service](bug-paused-trainer-serves-deleted-labels.md) | fixed |
 | 3 | [A peer's host name with several addresses is tried only at the first](bug-host-name-uses-first-address.md) | fixed |
 | 3 | [A pin during a reload gets 400 from a node that answers](bug-pin-during-reload.md) | fixed |
@@ -472,6 +497,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A sensor or task named `file` cannot be exported or sent](bug-array-named-file.md) | fixed |
 | 3 | [A sensor that reports only zeros lowers the score of another](bug-constant-sensor-lowers-others.md) | fixed |
 | 3 | [A sequencer whose link fails for two rounds at a time keeps its role](bug-short-outages-delay-handover.md) | fixed |
+| 3 | [A server that was paused after a deletion answers 503](bug-resumed-server-refuses.md) | fixed |
 | 3 | [A single site sends the table of its own code head](bug-single-site-sends-label-section.md) | fixed |
 | 3 | [A slow sensor's log that spans two earlier files is stored again](bug-log-spans-two-files.md) | fixed |
 | 3 | [A stopped node on a full disk cannot be backed up, listed or exported](bug-full-disk-prevents-backup.md) | fixed |
@@ -479,15 +505,19 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A task whose `compute_targets` fails for a single row never served](bug-task-fails-on-single-rows.md) | fixed |
 | 3 | [A task whose number of targets depends on the rows trains on only some of them](bug-task-with-varying-target-count.md) | fixed |
 | 3 | [A wipe changes the class of a sample that was relabelled before its classes had names](bug-wipe-changes-relabelled-class.md) | fixed |
+| 3 | [A wipe loses a deletion that no neighbour has heard of](bug-wipe-loses-deletion-record.md) | fixed |
 | 3 | [A wiped node can overwrite the copy of its earlier models before they return](bug-wiped-node-overwrites-earlier-models.md) | fixed |
 | 3 | [After 1,000 revocations, a revoked node's link lasts 60 rounds](bug-many-revocations-delay-link-end.md) | fixed |
 | 3 | [After `models revert`, the undone weights keep answering](bug-revert-keeps-serving-undone-weights.md) | fixed |
 | 3 | [After `upgrade`, undoing an encoder's edit starts an untrained log](bug-restored-definition-starts-new-log.md) | fixed |
 | 3 | [After a restart into a rollout, the round after a deletion is fitted to the deleted samples](bug-early-job-ignores-deletion.md) | fixed |
+| 3 | [After a voted revert, the fleet counts its holders twice](bug-replaced-sequencer-doubles-survey.md) | fixed |
+| 3 | [After an added and a renamed class, a sample export cannot be read](bug-renamed-class-blocks-sample-export.md) | fixed |
 | 3 | [After an added class and one new label, a node cannot export its samples](bug-added-class-prevents-export.md) | fixed |
 | 3 | [After an added class, a one-row ingest without ids loads every sample with the same position](bug-one-row-ingest-loads-all-histories.md) | fixed |
 | 3 | [After an early deletion no restore point is approved again](bug-retraining-ends-approvals.md) | fixed |
 | 3 | [After root deletes samples, the node's own deletions get 503](bug-root-deletion-blocks-erasures.md) | fixed |
+| 3 | [An I/O error is reported as a full disk](bug-io-error-counts-as-full-disk.md) | fixed |
 | 3 | [An IPv6 wildcard `http_address` refuses IPv4 clients](bug-ipv6-wildcard-refuses-ipv4.md) | fixed |
 | 3 | [An added task lowers the earlier task's score on a node that serves `local` encoders](bug-added-task-lowers-earlier-task.md) | fixed |
 | 3 | [An empty CSV row shifts a rolling log](bug-empty-row-shifts-rolling-log.md) | fixed |
@@ -515,6 +545,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [Each ingest on a node without labels sends the sections again](bug-unlabelled-ingest-floods-sections.md) | fixed |
 | 3 | [Equal rows without ids in different files are stored once (K21)](bug-equal-rows-of-two-files.md) | fixed |
 | 3 | [Feedback with an index for one row and powers for another gets 400](bug-feedback-mixed-label-forms.md) | fixed |
+| 3 | [Feedback with only the strongest beam neither trains nor calibrates](bug-strongest-beam-is-unused.md) | fixed |
 | 3 | [New recordings are refused as copies in another precision](bug-new-rows-count-as-rounded-copy.md) | fixed |
 | 3 | [New rows that replace the end of a log are taken for the removed ones](bug-replaced-end-loses-rows.md) | fixed |
 | 3 | [No alert fires for an isolated node that has only guests](bug-guest-host-isolation-alert.md) | fixed |
@@ -551,12 +582,14 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [The report page shows figures that were not measured](bug-report-page-misleads.md) | fixed |
 | 3 | [The rollout of a node with few labels and a rare set of sensors never ends](bug-small-node-rollout-never-ends.md) | fixed |
 | 3 | [The status after a reload is the stopped driver's](bug-status-after-reload.md) | fixed |
+| 3 | [The status has `served_sources` `["pinned"]` without a `pinned_round`](bug-status-mixes-two-pins.md) | fixed |
 | 3 | [The status reports encoders in sync while commits fail](bug-status-in-sync-without-commits.md) | fixed |
 | 3 | [The status scores a blend that the node does not serve](bug-status-scores-declined-blend.md) | fixed |
 | 3 | [The thinned first laps of a log of exact laps are stored again](bug-thinned-laps-are-stored-again.md) | fixed |
 | 3 | [Threads overwrote each other's activations in a hook's global table](bug-global-hook-table-races.md) | fixed |
 | 3 | [Three valid CSV files are refused](bug-valid-csv-refused.md) | fixed |
 | 3 | [Training steps fail without a counter](bug-failed-steps-are-not-counted.md) | fixed |
+| 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | fixed if the task declares `is_numbered_by_angle`. Up to three labels of any form correct nothing, since they are the same data as outliers |
 | 3 | [User code that needs long readings of variable length is refused](bug-minimum-length-refused.md) | fixed |
 | 3 | [With only the mesh job, no alert fires when the whole fleet is down](bug-no-alert-for-blackout.md) | fixed |
 | 3 | [Without ids, a new file that could be a version of an earlier one loses its equal rows](bug-equal-files-are-one-recording.md) | fixed |
@@ -575,6 +608,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [`held_out_score` stays too high after an upgrade from 0.1.0 through a later release](bug-score-after-indirect-upgrade.md) | fixed |
 | 3 | [`holder_count` stays up to 2 too high after holders leave](bug-holder-count-stays-high.md) | fixed |
 | 3 | [`ingest` prints a file's terminal escape sequences](bug-ingest-prints-escape-sequences.md) | fixed |
+| 3 | [`publish` through a node whose key was reissued reaches no other](bug-reissue-through-own-node.md) | fixed |
 | 3 | [`samples list`, `export` and `relabel --since` do not reach a node by `--url`](bug-samples-commands-ignore-url.md) | fixed |
 | 3 | [`status --mesh` counts 4 nodes in a fleet of 3](bug-restarted-node-counts-twice.md) | fixed |
 | 3 | [`status --watch` calls a node down after its certificate is renewed](bug-watch-keeps-old-certificate.md) | fixed |

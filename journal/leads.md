@@ -26,7 +26,7 @@ Labels and models:
 
 - With feedback in bursts of 100 to 500 frames and a shift, beam sets had all 64 beams in 16 to 50% of the requests, in-process. At 48160976 they never did.
 - A rotation among two interleaved real users was corrected after 350 labels, and not after 200 (real processes).
-- 5,000 rows from one spot took a site from 100 to 22 at a status of 100 (real processes, at 48160976). An unlabelled regression output is answered with 200.
+- 5,000 rows from one spot took a site from 100 to 22 at 48160976. Today, 15,000 rows within 1, 3 or 10% of the road left it at 100 (real processes). An unlabelled regression output is answered with 200.
 - A change of unit together with a rotation was not adopted for one seed of two. Templates may harm tracking windows of three beams; that predates the limit on their peak.
 - Two drives of a stuck receiver cost up to 24 points more than unlabelled ones ([figures](drift-filter.md#abstaining)).
 - 150 to 1,500 independent array snapshots count as 1 to 6 scenes; one set fell from 384 to 51 with the rule for few frames. 512 noisy requests of one scene form a training generation.
@@ -35,7 +35,7 @@ Labels and models:
 
 Samples:
 
-- An evicted sample's corrected label stays in `identity.key.corrections`. A deletion that a restore imports may count twice towards unlearning.
+- An evicted sample's corrected label stays in `identity.key.corrections`.
 - `matches_readings` accepts a sample without readings. A sample that is restored without one sensor gets it back from an older backup.
 - After a restore, a moved file and an earlier export together stored rows twice (real processes, three times).
 - A route that repeats 24 values to within float32 is refused as a rounded copy. A new file may evade a refusal of `--first-row-index` under another `.npy` name.
@@ -45,7 +45,7 @@ Samples:
 Changes and the log:
 
 - A node without earlier files may take a return to an upgraded fleet's first encoder for a rollback. An encoder that is worse only in combination passes with another sensor's rollback.
-- `enroll` with an older copy's inventory may undo published sensors and links. `rollout abort` keeps a canary's adapters. `publish` ignores `is_durable` of a revocation.
+- `enroll` with an older copy's inventory may undo published sensors and links. `publish` ignores `is_durable` of a revocation.
 - A night shift at one large holder harms the small ones, so the log reverts repeatedly and the alert fires. At a freshness of 1, errors must double before a vote reverts.
 - An ordered point that only a deep or lossy holder has may need more than six surveys. The readiness bound ignores `uplink_kbps`, and files and training together can reach 1.5 times it.
 
@@ -55,3 +55,11 @@ Serving:
 - A local user can reach grpcio's own socket, outside the descriptor limit. Feedback bypasses the limit on pending samples.
 - The load checker's rule "a ready status means answers" fails when a restart lies between two statuses of one round. Two models traced that to the checker.
 - `audit operate` failed `progress` and `reconvergence` on three shared cores. It has not run on idle ones.
+
+From the next testers:
+
+- A late survey can count a holder's labels twice for one entry. A wiped holder with under a fifth of the labels can lose its unreported deletions.
+- After a wipe, a file's second recording and an export of it are both stored. A label that `relabel` gave to an unlabelled sample loses to the file's. A restore can lose a relabelling if one store got the row from an export, and the other from a moved file. All three are from in-process runs.
+- Deleting the corrections file under a running node may block erasures until a restart.
+- Blocks are verified on the event loop at each start, which took 1.5 s for 100 MB. After a slow reload, a node was once not ready for 3 rounds.
+- The load checker exited with 1 on seeds 9101 to 9103. Four of its six failed checks were its own faults; C41 and I26 on seed 9101 are not traced. With jobs of 6 to 9 rounds on shared cores, seed 7104 failed C19.

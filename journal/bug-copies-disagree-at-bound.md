@@ -36,21 +36,41 @@ In the first test, the disagreement reached 0.18 after one delayed entry and 0.8
 - **Release 0.5.0** knows the `AveragingRule` that carries the rate. It replayed a chain with 21 limited entries to the same bytes. It cannot compute a fine snapshot, so there is none for 20 entries after a survey
   with such a holder. Its sequencers do not limit, and its holders are not waited for.
 
-These runs were simulated, and probed in every round. *Over* counts the rounds from the bound on. `stream-valley` has 12 nodes with arriving labels, two failing links in series and a power cut.
+These runs were simulated unless stated, and probed in every round. *Over* counts the rounds from the bound on. `stream-valley` has 12 nodes with arriving labels, two failing links in series and a power cut.
 `stream-partition` has 20 such nodes and a partition.
+`district` has no heal, and counts from round 30; its new seeds ran for 60 rounds, and were last over the threshold in rounds 14 to 17. The *first* version lacked the fine snapshots and the 8 entries after a restart.
+The seeds from 201 on are fresh. Most ran before the last change, which lets a congested relay have its snapshot at once.
 
 | scenario | version, seeds | over 0.05 | worst | points at round 30 | 50 | 70 | 90 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `stream-valley` | before, 1 and 2 | 23 of 65 | 0.364 | 74.5 | 79.8 | 81.4 | 82.9 |
-| | first prototype, 1 and 2 | 0 of 65 | 0.035 | 74.8 | 78.2 | 80.3 | 81.3 |
+| | first, 1 and 2 | 0 of 65 | 0.035 | 74.8 | 78.2 | 80.3 | 81.3 |
 | | after, 201 to 205 | 0 of 195 | 0.027 | 77.0 | 81.1 | 83.2 | 84.7 |
+| on real processes | after, 102 | 0 of 41 | 0.045 | 77.9 | 81.3 | 82.8 | 83.5 |
+| `stream-partition` | before, 1 | 0 of 32 | 0.019 | 75.9 | 82.3 | 84.3 | |
+| | first, 1 | 0 of 32 | 0.000 | 74.6 | 79.3 | 82.3 | |
+| | after, 201 to 205 | 0 of 145 | 0.026 | 74.7 | 78.7 | 81.4 | |
+| `district` | before, 1 | 1 of 121 | 0.061 | 83.4 | 84.5 | 84.8 | 84.9 |
+| | first, 1 | 0 of 121 | 0.046 | 82.4 | 83.7 | 84.2 | 84.3 |
+| | after, 201 to 205 | 0 of 155 | 0.038 | 84.9 | 85.6 | | |
+| `valley` | before, 1 | 1 of 61 | 0.050 | 81.7 | 82.3 | 83.4 | 84.3 |
+| | first, 1 | 0 of 61 | 0.047 | 83.6 | 83.2 | 83.5 | 84.0 |
+| | after, 201 to 205 | **3 of 213**, all in [one late heal](bug-heal-across-failing-links.md) | 0.594 | 82.2 | 82.9 | 83.4 | 84.0 |
+| `district` with churn | before, 1 | 31 of 41 | 0.172 | 83.9 | 84.9 | 84.9 | |
+| | without fine snapshots, 1 | **6 of 41** | 0.059 | 83.3 | 84.0 | 84.1 | |
+
+With churn, each node restarts 5 times an hour, and 1.2% of the roadside nodes die for good every 5 rounds. One round over the threshold followed a requested snapshot. In the other five, a rooftop node
+had been cut off for over 12 rounds. `city-1000` with that churn ran for 41 rounds with random updates and a fixed gap of 0.6. Its four logs still moved by 0.007 to 0.013 per entry. It was not run with training.
 
 Entries that are not limited: a log's first 16, a retraining's first 16, 8 after a large restart, a revert, and the rounding of a snapshot that a returning holder needs. A holder that misses one differs until it has it.
 A fleet in which no holder has 16 labelled readings measures no gap, and is not limited.
 
 ## Cost
 
-Streaming fleets lose 1 to 3 points, and are 20 rounds later. Surveys grow by up to 200 bytes, entries by up to 40, and periodic snapshots by a bit per weight.
+On equal seeds, streaming fleets lose 1 to 3 points from round 50 on, and reach a score 15 to 20 rounds later. `district` loses 1.0 points at round 30 and 0.4 at round 120, and reaches its
+score of round 50 about 50 rounds later. With churn it loses 0.8 points at round 70. A site that returns after a retraining scores 59 after 20 rounds, where it had over 65.
+
+Surveys grow by up to 200 bytes, entries by up to 40, and periodic snapshots by a bit per weight.
 
 ## Attempts that failed
 

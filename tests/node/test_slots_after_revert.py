@@ -3,6 +3,7 @@
 import pytest
 
 from sheafmesh.node.slots import SLOT_COUNT
+from tests.node.test_readiness import wait_until_ready, wipe_hosts
 from tests.node.test_slots import FULL_ROUND, create_pair, get_members
 from tests.sync.log.support import run_round
 from tests.sync.log.test_revert_orders import create_order
@@ -35,3 +36,21 @@ def test_revert_removes_the_members_from_after_its_point(point_index, is_down, k
     assert host.node.log_engine.describe_restore_points()["radar"].applied_order_round == order.round
     assert list_slot_rounds(host) == slot_rounds[:kept_count]
     assert len(get_members(simulation)) == kept_count
+
+
+@pytest.mark.usefixtures("prior_weights")
+@pytest.mark.parametrize(("is_down", "kept_count"), [(True, 0), (False, 1)])
+def test_wipe_restores_only_the_members_that_a_revert_has_kept(is_down, kept_count):
+    simulation = create_pair()
+    run_round(simulation, FULL_ROUND)
+    host, slot_rounds = simulation.hosts[0], list_slot_rounds(simulation.hosts[0])
+    order = create_order(simulation, 1, point_index=1, sensor="radar")
+    if is_down:
+        host.kill_process()
+    simulation.hosts[1].node.log_engine.add_revert_order(order)
+    run_round(simulation, FULL_ROUND + 8)
+
+    wait_until_ready(simulation, wipe_hosts(simulation, [0]), 12)
+
+    assert host.node.log_engine.describe_restore_points()["radar"].applied_order_round == order.round
+    assert [number for number in list_slot_rounds(host) if number in slot_rounds] == slot_rounds[:kept_count]

@@ -149,7 +149,8 @@ class LogEngine:
                     holder.is_relearning(item),
                     progress.known_stored_weight,
                 )
-                positions[sensor] = LogPosition(tip.id, item.chain.has_ancestor, holder.find_restored_index(item))
+                restored_index, order_round = holder.find_restored_index(item), tip.fields.checks.order_round
+                positions[sensor] = LogPosition(tip.id, item.chain.has_ancestor, restored_index, order_round)
                 if self._had_peers and (probe := holder.create_probe_weights(item)) is not None:
                     probe_weights[sensor] = probe
         return TrainingPlan(

@@ -1,11 +1,11 @@
 # A node's score dips while labels keep arriving
 
-- State: open: A wiped node can score up to 3.6 points less than before. The dips of nodes with only a linear head have shrunk with the movement limit.
+- State: open: The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). The dips of nodes with only a linear head have shrunk with the movement limit.
 - Rank: 2
 - Promises: P63
 - Found by: [the audit](audit.md), check `node_regression`
 - Tests: `tests/sync/test_plan.py::test_average_is_longer_only_for_few_fresh_labels_beside_many_learned_ones`, `tests/sync/test_freshness.py::test_late_holder_reports_the_freshness_of_a_timely_one`, `tests/sync/log/test_labels.py::test_deletion_counts_once_in_a_survey_that_has_its_holder_twice`
-- Expected to fail: `test_small_node_keeps_its_score_through_a_wipe` shows the loss after a wipe under some roundings. No test shows the dip of a timely node.
+- Expected to fail: none. No test shows the dip of a timely node.
 
 ## How it showed
 
@@ -60,8 +60,6 @@ Three audits of real processes on 8 idle cores then passed `node_regression`: `o
 
 ## What remains
 
-- **A wipe loses the average of the stepped weights.** In 18 replays, a first fit scored about 1 point less than the running node, and at worst 2.2. Without the local delta it scored 0.4 more than that node,
-  but [the ray-traced city needs the delta](memorised-rows.md). The node of `test_small_node_keeps_its_score_through_a_wipe` ends at 55.8 both at a5e00e82 and now. Its score before the wipe rose from 57.4 to 58.0, and that test failed with b5650b2b's arithmetic.
 - **A linear head still dips.** Four linear camera nodes drop by 3.1 points, and by 5.2 if all are late, on seed 1. At a5e00e82 they dropped by 6.3 and 9.1. In the seven-node runs that we read, every node kept its kernel heads for beams.
 - **Late jobs train badly.** With all jobs late from the start, and before the second fix, the linear camera node averaged 70.5 points in place of about 87.
 

@@ -40,9 +40,10 @@ A simulated node with 1,000 labels joins a neighbour with 10,000 of another site
 | with the trial | 86, after 4 rounds | 87 |
 | alone | 74, after 1 round | 84 |
 
-**Cost.** A node that joins, is wiped, is upgraded or doubles its samples takes 16 to 48 updates of `local`, in up to half of each round.
+**Cost.** A node that joins, is wiped, is upgraded, doubles its samples or scores under 90 in a new fleet takes 16 to 48 updates of `local`, in up to half of each round.
 If every job is late, the trial takes one update in a round, as training alone does, and the node answers from `shared` until `local` leads.
 A node with under 10 independent held-out rows or with costly encoders runs none: that is [the open bug of few labels](bug-worse-than-alone.md).
 
 **An attempt that failed.** A trial on every node at its log's 16th entry also moved ordinary nodes of new fleets to `local`, in three tests: a young log is still 3 or 4 points behind on a large node.
-So labels that a node has served from in the logs' first 8 entries need none. In the fleet above, the small node then scores 80 on `shared` if both start together.
+Running none in a new fleet left the bug there. So a node that has served from the logs' first 8 entries switches in its trial only for a lead of 10 points beyond the margin, and otherwise discards what it has trained, unless its idle `local` is due anyway.
+Such a node serves `shared` for the first 16 entries, and a smaller loss waits for the idle `local` as before.

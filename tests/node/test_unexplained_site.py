@@ -2,6 +2,7 @@
 
 from functools import cache
 
+import numpy as np
 import pytest
 
 from sheafmesh.mixture.selection import Source
@@ -81,11 +82,36 @@ def test_trial_neither_delays_a_node_with_an_explained_site_nor_repeats_after_a_
     assert local_models[-1].update_count == 0
 
 
-def test_nodes_that_start_with_their_log_run_no_trial(local_models):
+def test_early_trial_leaves_nodes_with_a_small_loss_as_they_would_be_without_it(local_models, monkeypatch):
+    def run_new_fleet():
+        simulation = create_star(2)
+        for host in simulation.hosts.values():
+            store_site_samples(host, 500)
+        run_round(simulation, 36)
+        return [host.node.served for host in simulation.hosts.values()]
+
+    actual = run_new_fleet()
+    assert all(model.update_count >= local_trial.MIN_UPDATE_COUNT for model in local_models)
+    monkeypatch.setattr(local_trial.LocalTrial, "start_round", lambda *_: False)
+
+    for served, expected in zip(actual, run_new_fleet(), strict=True):
+        assert served.sources == expected.sources
+        np.testing.assert_equal(dict(served.model.private), dict(expected.model.private))
+
+
+def test_node_of_a_new_fleet_selects_local_before_an_idle_one_would_start(monkeypatch):
+    """Its updates are dropped, as if the other holders' outweighed them."""
     simulation = create_star(2, {"hidden_sizes": [4]})
-    for host in simulation.hosts.values():
-        store_site_samples(host, 500)
+    neighbor, host = simulation.hosts.values()
+    store_site_samples(neighbor, 3000)
+    store_site_samples(host, 2000, SITE_LATENT_INDEX)
+    run_round(simulation, 1)
+    finish_training = host.node.log_engine.finish_training
+    monkeypatch.setattr(host.node.log_engine, "finish_training", lambda _, time: finish_training({}, time))
+    run_round(simulation, local_trial.MIN_UPDATE_COUNT - 3)
+    assert host.node.served.sources == (Source.SHARED,)
 
-    run_round(simulation, local_trial.MIN_UPDATE_COUNT + 4)
+    run_round(simulation, local_trial.MIN_UPDATE_COUNT + 6)
 
-    assert [model.update_count for model in local_models] == [0, 0]
+    assert Source.LOCAL in host.node.served.sources
+    assert measure_accuracy(host, SITE_LATENT_INDEX) >= list_unlinked_scores()[0]

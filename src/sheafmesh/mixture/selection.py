@@ -145,7 +145,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     the round and the `withdrawn_count` of each slot that has yet to return from the backup.
     The node `awaits_local` while it retrains a LOCAL that it has lost with its disk, and must not serve meanwhile.
     A rollback also gives the `unproven_sensors` new encoders, which it does not force on the node.
-    `trial_row_count` is the `row_count` of `node/local_trial.py`.
+    `trial_row_count` and `has_early_trial` are the state of `node/local_trial.py`.
     """
 
     trained_source: Source = Source.SHARED
@@ -166,6 +166,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     awaits_local: bool = False
     unproven_sensors: tuple[str, ...] = ()
     trial_row_count: int = 0
+    has_early_trial: bool = False
 
     @property
     def replaced_id(self) -> int | None:
@@ -222,6 +223,7 @@ class Observation(Struct, frozen=True, kw_only=True):
     baseline_gain: Comparison = Comparison()
     awaits_local: bool = False
     trial_row_count: int = 0
+    has_early_trial: bool = False
 
 
 class MeshState(NamedTuple):
@@ -259,6 +261,7 @@ def select_mixture(previous: Selection, observation: Observation, mesh: MeshStat
         pending_slots=observation.pending_slots,
         awaits_local=observation.awaits_local,
         trial_row_count=observation.trial_row_count,
+        has_early_trial=observation.has_early_trial,
         gains={key: gain for key, gain in decayed.items() if gain.row_count >= 1} | _list_own_gains(observation),
     )
     if selection.replaced_id is not None:

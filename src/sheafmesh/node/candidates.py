@@ -20,7 +20,7 @@ from sheafmesh.model.state import ModelState, TrainingResult
 from sheafmesh.node.definition import describe_model
 from sheafmesh.node.external_record import LocalChoice
 from sheafmesh.node.local_model import LocalModel, SharedRound, count_earned_updates
-from sheafmesh.node.local_trial import LocalTrial
+from sheafmesh.node.local_trial import LocalTrial, is_large_loss
 from sheafmesh.node.replaced_logs import ReplacedLogs, ServedLogs
 from sheafmesh.node.slots import SlotTable
 from sheafmesh.node.validation_set import ValidationSet, list_validated_cases
@@ -64,7 +64,7 @@ class CandidateTrainer:
         self._definition = describe_model(config, digests)
         self._direction = create_direction(config.id)
         self._local = LocalModel(config, digests, records)
-        self._trial = LocalTrial(decode_selection(records).trial_row_count)
+        self._trial = LocalTrial(decode_selection(records))
         self.slots = SlotTable(config, self._definition, records)
         self._replaced_logs = ReplacedLogs(config, digests)
         self._frozen: dict[int, TrainingResult] = {}
@@ -158,12 +158,18 @@ class CandidateTrainer:
         previous = Source.LOCAL if self._awaits_local else previous
         is_chosen, is_scored = previous is Source.LOCAL, bool(result.task_scores)
         is_trial = self._trial.start_round(shared, result) and not (self.slots.replaced or self._local.lost_row_count)
-        is_urgent = (is_trial and not is_chosen) or any(item.is_negative for item in self._expiring_comparisons)
+        is_urgent = is_trial or any(item.is_negative for item in self._expiring_comparisons)
         previous_update_count = self._local.update_count
         if not (local := self._local.train_round(shared, is_chosen, is_scored, is_urgent)):
             return Source.SHARED, result, {}
         local, is_log_weaker = self._apply_validation(local), bool(self._local.required_evidence)
         gain = self._compare_models(Source.LOCAL, result, local)
+        trial_round = len(shared.buffer.samples), self._local.update_count - previous_update_count, gain
+        is_idle = not (is_chosen or is_log_weaker or self._expiring_comparisons)
+        if is_trial and self._trial.is_early and is_idle and not is_large_loss(gain):
+            if self._trial.record_round(*trial_round):
+                self._local.undo_trial()
+            return Source.SHARED, result, {}
         self._baseline_gain = gain if self._local.is_baseline and gain.row_count else None
         if self._local_reliability or (gain.points < gain.margin and gain.error_gain < -gain.error_margin):
             self._local_reliability = local.reliability
@@ -172,8 +178,7 @@ class CandidateTrainer:
         if self._expiring_comparisons and is_relearning and not is_log_weaker:
             source = previous  # The slot still serves, and a switch would displace the other one.
         if is_trial and not is_log_weaker:
-            trial_update_count = self._local.update_count - previous_update_count
-            self._trial.record_round(len(shared.buffer.samples), trial_update_count, gain, source is Source.LOCAL)
+            self._trial.record_round(*trial_round)
         if self._awaits_local:
             # New samples do not extend the wait. Failing steps give no update, so a round also counts as one.
             self._awaited_round_count += bool(local.model.private)
@@ -230,6 +235,7 @@ class CandidateTrainer:
             baseline_gain=self._baseline_gain or Comparison(),
             awaits_local=self._awaits_local,
             trial_row_count=self._trial.row_count,
+            has_early_trial=self._trial.is_early,
         )
 
     def _apply_validation(self, result: TrainingResult) -> TrainingResult:

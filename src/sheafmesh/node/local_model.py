@@ -190,7 +190,7 @@ class LocalModel:
         self._optimizer = _OuterOptimizer(config)
         self._row_stop: int | None = None
         self._missing_update_count = inf
-        self.lost_row_count = self.update_count = 0
+        self.lost_row_count = self.update_count = self._round_count = 0
 
     @property
     def is_recovering(self) -> bool:
@@ -218,6 +218,7 @@ class LocalModel:
 
         A LOCAL that `is_urgent` does not wait for its interval, and takes several updates like a recovering one.
         """
+        self._round_count += 1
         for _ in range(LOCAL.max_recovery_update_count):
             self._wait_round_count = -LOCAL.max_postponed_round_count if is_urgent else self._wait_round_count
             result = self._train_once(shared, is_chosen, is_scored)
@@ -227,6 +228,12 @@ class LocalModel:
         if has_all_rows and (not self.is_recovering or self.update_count >= count_earned_updates(self.lost_row_count)):
             self.lost_row_count = 0
         return result
+
+    def undo_trial(self) -> None:
+        """Discard the encoders of an idle LOCAL and resume its first wait, unless that would be over by now."""
+        if (wait_round_count := LOCAL.interval_round_range[1] - self._round_count) > 0:
+            self._discard_encoders()
+            self._private, self._wait_round_count = {}, wait_round_count
 
     def _train_once(self, shared: SharedRound, is_chosen: bool, is_scored: bool) -> TrainingResult | None:
         plan, buffer = shared.plan, shared.buffer

@@ -39,7 +39,7 @@ class RoundCandidates(NamedTuple):
     a significantly lower error than SHARED, and no significantly lower score. The labels then only look random, since
     the shared encoders have discarded what they depend on. The next three fields are from `ReplacedLogs`.
     `local_choice` belongs in the external record. `replayed_private` has the private parameters of the latest
-    snapshot that has returned from the backup in this round.
+    snapshot that has returned from the backup, in this round or before the node serves.
     """
 
     current: TrainingResult = TrainingResult(ModelState({}, {}), {}, None)
@@ -107,10 +107,12 @@ class CandidateTrainer:
         drift, frozen, gains = None if slots.replaced else current.drift, {}, RoundCandidates().rollout_gains
         replayed_private: Mapping[str, FloatArray] = {}
         for key, model in sorted(slots.models.items(), key=lambda item: item[1] is not slots.replaced):
-            if model.needs_replay:
+            if is_replayed := model.needs_replay:
                 model.replay_steps(shared, drift, replayed_private)
-                replayed_private = model.result.model.private
             is_refitted = model.fit_heads(shared, drift) or key not in self._frozen
+            # A catch-up may pass the snapshots' entries in different rounds, and reach the head in a further one.
+            if is_replayed or (model.slot.restored_label_count and model.slot.entry_ids and not shared.is_serving):
+                replayed_private = model.result.model.private
             frozen[key] = self._apply_validation(model.result) if is_refitted else self._frozen[key]
             records |= model.records
             if model is slots.replaced:

@@ -45,6 +45,7 @@ Snapshots that 0.5.0 took have no history, and neither have the rounds before a 
 
 ## Attempts that failed
 
+- **Continuing only a snapshot that returned in the same round.** A catch-up can pass their entries in different rounds, and the second then started anew.
 - **The stepped weights in the backup.** Not built: the file would no longer hold only shared data, and a wipe would no longer erase what the node has learned from its samples.
 - **Steps from a line between the initial weights and the snapshot.** The snapshot lost 1 to 4 points in most of 25 cases, which is more than with steps from the snapshot itself.
 - **Every second round of the history.** It lost up to 2.1 points, so a larger encoder gets no shorter history.

@@ -60,11 +60,12 @@ def test_wiped_node_rebuilds_the_stepped_weights_of_its_members_and_its_current_
 
     wait_until_ready(simulation, wipe_hosts(simulation, [0]), 12)
 
-    for lost, model in zip(lost_models, [*get_members(simulation), host.node.served.model], strict=True):
+    # The ratios are about 0.2, 0.2 and 0.45. The first is 0.75 without a history, and all are 0.9 for new averages.
+    models, max_ratios = [*get_members(simulation), host.node.served.model], (0.45, 0.45, 0.7)
+    for lost, model, max_ratio in zip(lost_models, models, max_ratios, strict=True):
         shared_weights = np.concatenate([lost.encoders[sensor] for sensor in sorted(lost.encoders)])
         error = np.linalg.norm(get_stepped_weights(model) - get_stepped_weights(lost))
-        # The ratios are 0.07 to 0.33, and 0.85 to 0.97 for averages that start anew.
-        assert error < 0.6 * np.linalg.norm(get_stepped_weights(lost) - shared_weights)
+        assert error < max_ratio * np.linalg.norm(get_stepped_weights(lost) - shared_weights)
 
 
 def test_members_without_an_encoder_history_return_after_a_wipe(monkeypatch):

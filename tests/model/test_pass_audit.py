@@ -3,9 +3,12 @@
 import copy
 import random
 import time
+import warnings
 from collections import deque
 from contextlib import suppress
-from functools import cache
+from dataclasses import dataclass
+from functools import cache, partial
+from types import MappingProxyType
 from unittest import mock
 
 import numpy as np
@@ -22,6 +25,33 @@ from tests.model.support import create_encoders, create_trainer, run_rounds
 TABLE, STATE, GENERATORS = torch.arange(5.0), torch.zeros(1), {"exploration": np.random.default_rng(0)}
 LAYERS = torch.nn.Sequential(torch.nn.Identity())
 LAYERS[0].generator = np.random.default_rng(0)
+
+
+@dataclass(slots=True)
+class Policy:
+    generator: np.random.Generator
+
+    draw_number = staticmethod(rand)
+
+
+def compute_alarms(outputs: torch.Tensor) -> torch.Tensor:
+    values: list[float] = outputs[:, 0].tolist()
+    return torch.tensor([[float(value > 1e6)] for value in values])
+
+
+def count_alarms(outputs: torch.Tensor) -> int:
+    values: list[float] = outputs[:, 0].tolist()
+    return sum([int(value > 1e6) for value in values])
+
+
+def add_alarms(outputs: torch.Tensor) -> torch.Tensor:
+    return outputs + compute_alarms(outputs)
+
+
+POLICY, READ_ONLY_GENERATORS = Policy(np.random.default_rng(0)), MappingProxyType(GENERATORS)
+RANDOM_NUMBERS = iter(partial(random.Random(0).uniform, 0, 1), None)
+with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
+    SCRIPT_ALARMS, SCRIPT_COUNT, SCRIPT_METHOD = map(torch.jit.script, (compute_alarms, count_alarms, add_alarms))
 
 
 def list_flags(values):
@@ -64,6 +94,14 @@ VARYING_TERMS = {
     "imported function": lambda _: rand() < 0,
     "generator": lambda _: GENERATORS["exploration"].random() < 0,
     "generator of a submodule": lambda _: LAYERS[0].generator.random() < 0,
+    "generator in a slot": lambda _: POLICY.generator.random() < 0,
+    "generator in a read-only mapping": lambda _: READ_ONLY_GENERATORS["exploration"].random() < 0,
+    "generator in an iterator": lambda _: next(RANDOM_NUMBERS) < 0,
+    "static method": lambda _: Policy.draw_number() < 0,
+    "TorchScript": lambda x: SCRIPT_ALARMS(x),
+    "TorchScript with only a view": lambda x: SCRIPT_COUNT(x),
+    "tensor_split": lambda x: TABLE.tensor_split(list_flags(x)[0][None])[0].sum(),
+    "tensor_split by keyword": lambda x: TABLE.tensor_split(tensor_indices_or_sections=list_flags(x)[0] + 1)[0][0],
     "local import": draw_with_local_import,
     "clock": lambda _: time.time() < 0,
 }
@@ -137,6 +175,48 @@ def test_adapter_with_a_varying_constant_gets_no_program(name):
         program = Compilation(config).get_program(model, "beam", {"sensor": samples.inputs["sensor"][:1]})
 
     assert (program is not None) == (name is None)
+
+
+@pytest.mark.parametrize(("owner", "name"), [(HookTask, "convert_outputs"), (idioms.InPlaceAdapter, "forward")])
+def test_method_that_is_a_torchscript_function_gets_no_program(owner, name):
+    config = idioms.build_config(adapter=idioms.InPlaceAdapter, task=HookTask, shape=(2,))
+    samples = idioms.draw_samples(config, 40)
+    model = run_rounds(create_trainer(config, samples), create_encoders(config), 1)[-1].model
+    inputs = {"sensor": samples.inputs["sensor"][:1]}
+    assert Compilation(config).get_program(model, "beam", inputs)
+
+    with mock.patch.object(owner, name, staticmethod(SCRIPT_METHOD)):
+        assert Compilation(config).get_program(model, "beam", inputs) is None
+
+
+class StandardizingEncoder(idioms.Plain):
+    def forward(self, readings):
+        return super().forward(self.standardize_frames(readings.flatten(1) - 90).view_as(readings))
+
+    def standardize_frames(self, frames):
+        return frames
+
+
+@pytest.mark.parametrize(
+    ("standardize_frames", "is_program_expected"),
+    [
+        (lambda x: (x - x.mean(1, keepdim=True)) / (x.std(1, keepdim=True) + 1e-8), False),
+        (lambda x: functional.normalize(x - x.mean(1, keepdim=True)), False),
+        (lambda x: (x - x.mean(1, keepdim=True)) / (x.std(1, keepdim=True) + 0.5), True),
+        (lambda x: functional.layer_norm(x, x.shape[1:], eps=1e-12), True),
+    ],
+)
+def test_encoder_that_amplifies_the_rounding_of_a_constant_frame_gets_no_program(
+    standardize_frames, is_program_expected
+):
+    config = idioms.build_config(StandardizingEncoder, shape=(9, 23))
+    samples = idioms.draw_samples(config, 40)
+
+    with mock.patch.object(StandardizingEncoder, "standardize_frames", staticmethod(standardize_frames)):
+        model = run_rounds(create_trainer(config, samples), create_encoders(config), 1)[-1].model
+        program = Compilation(config).get_program(model, "beam", {"sensor": samples.inputs["sensor"][:1]})
+
+    assert (program is not None) == is_program_expected
 
 
 def test_task_that_keeps_earlier_readings_gets_no_program():

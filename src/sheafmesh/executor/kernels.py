@@ -1,7 +1,8 @@
 """Frequent ATen operators as steps of the native executor.
 
 A builder takes the operator's result array and then its arguments, with arrays in place of tensors. The result may be
-the first argument. For a case that it leaves to NumPy, a builder returns no step or raises `TypeError`.
+the first argument. It names each argument that it accepts. For a case that it leaves to NumPy, a builder returns no
+step or raises `TypeError`.
 """
 
 from collections.abc import Callable, Sequence
@@ -14,6 +15,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from sheafmesh.executor.native import Array, Opcode, Step, build_step
 
 Steps = list[Step]
+_ZERO = np.zeros((), np.float32)  # A sum starts with it, so that one of negative zeros is positive.
 build_copy = partial(build_step, Opcode.COPY)
 _build_product = partial(build_step, Opcode.PRODUCT)
 
@@ -26,7 +28,9 @@ def _build_sum(opcode: Opcode, result: Array, first: Array, second: Array | floa
 
 
 def _build_power(result: Array, base: Array | float, exponent: Array | float) -> Steps:
-    """A general power takes 200 times as long as a product."""
+    """A general power takes 200 times as long as a product. It differs from a square root at -0 and -inf."""
+    if not isinstance(exponent, np.ndarray) and abs(exponent) == 0.5:
+        return []
     is_square = not isinstance(exponent, np.ndarray) and exponent == 2
     return build_step(Opcode.MULTIPLY, result, base) if is_square else build_step(Opcode.POWER, result, base, exponent)
 
@@ -37,16 +41,20 @@ def _build_clamp(result: Array, values: Array, low: float | None = None, high: f
 
 
 def _build_lerp(result: Array, start: Array, end: Array, weight: Array | float) -> Steps:
-    change = np.empty_like(result)
-    steps = build_step(Opcode.SUBTRACT, change, end, start) + build_step(Opcode.MULTIPLY, change, change, weight)
-    return steps + build_step(Opcode.ADD, result, start, change)
+    """Like PyTorch, start from the nearer end, so that the weights 0 and 1 are exact."""
+    if isinstance(weight, np.ndarray):
+        return []
+    change, (origin, factor) = np.empty_like(result), (start, weight) if abs(weight) < 0.5 else (end, weight - 1)
+    steps = build_step(Opcode.SUBTRACT, change, end, start) + build_step(Opcode.MULTIPLY, change, change, factor)
+    return steps + build_step(Opcode.ADD, result, origin, change)
 
 
 def _build_reduction(opcode: Opcode, result: Array, values: Array, axes: Sequence[int], keep: bool = False) -> Steps:
     if len(axes) != 1 or not values.size:
         return []
     result, (first, rest) = result if keep else np.expand_dims(result, axes), np.split(values, [1], axes[0])
-    return build_copy(result, first) + build_step(opcode, result, result, rest)
+    steps = build_step(opcode, result, first, _ZERO) if opcode is Opcode.ADD else build_copy(result, first)
+    return steps + build_step(opcode, result, result, rest)
 
 
 def _build_softmax(result: Array, values: Array, axis: int, _half_to_float: bool) -> Steps:
@@ -75,12 +83,17 @@ def _build_affine(result: Array, weight: Array | None, bias: Array | None, axis_
 
 
 def _build_standardization(results: Sequence[Array], values: Array, epsilon: float) -> Steps:
-    """`results` are the standardised values, and the mean and the inverse deviation of each run of them."""
+    """`results` are the standardised values, and two buffers with one value for each run of them.
+
+    Each run is first shifted by its first value, so that a constant one gives 0 whatever `epsilon`.
+    """
     result, *statistics = results
     buffer = result if result.flags.c_contiguous else result.copy("C")  # An image may have its channels last in memory.
     groups, means, scales = (array.reshape(statistics[0].size, -1) for array in (buffer, *statistics))
     return [
         *build_copy(buffer, values),
+        *build_copy(means, groups[:, :1]),
+        *build_step(Opcode.SUBTRACT, groups, groups, means),
         *_build_mean(means, groups, [1], True),
         *build_step(Opcode.SUBTRACT, groups, groups, means),
         *build_step(Opcode.MULTIPLY, squares := np.empty_like(groups), groups),
@@ -93,7 +106,8 @@ def _build_standardization(results: Sequence[Array], values: Array, epsilon: flo
 
 
 def _build_group_norm(results: Sequence[Array], values: Array, weight: Array, bias: Array, *options: Any) -> Steps:
-    steps = _build_standardization(results, values, options[-1])
+    _row_count, _channel_count, _channel_size, _group_count, epsilon = options  # The shapes of `results` give these.
+    steps = _build_standardization(results, values, epsilon)
     return steps + _build_affine(results[0], weight, bias, values.ndim - 2)
 
 
@@ -103,7 +117,7 @@ def _build_layer_norm(results: Sequence[Array], values: Array, _shape: object, *
 
 
 def _build_batch_norm(results: Sequence[Array], values: Array, weight: Array, bias: Array, *options: Any) -> Steps:
-    means, variances, is_training, _, epsilon = options
+    means, variances, is_training, _momentum, epsilon = options
     if is_training:
         return []
     result, new_axes = results[0], tuple(range(1, values.ndim - 1))
@@ -117,6 +131,8 @@ def _build_batch_norm(results: Sequence[Array], values: Array, weight: Array, bi
 
 
 def _build_linear(result: Array, bias: Array, rows: Array, matrix: Array, beta: float = 1, alpha: float = 1) -> Steps:
+    if not (alpha and beta):  # PyTorch then ignores a NaN in that term.
+        return []
     product = np.empty_like(result) if np.may_share_memory(result, bias) else result
     steps = _build_product(product, rows, matrix)
     if alpha != 1:
@@ -140,7 +156,7 @@ def _build_padding(result: Array, values: Array, widths: Sequence[int], _value: 
 
 def _build_convolution(result: Array, images: Array, filters: Array, bias: Array | None, *options: Any) -> Steps:
     """Copy each window of the padded images to a column, and multiply. Only for plain convolutions over two axes."""
-    strides, padding, dilation, is_transposed, _, group_count = options
+    strides, padding, dilation, is_transposed, _transposed_padding, group_count = options
     if len(strides) != 2 or len(padding) != 2 or max(dilation) > 1 or is_transposed or group_count > 1:
         return []
     if not np.shares_memory(matrix := filters.reshape(len(filters), -1), filters):  # A copy would keep these values.
@@ -174,7 +190,6 @@ KERNEL_BUILDERS: dict[str, Callable[..., Steps]] = {
     "add": partial(_build_sum, Opcode.ADD),
     "sub": partial(_build_sum, Opcode.SUBTRACT),
     "pow": _build_power,
-    "rsqrt": lambda result, values: build_step(Opcode.POWER, result, values, -0.5),
     "relu": lambda result, values: _build_clamp(result, values, 0),
     "clamp": _build_clamp,
     "clamp_min": _build_clamp,
@@ -194,6 +209,5 @@ KERNEL_BUILDERS: dict[str, Callable[..., Steps]] = {
     "cat": _build_concatenation,
     "stack": lambda result, parts, axis=0: _build_concatenation(result, [np.expand_dims(p, axis) for p in parts], axis),
     "constant_pad_nd": _build_padding,
-    "clone": lambda result, values, **_: build_copy(result, values),
-    "_to_copy": lambda result, values, **_: build_copy(result, values),
+    **dict.fromkeys(("clone", "_to_copy"), build_copy),
 }

@@ -92,7 +92,7 @@ INLINE float compute_log1p(float x) {
 #pragma GCC unroll 5
     for (int order = 9; order > 0; order -= 2) sum = 2.0f / order + sum * ratio * ratio;
     float result = n * (float)M_LN2 + (sum * ratio + rounding_error);
-    return value == INFINITY ? value : value > 0 ? result : value == 0 ? -INFINITY : NAN;
+    return value == INFINITY || x == 0 ? x : value > 0 ? result : value == 0 ? -INFINITY : NAN;
 }
 
 /* Independent partial sums vectorise, and round less than one running sum. */
@@ -139,7 +139,8 @@ INLINE float sum_values(const float *values, int64_t count) {
         }                                                                \
         break;
 
-/* Applies an elementwise operation along the last two axes. As in NumPy, MAXIMUM and MINIMUM propagate NaN. */
+/* Applies an elementwise operation along the last two axes. As in PyTorch's clamp, MAXIMUM and MINIMUM propagate NaN,
+   and keep the first of two zeros. */
 FOR_EACH_CPU static void map_values(const Instruction *item, float *result, const float *first, const float *second) {
     int64_t row_count = item->shape[LAST - 1], result_row_stride = get_stride(&item->result, LAST - 1);
     int64_t first_row_stride = get_stride(&item->first, LAST - 1), second_row_stride = get_stride(&item->second, LAST - 1);
@@ -156,8 +157,8 @@ FOR_EACH_CPU static void map_values(const Instruction *item, float *result, cons
         CASE(SUBTRACT, x - y)
         CASE(MULTIPLY, x * y)
         CASE(DIVIDE, x / y)
-        CASE(MAXIMUM, ((x > y) | (x != x)) ? x : y)
-        CASE(MINIMUM, ((x < y) | (x != x)) ? x : y)
+        CASE(MAXIMUM, ((x >= y) | (x != x)) ? x : y)
+        CASE(MINIMUM, ((x <= y) | (x != x)) ? x : y)
         CASE(COPYSIGN, copysignf(x, y))
         CASE(POWER, powf(x, y))
         CASE(ABSOLUTE, fabsf(x))

@@ -26,7 +26,7 @@ from sheafmesh.executor.native import LIBRARY, Array
 from sheafmesh.executor.program import MemoryLayout, Program, ProgramCode, Recording, Signature
 from sheafmesh.model.kernel_head import KernelHead, set_kernel_dtype
 from sheafmesh.model.network import NodeModel
-from sheafmesh.model.pass_audit import PassAudit, list_container_items
+from sheafmesh.model.pass_audit import PassAudit, is_trusted_module, list_container_items
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.recording import WeightStore, record_pass
 from sheafmesh.model.state import ModelState
@@ -42,6 +42,9 @@ _MAX_IDLE_FAMILY_COUNT, _MAX_IDLE_FAMILY_BYTES = 4, 2**24
 _TOLERANCE = 1e-4  # Relative to the largest magnitude of each result.
 # Each value of a check's row shrinks by a random fraction, up to that row's entry. It keeps its sign and its range.
 _CHECK_VARIATIONS = (0.0, 1.0, 1e-5, 0.1, 0.0, 1e-3)
+# A user's layer that divides by the spread of a frame amplifies the rounding of a constant frame's mean. Each row shows
+# that only if the two sums round differently. The tolerance allows for the epsilon of PyTorch's normalisation layers.
+_CONSTANT_ROW_COUNT, _CONSTANT_ROW_TOLERANCE = 12, 1e-2
 _BASE_ATTRIBUTES = frozenset(vars(nn.Module()))
 
 _logger = logging.getLogger(__name__)
@@ -148,7 +151,16 @@ class _Family:
             keys = [(task, signature) for task in module.tasks]
             if not (missing_keys := set(keys) - programs.keys() - self.unrecorded_tasks):
                 continue
-            results = _check_programs(module, codes, memory, rows[signature], signature.is_complete)
+            results = _check_programs(module, codes, memory, rows[signature], signature.is_complete, _TOLERANCE)
+            if not all(results) and _has_user_layer(module):
+                constant_rows = _create_constant_rows(rows[signature])
+                others = _check_programs(
+                    module, codes, memory, constant_rows, signature.is_complete, _CONSTANT_ROW_TOLERANCE
+                )
+                results = [
+                    result or (other and f"for constant readings, {other}")
+                    for result, other in zip(results, others, strict=True)
+                ]
             for key, code, failure in zip(keys, codes, results, strict=False):
                 if key in missing_keys and failure:
                     failures[key] = failure
@@ -255,7 +267,9 @@ def _list_results(module: NodeModel, is_complete: bool, inputs: dict[str, Tensor
     return [*(predictions[task] for task in module.tasks), *intermediates]
 
 
-def _check_programs(module: NodeModel, codes: list[bytes], memory: Array, rows: Inputs, is_complete: bool) -> list[str]:
+def _check_programs(
+    module: NodeModel, codes: list[bytes], memory: Array, rows: Inputs, is_complete: bool, tolerance: float
+) -> list[str]:
     """Return for each task why its program in a `_Family.codes` entry is unusable, or an empty string."""
     task_count = len(module.tasks)
     try:
@@ -266,7 +280,8 @@ def _check_programs(module: NodeModel, codes: list[bytes], memory: Array, rows: 
 
     def check_code(code: bytes, expected: list[Tensor]) -> str:
         try:
-            is_equal = all(map(_is_close, Program(code, memory).run_steps(rows), map(Tensor.numpy, expected)))
+            actual = Program(code, memory).run_steps(rows)
+            is_equal = all(map(partial(_is_close, tolerance), actual, map(Tensor.numpy, expected)))
         except USER_ERRORS as error:
             return describe_error(error)
         return "" if is_equal else "a program's results differ from the module's"
@@ -296,8 +311,22 @@ def _create_check_rows(signature: Signature, examples: Inputs) -> dict[str, Read
     return inputs
 
 
-def _is_close(actual: FloatArray, expected: FloatArray) -> bool:
-    tolerance = _TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=0)
+def _has_user_layer(module: nn.Module) -> bool:
+    return not all(is_trusted_module(type(layer).__module__) for layer in module.modules())
+
+
+def _create_constant_rows(check_rows: Inputs) -> dict[str, Readings]:
+    """Each row repeats one value, a random fraction of the largest usable value in `check_rows`."""
+    fractions, inputs = np.random.default_rng(0).uniform(0.5, 1, _CONSTANT_ROW_COUNT), {}
+    for name, rows in check_rows.items():
+        values = rows.astype(np.float64).ravel()
+        peak = values[np.where(np.abs(values) <= MAX_READING_MAGNITUDE, np.abs(values), -1).argmax()]
+        inputs[name] = np.multiply.outer(peak * fractions, np.ones(rows.shape[1:])).astype(rows.dtype)
+    return inputs
+
+
+def _is_close(relative_tolerance: float, actual: FloatArray, expected: FloatArray) -> bool:
+    tolerance = relative_tolerance * np.abs(expected[np.isfinite(expected)]).max(initial=0)
     return actual.shape == expected.shape and np.allclose(actual, expected, 0, tolerance, equal_nan=True)
 
 

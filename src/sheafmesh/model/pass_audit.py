@@ -1,6 +1,7 @@
 """Finds what a recording would store as a constant, although it differs between passes.
 
-Such a value has left PyTorch's operators, or comes from a random generator or a clock outside PyTorch.
+Such a value has left PyTorch's operators, as it may in TorchScript, or comes from a random generator or a clock
+outside PyTorch.
 """
 
 import os
@@ -8,14 +9,14 @@ import random
 import sys
 from collections import deque
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache, partial
 from inspect import getattr_static
-from types import BuiltinFunctionType, FrameType, MethodType, ModuleType
+from types import BuiltinFunctionType, FrameType, MappingProxyType, MemberDescriptorType, MethodType, ModuleType
 from typing import Any, NoReturn
 
 import numpy as np
-from torch import Tensor, nn
+from torch import ScriptFunction, ScriptMethod, Tensor, jit, nn
 from torch.overrides import TorchFunctionMode
 
 from sheafmesh.data.tensors import get_address
@@ -32,9 +33,12 @@ _CONVERSION_METHODS = frozenset(
 # These read the tensors in a sequence without an operator. So does an index that contains a sequence.
 _CONSTRUCTORS = frozenset({"tensor", "as_tensor", "asarray", "new", "new_tensor", "sparse_coo_tensor"})
 _INDEX_METHODS = frozenset({"__getitem__", "__setitem__"})
+# These read the values of their second argument without an operator.
+_SPLIT_PARAMETERS = {"tensor_split": "tensor_indices_or_sections", "_pad_packed_sequence": "batch_sizes"}
 _TRUSTED_PACKAGES = frozenset({"torch", "numpy", "sheafmesh", *sys.stdlib_module_names})
 _NONDETERMINISTIC_MODULES = frozenset({"random", "numpy.random", "secrets", "uuid", "time", "datetime"})
 _GENERATOR_TYPES = (random.Random, np.random.Generator, np.random.RandomState, np.random.BitGenerator)
+_SCRIPT_TYPES = (ScriptFunction, ScriptMethod, jit.ScriptModule)
 
 
 class PassAudit(TorchFunctionMode):
@@ -66,8 +70,8 @@ class PassAudit(TorchFunctionMode):
                 yield
         finally:
             sys.setprofile(previous_profiler if callable(previous_profiler) else None)
-        if self.refusals:
-            raise ValueError(self.refusals[0])
+            if self.refusals:  # TorchScript replaces the exception of `refuse_pass` with one without the reason.
+                raise ValueError(self.refusals[0])
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         name, kwargs = func.__name__, kwargs or {}
@@ -76,6 +80,8 @@ class PassAudit(TorchFunctionMode):
         elif name in _INDEX_METHODS:
             indices = args[1] if isinstance(args[1], tuple) else args[1:2]
             read = [item for item in indices if isinstance(item, Sequence)]
+        elif name in _SPLIT_PARAMETERS:
+            read = [*args[1:2], kwargs.get(_SPLIT_PARAMETERS[name])]
         else:
             read = args[:1] if name in _CONVERSION_METHODS else []
         if name in _EXPORT_METHODS or self._has_variable(read):
@@ -88,41 +94,60 @@ class PassAudit(TorchFunctionMode):
             return address in self.input_dependent or address in self.weight_dependent
         return isinstance(value, Sequence) and not isinstance(value, str) and any(map(self._has_variable, value))
 
-    def _inspect_frame(self, frame: FrameType, event: str, _: object) -> None:
+    def _inspect_frame(self, frame: FrameType, event: str, callee: object) -> None:
         """Inspect each function of a user when it returns, so that its local variables are set."""
         if frame.f_code.co_name == "_find_and_load":
             self._import_depth += (event == "call") - (event == "return")
-        elif event == "return" and not self._import_depth and not _is_trusted(frame.f_globals.get("__name__", "")):
+        elif self._import_depth:
+            return
+        elif event == "c_call" and isinstance(getattr(callee, "__self__", None), random.Random):
+            self.refusals.append(f"{frame.f_code.co_qualname} calls a random generator")
+        elif event == "return" and not is_trusted_module(frame.f_globals.get("__name__", "")):
             names = frame.f_code.co_names
             roots = [*frame.f_locals.values(), *map(frame.f_globals.get, names)]
-            if any(map(_is_nondeterministic, _list_reachable_objects(roots, names))):
-                self.refusals.append(f"{frame.f_code.co_qualname} refers to a random generator or a clock")
+            objects, name = _list_reachable_objects(roots, names), frame.f_code.co_qualname
+            if any(map(_is_nondeterministic, objects)):
+                self.refusals.append(f"{name} refers to a random generator or a clock")
+            if any(isinstance(value, _SCRIPT_TYPES) for value in objects):
+                self.refusals.append(f"{name} refers to TorchScript, which may read values without an operator")
 
 
 @cache
-def _is_trusted(module_name: str) -> bool:
+def is_trusted_module(module_name: str) -> bool:
+    """Return whether the module is not a user's."""
     return module_name.partition(".")[0] in _TRUSTED_PACKAGES
 
 
 def list_container_items(value: object) -> list[Any]:
     """Return the values in a built-in container, or an empty list for any other object."""
-    return list(value.values() if isinstance(value, dict) else value if isinstance(value, list | tuple | deque) else ())
+    if isinstance(value, dict | MappingProxyType):
+        return list(value.values())
+    return list(value) if isinstance(value, list | tuple | deque | set | frozenset) else []
+
+
+def _get_attribute(owner: object, name: str) -> object:
+    """Return the attribute or None. No property runs."""
+    value = getattr_static(owner, name, None)
+    if isinstance(value, MemberDescriptorType) and isinstance(owner, value.__objclass__):
+        with suppress(AttributeError):  # The slot is empty.
+            return value.__get__(owner)
+    return value.__func__ if isinstance(value, staticmethod) else value
 
 
 def _list_reachable_objects(roots: list[Any], names: Sequence[str]) -> list[Any]:
-    """Return `roots`, and all that their items and their attributes among `names` lead to. No property runs."""
+    """Return `roots`, and all that their items and their attributes among `names` lead to."""
     objects: dict[int, Any] = {}
     while roots:
         if id(value := roots.pop()) in objects or isinstance(value, Tensor | int | float | str | None):
             continue
         objects[id(value)] = value
-        roots += [getattr_static(value, name, None) for name in names] + list_container_items(value)
+        roots += [_get_attribute(value, name) for name in names] + list_container_items(value)
         if isinstance(value, MethodType | BuiltinFunctionType):
             roots.append(value.__self__)
         elif isinstance(value, nn.Module):
             roots += value.children()
         elif isinstance(value, partial):
-            roots += [value.func, value.args]
+            roots += [value.func, value.args, value.keywords]
     return list(objects.values())
 
 

@@ -9,34 +9,34 @@ writes to the weights, or to a storage whose earlier values a step needs and no 
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import torch
 from torch import Tag, Tensor
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from sheafmesh.data.tensors import get_address, index_tensors, list_dense_tensors, list_tensors
+from sheafmesh.data.tensors import get_address, index_tensors, list_dense_tensors
 from sheafmesh.executor.kernels import KERNEL_BUILDERS, build_copy
-from sheafmesh.executor.native import Array, Call, PanelCache, Step, bind_instructions, encode_steps
-from sheafmesh.executor.operators import NUMPY_OPERATORS, Operation
+from sheafmesh.executor.native import Call, PanelCache, Step, bind_instructions, encode_steps
+from sheafmesh.executor.operators import NUMPY_OPERATORS
 from sheafmesh.executor.program import Recording
 from sheafmesh.model.pass_audit import PassAudit
+from sheafmesh.model.translation import (
+    ATTENTION_OPERATOR,
+    CONSTANT_OPERATORS,
+    FIRST_RESULT_OPERATORS,
+    build_steps,
+    get_operator_name,
+    map_tensors,
+)
 from sheafmesh.storage.types import Readings
 
 _VALUE_DEPENDENT_TAGS = frozenset({Tag.data_dependent_output, Tag.dynamic_output_shape})
 # An operator of these kinds is a pure function of its arguments. Any other may keep state or branch on values.
 _PURE_TAGS = frozenset({Tag.core, Tag.pointwise, Tag.reduction})
 _OTHER_PURE_OPERATORS = frozenset({"_unsafe_view", "_weight_norm_interface", "unsafe_split"})
-# Their results depend only on the shapes of their tensors.
-_CONSTANT_OPERATORS = frozenset(
-    {"zero", *(name.format(value) for name in ("{}_like", "new_{}") for value in ("empty", "full", "ones", "zeros"))}
-)
-# The recorded result already has these properties.
-_RESULT_OPTIONS = frozenset({"dtype", "layout", "device", "pin_memory", "non_blocking", "memory_format", "out"})
-# It has the tag of a random operator for its dropout, which it refuses on the CPU.
-_ATTENTION_OPERATOR = "_scaled_dot_product_flash_attention_for_cpu"
+_COMPOSITE_KEY = torch._C.DispatchKey.CompositeImplicitAutograd
 
 
 class WeightStore:
@@ -72,6 +72,7 @@ def record_pass(
     recorder = _Recorder(list(inputs.values()), dict(zip(map(id, tensors), store.copies, strict=True)), audit)
     with torch.no_grad(), recorder, audit.observe_pass():
         outputs = function(inputs)
+    recorder.verify_reads(index_tensors(outputs))
     steps, packing = encode_steps(recorder.input_steps, store.panel_cache)
     weight_steps, weight_packing = encode_steps(recorder.weight_steps, {})
     for call in bind_instructions(packing):
@@ -95,32 +96,47 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         self._weight_addresses = set(self._weight_dependent)
         self._read_by_input_steps: dict[int, Tensor] = {}
         self._read_by_weight_steps: dict[int, Tensor] = {}
+        self._operators_by_omitted_address: dict[int, Any] = {}
 
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
         return False  # Skipping it imports it, which takes 2 s and 70 MiB.
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        args, kwargs = _map_tensors(lambda tensor: self._weights_by_id.get(id(tensor), tensor), [args, kwargs or {}])
-        try:
-            result = self._record_operator(func, args, kwargs)
-        except ValueError as error:
-            self._audit.refuse_pass(str(error))
-        if _get_name(func) == "lift_fresh" or not any(item.alias_info for item in func._schema.returns):
-            with torch._C.DisableTorchFunction():  # `torch.from_numpy` leaves the audit active.
+        # The audit is inactive within each call that it has inspected. `torch.from_numpy` runs a view outside any.
+        if torch._C._is_torch_function_mode_enabled() and not func.is_view:
+            self._audit.refuse_pass(f"TorchScript or an extension runs {func}, and may read values without an operator")
+        with torch._C.DisableTorchFunction():
+            if _is_composite(func):  # Only `torch.inference_mode` leaves these whole.
+                with self:
+                    return func._op_dk(_COMPOSITE_KEY, *args, **(kwargs or {}))
+            args, kwargs = map_tensors(lambda item: self._weights_by_id.get(id(item), item), [args, kwargs or {}])
+            try:
+                result = self._record_operator(func, args, kwargs)
+            except ValueError as error:
+                self._audit.refuse_pass(str(error))
+            if get_operator_name(func) == "lift_fresh" or not any(item.alias_info for item in func._schema.returns):
                 self._temporary_addresses.update(map(get_address, list_dense_tensors(result)))
         return result
 
+    def verify_reads(self, addresses: Iterable[int]) -> None:
+        """Refuse a read of a result that no step computes."""
+        for address in self._operators_by_omitted_address.keys() & addresses:
+            raise ValueError(f"only the first result of {self._operators_by_omitted_address[address]} is implemented")
+
     def _record_operator(self, func: Any, args: Any, kwargs: Any) -> Any:
-        if Tag.nondeterministic_seeded in func.tags and _get_name(func) != _ATTENTION_OPERATOR:
+        if Tag.nondeterministic_seeded in func.tags and get_operator_name(func) != ATTENTION_OPERATOR:
             raise ValueError(f"{func} draws random numbers, so it is not known to be a pure function")
-        if func.is_view:
-            return func(*args, **kwargs)
         arguments, written = index_tensors([args, list(kwargs.values())]), _index_written_tensors(func, args, kwargs)
+        if func.is_view:
+            if not index_tensors(result := func(*args, **kwargs)).keys() <= arguments.keys():
+                raise ValueError(f"{func} is declared as a view, but copies its argument")
+            return result
         if not self._weight_addresses.isdisjoint(written):
             raise ValueError(f"{func} writes to a tensor of the module")
         if Tag.inplace_view in func.tags and "resize" not in func.__name__ and "set_" not in func.__name__:
             return func(*args, **kwargs)
+        self.verify_reads(arguments)
         if not self._temporary_addresses >= written.keys() - {0}:  # An empty storage has the address 0.
             raise ValueError(f"{func} writes to a tensor that outlives the pass")
         if not arguments.keys().isdisjoint(self._input_dependent):
@@ -143,7 +159,10 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         if not (results := index_tensors(result)).keys() <= arguments.keys() or written:
             variables |= results | written
             read |= arguments
-            steps += _build_steps(func, args, kwargs, result, variables, steps is self.weight_steps)
+            steps += build_steps(func, args, kwargs, result, variables, steps is self.weight_steps)
+            if get_operator_name(func) in FIRST_RESULT_OPERATORS:
+                omitted = index_tensors(list_dense_tensors(result[1:]))
+                self._operators_by_omitted_address |= dict.fromkeys(omitted, func)
         return result
 
     def _verify_writes(self, operator: Any, addresses: Iterable[int]) -> None:
@@ -154,62 +173,27 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
                 raise ValueError(f"{operator} overwrites values that an earlier operator has read")
 
 
+@cache
+def _is_composite(operator: Any) -> bool:
+    """Return whether PyTorch runs `operator` on the CPU as a sequence of others."""
+    has_kernel = partial(torch._C._dispatch_has_kernel_for_dispatch_key, operator.name())
+    return operator.namespace == "aten" and has_kernel(_COMPOSITE_KEY) and not has_kernel(torch._C.DispatchKey.CPU)
+
+
 def _verify_operator(operator: Any) -> None:
     if not _VALUE_DEPENDENT_TAGS.isdisjoint(operator.tags):
         raise ValueError(f"the result of {operator} may select a code path or a shape by the inputs' values")
-    is_listed = _get_name(operator) in {
+    is_listed = get_operator_name(operator) in {
         *KERNEL_BUILDERS,
         *NUMPY_OPERATORS,
-        *_CONSTANT_OPERATORS,
+        *CONSTANT_OPERATORS,
         *_OTHER_PURE_OPERATORS,
     }
     if operator.namespace != "aten" or (_PURE_TAGS.isdisjoint(operator.tags) and not is_listed):
         raise ValueError(f"{operator} is not known to be a pure function of its arguments")
 
 
-def _get_name(operator: Any) -> str:
-    """Return the name without the overload, and without the underscore of an in-place form."""
-    return str(operator.overloadpacket.__name__.removesuffix("_"))
-
-
 def _index_written_tensors(operator: Any, args: Any, kwargs: Any) -> dict[int, Tensor]:
     parameters = operator._schema.arguments
     values = dict(zip((item.name for item in parameters), args, strict=False)) | kwargs
     return index_tensors([values.get(item.name) for item in parameters if item.alias_info and item.alias_info.is_write])
-
-
-def _build_steps(
-    operator: Any, args: Any, kwargs: Any, result: Any, variables: Mapping[int, Tensor], may_use_pytorch: bool
-) -> Sequence[Step | Call]:
-    def convert_tensor(tensor: Tensor) -> Array:
-        array: Array = tensor.detach().numpy()
-        if get_address(tensor) not in variables:
-            array.flags.writeable = False
-        return array
-
-    if builder := KERNEL_BUILDERS.get(name := _get_name(operator)):
-        with suppress(TypeError):  # The overload has other arguments than the builder, or other dtypes.
-            if steps := builder(*_map_tensors(convert_tensor, [result, *args]), **kwargs):
-                return steps
-    if not may_use_pytorch:
-        if name in _CONSTANT_OPERATORS:
-            name, args, kwargs = "clone", [result.clone()], {}
-        if name not in NUMPY_OPERATORS:
-            raise ValueError(f"{operator} has no implementation without PyTorch")
-        options = {key: value for key, value in kwargs.items() if key not in _RESULT_OPTIONS}
-        return [Operation(name, *_map_tensors(convert_tensor, [list(list_tensors(result)), args, options]))]
-    args, kwargs, result = _map_tensors(Tensor.detach, [args, kwargs, result])
-    return [partial(_run_operator, partial(operator, *args, **kwargs), list(list_tensors(result)))]
-
-
-def _run_operator(operator: Callable[[], Any], targets: list[Tensor]) -> None:
-    for target, values in zip(targets, list_tensors(operator()), strict=True):
-        target.copy_(values)
-
-
-def _map_tensors(function: Callable[[Tensor], Any], value: Any) -> Any:
-    if isinstance(value, Tensor):
-        return function(value)
-    if isinstance(value, (list, tuple)):
-        return [item if type(item) is int else _map_tensors(function, item) for item in value]
-    return {name: _map_tensors(function, item) for name, item in value.items()} if isinstance(value, dict) else value

@@ -1,0 +1,25 @@
+# A constant frame gets two answers from an encoder that standardises it
+
+- State: fixed
+- Rank: 2
+- Scripts: `program_differs_on_constant_frame`
+- Found by: an independent model that tested the runtime
+- Tests: `tests/model/test_pass_audit.py::test_encoder_that_amplifies_the_rounding_of_a_constant_frame_gets_no_program`
+
+## How it showed
+
+With `(x - x.mean(1)) / (x.std(1) + 1e-8)` and a frame of equal values, 90 of 120 answers differed between a program and PyTorch, 54 in their class.
+
+## Cause
+
+The two means round differently, and the division amplifies that. PyTorch's order of summation depends on the CPU, so a program cannot copy it.
+
+## Fix
+
+If a model has a user's layer, its check also runs 12 constant rows of the readings' magnitude, with a tolerance of 1%. Such an encoder fails that, and PyTorch answers.
+`std`, `var` and the native layer normalisation now give exactly 0 for equal values, as PyTorch does, so `nn.LayerNorm` keeps its programs.
+
+## Cost
+
+The check of such a model runs 18 rows instead of 6, and the encoder above has no program for any frame. A model that is ill-conditioned only for other readings can still
+amplify rounding.

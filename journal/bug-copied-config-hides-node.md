@@ -4,7 +4,7 @@
 - Rank: 1
 - Scripts: `ingest_writes_beside_copied_config`
 - Found by: an independent model that tested the known issues
-- Tests: `tests/cli/test_copied_config.py`, `tests/cli/test_undetected_config_copy.py`
+- Tests: `tests/cli/test_copied_config.py`, `tests/cli/test_undetected_config_copy.py`, whose case of another user is expected to fail
 
 ## How it showed
 
@@ -31,7 +31,7 @@ An earlier fix compared the inventory's address with those of the machine. It mi
 ## Cost
 
 Each command first connects to `http_address`. In a fleet of several machines, a command before a node's first start needs `--installed`, which is an upgrade step for installation scripts.
-A loopback node writes one symbolic link outside its own directory.
+A loopback node writes one symbolic link outside its own directory. A user without a home gets none; a first version created `~` in the working directory.
 
 ## Open
 

@@ -16,7 +16,7 @@ A restore brought back deleted samples and a replaced label, although `identity.
 
 ## Fix
 
-A store's first correction draws a random `correction_lineage`, and so does a store whose file is missing. A store of another lineage than the file applies all records, joins that lineage, and copies its own corrections to the file.
+A store's first correction draws a random `correction_lineage`, and so does a store whose file is missing. A store of another lineage than the file applies all records [that it lacks](bug-return-to-machine-undoes-corrections.md), joins that lineage, and copies its own corrections to the file.
 
 ## Cost
 

@@ -4,7 +4,7 @@
 - Rank: 3
 - Scripts: `restored_node_exits_on_full_disk`
 - Found by: an independent model that tested the clients
-- Tests: `tests/runtime/test_backup.py::test_backup_fills_a_mount_point_and_reads_a_full_disk`
+- Tests: `tests/runtime/test_backup.py::test_backup_fills_a_mount_point_and_reads_a_full_disk`, whose case `restore_many_corrections_on_a_full_disk` is expected to fail
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 - Rank: 2
 - Scripts: `wipe_skips_other_recording_with_same_ids`, `wipe_pairs_other_lap_with_relabelled_rows`, `wipe_refuses_new_growing_log`
 - Found by: an independent model that tested the fixes of the corrections file
-- Tests: `tests/storage/test_corrections.py::test_deletion_before_a_wipe_skips_no_other_recording_with_the_same_ids`, `tests/storage/test_corrections.py::test_corrections_of_one_lap_leave_an_equal_lap_alone_after_a_wipe`, `tests/storage/test_corrections.py::test_correction_of_a_recurring_row_leaves_a_new_recording_alone_after_a_wipe`, `tests/storage/test_corrections.py::test_new_row_that_equals_a_corrected_one_is_neither_skipped_nor_relabelled_after_a_wipe`, `tests/storage/test_corrections.py::test_new_log_grows_past_the_corrected_rows_of_its_name_after_a_wipe`
+- Tests: `tests/storage/test_corrections.py::test_deletion_before_a_wipe_skips_no_other_recording_with_the_same_ids`, `tests/storage/test_corrections.py::test_corrections_of_one_lap_leave_an_equal_lap_alone_after_a_wipe`, `tests/storage/test_corrections.py::test_correction_of_a_recurring_row_leaves_a_new_recording_alone_after_a_wipe`, `tests/storage/test_corrections.py::test_new_row_that_equals_a_corrected_one_is_neither_skipped_nor_relabelled_after_a_wipe`, `tests/storage/test_corrections.py::test_new_log_grows_past_the_corrected_rows_of_its_name_after_a_wipe`; expected to fail: `tests/storage/test_corrections.py::test_new_recording_keeps_a_row_with_the_path_index_and_content_of_a_unique_deleted_one`
 
 ## How it showed
 

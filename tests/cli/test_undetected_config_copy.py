@@ -2,11 +2,13 @@
 
 import shutil
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from sheafmesh.config import load_node_config
 from sheafmesh.migrations.database import open_store
+from sheafmesh.runtime.daemon.start_record import record_start
 from sheafmesh.storage.types import Commit
 from tests.cli.test_copied_config import COPY_PATH, INSTALLED_PATH, enroll_node
 from tests.runtime.support import NodeProcess, find_free_address
@@ -42,3 +44,23 @@ def test_restored_backup_needs_no_declaration(run_command):
         store.write_commit(Commit(3, {}, ()))
 
     assert "Stored 10" in run_command(f"ingest {INSTALLED_PATH} 1.npz")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-copied-config-hides-node.md")
+def test_ingest_refuses_a_copied_config_of_a_node_that_runs_under_another_user(run_command, monkeypatch, tmp_path):
+    enroll_node(run_command, find_free_address())
+    record_start(load_node_config(INSTALLED_PATH))
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))
+
+    run_command(f"ingest {COPY_PATH} 1.npz", expected_status=2)
+
+
+def test_start_without_a_home_writes_nothing_to_the_working_directory(run_command, monkeypatch):
+    enroll_node(run_command, find_free_address())
+    for name in ("XDG_STATE_HOME", "HOME"):
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setattr("pwd.getpwuid", Mock(side_effect=KeyError))
+
+    record_start(load_node_config(INSTALLED_PATH))
+
+    assert not Path("~").exists()

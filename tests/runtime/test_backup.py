@@ -159,12 +159,15 @@ def copy_to_and_from_a_mount_point(directory):
     assert write_backup(config, directory.parent / "copy").sample_count == 200
 
 
-def restore_on_a_full_disk(directory):
+def restore_on_a_full_disk(directory, deleted_count=1):
+    sample_ids, batch = create_samples(19 + deleted_count)
     with open_node(config := build_config(directory)) as node:
-        node.add_samples(*create_samples(20))
+        node.add_samples(sample_ids[:20], batch.select_rows(slice(20)))
     write_backup(config, directory.parent / "copy")
     with open_node(config) as node:
-        node.delete_samples(SampleSelection(ids=["0-0"]))
+        if deleted_count > 1:
+            node.add_samples(sample_ids[20:], batch.select_rows(slice(20, None)))
+        node.delete_samples(SampleSelection(ids=["0-0", *sample_ids[20:]]))
     shutil.rmtree(config.data_directory)
     shutil.copytree(directory.parent / "copy", config.data_directory)
     fill_disk(directory)
@@ -173,7 +176,23 @@ def restore_on_a_full_disk(directory):
         assert store.manifest.sample_count == 19
 
 
-@pytest.mark.parametrize("function", [copy_to_and_from_a_mount_point, restore_on_a_full_disk])
+def restore_many_corrections_on_a_full_disk(directory):
+    restore_on_a_full_disk(directory, deleted_count=6000)
+
+
+RESERVE_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restored-node-exits-on-full-disk.md"
+)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        copy_to_and_from_a_mount_point,
+        restore_on_a_full_disk,
+        pytest.param(restore_many_corrections_on_a_full_disk, marks=RESERVE_XFAIL),
+    ],
+)
 def test_backup_fills_a_mount_point_and_reads_a_full_disk(tmp_path, function):
     (directory := tmp_path / "volume").mkdir()
     if not shutil.which("unshare") or run_on_small_file_system(directory, "true").returncode:
@@ -181,6 +200,14 @@ def test_backup_fills_a_mount_point_and_reads_a_full_disk(tmp_path, function):
     code = f"import pathlib, sys, {__name__} as tests; tests.{function.__name__}(pathlib.Path(sys.argv[1]))"
     result = run_on_small_file_system(directory, sys.executable, "-c", code, directory)
     assert result.returncode == 0, result.stderr
+
+
+def test_backup_to_the_working_directory_is_visible_there(tmp_path, monkeypatch):
+    config = create_stopped_node(tmp_path)
+    (tmp_path / "copy").mkdir()
+    monkeypatch.chdir(tmp_path / "copy")
+    write_backup(config, Path())
+    assert Path("node.sqlite").exists()
 
 
 def test_restored_model_is_not_evaluated_while_its_node_catches_up(tmp_path):

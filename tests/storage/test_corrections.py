@@ -594,3 +594,93 @@ def test_backup_gets_the_corrections_of_a_store_that_began_after_a_reordering(tm
     if not is_replaced:
         add_file(config, row_count)
     assert list_samples() == expected
+
+
+def move_to_machine(config, corrections):
+    """Give the store another machine's file of `corrections`, or none. Return that of the machine which it leaves."""
+    previous = (path := get_external_path(config, "corrections")).read_bytes()
+    path.write_bytes(corrections) if corrections else path.unlink()
+    return previous
+
+
+@pytest.mark.parametrize("has_later_deletion", [False, True])
+def test_return_to_an_earlier_machine_keeps_the_corrections_of_both(config, tmp_path, has_later_deletion):
+    correct_samples(config, [0, 1], [2])
+    shutil.rmtree(tmp_path / "backup")
+    write_backup(config, tmp_path / "backup")
+    correct_samples(config, [-1] * has_later_deletion)
+    first_file = move_to_machine(config, None)
+    restore_backup(config)
+    add_rows(config, SAMPLE_IDS[:2], slice(2), restore_deleted=True)
+    with open_node(config) as node:
+        node.relabel_samples(SAMPLE_IDS[2:3], {"beam": BEAMS[5:6]})
+    expected = load_beams(config)
+    assert list(expected) == SAMPLE_IDS[:10]
+    if has_later_deletion:
+        del expected[SAMPLE_IDS[9]]
+    spare_file = move_to_machine(config, first_file)
+    assert load_beams(config) == expected
+    restore_backup(config)
+    add_rows(config, SAMPLE_IDS[:2], slice(2))
+    assert load_beams(config) == expected
+    correct_samples(config, relabelled_rows=[list(load_beams(config)).index(SAMPLE_IDS[2])])
+    move_to_machine(config, spare_file)
+    assert load_beams(config) == expected | {SAMPLE_IDS[2]: NEW_LABEL[0].tolist()}
+
+
+def test_rolling_log_continues_its_declared_source_in_an_export_after_a_wipe(tmp_path):
+    add_rows(config := build_config(tmp_path), source := Source("door", True, 0, "store"), slice(10))
+    exported_ids = list(load_beams(config))
+    wipe_store(config)
+    add_rows(config, exported_ids, slice(10))
+    assert add_rows(config, replace(source, first_row_index=5), slice(5, 20))["sample_count"] == 20
+
+
+def test_running_node_gives_the_recordings_of_a_path_other_ids_over_a_wipe(tmp_path):
+    config, id_sets = build_config(tmp_path), []
+    for rows in (slice(10), slice(10, 20)):
+        with NodeProcess(config) as node:
+            node.client.add_samples(Source("file:///drive.csv"), SAMPLES.select_rows(rows))
+            id_sets.append({item["id"] for item in node.client.list_samples()})
+        wipe_store(config)
+    assert len(id_sets[0] | id_sets[1]) == 20
+
+
+def test_moved_file_in_parts_keeps_a_row_with_the_readings_of_a_later_deleted_one(tmp_path):
+    labels = np.r_[BEAMS[:10], NEW_LABEL.repeat(10, axis=0)]
+    laps = SampleBatch({"position": np.tile(SAMPLES.inputs["position"][:10], (2, 1))}, {"beam": labels})
+    add_rows(config := build_config(tmp_path), Source("drive"), batch=laps)
+    expected = correct_samples(config, range(10, 20))
+    wipe_store(config)
+    for start in (0, 10):
+        add_rows(config, Source("moved", first_row_index=start, equal_rows="skip"), slice(start, start + 10), laps)
+    assert list(load_beams(config).values()) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-corrects-other-recordings.md")
+def test_new_recording_keeps_a_row_with_the_path_index_and_content_of_a_unique_deleted_one(tmp_path):
+    add_rows(config := build_config(tmp_path), Source("drive"), slice(10))
+    correct_samples(config, [0])
+    wipe_store(config)
+    with suppress(AmbiguousSampleError):
+        assert add_rows(config, Source("drive"), [0, *range(11, 20)])["added_count"] == 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-undoes-corrections-without-ids.md")
+def test_second_copy_of_a_deleted_recurring_row_in_a_joined_file_is_skipped_after_a_wipe(tmp_path):
+    batch = SampleBatch({"position": np.ones((2, 2))}, {"beam": np.r_[NEW_LABEL, BEAMS[:1]]})
+    add_rows(config := build_config(tmp_path), Source("drive"), batch=batch)
+    correct_samples(config, [0])
+    wipe_store(config)
+    with suppress(AmbiguousSampleError):
+        add_rows(config, Source("joined", equal_rows="skip"), [0, 1, 0, 1], batch)
+    assert NEW_LABEL[0].tolist() not in load_beams(config).values()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-exports-of-two-nodes-collide.md")
+def test_recordings_with_equal_first_readings_get_different_ids_over_a_wipe(tmp_path):
+    add_rows(config := build_config(tmp_path), Source("drive"), slice(10))
+    exported_ids = set(list(load_beams(config))[1:])
+    wipe_store(config)
+    add_rows(config, Source("drive"), [0, *range(11, 20)])
+    assert exported_ids.isdisjoint(load_beams(config))

@@ -58,8 +58,11 @@ def write_backup(config: NodeConfig, output_directory: Path, is_installed: bool 
 
 
 def _is_replaceable(directory: Path) -> bool:
-    """Return whether a rename can replace `directory`. It cannot for a mount point, or in a read-only parent."""
-    if any(directory.iterdir()):
+    """Return whether a rename can replace `directory`. It cannot for a mount point, or in a read-only parent.
+
+    It would also leave the caller's shell in a deleted working directory.
+    """
+    if any(directory.iterdir()) or directory.samefile(os.curdir):
         return False
     try:
         probe_path = directory.rename(directory.with_name(f"{_STAGING_PREFIX}{secrets.token_hex(8)}"))

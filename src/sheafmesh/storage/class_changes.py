@@ -20,7 +20,11 @@ def update_class_lists(class_lists: list[ClassList], names: tuple[str, ...], his
     """Make `names` the last of a task's lists, and return the permutation of its stored labels of that size.
 
     `history` has the task's published lists. It identifies the classes if it has `names` and the last stored list.
+    Labels without a list have the order of its first stable one, which the store may have missed.
     """
+    if not class_lists and any(version.names == names for version in history):
+        first_names = next((item.names for item in history if not item.is_canary or item.names == names), names)
+        update_class_lists(class_lists, first_names)
     keys = _translate_keys(class_lists, names, history) or _assign_keys(class_lists, names)
     known_keys = {name: key for item in class_lists for name, key in zip(item.names, item.keys, strict=True)}
     previous = next((item for item in class_lists if len(item.names) == len(names)), None)
@@ -76,6 +80,15 @@ def _assign_keys(class_lists: list[ClassList], names: tuple[str, ...]) -> list[s
             key = last_keys.get(index)
         keys.append(next(new_keys) if key is None or key in keys else key)
     return keys
+
+
+def rename_classes(class_list: ClassList, names: tuple[str, ...], history: ClassHistory) -> ClassList:
+    """Return `class_list` with the names that its classes have in `names`, if `history` has both lists."""
+    keys = {version.names: version.keys for version in history}
+    if not {class_list.names, names} <= keys.keys():
+        return class_list
+    new_names = dict(zip(keys[names], names, strict=True))
+    return class_list._replace(names=tuple(new_names.get(key, "") for key in keys[class_list.names]))
 
 
 def list_class_keys(class_lists: Mapping[str, Sequence[ClassList]]) -> set[tuple[str, str, str]]:

@@ -4,7 +4,8 @@ It is an SQLite database with the latest state of each corrected sample. Of a de
 
 Invariant: a record is written after the store's transaction, and has the store's `correction_version` of that time. So
 only an old copy of the store has a lower version than the file, and it lacks exactly the records above its own.
-That holds within one `correction_lineage`. A store of another, such as a replaced machine's backup, lacks all records.
+That holds within one `correction_lineage`. A store of another, such as a replaced machine's backup, lacks all records,
+except those that its `earlier_lineages` cover.
 """
 
 import logging
@@ -61,7 +62,7 @@ class Correction(msgspec.Struct, array_like=True):
 class CorrectionFile:
     """`version` is 0 while the file has no records of `owner`. It is created with the user of `database_path`.
 
-    `parameters` has the lineage and the `HASH_PARAMETERS` of the store that last wrote the file before it was opened.
+    `parameters` has the lineages and the `HASH_PARAMETERS` of the store that last wrote the file before it was opened.
     Its `withdrawal_offsets` are that store's lifetime withdrawals.
     """
 
@@ -87,7 +88,7 @@ class CorrectionFile:
 
     def get_applied_version(self, manifest: schema.Manifest) -> int:
         """Return the version up to which the store of `manifest` has the records."""
-        return manifest.correction_version if manifest.correction_lineage == self.parameters.correction_lineage else 0
+        return manifest.get_lineage_versions().get(self.parameters.correction_lineage, 0)
 
     def iterate_corrections(self, after_version: int) -> Iterator[Correction]:
         """Yield the records that a store of `after_version` lacks, oldest first."""
@@ -120,7 +121,8 @@ class CorrectionFile:
                 record_id, value = item.history.get_record_id(), msgspec.msgpack.encode(item)
                 row = record_id, version, item.history.sequence, schema.compute_checksum(str(record_id), value), value
                 connection.execute("REPLACE INTO corrections VALUES (?, ?, ?, ?, ?)", row)
-            fields = {name: getattr(manifest, name) for name in ("owner", "correction_lineage", *HASH_PARAMETERS)}
+            names = "owner", "correction_lineage", "earlier_lineages", *HASH_PARAMETERS
+            fields = {name: getattr(manifest, name) for name in names}
             value = msgspec.msgpack.encode(fields | {"withdrawal_offsets": dict(manifest.count_lifetime_withdrawals())})
             connection.execute(
                 "REPLACE INTO header (rowid, owner, version, checksum, value) VALUES (1, ?, ?, ?, ?)",

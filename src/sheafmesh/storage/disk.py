@@ -26,8 +26,8 @@ from pathlib import Path
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import align_new_keys, list_class_keys
-from sheafmesh.storage.correction_file import HASH_PARAMETERS, CorrectionFile
+from sheafmesh.storage.class_changes import align_new_keys, list_class_keys, rename_classes
+from sheafmesh.storage.correction_file import HASH_PARAMETERS, Correction, CorrectionFile
 from sheafmesh.storage.correction_writer import CorrectionWriter
 from sheafmesh.storage.errors import (
     ActiveReaderError,
@@ -231,7 +231,8 @@ class DiskStore(Store):
     def attach_corrections(self, path: Path) -> None:
         """Apply what an old copy of the store lacks of the `CorrectionFile` at `path`, and keep that file current."""
         file, initial = CorrectionFile(path, self.manifest.owner, self._path), self.manifest
-        if file.version > file.get_applied_version(initial):
+        is_other_lineage = file.version and file.parameters.correction_lineage != initial.correction_lineage
+        if is_other_lineage or file.version > initial.correction_version:
             self._import_corrections(file)
         self._corrections = file
         is_file_old = file.version < initial.correction_version and not initial.unsaved_corrections
@@ -240,7 +241,7 @@ class DiskStore(Store):
         if is_file_old or (initial.withdrawn_sample_count and not (file.version and initial.correction_version)):
             with suppress(StorageError), self._begin_write() as manifest:  # The next start tries again.
                 if not file.version:  # A backup of this lineage may have corrections that were lost with the file.
-                    manifest.correction_lineage = 0
+                    manifest.change_lineage(0)
                 manifest.record_correction(1, manifest.last_sequence)
         elif list_class_keys(self.manifest.class_lists) - list_class_keys(file.parameters.class_lists):
             # A store that follows a wipe must number the classes as this one's backups do.
@@ -273,14 +274,14 @@ class DiskStore(Store):
         def finish_import() -> None:
             with self._begin_write() as manifest:
                 has_own_corrections = manifest.correction_version > applied_version
-                manifest.correction_version = max(manifest.correction_version, file.version)
-                manifest.correction_lineage = file.parameters.correction_lineage
+                lineage = file.parameters.correction_lineage
+                manifest.change_lineage(lineage, file.parameters.earlier_lineages | {lineage: file.version})
                 if counts := file.parameters.withdrawal_offsets:  # Else an earlier release wrote the file.
                     manifest.continue_withdrawals(counts)
                 if has_own_corrections:
                     manifest.record_correction(1, manifest.last_sequence)
 
-        corrections = file.iterate_corrections(applied_version)
+        corrections = map(self._update_class_names, file.iterate_corrections(applied_version))
         while step := list(islice(corrections, CORRECTION_STEP_ROW_COUNT)):
             self._write_with_reserve(apply_step)
         self._write_with_reserve(finish_import)
@@ -299,12 +300,20 @@ class DiskStore(Store):
                 elif task not in stored_names:
                     manifest.class_lists[task] = list(lists)
 
+    def _update_class_names(self, correction: Correction) -> Correction:
+        """Give the record's classes their present names, since another class may have taken a former one."""
+        histories, class_names = self._config.class_histories or {}, get_class_names(self._config)
+        for task, class_list in correction.classes.items():
+            correction.classes[task] = rename_classes(class_list, class_names.get(task, ()), histories.get(task, ()))
+        return correction
+
     def _correct_added_samples(self, manifest: schema.Manifest, sequences: Sequence[int]) -> bool:
         if self._corrections is None or not sequences:
             return False
         writer, table = CorrectionWriter(self._connection, manifest), HistoryTable(self._connection)
         stored = {item.get_record_id(): item for item in map(table.load_history, sequences) if item.id_hash is None}
-        corrections = self._corrections.load_corrections(stored).items()
+        records = self._corrections.load_corrections(stored)
+        corrections = ((key, self._update_class_names(item)) for key, item in records.items())
         return sum(writer.correct_added_sample(stored[key], item, self._class_names) for key, item in corrections) > 0
 
     def save_corrections(self) -> bool:

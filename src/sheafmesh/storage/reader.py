@@ -114,10 +114,11 @@ class StoreReader:
 
     def set_class_order(self, config: NodeConfig, manifest: schema.Manifest | None = None) -> None:
         """Read labels in the order of the configured classes, which the store of `manifest` has yet to adopt."""
-        self._class_lists = deepcopy((manifest or self.load_manifest()).class_lists)
+        manifest, histories = manifest or self.load_manifest(), config.class_histories or {}
+        self._class_lists = deepcopy(manifest.class_lists)
         self._permutations = {
             task: update_class_lists(
-                self._class_lists.get(task, []), names, (config.class_histories or {}).get(task, ())
+                self._class_lists.get(task, []), names, manifest.select_class_history(task, histories.get(task, ()))
             )
             for task, names in get_class_names(config).items()
         }

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from sheafmesh.config.schema import ClassHistory
 from sheafmesh.storage.errors import CorruptStorageError, StorageError, StorageFullError, select_error_type
 from sheafmesh.storage.sample_encoding import StoredSample
 from sheafmesh.storage.types import ClassList
@@ -112,6 +113,9 @@ class Manifest(msgspec.Struct):
     correction_lineage: int = 0  # Random. Values of `correction_version` are comparable only within one lineage.
     # What continues the result of `count_lifetime_withdrawals` over a wipe or a restore.
     withdrawal_offsets: dict[str, int] = {}
+    earlier_lineages: dict[int, int] = {}  # The version up to which the store has the corrections of each.
+    # For a task whose classes had no names in this store, how many lists had been published before that.
+    unrelated_class_version_counts: dict[str, int] = {}
 
     @property
     def needs_erasure(self) -> bool:
@@ -128,6 +132,20 @@ class Manifest(msgspec.Struct):
         self.sample_count += sample_count
         self.sample_bytes += sample_bytes
         self.arrival_checksum_sum += arrival_checksum_sum
+
+    def get_lineage_versions(self) -> dict[int, int]:
+        """Return the version up to which the store has the corrections of each lineage, its own included."""
+        return self.earlier_lineages | {self.correction_lineage: self.correction_version}
+
+    def change_lineage(self, lineage: int, imported_versions: Mapping[int, int] | None = None) -> None:
+        """Join `lineage`, or with 0 start one at the next correction. `imported_versions` are by lineage."""
+        versions = Counter(self.get_lineage_versions()) | Counter(imported_versions)
+        self.correction_version = max(self.correction_version, versions.pop(lineage, 0))
+        self.correction_lineage, self.earlier_lineages = lineage, dict(versions)
+
+    def select_class_history(self, task: str, history: ClassHistory) -> ClassHistory:
+        """Return the published lists of `history` that can apply to the stored labels of `task`."""
+        return history if self.class_lists.get(task) else history[self.unrelated_class_version_counts.get(task, 0) :]
 
     def record_correction(self, first_sequence: int, last_sequence: int) -> None:
         """Note that samples in this range were removed by a deletion, relabelled or restored."""

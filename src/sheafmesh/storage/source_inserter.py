@@ -48,7 +48,7 @@ class SourceInserter(SampleInserter):
         A later part of a file has the `source_id` of the first part's comparison.
         """
         name = source.name or f"{_compute_source_id(next(self.iterate_rows()).fingerprints[False].inputs):016x}"
-        first_source_id = self._compute_first_source_id(name)
+        first_source_id = self._compute_first_source_id(name, source.is_declared)
         source_id, known_row_count = self._load_source(name, source.source_id or first_source_id)
         if source.first_row_index and not source.may_be_later_part:
             self._check_alignment(source, source_id, known_row_count)
@@ -89,7 +89,8 @@ class SourceInserter(SampleInserter):
         assert source.source_id is not None
         first_index, initial_sequence = source.first_row_index or 0, self._manifest.last_sequence
         latest = self._histories.load_source(_compute_source_id(source.name))
-        if latest and latest[0] != source.source_id == self._compute_first_source_id(source.name):
+        first_source_ids = (self._compute_first_source_id(source.name, is_declared) for is_declared in (False, True))
+        if latest and latest[0] != source.source_id and source.source_id in first_source_ids:
             raise SampleConflictError(0, format_row_id(latest[0], first_index))
         self.extend_reading_index(initial_sequence)
         is_other = self._is_other_recording(source.source_id, first_index)
@@ -208,9 +209,13 @@ class SourceInserter(SampleInserter):
                 histories = [self._add_alias(sample_id, row, original)]
         return self._insert_known_key(sample_id, row, histories)
 
-    def _compute_first_source_id(self, name: str) -> int:
-        """An export keeps the ids, so they differ between nodes, and between recordings before and after a wipe."""
-        readings = next(self.iterate_rows()).fingerprints[False].inputs
+    def _compute_first_source_id(self, name: str, is_declared: bool) -> int:
+        """An export keeps the ids, so they differ between nodes, and between a path's recordings over a wipe.
+
+        Another name denotes one recording, whichever of its rows comes first. A request declares even a path.
+        """
+        is_path = name.startswith("file://") or not is_declared
+        readings = next(self.iterate_rows()).fingerprints[False].inputs if is_path else {}
         return _compute_source_id(name, self._manifest.owner, sorted(readings.items()))
 
     def _load_source(self, name: str, first_source_id: int) -> tuple[int, int]:
@@ -354,9 +359,10 @@ class SourceInserter(SampleInserter):
         if not self._manifest.has_absent_corrections:
             return True
         if (readings := row.get_reading_hashes()) not in self._surplus_cache:
-            self._surplus_cache[readings] = self._reading_counts[readings] == 1 or any(
-                not history.is_imported for history in histories
-            )
+            is_single = self._reading_counts[readings] == 1
+            # Without a history, a digest has matched.
+            verdicts = (not item.is_imported or (is_single and not item.has_recurring_readings) for item in histories)
+            self._surplus_cache[readings] = next(verdicts, is_single) or any(verdicts)
         return self._surplus_cache[readings]
 
     def _is_second_copy(self, row: Row, source_id: int) -> bool:

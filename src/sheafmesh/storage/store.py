@@ -261,14 +261,17 @@ class Store(StoreReader):
         """Record the configured classes, convert the stored labels to their order, and hash labels by their keys."""
         self._finish_permutations()
         stored_names = {task: class_lists[-1].names for task, class_lists in self.manifest.class_lists.items()}
+        histories = histories or {}
+        counts = {task: len(history) for task, history in histories.items() if class_names.get(task) == ()}
+        if counts.items() - self.manifest.unrelated_class_version_counts.items():
+            with self._begin_write() as manifest:
+                manifest.unrelated_class_version_counts |= counts
         if changes := {task: names for task, names in class_names.items() if names and names != stored_names.get(task)}:
             with self._begin_write() as manifest:
-                permutations = {
-                    task: update_class_lists(
-                        manifest.class_lists.setdefault(task, []), names, (histories or {}).get(task, ())
-                    )
-                    for task, names in changes.items()
-                }
+                permutations = {}
+                for task, names in changes.items():
+                    history = manifest.select_class_history(task, histories.get(task, ()))
+                    permutations[task] = update_class_lists(manifest.class_lists.setdefault(task, []), names, history)
                 manifest.pending_permutations = {task: indices for task, indices in permutations.items() if indices}
             self._finish_permutations()
         class_keys = {task: class_lists[-1].keys for task, class_lists in self.manifest.class_lists.items()}

@@ -21,7 +21,7 @@ def has_loopback_address(config: NodeConfig) -> bool:
 
 
 def _get_link_path(config: NodeConfig) -> Path:
-    # `Path.expanduser` raises for a container's user without a home.
+    # For a container's user without a home, `Path.expanduser` raises, and this path is relative.
     state_directory = Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"))  # noqa: PTH111
     return state_directory / "sheafmesh" / "nodes" / f"{hash_values(config.fleet.authority_key, config.id) % 2**64:x}"
 
@@ -29,7 +29,7 @@ def _get_link_path(config: NodeConfig) -> Path:
 def record_start(config: NodeConfig) -> None:
     """Link to the node's `identity_file`, and delete the links whose nodes have been removed."""
     link_path, identity_path = _get_link_path(config), get_identity_path(config).absolute()
-    if not has_loopback_address(config) or not identity_path.exists():
+    if not (has_loopback_address(config) and identity_path.exists() and link_path.is_absolute()):
         return
     try:
         link_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)

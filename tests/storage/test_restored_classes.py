@@ -1,0 +1,106 @@
+"""Labels keep their classes if a store misses changes of the published lists, as a backup does."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.config import TaskDefinition
+from sheafmesh.runtime.backup import write_backup
+from sheafmesh.runtime.daemon.record_file import get_external_path
+from sheafmesh.runtime.fleet.class_histories import add_class_version
+from sheafmesh.runtime.ingestion import open_node
+from sheafmesh.runtime.samples.batches import validate_samples
+from sheafmesh.storage.errors import AmbiguousSampleError
+from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.sources import Source
+from sheafmesh.storage.types import SampleSelection
+from tests.storage.test_corrections import restore_backup, wipe_store
+from tests.storage.test_repeated_ingest import build_class_config
+
+FIRST_NAMES, REORDERED_NAMES = ("car", "bus", "van"), ("van", "car", "bus")
+
+
+def publish_classes(config, names, is_canary=False):
+    """Return `config` with the list `names` appended to its history."""
+    history = add_class_version((config.class_histories or {}).get("kind", ()), names, is_canary)
+    return replace(build_class_config(config.data_directory, list(names)), class_histories={"kind": history})
+
+
+def remove_class_names(config):
+    task = TaskDefinition(factory="classification", arguments={"class_count": 3})
+    return replace(config, fleet=replace(config.fleet, tasks={"kind": task}))
+
+
+def add_labels(config, labels):
+    arrays = {"position": np.c_[: len(labels), : len(labels)], "kind": np.array(labels)}
+    with open_node(config) as node:
+        node.add_samples(*validate_samples(config, arrays, Source("drive")))
+
+
+def relabel_sample(config, index, name):
+    with open_node(config) as node, open_reader(config.data_directory) as reader:
+        node.relabel_samples([reader.load_sample_ids(SampleSelection())[index]], {"kind": np.array([name])})
+
+
+def load_class_indices(config):
+    """Return each label's index in the stored list of its size."""
+    with open_node(config), open_reader(config.data_directory) as reader:
+        return [int(item.labels["kind"].argmax()) for item in reader.list_samples(SampleSelection())]
+
+
+@pytest.fixture
+def config(tmp_path):
+    return build_class_config(tmp_path / "data", list(FIRST_NAMES))
+
+
+def test_labels_without_names_follow_a_missed_naming_and_reordering(config):
+    add_labels(remove_class_names(config), [0, 1, 2])
+    config = publish_classes(publish_classes(config, FIRST_NAMES), REORDERED_NAMES)
+    with open_reader(config.data_directory, config) as reader:
+        assert reader.load_samples().labels["kind"].argmax(axis=1).tolist() == [1, 2, 0]
+    assert load_class_indices(config) == [1, 2, 0]
+
+
+def test_labels_without_names_ignore_the_list_of_an_aborted_canary(config):
+    add_labels(remove_class_names(config), [0, 1, 2])
+    config = publish_classes(publish_classes(config, FIRST_NAMES, is_canary=True), REORDERED_NAMES)
+    assert load_class_indices(config) == [0, 1, 2]
+
+
+def test_labels_without_names_ignore_the_lists_that_preceded_them(config):
+    config = publish_classes(publish_classes(config, FIRST_NAMES), REORDERED_NAMES)
+    add_labels(remove_class_names(config), [0, 1, 2])
+    assert load_class_indices(publish_classes(config, REORDERED_NAMES)) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("lose_store", [restore_backup, wipe_store])
+def test_relabelling_keeps_its_class_whose_former_name_a_new_class_has(config, tmp_path, lose_store):
+    add_labels(config := publish_classes(config, FIRST_NAMES), ["car", "car"])
+    write_backup(config, tmp_path / "backup")
+    relabel_sample(config, 0, "van")
+    for names in (("car", "bus", "truck"), ("car", "bus", "truck", "van")):
+        config = publish_classes(config, names)
+        assert load_class_indices(config) == [2, 0]
+    lose_store(config)
+    add_labels(config, ["car", "car"])
+    assert load_class_indices(config) == [2, 0]
+
+
+UNPUBLISHED_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AmbiguousSampleError, reason="journal/bug-restore-after-wipe-returns-class-samples.md"
+)
+
+
+@pytest.mark.parametrize("is_published", [True, pytest.param(False, marks=UNPUBLISHED_XFAIL)])
+def test_replaced_machine_keeps_the_relabelling_of_a_row_that_the_backup_lacks(config, tmp_path, is_published):
+    add_labels(config := publish_classes(config, FIRST_NAMES), ["car"])
+    write_backup(config, tmp_path / "backup")
+    config = publish_classes(config, REORDERED_NAMES)
+    config = config if is_published else replace(config, class_histories=None)
+    wipe_store(config)
+    get_external_path(config, "corrections").unlink()
+    add_labels(config, ["car", "bus"])
+    relabel_sample(config, 1, "van")
+    restore_backup(config)
+    add_labels(config, ["car", "bus"])
+    assert load_class_indices(config) == [1, 0]

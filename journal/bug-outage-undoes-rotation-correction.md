@@ -21,4 +21,4 @@ It leaves out a sensor that the newest 8 rows lack, or the whole older half, exc
 
 ## Cost
 
-During an outage, or until a new sensor has half of the rows, only the other sensors can show a change.
+During an outage, or until a new sensor has half of the rows, the estimate runs twice, since [the other sensors may miss a change](bug-rows-without-sensor-undo-rotation.md).

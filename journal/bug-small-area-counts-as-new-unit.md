@@ -23,4 +23,4 @@ must also have the same layout of labels in its own frame, since the site's rows
 ## Cost
 
 A new unit is not adopted if its readings happen to fall on a boundary of the earlier labels. With a few classes, it is adopted only once its rows are spread
-like the earlier ones, and not if the axes change too.
+like the earlier ones, and not if the axes change too. Neither limit applies to [a factor of over 500](bug-degrees-count-as-small-area.md).

@@ -223,3 +223,12 @@ def test_two_short_scenes_that_differ_by_less_than_their_noise_count_once():
     readings = rng.normal(1 + 0.5 * np.eye(12)[scenes], 1.2)
 
     assert count_position_scenes(readings, np.eye(2)[scenes]) <= 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-noisy-road-counts-as-few-scenes.md")
+def test_independent_samples_of_a_noisy_road_keep_their_budget():
+    rng = np.random.default_rng(0)
+    offsets = rng.uniform(-1, 1, (2000, 1))
+    readings = rng.normal(np.tanh(offsets * rng.normal(size=16)), 0.1)
+
+    assert count_position_scenes(readings, np.exp(-np.square((16 + 12 * offsets - np.arange(32)) / 2.5))) > 100

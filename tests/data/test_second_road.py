@@ -124,3 +124,19 @@ def test_program_and_export_translate_like_the_module(dtype, tmp_path):
     program = Compilation(CONFIG).get_program(model, "beam", inputs)
     np.testing.assert_allclose(program.run_steps(inputs)[0], expected, atol=1e-3)
     np.testing.assert_allclose(load_exported_model(CONFIG, model, tmp_path)(inputs["sensor"]), expected, atol=1e-3)
+
+
+def test_new_origin_translates_all_areas_of_a_site_together():
+    samples = draw_samples(6000, 0)
+    samples.inputs["sensor"][:, 1] = 0.75 + samples.inputs["sensor"][:, 1] / 10
+    samples = samples.select_rows(np.flatnonzero(np.abs(samples.inputs["sensor"][:, 0]) > 0.7))
+    positions = samples.inputs["sensor"]
+    samples.labels["beam"][:] = np.eye(32)[(16 + 15 * positions[:, 0]).astype(int)]
+    positions[1000:] += (4e5, 4e6)
+
+    state = fit_input_state(CONFIG, "sensor", samples)
+
+    inputs = InputStage(CONFIG, "sensor", state)(torch.from_numpy(positions)).numpy()
+    assert np.ptp(inputs[1000:], axis=0).max() == pytest.approx(np.ptp(inputs[:1000], axis=0).max(), rel=0.5)
+    assert compute_extent(samples, state) < 7
+    assert fit_input_state(CONFIG, "sensor", samples, state) is state

@@ -268,3 +268,14 @@ def test_new_unit_stays_while_a_vehicle_parks_unless_that_has_the_earlier_unit(f
 
     assert list_training_sequences(*batches, SampleBatch({"sensor": factor * positions}, {"beam": labels})).min() >= 990
     assert np.sum(list_training_sequences(*batches, SampleBatch({"sensor": positions}, {"beam": labels})) < 1000) > 200
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_change_between_metres_and_degrees_is_adopted_with_two_classes(is_reversed):
+    """The latitude comes first, so the axes are swapped too."""
+    positions = np.random.default_rng(0).uniform((-50, 10), (50, 30), (1400, 2))
+    earlier, later = draw_blockages(positions[:1000]), draw_blockages(positions[1000:])
+    readings = (earlier if is_reversed else later).inputs["sensor"]
+    readings[:] = readings[:, ::-1] / (111_000, 92_700) + (33.42, -111.93)
+
+    assert list_training_sequences(earlier, later, config=BLOCKAGE_CONFIG).min() >= 990

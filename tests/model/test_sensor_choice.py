@@ -183,3 +183,15 @@ def test_unfused_position_outranks_a_weak_sensor_while_its_replacement_is_missin
         expected = predictor.predict(model, "beam", {name: inputs[name][rows] for name in sensors})
         np.testing.assert_allclose(outputs[rows], expected, atol=1e-3)
     check_program(Compilation(config), model, "beam", {name: rows[:6] for name, rows in inputs.items()})
+
+
+@pytest.mark.parametrize("reflected_fraction", [0.1, 0.15])
+def test_exact_position_on_one_lane_stays_fused_despite_reflections(reflected_fraction):
+    rng = np.random.default_rng(0)
+    offsets = rng.uniform(-1, 1, (1000, 1))
+    inputs = {"position": offsets * (50, 5), "radar": rng.normal(offsets * np.linspace(-1, 1, 8), 0.1)}
+    directions = np.where(rng.random(1000) < reflected_fraction, rng.random(1000), 0.5 + 0.4 * offsets[:, 0])
+
+    _, model = fit_model(build_samples(inputs, directions), 1)
+
+    assert f"{FALLBACK_KEY_PREFIX}beam/position" not in model.private

@@ -30,3 +30,19 @@ def test_rotation_is_corrected_for_the_remaining_sensor(had_lidar):
         node.run_rounds(12)
 
         assert node.compute_metrics(draw_samples(rng, 500, 5, False))["score"] > 70
+
+
+def test_few_labels_without_the_only_informative_sensor_undo_no_correction():
+    encoders = dict.fromkeys(("radar", "lidar"), EncoderDefinition(input_shape=(16,)))
+    node, rng = VirtualNode(encoders, {"beam": TaskDefinition()}, 0), np.random.default_rng(0)
+
+    def draw_stuck_samples(row_count, rotation_beams, has_lidar):
+        return draw_samples(rng, row_count, rotation_beams, has_lidar) | {"radar": np.ones((row_count, 16))}
+
+    node.add_samples(draw_stuck_samples(500, 0, True))
+    node.run_rounds(12)
+    node.add_samples(draw_stuck_samples(60, 6, True))
+    node.add_samples(draw_stuck_samples(10, 6, False))
+    node.run_rounds(12)
+
+    assert node.compute_metrics(draw_stuck_samples(500, 6, True))["score"] > 60

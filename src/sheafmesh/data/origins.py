@@ -54,12 +54,19 @@ def fit_translations(
     def build_cluster(rows: Indices) -> _Cluster:
         return _Cluster(np.sort(rows), compute_statistics(values[rows], _list_feature_axes(feature_shape)))
 
-    clusters = sorted(_split_rows(points, np.arange(len(points)), build_cluster), key=lambda item: item.rows[0])
-    moved = [
-        cluster
-        for cluster in clusters[1:]
-        if any(_covers_cluster(item, cluster) for item in current) or repeats_labels(cluster.rows, clusters[0].rows)
-    ]
+    def list_moved_clusters(clusters: list[_Cluster]) -> list[_Cluster]:
+        return [
+            cluster
+            for cluster in clusters[1:]
+            if any(_covers_cluster(item, cluster) for item in current) or repeats_labels(cluster.rows, clusters[0].rows)
+        ]
+
+    partitions = _list_partitions(points, np.arange(len(points)), build_cluster)
+    if not partitions:
+        return []
+    # A site with separate areas has each at both origins, so a coarser partition is taken if all of it repeats labels.
+    options = [(partition, list_moved_clusters(partition)) for partition in partitions]
+    clusters, moved = next((item for item in options if len(item[1]) == len(item[0]) - 1), options[0])
     if not moved:
         return []
     covariances = [_compute_covariance(points, item) for item in (clusters[0], *moved)]
@@ -105,8 +112,10 @@ def _list_feature_axes(feature_shape: Sequence[int]) -> list[int]:
     return [axis for axis, size in enumerate(feature_shape) if size > 1]
 
 
-def _split_rows(points: Float64Array, rows: Indices, build_cluster: Callable[[Indices], _Cluster]) -> list[_Cluster]:
-    """Return the clusters of `rows`, which are far apart in pairs. It is empty if they form one."""
+def _list_partitions(
+    points: Float64Array, rows: Indices, build_cluster: Callable[[Indices], _Cluster]
+) -> list[list[_Cluster]]:
+    """Return the finest and the coarsest clusters of `rows` that are far apart in pairs, each with the oldest first."""
     count = MIN_CLUSTER_ROW_COUNT
     if len(rows) < 2 * count:
         return []
@@ -117,8 +126,12 @@ def _split_rows(points: Float64Array, rows: Indices, build_cluster: Callable[[In
         return []
     index, axis = np.unravel_index(gaps.argmax(), gaps.shape)
     halves = list(map(build_cluster, np.split(rows[orders[:, axis]], [count + index])))
-    parts = [part for half in halves for part in _split_rows(points, half.rows, build_cluster) or [half]]
-    return next((items for items in (parts, halves) if all(_are_distant(*pair) for pair in combinations(items, 2))), [])
+    parts = [part for half in halves for part in (_list_partitions(points, half.rows, build_cluster) or [[half]])[0]]
+    return [
+        sorted(items, key=lambda item: item.rows[0])
+        for items in ([parts, halves] if len(parts) > len(halves) else [halves])
+        if all(_are_distant(*pair) for pair in combinations(items, 2))
+    ]
 
 
 def _are_distant(first: _Cluster, second: _Cluster) -> bool:

@@ -36,6 +36,7 @@ _MAX_TESTED_ROW_COUNT = 512
 _FIRST_ROW_COUNTS = (64, 128, 256, 512)
 _NEARBY_ROW_COUNT = 16
 _MAX_CLASS_COUNT = 8  # So few labels cover each other by chance.
+_MAX_DETAIL_RATIO = 500.0  # Of the site's extent to a small area's. No sensor resolves a smaller one.
 _BLOCK_COUNT = 8  # Consecutive rows are correlated, so a row's neighbour is taken from another block.
 
 
@@ -204,6 +205,14 @@ def _may_be_detail(points: Matrix, match: LabelMatch) -> bool:
     """
     labels = match.labels
     narrow, wide = sorted((match.later_rows, match.earlier_rows), key=lambda rows: points[rows].var(axis=0).sum())
+    narrow_extent, wide_extent = (
+        np.quantile(
+            np.linalg.norm(points[rows] - np.median(points[rows], axis=0), axis=1), frames.PARAMETERS.outlier_quantile
+        )
+        for rows in (narrow, wide)
+    )
+    if wide_extent > _MAX_DETAIL_RATIO * narrow_extent > 0:
+        return False
     distances = np.square(points[wide] - np.median(points[narrow], axis=0)).sum(axis=1)
     nearby = wide[distances.argsort()[:_NEARBY_ROW_COUNT]]
     # The run's ends are inexact, so each part may have a few rows of the other.

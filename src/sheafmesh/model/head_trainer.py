@@ -149,12 +149,13 @@ class HeadTrainer:
 
         `subset_features` also have the older rows of each rare sensor.
         """
+        reduced_features = {
+            name: reduced
+            for name, item in task_features.items()
+            if (reduced := remove_interrupted_sensors(item, fusion)) is not item
+        }
         self._drift = drift or tracking.update_correction(
-            self._drift,
-            self._tasks,
-            {name: remove_interrupted_sensors(item, fusion) for name, item in task_features.items()},
-            self._samples,
-            self._is_untrained,
+            self._drift, self._tasks, task_features, self._samples, self._is_untrained, reduced_features
         )
         labels = tracking.correct_samples(self._drift, self._samples).labels
         samples = SampleBatch(self._samples.inputs, labels)

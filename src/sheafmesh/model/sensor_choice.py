@@ -41,6 +41,8 @@ CLEAR_ERROR = 0.035
 MIN_SINGLE_PASS_ERROR = 0.8  # Of the position, from the rows at other times.
 # Of a sensor whose sketch is its reading, from the nearest rows at any time, and its ratio to a drive's positions'.
 MAX_MATCHING_ERROR, MAX_FLATTERED_ERROR_RATIO = 0.4, 2.0
+# The ratio must hold for these fractions of the rows with the least errors, since reflections inflate both means.
+COMPARED_ROW_FRACTIONS = (0.5, 0.75, 1.0)
 OUTPUT_ROW_COUNT = 8
 MAX_OWN_OUTPUT_ERROR = 0.25  # As a fraction of the error of the median.
 _MAX_CONSTANT_RANGE = 1e-6
@@ -80,16 +82,16 @@ def find_outranked_sensors(
         if len(rows) >= MIN_DRIVE_ROW_COUNT and layers[rows, pair[1], -1].any():
             targets = np.nan_to_num(task.compute_targets(labels[rows]))
             own, other = (
-                _compute_nearest_error(_compute_distances(layers[rows, index, -1]), targets) for index in pair
+                _compute_nearest_errors(_compute_distances(layers[rows, index, -1]), targets).mean() for index in pair
             )
             is_outranked[pair] = other > MAX_FLATTERED_ERROR_RATIO * own + MAX_ADDED_ERROR
     return is_outranked
 
 
 def remove_interrupted_sensors(features: TaskFeatures, fusion: FloatArray) -> TaskFeatures:
-    """Return `features` without the sensors that have failed or were added late.
+    """Return `features` without the sensors that have failed or were added late, or itself if there are none.
 
-    Drift correction would take the rows with other sensors for another area, whose labels contradict no earlier ones.
+    With them, drift correction takes the rows with other sensors for another area, which contradicts no earlier label.
     """
     is_present = features.find_readings().numpy()
     is_continuous = is_present[-MIN_ROW_COUNT:].any(axis=0) & is_present[: (len(is_present) + 1) // 2].any(axis=0)
@@ -117,7 +119,7 @@ def _find_replaceable_sensors(readings: list[FloatArray], targets: FloatArray) -
         return np.asarray(np.where(is_adjacent, np.inf, distances).argmin(axis=1))
 
     def compute_error(distances: Matrix) -> float:
-        return _compute_neighbor_error(targets, find_neighbors(distances))
+        return float(_compute_neighbor_errors(targets, find_neighbors(distances)).mean())
 
     distances = list(map(_compute_distances, readings))
     errors, sizes = list(map(compute_error, distances)), [int(item.any(axis=0).sum()) for item in readings]
@@ -137,12 +139,12 @@ def _find_replaceable_sensors(readings: list[FloatArray], targets: FloatArray) -
     return is_replaceable
 
 
-def _compute_neighbor_error(targets: FloatArray, neighbors: NDArray[np.intp]) -> float:
-    return float(np.square(targets - targets[neighbors]).sum(axis=1).mean() / max(2 * targets.var(axis=0).sum(), 1e-30))
+def _compute_neighbor_errors(targets: FloatArray, neighbors: NDArray[np.intp]) -> FloatArray:
+    return np.asarray(np.square(targets - targets[neighbors]).sum(axis=1) / max(2 * targets.var(axis=0).sum(), 1e-30))
 
 
-def _compute_nearest_error(distances: Matrix, targets: FloatArray) -> float:
-    return _compute_neighbor_error(targets, np.where(np.eye(len(targets)), np.inf, distances).argmin(axis=1))
+def _compute_nearest_errors(distances: Matrix, targets: FloatArray) -> FloatArray:
+    return _compute_neighbor_errors(targets, np.where(np.eye(len(targets)), np.inf, distances).argmin(axis=1))
 
 
 def _compute_distances(readings: FloatArray) -> Matrix:
@@ -153,11 +155,13 @@ def _compute_distances(readings: FloatArray) -> Matrix:
 
 def _matches_position(own_distances: Matrix, other_distances: Matrix, targets: FloatArray) -> bool:
     """Return whether the other sensor predicts as well from all other rows, which flatter a drive's positions."""
-    own_error, other_error, joint_error = (
-        _compute_nearest_error(item, targets)
+    indices = np.ceil(np.multiply(COMPARED_ROW_FRACTIONS, len(targets))).astype(np.intp) - 1
+    own_errors, other_errors, joint_errors = (
+        np.sort(_compute_nearest_errors(item, targets)).cumsum()[indices] / (indices + 1)
         for item in (own_distances, other_distances, own_distances + other_distances)
     )
-    return other_error < min(MAX_MATCHING_ERROR, MAX_FLATTERED_ERROR_RATIO * min(own_error, joint_error))
+    max_errors = np.minimum(MAX_MATCHING_ERROR, MAX_FLATTERED_ERROR_RATIO * np.minimum(own_errors, joint_errors))
+    return bool((other_errors <= max_errors).all())
 
 
 def _find_sensors_with_own_output(

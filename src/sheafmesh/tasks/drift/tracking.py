@@ -50,6 +50,7 @@ class Correction(NamedTuple):
     labels: Mapping[str, FloatArray] = {}
     rotation_probability: float = 0.0
     is_tentative: bool = False
+    rotated_tasks: frozenset[str] = frozenset()
 
     def relabel_samples(self, samples: SampleBatch, indices: NDArray[np.intp] | None = None) -> SampleBatch:
         """Return the corrected samples. Since the estimate, its rows may have moved to `indices` (-1 if removed)."""
@@ -155,12 +156,26 @@ def update_correction(
     task_features: Mapping[str, TaskFeatures],
     samples: SampleBatch,
     is_held_out: NDArray[np.bool_],
+    reduced_features: Mapping[str, TaskFeatures],
 ) -> DriftState:
-    """Estimate the correction again if that is due, from this round's uncorrected `samples`."""
+    """Estimate the correction again if that is due, from this round's uncorrected `samples`.
+
+    A task's `reduced_features` decide if they show a rotation, or if its `task_features` show no change.
+    """
     if not is_estimate_due(state):
         return state
     prior = build_prior(state.reports, state.rows.start)
-    correction = estimate_correction(tasks, task_features, samples, prior, is_held_out)
+    first = Correction()
+    if reduced_features:
+        first = estimate_correction(tasks, reduced_features, samples, prior, is_held_out)
+    remaining_features = {name: item for name, item in task_features.items() if name not in first.rotated_tasks}
+    second = estimate_correction(tasks, remaining_features, samples, prior, is_held_out)
+    correction = Correction(
+        {**first.labels, **second.labels},
+        max(first.rotation_probability, second.rotation_probability),
+        first.is_tentative or second.is_tentative,
+        first.rotated_tasks | second.rotated_tasks,
+    )
     return replace(
         state,
         reports=replace(state.reports, own_probability=correction.rotation_probability),
@@ -193,7 +208,7 @@ def estimate_correction(
     is_held_out: NDArray[np.bool_] | None = None,
 ) -> Correction:
     """Correct the labels of the rows in `task_features`. After a rotation, the task's older labels are removed."""
-    labels, rotation_probability, is_tentative = {}, 0.0, False
+    labels, rotation_probability, is_tentative, rotated_tasks = {}, 0.0, False, set()
     is_held_out = np.zeros(len(samples), np.bool_) if is_held_out is None else is_held_out
     for name, (rows, features, layers) in task_features.items():
         if len(rows) < PARAMETERS.min_row_count:
@@ -207,7 +222,8 @@ def estimate_correction(
             labels[name] = samples.labels[name].copy()
             labels[name][rows] = result.labels
             if result.is_rotated:
+                rotated_tasks.add(name)
                 labels[name][: rows[0]] = np.nan
                 newest_rows = range(len(rows))[-PARAMETERS.max_tentative_row_count :]
                 is_tentative |= any(row in newest_rows for row in task_prior.report_weights)
-    return Correction(labels, rotation_probability, is_tentative)
+    return Correction(labels, rotation_probability, is_tentative, frozenset(rotated_tasks))

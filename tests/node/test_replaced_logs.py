@@ -155,15 +155,19 @@ def test_node_that_is_wiped_after_the_rollout_needs_no_substitute(fleet):
     assert set(wipe_node(fleet, fleet.hosts[3])) == {(), (Source.SHARED,)}
 
 
-@pytest.mark.usefixtures("no_peer_definitions")
-def test_wiped_node_without_the_earlier_definition_does_not_follow_a_trial_of_a_rejected_encoder():
+@pytest.mark.parametrize("has_custom_factory", [False, True])
+def test_wiped_node_without_the_earlier_definition_does_not_follow_a_trial_of_a_rejected_encoder(
+    has_custom_factory, request
+):
+    if has_custom_factory:
+        request.getfixturevalue("no_peer_definitions")
     fleet = Fleet()
     for host in fleet.hosts:
         fleet.restart_node(host, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]}))
     fleet.hosts[1].node.finish_rollout()
     fleet.run_rounds(8)
 
-    assert set(wipe_node(fleet, fleet.hosts[0])) == {()}
+    assert set(wipe_node(fleet, fleet.hosts[0])) == ({()} if has_custom_factory else {(), (Source.RETAINED,)})
 
 
 @pytest.mark.parametrize("seed", [131, 7538, 7673, 7819, 20309, 25587])

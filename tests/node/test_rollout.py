@@ -271,17 +271,25 @@ def test_slow_restart_into_a_rollout_serves_the_retained_encoder_after_the_catch
     assert (sources[0], sources[-1]) == ((), (Source.RETAINED,))
 
 
-@pytest.mark.parametrize("is_changed", [False, True], ids=["old_definition", "new_definition"])
-@pytest.mark.usefixtures("no_peer_definitions")
-def test_node_that_is_wiped_during_a_rollout_does_not_serve_an_untrained_encoder(fleet, is_changed):
+@pytest.mark.parametrize(
+    ("is_changed", "has_custom_factory"),
+    [(False, False), (True, False), (True, True)],
+    ids=["old_definition", "new_definition", "custom_factory"],
+)
+def test_node_that_is_wiped_during_a_rollout_does_not_serve_an_untrained_encoder(
+    fleet, is_changed, has_custom_factory, request
+):
+    if has_custom_factory:
+        request.getfixturevalue("no_peer_definitions")
     wiped, narrow = fleet.hosts[3], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]})
     for host in fleet.hosts[: 3 + is_changed]:
         fleet.restart_node(host, radar=narrow)
     wiped.replace_disk()
     wiped.start_process()
 
-    assert set(fleet.list_served_sources(wiped, 14)) == {()}
-    assert wiped.get_status().is_catching_up
+    is_fetched = is_changed and not has_custom_factory
+    assert set(fleet.list_served_sources(wiped, 14)) == ({(), (Source.RETAINED,)} if is_fetched else {()})
+    assert wiped.get_status().is_catching_up != is_fetched
 
     for host in fleet.hosts:
         fleet.change_encoders(host)

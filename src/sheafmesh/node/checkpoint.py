@@ -150,7 +150,8 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
         }
     is_undone = retained and all(retained.digests.get(sensor) == digests[sensor] for sensor in config.sensors)
     if is_undone and replaced_id is not None and decode_sensors(records) != config.sensors:
-        source = Source.SHARED if records[get_slot_keys(replaced_id).sheaf] else Source.LOCAL
+        is_shared = records[get_slot_keys(replaced_id).sheaf] or selection.slots[replaced_id].is_fetched
+        source = Source.SHARED if is_shared else Source.LOCAL
         records |= _resume_replaced_model(config, digests, records, replaced_id, source)
         selection = replace(selection, trained_source=source)
     return store_selection(records, selection)

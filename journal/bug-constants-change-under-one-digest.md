@@ -1,10 +1,10 @@
 # An upgrade of PyTorch changes frozen weights under the same digest
 
-- State: fixed
+- State: fixed, except that holders which start together with other constants keep training one log
 - Rank: 2
 - Scripts: `torch_upgrade_changes_frozen_weights`
 - Found by: an independent model that tested other software's effects
-- Tests: `tests/model/test_constants.py::test_stored_model_is_refused_if_its_constants_are_drawn_differently`, `tests/node/test_fleet_constants.py::test_wiped_node_with_other_constants_stops_before_it_serves`, `tests/node/test_fleet_constants.py::test_established_holders_with_other_constants_keep_running_and_are_not_in_sync`
+- Tests: `tests/model/test_constants.py::test_stored_model_is_refused_if_its_constants_are_drawn_differently`, `tests/node/test_fleet_constants.py::test_wiped_node_with_other_constants_stops_before_it_serves`, `tests/node/test_fleet_constants.py::test_established_holders_with_other_constants_keep_running_and_are_not_in_sync`, and the expected failure `tests/node/test_fleet_constants.py::test_holders_that_start_together_with_other_constants_stop_training_one_log`
 
 ## How it showed
 

@@ -23,6 +23,8 @@ With wheels of 0.1.0 and 0.5.0, the benchmark's node with 80 labels lost 2.6 to 
 Under 0.1.0 the node's score falls steadily from round 22 on, and it keeps falling until its own upgrade, which comes last. That is 1.2 of the points, and no later release can change it.
 The other 1.1 points last for the first four or five rounds in which it answers under this release. Their cause was not isolated.
 
+The stored fleet of 0.1.0 in `tests/compatibility` does not show the dip. Each of its nodes, started alone, gains 2.7 to 3.9 points with its first answer, and then loses at most 0.6.
+
 ## Fix
 
 None. Upgrading the nodes with few labels first should shorten the first part; that was not measured.

@@ -70,7 +70,7 @@ These checks are new, so they replace nothing, but they are wider than the promi
 
 | check | why |
 | --- | --- |
-| `test_holder_that_stays_one_entry_behind_is_found`: a threshold of 1e-4 | With the default, one entry of lag breaks no promise. The subject is that `entry_in_flight` does not excuse it. |
+| `test_holder_that_stays_one_entry_behind_is_found`: a threshold of 1e-4 | With the default, one entry of lag breaks no promise. The subject is that no exemption excuses it. |
 | `test_round_with_an_estimate_encodes_the_samples_once`: two passes | One for each set of weights. |
 | `test_readiness.py`: 100 or 420 samples, and a restarted relay | They restore the preconditions: a node that serves SHARED, entries too large to pass, and a relay without the log. |
 | The wiped node with a wrong clock: the fleet's last entry, from entry 20 | At phase 0, entry 20 does not exist yet. |
@@ -123,7 +123,7 @@ The fifth review read these changes. Their four new planted cases fail with the 
 | The audit took a disk as outdated 3 rounds after its stop or last answer. | It is current for the promised 4 rounds and 5 s from the round of that answer. |
 | The audit allowed any catch-up in `changes` and `rollout` about 20 rounds. | It allows 13, unless some node reports a rollout meanwhile. |
 | The suite's fault seeds had no operations, and none that had failed. | It has three random ones with operations, and 42, 118, 131, 219, 492, 579, 995, 6502, 7538, 7673, 7819, 20309, 25321, 25587, 27120, 33946, 700165, 700348, 700534 and 700583. |
-| `lost_disk_and_wrong_clock`; a promoted node; errors other than 503 in a catch-up; a disk of 3 rounds in `catch_up.py`; overflowed datagrams. | They are gone. |
+| `entry_in_flight`; `lost_disk_and_wrong_clock`; a promoted node; errors other than 503 in a catch-up; a disk of 3 rounds in `catch_up.py`; overflowed datagrams. | They are gone. |
 
 These stay:
 
@@ -134,7 +134,6 @@ These stay:
 | Refusals on a full disk after a crash between the external record and its commit | The node cannot tell that from a restored copy that lacks one served round. P17 allows the 503. Seeds 52065 and 52380 showed this once the exemption was narrowed. |
 | The fleet's bound for a catch-up in a rollout, and always in `shard` | That is the promise. A shard may not see the nodes that are in the rollout. |
 | `fault_within_bound` after any fault anywhere | P59 restarts the bound at each fault, and `convergence` checks the new one. |
-| `entry_in_flight` | [Its bug](bug-copies-disagree-at-bound.md) is not fixed. `simulate` and `cluster` do not have it. |
 | The wider limit of `answers` | A node with few labels varies by over 2 points without a fault ([not fixed](bug-worse-than-alone.md)). |
 | The long seeds that failed are not in the suite. | Each has up to thousands of rounds. `test_few_labels.py` has a shortened one. |
 | The first table of this file | Each row has its reason, and none excuses a bug that has since been fixed. Their originals were not run again. |
@@ -349,7 +348,7 @@ strict, or follow a changed rule and are as strict under it.
 | check | change | evidence |
 | --- | --- | --- |
 | The `reconvergence` bound at a hub | 84 rounds for 16 leaves, from 24. | It grows from six leaves on, although the tests of 6 to 8 meet the usual bound. The test of 16 allows 67 rounds. |
-| Promise 4 (not listed) | It newly exempts an outage of two rounds in a log's first 30 entries, in any fleet. | Fault-free `district` reaches 0.173, against 0.05. The checker's threshold is unchanged. Not compared with 0.4.0. |
+| Promise 4 (not listed) | It exempted an outage of two rounds in a log's first 30 entries. It now exempts the entries that [the movement limit](bug-copies-disagree-at-bound.md) leaves out. | A known issue with an expected failure. The checker's threshold is unchanged. Not compared with 0.4.0. |
 | Random labels, in `test_drift.py` and `test_drift_durability.py` | Up to 20 or 10 older rows may change. | Requiring none passes under three CPU settings, and fails with `ATEN_CPU_CAPABILITY=default`. Not restored. |
 | "adapter of version 2" in `test_answer_paths.py` (not listed) | Deleted. | An earlier fleet's adapter that mixes rows is now refused. The changelog names only the checks of `strict_input`. |
 | `test_new_file_without_a_removed_task_is_stored` (not listed) | The new file needs a declaration. | The changelog says so. The refusal loses nothing. |
@@ -652,7 +651,6 @@ Changes that only add a case or follow a new signature are not listed.
 | --- | --- | --- |
 | A reported rotation: four labels, from two sweeps or three indices. `test_drift.py`, `test_drift_durability.py`, `test_drift_filter.py`, `test_index_labels_after_report.py`, `test_outlier_after_report.py` | It required [the bug](bug-outliers-after-report-rotate-labels.md): two outliers are the same input. | **Weaker, as the cost of that fix,** and so are promises C92 and I116. The originals for sweeps and indices were run: they pass at 48160976, and fail now. The other limits are unchanged. Two unrelated outliers may now turn 0 of 40 sites, from 16. |
 | `test_one_best_beam_for_all_new_rows_...`, `test_receiver_that_works_again_...` | They required [the bug](bug-stuck-receiver-replaces-labels.md): a stuck receiver is the same input. | **The opposite assertion,** on exact labels. C93's obstacle from 56 observations is gone. [The cost](drift-filter.md#abstaining) is 92 to 27 points after 64 such labels. |
-| `test_node_without_a_privacy_budget_learns_...`: a mean of five draws against 0.75, from one against 0.5 | Yes. Of seeds 2 to 13, three exceed 0.5, by up to 0.9. Their mean gap is 0.27. | **Wider** for a true gap of 0.5 to about 0.9. Its five draws give 0.38, too near 0.5 to restore that limit. |
 | `test_round_with_an_estimate_...`: 17 of 20 histories, from one | Yes. Its one history was at the threshold. | Wider for that history, and stricter overall. All 20 must pass with 20 labels, and the count of encodings is checked 40 times. |
 | `test_disk_that_is_restored_with_its_clock_...` | Yes. The flag is false while a lost branch has a weight, as the manual says. | **Narrower:** nothing bounds when the flag becomes true. It gains the log's position, and a flag that equals the sources. The fourth review refused a narrower assertion, but the original fails under 6 of 12 perturbations. |
 | `test_members_return_to_a_wiped_node_...` | Yes. A later switch from `local` may take a slot. | It allows only that replacement, and checks every round after the return, not the last alone. |
@@ -662,8 +660,6 @@ Changes that only add a case or follow a new signature are not listed.
 | `test_row_with_a_maximum_of_one_...` needs a marker | It required the bug: that row is also a linear label. | As strict under a changed rule. A file that was accepted is now refused, and two cases check that. |
 | The two tests of a guessed scaling in `test_encoders.py` | They required the guess, which was the bug. | As strict under a changed rule: 10 modules are refused, and 3 are evident. The module decides fewer cases than I112 had. |
 | `fleet_upgrade` expects a client of 0.4.0 to be refused rows without ids | No | It follows the new status 410, which needs that client's upgrade. |
-| `test_small_node_keeps_its_score_through_a_wipe`: that node's loss of under 5 points is an expected failure | **No.** It checks the promised 2 points, which [the product](bug-score-dips-in-label-stream.md) breaks. With `ATEN_CPU_CAPABILITY=avx2 MKL_CBWR=COMPATIBLE` the node loses 2.2, also at 48160976. With the default kernels it passes. | **Weaker: it now fails from 5 points, not 2.** The largest measured loss is 3.6. The exception covers any round and any duration, and is not strict, so CI accepts a new loss of up to 4.9 under every rounding. Other groups and findings still fail. |
-| `test_switch_from_local_to_shared_...`: one of four draws must end the mixture, from the only one | Yes, under today's rule: a `retained` model that is about as good [stays](../docs/mixture.md#slots). | **Weaker for the end of the mixture,** and stricter for its start and the retained weights, which all four check. A draw that keeps the model is not checked for being about as good. It can still fail by rounding: four draws end the mixture with the default kernels, but **only one** with those AVX2 settings, although its comment expects four in five. |
 
 ### As strict
 
@@ -693,7 +689,6 @@ Changes that only add a case or follow a new signature are not listed.
 | The model of `test_random_commands_replace_a_served_encoder_...` | Yes. It stacked a canary on the one that it replaced, as the product wrongly did. | A node may now still serve a replaced canary, as the manual says. The seeds are unchanged, and a node outside the group is checked too. |
 | `list_restored_rounds` looks for the point at every holder | Yes, once the sequencer waits for a holder that has it. | As strict. The point must be an ancestor of the winner's head. |
 | The stub of `test_file_holds_no_withdrawn_label` | No | It follows a new signature, with the same assertions. |
-| `test_moved_file_with_a_recurring_reading_...`: 20 distinct labels, from recurring ones | **No.** A moved file should keep its corrections. [The fix for other recordings](bug-wipe-corrects-other-recordings.md) gives that up for identical rows, and both original cases now fail. | **Weaker: its input is easier,** although it now compares the order too. A strict expected failure covers the lost deletion. None was added for the lost relabelling. 48160976 loses both too. |
 
 ### Expected failures
 
@@ -701,8 +696,54 @@ The 31 tests that gained a mark up to 3c68e5aa were run with `--runxfail`. Each 
 
 | test | caveat |
 | --- | --- |
-| `test_unlinked_node_with_a_narrow_encoder_keeps_its_best_score` | Its margin is the least: 2.8 points against 2. Its cause is undiagnosed, and may differ from that of its journal file. |
+| `test_unlinked_node_with_a_narrow_encoder_keeps_its_best_score` | Its margin is the least: 2.2 to 2.8 points against 2, so it tries up to eight seeds. Its cause is undiagnosed, and may differ from that of its journal file. |
 | `test_new_fleet_with_streamed_labels_...` | It closes 72% against 90%. It trains in a subprocess, which `--perturb-weights` does not reach. |
 
 No test refers to an outside reproduction. A comparison of the added lines with those scripts found at most seven equal ones in a file, such as signatures and seeds.
 `test_random_upgrades.py` is skipped in a checkout that lacks the earlier releases' commits.
+
+## Changes since 69bdb979
+
+Another model that wrote none of the fixes read every changed or removed line of `tests/`, `audit/`, the testbed's checkers and `guarantees.md`.
+Expected failures that only lost their marks are not listed. Nobody has checked the tests that it changed or added.
+
+### Weaker, as the cost of a fix
+
+| check | change | verdict |
+| --- | --- | --- |
+| `test_encoder_unlearns_deleted_labels_...` | The returning site must score 65 at round 105, not 80. | The cost of [the movement limit](bug-copies-disagree-at-bound.md). No promise bounds that time, so the original is no expected failure. It scores 56 to 64 at round 80, where the review added a limit of 45. The limits on unlearning apply at both rounds. |
+| `test_readings_train_again_when_their_unit_returns[1-30]`, `test_world_coordinates_that_move_...` | Removed. | They required the bug: a second road is the same input as a new origin. `test_second_road.py` asserts the opposite, and requires 70 to 75 points where the new origin alone gives 86. The limit of 5 points stays for the offset of 30 with 200 rows. [The cost](bug-new-classes-count-as-new-unit.md#cost) is up to 37 points with few labels. |
+| A moved file without `--equal-rows`, a new recording that repeats corrected rows, and one case of `test_new_log_grows_...`, in `test_corrections.py` | A refusal, where the file was stored. | Each input has two meanings. The tests require an unchanged store, and exact rows after the remedy. |
+| `test_copied_config.py`, `audit/fleet.py` | Offline commands pass `--installed`. | The refusal without it is asserted too. |
+| `test_switch_from_local_to_shared_...` | It has the one draw and the exact sequence of 48160976 again, but a validation file from the switch on. | Stricter than four draws of which one had to pass. Unlike the original, it does not show that held-out rows alone end the mixture. |
+| `test_wiped_node_rebuilds_the_stepped_weights_...`, a new test | Error ratios of 0.45, 0.45 and 0.7, from 0.6 each. | Wider for the current model, and stricter for its members. Its author measured 0.9 without the fix. |
+
+### Restored by the review
+
+| check | what had changed |
+| --- | --- |
+| `test_node_that_is_wiped_during_a_rollout_...`, `test_wiped_node_without_the_earlier_definition_...` | `no_peer_definitions` had taken both off the default path. **That hid [a bug](bug-undo-resumes-fetched-model-as-local.md),** which is now fixed. Both run with and without the fixture. |
+| The expected failure `test_copies_that_have_agreed_stay_equal_...` | Equal bits after a lost entry are impossible, so the threshold is the right limit. But its passing successor also moved from round 9 to 25, past the unlimited entries. A young log and a retraining are now expected failures, at over 0.13 against 0.05. |
+| The expected failure `test_new_node_with_other_constants_shares_no_log` | It required one design, and its successor covers only a node that joins. Holders that start together are an expected failure again. |
+| `test_holder_that_stays_one_entry_behind_is_found` | It switches the movement limit off, which would keep the planted bug within the promise. A new control shows that the run has no failure without that bug. |
+
+### As strict, or stricter
+
+| check | verdict |
+| --- | --- |
+| The fault search's limit `entry_in_flight` | Removed, which is stricter. |
+| `test_small_node_keeps_its_score_through_a_wipe`, `test_node_without_a_privacy_budget_learns_...` | They have the limits of 48160976 again, 2 and 0.5 points. The second is a mean of 12 draws. |
+| `test_moved_file_with_a_recurring_reading_...` | It has its recurring labels again, compares the order, and moves the file twice. |
+| The expected failure `test_deletion_counts_once_beside_more_larger_ones_...` | Deleted. Its summaries had no rounds, which the fix needs. `test_deletion_survey.py` requires the exact count of 30 holders from late and repeated surveys. |
+| `test_trial_node_that_is_wiped_...` | 503 and then `retained`, from only 503. It still excludes the rejected encoder. |
+| `test_wrong_addresses_that_split_the_mesh_...` | One revert suffices, as before, and it must now give the reason. |
+| `test_options_correct_a_converted_fleet_...` | The same assertions on a choice of 0.4.0. Its earlier input contradicted an expected failure, which now passes. |
+| `test_nodes_that_start_with_their_log_run_no_trial`, a new test | The rule changed. Its successor requires bit-identical private parameters with and without the trial. |
+| `simulator/publisher.py` | It also draws repeated commands, from a separate random stream, so earlier draws are unchanged. |
+
+### Known issues without an expected failure
+
+| issue | why |
+| --- | --- |
+| [The dip in an upgrade from 0.1.0](bug-score-dips-in-upgrade-from-first-release.md) | It needs running nodes of 0.1.0. That release's stored fleet does not show it. |
+| `compute.device = "cuda"` | It is a path that has not been run, and no known failure. |

@@ -1,5 +1,7 @@
 """The holders of a log compare their encoders' constants, also through a relay."""
 
+from contextlib import suppress
+
 import pytest
 from msgspec.structs import replace
 
@@ -9,8 +11,9 @@ from sheafmesh.model import encoders
 from sheafmesh.node import definition
 from sheafmesh.node.checkpoint import SERVING_RECORD, ServingState
 from sheafmesh.storage.types import Checkpoint
+from sheafmesh.sync.log.builder import EntryBuilder
 from tests.model.test_constants import ProjectingEncoder
-from tests.sync.log.support import create_line
+from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, create_line
 
 
 class FlatProjectingEncoder(ProjectingEncoder):
@@ -21,10 +24,9 @@ class FlatProjectingEncoder(ProjectingEncoder):
         return super().forward(readings.flatten(1))
 
 
-@pytest.fixture
-def simulation():
-    """The first and the last node hold the radar log. They have run for 10 rounds."""
-    simulation = create_line(["radar", "position", "radar"], sample_count=200)
+def create_fleet(sample_count):
+    """The first and the last node hold the radar log."""
+    simulation = create_line(["radar", "position", "radar"], sample_count=sample_count)
     deployment = simulation.deployment
     fields = {"factory": f"{__name__}:FlatProjectingEncoder", "arguments": {}, "normalization": "auto"}
     radar = replace(deployment.fleet.encoders["radar"], **fields)
@@ -32,6 +34,13 @@ def simulation():
     for host in simulation.hosts.values():
         host.replace_disk()
         host.start_process()
+    return simulation
+
+
+@pytest.fixture
+def simulation():
+    """The fleet has run for 10 rounds."""
+    simulation = create_fleet(200)
     simulation.run_until(10.5)
     yield simulation
     encoders._build_prototype.cache_clear()
@@ -84,6 +93,27 @@ def test_established_holders_with_other_constants_keep_running_and_are_not_in_sy
     host.start_process()
     simulation.run_until(24.9)
     assert list_sync_flags(simulation) == [True, True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-constants-change-under-one-digest.md")
+def test_holders_that_start_together_with_other_constants_stop_training_one_log(monkeypatch):
+    simulation, contributor_counts, build_entry = create_fleet(UNLIMITED_SAMPLE_COUNT), [], EntryBuilder.build_entry
+    monkeypatch.setattr(definition, "verify_constants", lambda *_: None)  # The hosts share one cache of modules.
+    simulation.hosts[2].replace_disk()
+    start_with_constants(simulation.hosts[2], monkeypatch, skipped_draw_count=1)
+
+    def record_entry(builder, head, digest, is_new_term, total, *arguments):
+        contributor_counts.append(total.contributor_count if total else 0)
+        return build_entry(builder, head, digest, is_new_term, total, *arguments)
+
+    with suppress(InputError):  # A holder may also exit.
+        simulation.run_until(10.9)
+        if all(list_sync_flags(simulation)):
+            pytest.fail("both holders are in sync although their constants differ")
+        monkeypatch.setattr(EntryBuilder, "build_entry", record_entry)
+        simulation.run_until(15.9)
+
+    assert max(contributor_counts, default=0) < 2
 
 
 def test_disk_of_a_node_that_has_never_served_accepts_other_constants(simulation, monkeypatch):

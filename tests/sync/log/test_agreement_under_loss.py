@@ -3,6 +3,7 @@ import pytest
 
 from sheafmesh.mesh import outbox
 from sheafmesh.model.predictor import encode_readings
+from sheafmesh.storage.types import SampleSelection
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Kind
 from sheafmesh.sync.log.messages import Announcement, Chunk
@@ -58,6 +59,35 @@ def test_copies_that_have_agreed_stay_within_the_threshold_during_and_after_an_o
     assert max(values) < simulation.deployment.fleet.disagreement_threshold
     assert is_agreed(simulation)
     assert not np.array_equal(old_weights, get_log_weights(simulation.hosts[0]))
+
+
+def create_young_log():
+    simulation = create_line(["camera"] * 2)
+    run_round(simulation, 4)
+    return simulation
+
+
+def create_retraining_log():
+    simulation = create_line(["camera"] * 2)
+    run_round(simulation, 24)
+    host = simulation.hosts[find_sequencer_index(simulation)]
+    host.edit_samples(lambda store: store.delete_samples(SampleSelection(ids=store.load_sample_ids()[:300])))
+    run_round(simulation, 27)
+    return simulation
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-copies-disagree-at-bound.md")
+@pytest.mark.parametrize("create_fleet", [create_young_log, create_retraining_log])
+def test_copies_that_have_agreed_stay_within_the_threshold_if_a_holder_misses_unlimited_entries(create_fleet):
+    simulation = create_fleet()
+    if not is_agreed(simulation):
+        pytest.fail(f"the copies differ before the outage, at time {simulation.time}")
+
+    cut_link(simulation, 0, 1)
+
+    for _ in range(10):
+        simulation.run_until(simulation.time + 1)
+        assert measure_disagreement(simulation) < simulation.deployment.fleet.disagreement_threshold
 
 
 def drop_next_chunk(monkeypatch, chunk_index):

@@ -1,0 +1,39 @@
+"""A fork between two groups of holders that a line of relays connects over failing links."""
+
+import pytest
+
+from sheafmesh.testbed.record.schedule import Schedule
+from sheafmesh.testbed.simulator.simulation import create_simulation
+from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, get_encoder_statuses
+
+HEAL_ROUND = 35
+# About one seed in seven misses the bound. Outages depend on the seed alone, and these miss it by 9 rounds or more.
+SEEDS = (3, 22, 31, 46)
+LATE_HEAL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-heal-across-failing-links.md")
+
+
+def create_relayed_line(seed, outage_fraction):
+    holders = {"sensor_sets": ["camera"], "sample_count_range": [UNLIMITED_SAMPLE_COUNT] * 2}
+    relays = holders | {"sensor_sets": ["radar"], "outage_fraction": outage_fraction, "mean_outage_seconds": 40}
+    groups = [
+        keys | {"name": name, "node_count": node_count}
+        for name, node_count, keys in (("near", 3, holders), ("relay", 3, relays), ("far", 2, holders))
+    ]
+    event = {"kind": "power_cut", "round_range": [10, HEAL_ROUND], "targets": ["relay"], "fraction": 1.0}
+    return create_simulation(group=groups, topologies={"main-area": "line"}, seed=seed, round_count=300, event=[event])
+
+
+@pytest.mark.usefixtures("random_updates")
+@pytest.mark.parametrize("outage_fraction", [0, pytest.param(0.2, marks=LATE_HEAL)])
+def test_both_ends_serve_a_common_entry_within_the_bound_of_a_heal(outage_fraction):
+    for seed in SEEDS:
+        simulation, near_hashes, far_hashes = create_relayed_line(seed, outage_fraction), set(), set()
+        (heal,) = Schedule(simulation.deployment).heals
+
+        for round_number in range(HEAL_ROUND, HEAL_ROUND + heal.bound_rounds + 1):
+            simulation.run_until(round_number)
+            near, *_, far = get_encoder_statuses(simulation).values()
+            near_hashes.add(near.entry_hash)
+            far_hashes.add(far.entry_hash)
+
+        assert near_hashes & far_hashes, f"seed {seed} has two branches after bound_rounds = {heal.bound_rounds}"

@@ -140,3 +140,28 @@ def test_new_origin_translates_all_areas_of_a_site_together():
     assert np.ptp(inputs[1000:], axis=0).max() == pytest.approx(np.ptp(inputs[:1000], axis=0).max(), rel=0.5)
     assert compute_extent(samples, state) < 7
     assert fit_input_state(CONFIG, "sensor", samples, state) is state
+
+
+@pytest.mark.parametrize(
+    "offset",
+    [
+        (4e5, 4e6),
+        pytest.param(
+            (4e5, 0),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-origin-of-later-features.md"
+            ),
+        ),
+    ],
+)
+def test_coordinates_that_follow_other_features_are_translated(offset):
+    config = replace(CONFIG, fleet=replace(CONFIG.fleet, encoders={"sensor": EncoderDefinition(input_shape=(4,))}))
+    samples = join_batches(draw_samples(600, 0), draw_samples(300, 1, 1, offset))
+    readings = np.column_stack([np.random.default_rng(0).normal(0, 0.01, (900, 2)), samples.inputs["sensor"]])
+    samples = SampleBatch({"sensor": readings}, samples.labels)
+
+    state = fit_input_state(config, "sensor", samples)
+
+    inputs = InputStage(config, "sensor", state)(torch.from_numpy(readings)).numpy()
+    assert min(inputs[:600, 2].std(), inputs[600:, 2].std()) > 0.1
+    assert fit_input_state(config, "sensor", samples, state) is state

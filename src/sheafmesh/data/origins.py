@@ -4,7 +4,7 @@ A second road with the same beams gives the same rows as a new origin, and contr
 clusters train. The later one is moved across the long axis of the first, where the heads need the fewest labels to tell
 them apart (journal/bug-new-classes-count-as-new-unit.md).
 
-Only the first two features decide, since a third may be an altitude that drifts.
+The first two features decide, or else two later ones that both have a gap. A single one may be an altitude that drifts.
 """
 
 from collections.abc import Callable, Sequence
@@ -20,6 +20,7 @@ from sheafmesh.data.stage import Translation, translate_readings
 AXIS_COUNT = 2
 MIN_CLUSTER_ROW_COUNT = 16
 MIN_SPLIT_FRACTION = 1 / 8  # Of the extent of the rows. A narrower empty interval separates no clusters.
+MIN_LATER_SPLIT_FRACTION = 1 / 2  # The same for the features after the first two.
 # These are in standard deviations of the wider cluster.
 MIN_GAP, MIN_DISTANCE = 1.0, 6.0
 PLACEMENT_DISTANCE = 3.0  # Times the sum of a cluster's deviation and of that along the step.
@@ -49,7 +50,36 @@ def fit_translations(
     The `current` translations are kept while they move the same clusters, and keep them apart.
     """
     other_axes = tuple(axis + 1 for axis, size in enumerate(feature_shape) if size == 1)
-    points = (np.nanmedian(values, other_axes) if other_axes else values).reshape(len(values), -1)[:, :AXIS_COUNT]
+    points = (np.nanmedian(values, other_axes) if other_axes else values).reshape(len(values), -1)
+    if translations := _fit_on_points(points[:, :AXIS_COUNT], values, feature_shape, repeats_labels, current):
+        return translations
+    if len(feature_shape) > 1 or len(points) < 2 * MIN_CLUSTER_ROW_COUNT:
+        return []
+    ordered = np.sort(points, axis=0)[MIN_CLUSTER_ROW_COUNT - 1 : len(points) - MIN_CLUSTER_ROW_COUNT + 1]
+    has_gap = np.diff(ordered, axis=0).max(axis=0) > MIN_LATER_SPLIT_FRACTION * np.ptp(ordered, axis=0)
+    has_gap[:AXIS_COUNT] = False
+    if has_gap.sum() < AXIS_COUNT:
+        return []
+    order = np.argsort(~has_gap, kind="stable")
+    current = _reorder_features(current, order)
+    translations = _fit_on_points(
+        points[:, order[:AXIS_COUNT]], values[:, order], feature_shape, repeats_labels, current
+    )
+    return _reorder_features(translations, order.argsort())
+
+
+def _reorder_features(translations: Sequence[Translation], order: Indices) -> list[Translation]:
+    return [Translation(*(field[order] for field in item)) for item in translations]
+
+
+def _fit_on_points(
+    points: Float64Array,
+    values: Float64Array,
+    feature_shape: Sequence[int],
+    repeats_labels: Callable[[Indices, Indices], bool],
+    current: Sequence[Translation],
+) -> list[Translation]:
+    """Return the result of `fit_translations` for `points`, which have each row's first two features."""
 
     def build_cluster(rows: Indices) -> _Cluster:
         return _Cluster(np.sort(rows), compute_statistics(values[rows], _list_feature_axes(feature_shape)))

@@ -1,7 +1,8 @@
 """Each node keeps the totals of its neighbours' privacy accounts, so that an account outlasts the loss of its machine.
 
 A holder with a budget reports the `ExposureTotal` of each log. Its neighbours store the latest version, and return it
-in every report to that holder. A holder that gets a later version than its own has lost records (`sync/exposure.py`).
+in every report to that holder. A holder that gets a later version than it has reported has lost records
+(`sync/exposure.py`).
 """
 
 from collections.abc import Collection, Mapping

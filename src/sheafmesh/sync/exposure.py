@@ -42,11 +42,16 @@ class _Group(NamedTuple):
 
 
 class _Record(NamedTuple):
-    """`version` grows with each change. `base_exposure` counts for every reading, since its own are not known."""
+    """`version` grows with each change. `base_exposure` counts for every reading, since its own are not known.
+
+    No neighbour has a later version than `reported_version`, unless this machine has lost records.
+    """
 
     version: int = 0
     base_exposure: float = 0.0
     groups: tuple[_Group, ...] = ()
+    reported_version: int = 0
+    has_unverified_charges: bool = False
 
     @classmethod
     def decode(cls, data: bytes) -> "_Record":
@@ -61,14 +66,28 @@ class _Record(NamedTuple):
 
 
 class ExposureLedger:
-    """One encoder's exposures. `account` is that of the readings of the last `select_readings`."""
+    """One encoder's exposures. `account` is that of the readings of the last `select_readings`.
+
+    A machine cannot tell whether it was reinstalled or restored. So each process verifies its record by the first report
+    of a neighbour, and reports no total before that.
+    """
 
     def __init__(self, data: bytes | None) -> None:
         self._record = _Record.decode(data) if data else _Record()
         self._stored = self._durable = self._record if data else None
+        self._is_verified = False
         self._readings: ReadingSet | None = None
         self._matched_groups = list(self._record.groups)
         self.account = PrivacyAccount(self._record.compute_exposure(self._matched_groups))
+
+    @property
+    def has_unverified_charges(self) -> bool:
+        """Whether a budget was charged that a lost record may already have spent."""
+        return self._record.has_unverified_charges
+
+    def record_limited_charge(self) -> None:
+        """Note that `account` has been charged under a finite budget."""
+        self._record = self._record._replace(has_unverified_charges=not self._is_verified)
 
     def select_readings(self, readings: ReadingSet) -> bool:
         """Take the readings behind the next update, and return whether they have another `account`."""
@@ -76,7 +95,8 @@ class ExposureLedger:
             return False
         record, previous_groups, self._readings = self._record, self._matched_groups, readings
         if not record.version and record.base_exposure:
-            record = self._record = _Record(groups=_limit_groups([_Group(record.base_exposure, readings.hashes)]))
+            groups = _limit_groups([_Group(record.base_exposure, readings.hashes)])
+            record = self._record = record._replace(base_exposure=0.0, groups=groups)
         self._matched_groups = [group for group in record.groups if readings.overlaps(group.hashes)]
         if self._matched_groups == previous_groups:
             return False
@@ -93,18 +113,25 @@ class ExposureLedger:
         self.account.confirm_reservation()
 
     def get_total(self) -> ExposureTotal | None:
-        """Return the durable total for the neighbours to keep, or None if nothing is spent or there is no budget."""
-        if not (self._durable and self.account.has_budget):
+        """Return the durable total for the neighbours to keep, or None if it is 0, unverified or without a budget."""
+        if not (self._durable and self.account.has_budget) or self._durable.version != self._durable.reported_version:
             return None
         exposure = self._durable.compute_exposure(self._durable.groups)
         return ExposureTotal(self._durable.version, math.ceil(exposure * _UNITS_PER_EXPOSURE)) if exposure else None
 
-    def restore_total(self, total: ExposureTotal) -> None:
-        """If a neighbour's `total` is of a record that this machine has lost, count it for every reading."""
-        if total.version > self._record.version:
-            exposure = max(self._record.base_exposure, total.hundredths / _UNITS_PER_EXPOSURE)
-            self._record = self._record._replace(version=total.version, base_exposure=exposure)
-            self.account = PrivacyAccount(max(exposure, self.account.exposure))
+    def verify_record(self, total: ExposureTotal | None) -> bool:
+        """Take a neighbour's `total`. If it is of a record that this machine has lost, count it for every reading.
+
+        Return whether the unverified charges have then spent a budget again, so that their updates must not leave.
+        """
+        record, self._is_verified = self._record, True
+        self._record = record._replace(has_unverified_charges=False)
+        if total is None or total.version <= record.reported_version:
+            return False
+        exposure = max(record.base_exposure, total.hundredths / _UNITS_PER_EXPOSURE)
+        self._record = _Record(max(record.version, total.version), exposure, record.groups, total.version)
+        self.account = PrivacyAccount(max(exposure, self.account.exposure))
+        return record.has_unverified_charges
 
     def take_record(self) -> bytes | None:
         """Reserve the account's next charge, and return the record if it has changed."""
@@ -120,9 +147,10 @@ class ExposureLedger:
                 others = [group for group in record.groups if group not in self._matched_groups]
                 record = record._replace(groups=_limit_groups(others + [_Group(exposure, item) for item in hashes]))
                 self._matched_groups = list(record.groups[-len(hashes) :])
-        if record == self._stored:
+        if record == self._stored and (record.reported_version == record.version or not self._is_verified):
             return None
-        self._record = self._stored = record._replace(version=record.version + 1)
+        reported_version = record.version + 1 if self._is_verified else record.reported_version
+        self._record = self._stored = record._replace(version=record.version + 1, reported_version=reported_version)
         return self._record.encode()
 
 
@@ -147,5 +175,5 @@ def merge_exposure_records(external: Mapping[str, bytes], records: Mapping[str, 
         if len(msgspec.msgpack.encode(merged)) <= MAX_EXTERNAL_BYTES:
             break
         record = _Record.decode(value)
-        merged[key] = _Record(record.version, record.compute_exposure(record.groups)).encode()
+        merged[key] = record._replace(base_exposure=record.compute_exposure(record.groups), groups=()).encode()
     return merged

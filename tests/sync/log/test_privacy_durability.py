@@ -6,10 +6,14 @@ import pytest
 
 from sheafmesh.sync.log.sums import Accumulator
 from sheafmesh.sync.privacy import PARAMETERS, compute_budget
-from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT
+from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, is_agreed, run_round
 from tests.sync.log.test_privacy_budget import create_fleet
 
 SAMPLE_COUNT = 34
+
+
+def get_chain(host):
+    return host.node.log_engine._holders["camera"]._follower.chain
 
 
 @pytest.fixture
@@ -109,6 +113,41 @@ def test_loss_of_the_whole_machine_does_not_renew_the_budget(fault, loss_round, 
     simulation.run_until(loss_round + 24)
 
     assert exposure_limit / 2 < sum(released_snrs) <= exposure_limit
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("fault", ["reinstall", "restore", "restart"])
+def test_updates_without_a_neighbor_leave_only_if_no_record_is_lost(fault, restarts, released_snrs, exposure_limit):
+    simulation = create_fleet(10, SAMPLE_COUNT)  # The neighbour sends no update, so it would adopt the other's branch.
+    neighbor, host = simulation.hosts[0], simulation.hosts[1]
+    simulation.run_until(2.9)
+    image, external_record = (host.store.copy_image(), host.external_record) if fault == "restore" else (None, None)
+    simulation.run_until(6.9)
+    neighbor.kill_process()
+    host.kill_process()
+    if fault != "restart":
+        host.replace_disk(image)
+        host.external_record = external_record
+    first_count = len(released_snrs)
+    host.start_process()
+    simulation.run_until(30.9)
+    if restarts:
+        host.kill_process()
+        host.start_process()
+    simulation.run_until(34.9)
+    offline_count, offline_tip = len(released_snrs), get_chain(host).tip
+    assert 0 < first_count < offline_count
+    assert (sum(released_snrs) > exposure_limit) == (fault != "restart")
+
+    neighbor.start_process()
+    was_adopted = False
+    for round_number in range(36, 56):
+        run_round(simulation, round_number)
+        was_adopted |= get_chain(neighbor).has_ancestor(offline_tip.id)
+
+    assert is_agreed(simulation)
+    assert was_adopted == (fault == "restart")
+    assert sum(released_snrs[:first_count] + released_snrs[offline_count:]) <= exposure_limit
 
 
 def test_restore_of_a_private_log_does_not_renew_the_budget(released_snrs, exposure_limit):

@@ -5,6 +5,7 @@ Invariants:
 - From the node's first peer on, unless `encoder.privacy` is off, each contribution is charged to the privacy account
   and carries the noise for that charge. Under a finite budget, an earlier commit has stored that charge.
 - An earlier contribution that a budget would have limited makes the log private, in the commit of its entry or before.
+  So does one that was charged to an account which then turns out to have lost records.
 """
 
 from collections import deque
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.engine import SyncContext
-from sheafmesh.sync.exposure import EXPOSURE_KEY_SUFFIX, ExposureLedger
+from sheafmesh.sync.exposure import EXPOSURE_KEY_SUFFIX, ExposureLedger, ExposureTotal
 from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.freshness import FreshnessTracker
 from sheafmesh.sync.log.chain import Chain
@@ -127,6 +128,10 @@ class Contributor:
         """Note that all results of `take_records` are durable."""
         self.ledger.confirm_record()
 
+    def verify_account(self, total: ExposureTotal | None) -> None:
+        """Take what a neighbour has kept of this holder's account."""
+        self.is_log_private |= self.ledger.verify_record(total)
+
     def has_contributed(self, entry: Entry) -> bool:
         """Return whether the update from `entry` has been taken."""
         return entry.hash in self._contributed_hashes
@@ -145,6 +150,8 @@ class Contributor:
                     if has_budget and not (snr := self.ledger.account.limit_snr(snr, basis)):
                         return
                     self._contributions.add_contribution(base, self.ledger.account.charge_contribution(snr, basis))
+                    if has_budget:
+                        self.ledger.record_limited_charge()
                 elif self._is_protected and has_budget:
                     self.is_log_private = True
                 delta, weight = weigh_update(self.feedback.add_residual(discount_weight(update, snr), basis))

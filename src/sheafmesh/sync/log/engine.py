@@ -78,7 +78,7 @@ class LogEngine:
         return encode_messages(announcements) if announcements and not self._is_muted() else b""
 
     def receive_payload(self, peer_id: str, payload: bytes, time: float) -> None:
-        messages = [] if self._is_muted() else decode_messages(payload)
+        messages = [] if self._is_muted() or self._has_unverified_charges() else decode_messages(payload)
         self._advance_time(time)
         put_item(self._channel.reception_times, peer_id, time, FLOOD.max_neighbor_count)
         for message in messages:
@@ -219,12 +219,19 @@ class LogEngine:
     def restore_exposure_totals(self, totals: Mapping[int, ExposureTotal]) -> None:
         """Take the results of `list_exposure_totals` that a neighbour has kept."""
         for sensor, holder in self._holders.items():
-            if total := totals.get(self._empty_context.log_ids[sensor]):
-                holder.ledger.restore_total(total)
+            holder.verify_account(totals.get(self._empty_context.log_ids[sensor]))
 
     def _is_muted(self) -> bool:
-        """Return whether a peer could fetch a private log. The next round of training replaces that log."""
+        """Return whether a peer could fetch a log that is private, or that a neighbour's first report may make private.
+
+        The next round of training replaces a private log.
+        """
+        if self._has_unverified_charges() and self._channel.port.get_live_peers():
+            return True
         return self._channel.port.has_peers() and any(holder.is_log_private for holder in self._holders.values())
+
+    def _has_unverified_charges(self) -> bool:
+        return any(holder.ledger.has_unverified_charges for holder in self._holders.values())
 
     def _restart_private_log(self, sensor: str, time: float) -> None:
         """Start again from genesis. The old weights span few readings, so only the private model keeps them."""

@@ -8,7 +8,7 @@ from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.bound import compute_least_transfer_rounds
 from sheafmesh.sync.engine import EncoderStatus, Fault, SyncContext
-from sheafmesh.sync.exposure import ExposureLedger
+from sheafmesh.sync.exposure import ExposureLedger, ExposureTotal
 from sheafmesh.sync.log.catchup import CatchUp, get_snapshot_key
 from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.contributor import Contributor
@@ -211,6 +211,10 @@ class Holder(Participant):
     def confirm_records(self) -> None:
         """Note that all results of `take_records` are durable."""
         self._contributor.confirm_records()
+
+    def verify_account(self, total: ExposureTotal | None) -> None:
+        """Take what a neighbour has kept of this holder's privacy account."""
+        self._contributor.verify_account(total)
 
     def describe_restore_points(self, log_id: int, time: float) -> RevertState:
         """Return the points of the served chain."""

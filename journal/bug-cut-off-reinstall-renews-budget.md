@@ -1,0 +1,30 @@
+# A machine that is reinstalled while its neighbour is down spends a second privacy budget
+
+- State: fixed
+- Rank: 2
+- Promises: C85
+- Scripts: `cut_off_reinstall_renews_privacy_budget`
+- Found by: an independent model that tested the runtime
+- Tests: `tests/sync/log/test_privacy_durability.py::test_updates_without_a_neighbor_leave_only_if_no_record_is_lost`
+
+## How it showed
+
+A holder spent 7.2 of its 18.9, was reinstalled, and spent 18.7 alone. Its neighbour returned and adopted that branch, so it had received 25.9.
+A restore of the whole machine had the same effect.
+
+## Cause
+
+The node released its log before any neighbour had returned its total. Its record's version had meanwhile passed the neighbour's, so it ignored that total, and overwrote it.
+
+## Fix
+
+The record has the latest version that the node may have reported. That advances only after the process has had a neighbour's report, so training alone cannot hide a loss.
+It also notes whether a budget was charged before such a report. The node then releases nothing until one arrives. If it has a later version, the log becomes private
+and is replaced, like that of a node without peers.
+
+Waiting for a report before the first update was rejected without a trial: a new node looks the same, and a restored one does not have an empty account.
+
+## Cost
+
+After training alone from its start, a holder with a budget joins its neighbours up to one hello later. One that has lost records loses that log's steps, and their
+charges stay in its account. The first report decides, so a neighbour that never had the total still gets the branch, as when no earlier neighbour is left.

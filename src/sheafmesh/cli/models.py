@@ -113,11 +113,13 @@ def revert_encoders(
     with report_errors():
         config = load_node_config(config_path)
         authority = load_authority(fleet_directory or config_path.resolve().parent.parent.parent, config.fleet)
-        client, order_rounds = create_client(config, url), {}
+        client, orders = create_client(config, url), {}
         for sensor, point in choose_restore_points(client.list_restore_points(), sensors or (), max_round).items():
-            order_rounds[sensor] = send_revert_order(client, authority, sensor, point)
+            orders[sensor] = send_revert_order(client, authority, sensor, point)
             print(f"Ordered the {sensor} encoder back to round {point['round']}.", flush=True)
-        pending = wait_until_reverted(client, order_rounds, REVERT_TIMEOUT_ROUNDS * config.fleet.round_seconds)
+        pending, superseded = wait_until_reverted(client, orders, REVERT_TIMEOUT_ROUNDS * config.fleet.round_seconds)
+    if superseded:
+        exit_with_error(f"another order has restored a later point of {', '.join(superseded)}; repeat the command")
     if pending:
         message = f"{', '.join(pending)} is not reverted after {REVERT_TIMEOUT_ROUNDS} rounds; the order stays in force"
         exit_with_error(message)

@@ -1,10 +1,13 @@
 import dataclasses
 from functools import partial
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.mesh.identity import Authority, encode_revert_claim
+from sheafmesh.runtime.fleet.reverts import RevertFailures, SentOrder, wait_until_reverted
 from sheafmesh.sync.log import restore_points
 from sheafmesh.sync.log.chain import Chain
 from sheafmesh.sync.log.entry import Entry
@@ -130,6 +133,54 @@ def test_winning_branch_applies_an_order_for_a_point_that_it_lacks(point_index):
     assert list_applied_rounds(simulation) == [order.round] * 3
     assert len(set(get_digests(simulation).values())) == 1
     assert count_events(simulation, "ordered_reverts") == 2
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_winning_branch_that_missed_two_orders_keeps_no_step_that_the_first_reverted(restarts):
+    common = {"sensor_sets": ["camera"], "packet_loss": 0}
+    groups = [
+        common | {"name": "small", "node_count": 1, "sample_count_range": [48, 48]},
+        common | {"name": "large", "node_count": 2, "sample_count_range": [160, 160]},
+    ]
+    simulation, loser, winner = create_simulation(["encoder.privacy=off"], group=groups, round_count=200), 0, 1
+    run_round(simulation, 22)
+    cut_off_node(simulation, loser)
+    orders = []
+    for point_index, end_round in ((1, 40), (-1, 44)):
+        orders.append(create_order(simulation, loser, point_index=point_index))
+        simulation.hosts[loser].node.log_engine.add_revert_order(orders[-1])
+        run_round(simulation, end_round)
+        assert list_applied_rounds(simulation)[loser] == orders[-1].round
+    if restarts:
+        simulation.hosts[loser].restart_process()
+    run_round(simulation, 48)
+
+    simulation.blocked_links.clear()
+    (restored_round,) = list_restored_rounds(simulation, winner, 64)
+
+    assert restored_round is not None and restored_round <= orders[0].point_round < 22 < orders[1].point_round
+    assert list_applied_rounds(simulation) == [orders[1].round] * 3
+
+
+def test_command_reports_an_order_that_lost_to_another_of_its_round():
+    simulation = create_fleet(2, "line")
+    run_round(simulation, 18)
+    engines = [host.node.log_engine for host in simulation.hosts.values()]
+    orders = [create_order(simulation, index, point_index=1 + index) for index in simulation.hosts]
+    for engine, order in zip(engines, orders, strict=True):
+        engine.add_revert_order(order)
+    assert orders[0].round == orders[1].round
+
+    def list_restore_points():
+        run_round(simulation, int(simulation.time) + 1)
+        return msgspec.to_builtins(engines[0].describe_restore_points())
+
+    client = SimpleNamespace(list_restore_points=list_restore_points)
+    sent_orders = [{"camera": SentOrder(order.round, order.entry_id[2])} for order in orders]
+
+    results = [wait_until_reverted(client, item, 600) for item in sent_orders]
+
+    assert results == [RevertFailures([], ["camera"]), RevertFailures([], [])]
 
 
 @pytest.mark.parametrize("is_earlier_release", [False, True])

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 from sheafmesh.config import InputError
 from sheafmesh.mesh.identity import Authority, encode_revert_claim
@@ -11,6 +11,20 @@ from sheafmesh.runtime.client import NodeClient
 _POLL_INTERVAL_SECONDS = 0.25
 
 JsonObject = Mapping[str, Any]
+
+
+class SentOrder(NamedTuple):
+    """An order's round, and the entry index of its restore point."""
+
+    round: int
+    point_index: int
+
+
+class RevertFailures(NamedTuple):
+    """The sensors whose order is not applied yet, and those for which another order has restored a later point."""
+
+    pending: list[str]
+    superseded: list[str]
 
 
 def choose_restore_points(logs: JsonObject, sensors: Sequence[str], max_round: int) -> dict[str, JsonObject]:
@@ -27,21 +41,24 @@ def choose_restore_points(logs: JsonObject, sensors: Sequence[str], max_round: i
     return chosen
 
 
-def send_revert_order(client: NodeClient, authority: Authority, sensor: str, point: JsonObject) -> int:
-    """Sign an order to restore `point`, hand it to the node, and return the order's round."""
+def send_revert_order(client: NodeClient, authority: Authority, sensor: str, point: JsonObject) -> SentOrder:
+    """Sign an order to restore `point`, and hand it to the node."""
     log = client.list_restore_points()[sensor]
     order_round = int(log["next_order_round"])
     signature = authority.sign_revert(encode_revert_claim(log["log_id"], order_round, point["entry_id"]))
     client.add_revert_order(sensor, order_round, point["entry_id"], signature)
-    return order_round
+    return SentOrder(order_round, point["entry_id"][2])
 
 
-def wait_until_reverted(client: NodeClient, order_rounds: Mapping[str, int], timeout_seconds: float) -> list[str]:
-    """Wait until the node's weights follow each sensor's order, and return the sensors for which they do not."""
-    deadline = time.monotonic() + timeout_seconds
+def wait_until_reverted(client: NodeClient, orders: Mapping[str, SentOrder], timeout_seconds: float) -> RevertFailures:
+    """Wait until the node's weights follow each sensor's order, or another of that round or a later one."""
+    deadline, failures = time.monotonic() + timeout_seconds, RevertFailures(list(orders), [])
     while True:
         logs = client.list_restore_points()
-        pending = [sensor for sensor, number in order_rounds.items() if logs[sensor]["applied_order_round"] < number]
-        if not pending or time.monotonic() >= deadline:
-            return pending
+        for sensor in [name for name in failures.pending if logs[name]["applied_order_round"] >= orders[name].round]:
+            failures.pending.remove(sensor)
+            if logs[sensor].get("restored_index", 0) > orders[sensor].point_index:  # Version 0.5.0 lacks the field.
+                failures.superseded.append(sensor)
+        if not failures.pending or time.monotonic() >= deadline:
+            return failures
         time.sleep(_POLL_INTERVAL_SECONDS)

@@ -223,7 +223,9 @@ class Holder(Participant):
             PointSummary(point.round, point.entry_id, point.entry_index == checks.good_index)
             for point in select_current_points(self._weights.points, self._state.position.head)
         )
-        return RevertState(log_id, self._relay.revert_orders.get_next_round(time), checks.order_round, points)
+        restored_index = self._weights.served_chain.base.fields.checks.restored_index
+        next_round = self._relay.revert_orders.get_next_round(time)
+        return RevertState(log_id, next_round, checks.order_round, points, restored_index)
 
     @property
     def ledger(self) -> ExposureLedger:

@@ -38,12 +38,16 @@ class PointSummary(msgspec.Struct, frozen=True):
 
 
 class RevertState(msgspec.Struct, frozen=True):
-    """What the operator needs to sign an order for one log, and the last order that the holder's weights follow."""
+    """What the operator needs to sign an order for one log, and the last order that the holder's weights follow.
+
+    `restored_index` is that of the point which a revert has restored, until the next snapshot. Otherwise it is 0.
+    """
 
     log_id: int
     next_order_round: int
     applied_order_round: int
     points: tuple[PointSummary, ...]
+    restored_index: int
 
 
 def find_point(points: RestorePoints, entry_index: int) -> RestorePoint | None:

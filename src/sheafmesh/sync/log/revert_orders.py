@@ -1,10 +1,12 @@
 """Spreads an operator's order to revert a log, which the fleet authority has signed.
 
-A node keeps only the latest order. It sends it to all neighbours with each new head until a head has applied it, so
-the order also reaches a sequencer that was cut off, and the winner of a later fork.
+A node sends each order to all neighbours with each new head until a head has applied it or a later one, so the order
+also reaches a sequencer that was cut off, and the winner of a later fork. A branch applies only the latest order. The
+earlier ones that it has missed limit the point that it takes if it lacks the ordered one.
 """
 
 from math import floor
+from operator import attrgetter
 
 from sheafmesh.mesh.identity import encode_revert_claim, is_revert_signed
 from sheafmesh.mesh.refusals import RefusalError
@@ -13,21 +15,31 @@ from sheafmesh.sync.log.messages import RevertOrder
 from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.sync.log.state import LogState
 
+_MAX_ORDER_COUNT = 16
+_get_sort_key = attrgetter("round", "entry_id")
+
 
 class RevertOrders:
-    """One modality's `latest` order at one node."""
+    """One modality's latest `orders` at one node, the oldest first."""
 
     def __init__(self, authority_key: str, state: LogState, channel: Channel) -> None:
-        self.latest: RevertOrder | None = None
+        self.orders: tuple[RevertOrder, ...] = ()
         self._authority_key = authority_key
         self._state = state
         self._channel = channel
 
-    def get_pending(self, time: float) -> RevertOrder | None:
-        """Return the order that the head has not applied, unless it has expired."""
-        order = self.latest
+    @property
+    def latest(self) -> RevertOrder | None:
+        return self.orders[-1] if self.orders else None
+
+    def list_pending(self, time: float) -> list[RevertOrder]:
+        """Return the orders after the one that the head has applied, without the expired ones."""
         min_round = max(self._state.position.head.fields.checks.order_round, time - CHECKS.order_lifetime_rounds)
-        return order if order is not None and order.round > min_round else None
+        return [order for order in self.orders if order.round > min_round]
+
+    def get_pending(self, time: float) -> RevertOrder | None:
+        """Return the order that the head must apply."""
+        return self.latest if self.list_pending(time) else None
 
     def get_overdue_round(self, time: float) -> int | None:
         """Return the round of a pending order that is older than `CHECKS.order_timeout_rounds`."""
@@ -48,20 +60,20 @@ class RevertOrders:
         self.add_order(order, time)
 
     def add_order(self, order: RevertOrder, time: float) -> None:
-        """Keep and spread `order` if it is the latest. Raise `RefusalError` if the authority did not sign it."""
-        if order == self.latest:
+        """Keep and spread `order` if it is new. Raise `RefusalError` if the authority did not sign it."""
+        if _get_sort_key(order) in map(_get_sort_key, self.orders):
             return
         claim = encode_revert_claim(order.modality, order.round, order.entry_id)
         if not is_revert_signed(self._authority_key, claim, order.signature):
             raise RefusalError(
                 "certificate", f"this fleet's authority_key did not sign the revert of round {order.round}"
             )
-        if self.latest is None or (order.round, order.entry_id) > (self.latest.round, self.latest.entry_id):
-            self.latest = order
+        self.orders = tuple(sorted((*self.orders, order), key=_get_sort_key)[-_MAX_ORDER_COUNT:])
+        if order in self.orders:
             self.send_pending(time)
 
     def send_pending(self, time: float) -> None:
-        """Send a pending order to all neighbours."""
-        if order := self.get_pending(time):
+        """Send the pending orders to all neighbours."""
+        for order in self.list_pending(time):
             for peer_id in self._channel.port.get_live_peers():
                 self._channel.send_message(peer_id, order, time)

@@ -1,4 +1,4 @@
-"""A holder's part of the tally, and its durable copy of the latest revert order."""
+"""A holder's part of the tally, and its durable copy of the revert orders."""
 
 from collections.abc import Mapping
 
@@ -25,10 +25,12 @@ class Voter:
         self._digests, self._votes = DigestTally(), VoteTally()
         self._size_level: int | None = None
         self._point_step_counts: dict[int, int] = {}  # By entry index, for the points that this process has seen.
-        self._order_key = f"{sensor}/revert"
+        self._order_key, self._earlier_orders_key = f"{sensor}/revert", f"{sensor}/earlier_reverts"
         if record := records.get(self._order_key):
-            relay.revert_orders.latest = msgspec.msgpack.decode(record, type=RevertOrder)
-        self._stored_order = relay.revert_orders.latest
+            earlier = records.get(self._earlier_orders_key)
+            earlier_orders = msgspec.msgpack.decode(earlier, type=list[RevertOrder]) if earlier else []
+            relay.revert_orders.orders = (*earlier_orders, msgspec.msgpack.decode(record, type=RevertOrder))
+        self._stored_orders = relay.revert_orders.orders
 
     def load_good_weights(self, replay: Replay) -> FloatArray | None:
         """Return the weights of the good entry, if the holders vote on the tip. Runs on the worker thread."""
@@ -63,10 +65,13 @@ class Voter:
         head, order = self._relay.state.position.head, self._relay.revert_orders.get_pending(time)
         points = select_current_points(points, head)
         is_recent = 0 <= head.index - self._votes.entry_index < CHECKS.vote_interval
+        pending = self._relay.revert_orders.list_pending(time)
         targets = [
             OrderTarget(order.round, point.round, point.entry_id)
             for point in points
-            if order and point.round <= order.point_round and point.entry_index <= order.entry_id[2]
+            if order
+            if point.entry_id == order.entry_id
+            or all(point.round <= item.point_round and point.entry_index <= item.entry_id[2] for item in pending)
         ]
         return Tally(
             self._digests if self._digests.entry_key == (head.index, head.term_id) else DigestTally(),
@@ -82,6 +87,12 @@ class Voter:
         return Revert(point_index, order_round, self._point_step_counts.get(point_index))
 
     def take_records(self) -> dict[str, bytes | None]:
-        """Return the record of the latest order if that has changed."""
-        stored, self._stored_order = self._stored_order, self._relay.revert_orders.latest
-        return {} if stored == self._stored_order else {self._order_key: msgspec.msgpack.encode(self._stored_order)}
+        """Return the records of the orders if those have changed."""
+        stored, self._stored_orders = self._stored_orders, self._relay.revert_orders.orders
+        if stored == self._stored_orders:
+            return {}
+        *earlier, latest = self._stored_orders
+        return {
+            self._order_key: msgspec.msgpack.encode(latest),
+            self._earlier_orders_key: msgspec.msgpack.encode(earlier) if earlier else None,
+        }

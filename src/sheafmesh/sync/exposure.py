@@ -68,8 +68,8 @@ class _Record(NamedTuple):
 class ExposureLedger:
     """One encoder's exposures. `account` is that of the readings of the last `select_readings`.
 
-    A machine cannot tell whether it was reinstalled or restored. So each process verifies its record by the first report
-    of a neighbour, and reports no total before that.
+    A machine cannot tell whether it was reinstalled or restored. So each process verifies its record by the first
+    report of a neighbour, and reports no total before that.
     """
 
     def __init__(self, data: bytes | None) -> None:

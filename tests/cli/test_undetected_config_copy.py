@@ -64,3 +64,18 @@ def test_start_without_a_home_writes_nothing_to_the_working_directory(run_comman
     record_start(load_node_config(INSTALLED_PATH))
 
     assert not Path("~").exists()
+
+
+def test_directory_that_the_node_has_left_takes_no_command(run_command):
+    enroll_node(run_command, find_free_address())
+    run_command(f"ingest {COPY_PATH} 1.npz")
+    for path in (COPY_PATH, INSTALLED_PATH):
+        with NodeProcess(load_node_config(path)):
+            pass
+
+    for command in ("ingest {} 2.npz", "samples delete {} --all", "backup {} --output backup"):
+        assert "last started from" in run_command(command.format(COPY_PATH), expected_status=2)
+    assert "Deleted 10" in run_command(f"samples delete {COPY_PATH} --all --installed")
+    with NodeProcess(load_node_config(COPY_PATH)):
+        record_start(load_node_config(INSTALLED_PATH))
+        assert "Stored 30" in run_command(f"ingest {COPY_PATH} 2.npz")

@@ -64,14 +64,17 @@ def find_running_copy(config: NodeConfig) -> NodeClient | None:
 
 
 def check_installed_config(config: NodeConfig) -> None:
-    """Raise `InputError` if the node has never started with `config`, and may start with another copy of it."""
+    """Raise `InputError` if the node may start with another copy of `config`, and is not known to use this one."""
+    remedy = "give --url or the node.toml that the node starts from, or pass --installed if that is this one"
+    node_directory = get_identity_path(config).absolute().parent
+    if (other_directory := find_other_directory(config)) and not is_directory_locked(config):
+        raise InputError(f"node {config.id!r} last started from {other_directory}, not from {node_directory}; {remedy}")
     if get_external_path(config, "state").exists():
         return
-    node_directory = get_identity_path(config).absolute().parent
     is_enrolled_here = node_directory.parent.name == "nodes" and config.id in read_enrolled_cells(
         node_directory.parents[1]
     )
-    if other_directory := find_other_directory(config):
+    if other_directory:
         reason = f"it last started from {other_directory}"
     elif is_enrolled_here and not get_identity_path(config).exists():
         reason = "that directory lacks the identity_file"
@@ -81,10 +84,7 @@ def check_installed_config(config: NodeConfig) -> None:
         return
     if _has_committed_round(config):  # A restored backup, or a node of a release without the state file.
         return
-    raise InputError(
-        f"node {config.id!r} has never started from {node_directory}, and {reason}; give --url or the node.toml "
-        "that the node starts from, or pass --installed if that is this one"
-    )
+    raise InputError(f"node {config.id!r} has never started from {node_directory}, and {reason}; {remedy}")
 
 
 def _has_committed_round(config: NodeConfig) -> bool:

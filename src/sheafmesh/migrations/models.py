@@ -18,6 +18,7 @@ from sheafmesh.migrations.logs import upgrade_logs
 from sheafmesh.migrations.mixtures import convert_members, move_members, upgrade_mixture
 from sheafmesh.node.checkpoint import ServingState, decode_definition, decode_serving_state
 from sheafmesh.node.definition import compute_encoder_digest, verify_constants
+from sheafmesh.node.readiness import EncoderState, decode_encoder_states
 from sheafmesh.node.slot_backup import SavedSlot, decode_backup, verify_backup
 from sheafmesh.storage.types import Checkpoint, SampleBatch
 
@@ -42,9 +43,11 @@ def upgrade_checkpoint(config: NodeConfig, checkpoint: Checkpoint, samples: Samp
     for upgrade_records in CHECKPOINT_STEPS:
         records = upgrade_records(config, records)
     definition = decode_definition(records)
-    # A node that has stopped in its catch-up, for other constants than the holders', must start once it has theirs.
+    # A node whose catch-up has stalled, for other constants than the holders', must start once it has theirs.
+    states = decode_encoder_states(records, list(config.sensors))
     for sensor in config.sensors if decode_serving_state(records) is not ServingState.NEVER_SERVED else ():
-        if definition.digests.get(sensor) == compute_encoder_digest(config.fleet, sensor):
+        is_unchanged = definition.digests.get(sensor) == compute_encoder_digest(config.fleet, sensor)
+        if is_unchanged and states[sensor] is not EncoderState.EMPTY:
             verify_constants(config.fleet, definition, sensor)
     return Checkpoint(checkpoint.round, records)
 

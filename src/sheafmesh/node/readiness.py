@@ -25,7 +25,8 @@ With a RETAINED it waits at most for the reconvergence bound. Without one it wai
 the log has under half of that evidence, a neighbour has another version, or the holders nearby have rejected the log.
 
 A holder announces the constants of each encoder that is VERIFIED or OUTDATED. If another holder has other constants, a
-node whose encoder is in one of those states is not in sync, and any other node stops.
+node whose encoder is in one of those states is not in sync, and any other node's is EMPTY until they agree. If its disk
+has never served, that node stops.
 """
 
 import logging
@@ -130,9 +131,10 @@ class Readiness:
         self._committed_statuses = self._job_statuses = engine.get_status()
         # The other engines have no catch-up.
         sensors = [sensor for sensor, status in self._committed_statuses.items() if status.entry_index is not None]
-        self._stored_states = _decode_states(records, sensors)
+        self._stored_states = decode_encoder_states(records, sensors)
         self._fingerprints = {name: item for name in sensors if (item := get_prototype(config.fleet, name).fingerprint)}
         self._contradicted_sensors: set[str] = set()
+        self._is_disk_new = checkpoint.decode_serving_state(records) is checkpoint.ServingState.NEVER_SERVED
         self._timeout_seconds = READINESS.timeout_rounds * config.fleet.round_seconds
         bound_rounds = compute_reconvergence_bound_rounds(config.fleet, get_layouts(config.fleet), 0)
         # The next commit can be up to two rounds later.
@@ -286,7 +288,7 @@ class Readiness:
     def observe_mesh(self, now: float) -> bool:
         """Take note of the clock, links and reports. Return whether the neighbours need a new report at once.
 
-        Raise `InputError` if the node would join a log whose holders have other constants.
+        Raise `InputError` if a node that has never served would join a log whose holders have other constants.
         """
         if self._clock.is_confirmed and not self._was_clock_confirmed:
             self._was_clock_confirmed = True
@@ -336,6 +338,8 @@ class Readiness:
         self._is_overdue = now >= self._outdated_deadline
         statuses = self._engine.get_status()
         for sensor in self._list_unverified_sensors():
+            if sensor in self._contradicted_sensors and self._states[sensor] is EncoderState.EMPTY:
+                continue
             if is_fitted and not self._is_awaiting_replacement(sensor, log_evidence.get(sensor, 0), now):
                 self._set_state(sensor, self._compute_next_state(sensor, statuses[sensor], now))
         self._committed_statuses = statuses
@@ -363,9 +367,12 @@ class Readiness:
                 f"other frozen weights or constants under PyTorch {version('torch')} than on another holder of its "
                 "log; install the same factory and version of PyTorch on all holders"
             )
-            if self._states[sensor] not in _ESTABLISHED_STATES:
+            if self._is_disk_new and self._states[sensor] not in _ESTABLISHED_STATES:
                 raise InputError(message)
             _logger.error(message)
+        for sensor in sensors:
+            if self._states[sensor] is EncoderState.PROVISIONAL:
+                self._set_state(sensor, EncoderState.EMPTY)
         self._contradicted_sensors = sensors
 
     def _is_awaiting_replacement(self, sensor: str, log_evidence: int, now: float) -> bool:
@@ -539,7 +546,7 @@ class Readiness:
         return self._reports.compute_radius(expected_ids or links, self._clock.get_time(now))
 
 
-def _decode_states(records: Mapping[str, bytes], sensors: list[str]) -> dict[str, EncoderState]:
+def decode_encoder_states(records: Mapping[str, bytes], sensors: list[str]) -> dict[str, EncoderState]:
     """Return the stored state of each of `sensors`. The record omits verified encoders, and may be absent."""
     record = records.get(checkpoint.READINESS_RECORD)
     states = msgspec.msgpack.decode(record, type=dict[str, EncoderState]) if record else {}

@@ -17,6 +17,7 @@ A manifest travels only over links, and the node's new neighbours are guests unt
 ## Fix
 
 A signed flag marks the link request of a node that lists the receiver as a peer, under a manifest that lists it in return. The receiver has one slot for such a guest. A bus's request has no flag.
+The slot [expires](bug-removed-peer-returns-as-guest.md).
 
 ## Cost
 

@@ -49,9 +49,9 @@ def test_node_that_has_just_booted_reports_no_fleet_of_one():
     assert node_counts == {2}
 
 
-def sign_links(peer_ids_by_node):
+def sign_links(peer_ids_by_node, version=1):
     nodes = {i: {"peers": convert_to_table(list_peers(peer_ids))} for i, peer_ids in peer_ids_by_node.items()}
-    return sign_manifest(FleetManifest(stable=FleetRevision(table={}, logs={}), nodes=nodes), 1, AUTHORITY)
+    return sign_manifest(FleetManifest(stable=FleetRevision(table={}, logs={}), nodes=nodes), version, AUTHORITY)
 
 
 @pytest.mark.parametrize("was_linked", [False, True])
@@ -78,6 +78,37 @@ def test_manifest_reaches_a_relinked_peer_that_accepts_no_guests():
     network.run_rounds(10)
 
     assert network.nodes["leaf"].control.distributor.manifest == manifest
+
+
+def test_peer_that_the_operator_has_removed_does_not_relink_to_a_node_without_guests():
+    network = Network()
+    network.start_node("roof", ["leaf"])
+    network.start_node("leaf", ["roof"], max_guest_links=0)
+    network.nodes["roof"].control.add_manifest(sign_links({"leaf": ["roof"]}), network.now)
+    network.run_rounds(3)
+
+    network.nodes["leaf"].set_peers([], network.now)
+    network.run_rounds(10)
+
+    assert not network.get_live_links("leaf")
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_relinking_guest_of_a_node_without_guests_stays_only_while_the_manifest_lists_it(is_retired):
+    network, is_linked = Network(), []
+    network.start_node("roof", ["leaf"])
+    network.start_node("leaf", ["relay"], max_guest_links=0)
+    network.nodes["roof"].control.add_manifest(sign_links({"leaf": ["roof"]}), network.now)
+    network.nodes["leaf"].control.add_manifest(
+        sign_links({"leaf": ["relay" if is_retired else "roof"]}, 2), network.now
+    )
+    network.run_rounds(25)
+
+    for _ in range(15):
+        network.run_rounds(1)
+        is_linked.append(bool(network.get_live_links("leaf")))
+
+    assert any(is_linked) != is_retired
 
 
 def test_peer_that_the_manifest_does_not_link_to_the_node_stays_unlinked():

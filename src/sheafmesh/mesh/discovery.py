@@ -34,6 +34,8 @@ _LINKED_BUDGET_FRACTION = 0.045
 _ISOLATED_BUDGET_FRACTION = 0.25
 # Hellos are less than a round apart after a boot and after a step of the clock; requests must not be.
 _MIN_REQUEST_INTERVAL_ROUNDS = 0.75
+# A guest beyond `max_guest_links` then asks again, unless the node's manifest has shown it that they are not peers.
+_RELINKING_LIFETIME_ROUNDS = 12.0
 
 
 class Discovery:
@@ -88,7 +90,7 @@ class Discovery:
         """Return whether `link`, which is on standby, can get a free slot or that of another link."""
         has_replaceable_link = any(active.role is not LinkRole.PEER for active in self._table.links.values())
         is_replacing = is_outgoing and has_replaceable_link and self.roots.has_lower_root(link.peer.id, now)
-        return is_replacing or self.has_free_slot(link.role, is_outgoing, link.is_relinking)
+        return is_replacing or self.has_free_slot(link.role, is_outgoing, self._is_relinking(link))
 
     def list_missing_ids(self) -> list[str]:
         """Return the candidates without a link or, once the node has stopped searching, those that never answered."""
@@ -98,7 +100,7 @@ class Discovery:
 
     def activate_link(self, link: Link, is_outgoing: bool, now: float) -> None:
         """Give a slot to a link on standby: a free one, or that of the newest link, an outgoing one if possible."""
-        if not self.has_free_slot(link.role, is_outgoing, link.is_relinking):
+        if not self.has_free_slot(link.role, is_outgoing, self._is_relinking(link)):
             active_ids = [i for i, active in self._table.links.items() if active.role is not LinkRole.PEER]
             self._deactivate_link(self._table.links[sorted(active_ids, key=self._outgoing_ids.__contains__)[-1]])
         if is_outgoing:
@@ -108,15 +110,18 @@ class Discovery:
         _logger.info("node %s: linked to %s %s at %s", self._config.id, link.role, link.peer.id, link.path.address)
 
     def release_links(self, now: float) -> None:
-        """Free the slots of the links that are down, or that a longer peer list has displaced."""
+        """Free the slots of the links that are down or have expired, or that a longer peer list has displaced."""
         timeout_seconds = LINK_TIMEOUT_ROUNDS * self._config.fleet.round_seconds
+        lifetime_seconds = _RELINKING_LIFETIME_ROUNDS * self._config.fleet.round_seconds
         for peer_id, activation_seconds in list(self._activation_seconds.items()):
             link = self._table.links.get(peer_id)
             if link is None or link.role is LinkRole.PEER:
                 del self._activation_seconds[peer_id]
                 continue
             is_silent = not self._table.is_up(link, now) and now - activation_seconds > timeout_seconds
-            if is_silent or len(self._table.links) > self._max_link_count:
+            is_surplus = link.role is LinkRole.GUEST and not self._max_guest_count
+            is_expired = is_surplus and now - activation_seconds > lifetime_seconds
+            if is_silent or is_expired or len(self._table.links) > self._max_link_count:
                 self._deactivate_link(link)
                 if link.role is LinkRole.CANDIDATE and peer_id not in self._lost_ids:
                     self._lost_ids.appendleft(peer_id)
@@ -168,7 +173,12 @@ class Discovery:
         self.search_end_seconds = inf if self._unrequested_ids else min(self.search_end_seconds, now)
         return requests
 
+    def _is_relinking(self, link: Link) -> bool:
+        """A configured peer is a guest only after the operator has removed it with `set_peers`."""
+        return link.is_relinking and all(peer.id != link.peer.id for peer in self._config.peers)
+
     def _deactivate_link(self, link: Link) -> None:
+        link.is_relinking = False
         self._activation_seconds.pop(link.peer.id, None)
         self._outgoing_ids.discard(link.peer.id)
         self._table.deactivate_link(link)

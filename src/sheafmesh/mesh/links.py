@@ -70,7 +70,7 @@ class LinkRole(StrEnum):
 class Link:
     """This incarnation's state for one peer. `fresh_at` is like `heard_at`, without stale datagrams and probes.
 
-    A guest `is_relinking` once one of its link requests has been.
+    A guest `is_relinking` from such a link request until it loses its slot.
     """
 
     peer: Peer

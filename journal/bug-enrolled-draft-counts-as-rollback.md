@@ -24,4 +24,4 @@ A rollback that only the files showed also left the withdrawn encoder in the nod
 ## Cost
 
 A node that was added after the restored encoder's time switches later than the others. It keeps comparing if it reaches no holder that has served that encoder.
-Once one holder serves a draft, because it was promoted or has won there, the others take that for a rollback. A manifest has neither limit.
+Once one holder serves a draft, because it was promoted or has won there, the others [take that for a rollback](bug-served-draft-counts-as-rollback.md). A manifest has neither limit.

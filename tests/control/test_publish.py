@@ -13,11 +13,13 @@ import pytest
 import safetensors.torch
 
 from sheafmesh.config import Peer, format_toml, load_fleet_definition, load_node_config, read_toml
+from sheafmesh.config.overlay import read_overlay_state
 from sheafmesh.control.manifest import FleetManifest, sign_manifest, verify_document
 from sheafmesh.mesh.blobs import encode_blocks
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.model.encoders import build_mlp_encoder
 from sheafmesh.node.definition import compute_encoder_digest, list_earlier_definitions
+from sheafmesh.node.limits import compute_healing_budget_bytes
 from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.control_client import ControlClient
 from tests.runtime.support import find_free_address, wait_until
@@ -374,6 +376,42 @@ def test_relay_passes_on_the_replaced_log_until_its_neighbours_have_the_weights_
     obstacle.rmdir()
     fleet.wait_for_manifest(1, "a")
     wait_until(lambda: replaced_digest not in list_relayed_digests())
+
+
+def publish_weights_file(fleet):
+    safetensors.torch.save_file(build_mlp_encoder((2, 3), 48, [16]).state_dict(), "fleet/radar.safetensors")
+    fleet.edit_encoder("radar", pretrained_weights="radar.safetensors")
+    fleet.run_command("publish fleet --via a/node.toml")
+
+
+def test_node_whose_budget_lacks_room_for_the_replaced_log_applies_a_weights_manifest(fleet):
+    fleet.edit_fleet(encoders={"radar": read_toml(Path("fleet/fleet.toml"))["encoders"]["radar"]})
+    fleet.add_row("a", "radar")
+    fleet.enroll_nodes()
+    budget_bytes = compute_healing_budget_bytes(load_node_config("fleet/nodes/a/node.toml"), 0)
+    fleet.edit_fleet(budget_bytes=budget_bytes)
+    fleet.start_line({"a": "radar"})
+
+    publish_weights_file(fleet)
+
+    fleet.wait_for_manifest(1)
+    assert fleet.get_status("a")["encoder_digests"]["radar"] == get_digest("radar")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A relay drops a log that rejecting holders still run.")
+def test_relay_passes_on_the_log_of_holders_that_reject_a_weights_manifest(fleet, monkeypatch):
+    fleet.start_line({"b": "radar", "a": "position", "c": "radar"})
+    replaced_digest = get_digest("radar")
+    Path("absent_encoder.py").write_text("from sheafmesh.model.encoders import build_mlp_encoder")
+    monkeypatch.syspath_prepend(Path.cwd())
+    fleet.edit_encoder("radar", factory="absent_encoder:build_mlp_encoder", normalization="auto")
+
+    publish_weights_file(fleet)
+    fleet.wait_for_manifest(1, "bc", "rejected")
+    fleet.wait_for_manifest(1, "a")
+    wait_until(lambda: not read_overlay_state("a/identity.key").applied.awaited_file_ids)
+
+    assert replaced_digest in [log.digest for log in load_node_config("a/node.toml").fleet.relayed_logs.values()]
 
 
 @pytest.mark.parametrize("command", ["abort", "promote"])

@@ -1,12 +1,18 @@
 """A manifest gives a reinstalled node the definitions that other nodes may still serve."""
 
+import asyncio
+import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from sheafmesh.config import load_node_config
+from sheafmesh.control.distribution import ManifestDistributor
+from sheafmesh.mesh.blobs import Blob, store_content
 from sheafmesh.node.checkpoint import list_replaced_definitions
 from sheafmesh.node.definition import compute_encoder_digests
+from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
 from sheafmesh.runtime.fleet.revisions import build_overlay
 from tests.control.offline_fleet import OfflineFleet
@@ -67,6 +73,52 @@ def test_file_of_a_withdrawn_encoder_is_not_distributed(fleet):
         file_counts.append(len(fleet.get_manifest().decode_content().list_distributed_files()))
 
     assert file_counts == [1, 2, 1]
+
+
+def receive_manifest(fleet, config, trials, monkeypatch, free_bytes):
+    """Let an agent without a running node take its first step toward the latest manifest. Return its distributor."""
+    distributor = ManifestDistributor(config.fleet.authority_key, SimpleNamespace(get_live_peers=list), trials.files, 1)
+    distributor.add_manifest(fleet.get_manifest(), 0.0)
+    control = SimpleNamespace(distributor=distributor, has_live_peers=lambda _: True, has_lagging_peers=lambda _: True)
+    agent = ManifestAgent(SimpleNamespace(node=SimpleNamespace(control=control), config=config), trials)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=free_bytes))
+    asyncio.run(agent.poll_manifest())
+    return distributor
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A holder keeps each weights file that it has run.")
+def test_holder_without_space_keeps_at_most_four_replaced_weights_files(fleet, monkeypatch):
+    trials = OverlayTrials(load_node_config(path := Path("b/node.toml")), path)
+    for hidden_size in range(2, 8):
+        fleet.set_weights_file(hidden_size)
+        fleet.publish_fleet()
+        info = store_content(Path(f"fleet/{hidden_size}.safetensors").read_bytes(), trials.files)
+        trials.files.write_weights_file(Blob(info, trials.files))
+        trials.begin_trial(overlay := fleet.get_overlay("b"), False)
+        trials.accept_overlay(overlay)
+    fleet.set_weights_file(8)
+    fleet.publish_fleet()
+
+    receive_manifest(fleet, load_node_config(path), trials, monkeypatch, 256)
+
+    assert len(list(Path("b").rglob("*.safetensors"))) <= 1 + 4
+
+
+@pytest.mark.parametrize("has_space", [True, False])
+def test_replaced_files_yield_their_space_to_a_present_one(fleet, monkeypatch, has_space):
+    for hidden_size in (8, 4, 2):
+        fleet.set_weights_file(hidden_size)
+        fleet.publish_fleet()
+    config = load_node_config(path := Path("b/node.toml"))
+    trials = OverlayTrials(config, path)
+    for filename in ("8.safetensors", "4.safetensors"):
+        store_content(Path("fleet", filename).read_bytes(), trials.files)
+    free_bytes = 2**30 if has_space else Path("fleet/2.safetensors").stat().st_size
+
+    distributor = receive_manifest(fleet, config, trials, monkeypatch, free_bytes)
+
+    assert len(list(Path("b").rglob("*.blocks"))) == (3 if has_space else 1)  # One is the manifest's content.
+    assert distributor.files[0] == fleet.get_manifest().decode_content().stable.files["position"]
 
 
 @pytest.mark.parametrize("sensor", ["radar", "position"])

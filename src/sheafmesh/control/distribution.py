@@ -109,6 +109,12 @@ class ManifestDistributor:
         self.handle_timer(time)
         return True
 
+    def drop_replaced_files(self, time: float) -> None:
+        """Reduce `files` to those of the present revisions, until the next manifest."""
+        if self.manifest and self.files:
+            self.files = self.manifest.decode_content().list_files()
+            self._update_blobs(time)
+
     def list_blobs(self) -> list[BlobInfo]:
         """Return what the store must keep."""
         headers = filter(None, (self.manifest and self.manifest.header, self._incoming))

@@ -201,25 +201,30 @@ class ManifestAgent:
 
     async def _prepare_manifest(self, manifest: SignedManifest) -> None:
         await self._store_manifest(manifest)
+        has_space = self._trials.files.has_space_for(blob.info for blob in self.list_files() if not blob.is_complete)
+        if not has_space:
+            self._distributor.drop_replaced_files(self._read_seconds() / self._driver.config.fleet.round_seconds)
         if missing := [blob for blob in self.list_files() if not blob.is_complete]:
             infos = [blob.info for blob in missing]
-            await self._run_blocking(self._trials.files.import_files, infos, self._list_weights_paths())
+            await self._run_blocking(self._trials.files.import_files, infos, self._list_weights_paths(True))
             for blob in missing:
                 blob.verify_blocks()
         if self._trials.state.trial is None:
-            self._trials.files.delete_unused_files(self._distributor.list_blobs(), self._list_weights_paths())
+            self._trials.files.delete_unused_files(self._distributor.list_blobs(), self._list_weights_paths(has_space))
         self._seen_manifest, self._failure, self._progress = manifest, None, None
         self._handover_deadline = self._get_age_rounds() + AGENT.handover_timeout_rounds
         self._apply_rounds = self._get_age_rounds() + self._rng.uniform(0, AGENT.max_stagger_rounds)
 
-    def _list_weights_paths(self) -> list[Path]:
+    def _list_weights_paths(self, includes_replaced: bool) -> list[Path]:
+        """`includes_replaced` adds those of the manifest's replaced revisions."""
         config, applied = self._driver.config, self._trials.state.applied
+        config = config if includes_replaced else config.omit_published_fleets()
         names = [
             item.pretrained_weights
             for fleet in (config.fleet, *config.earlier_fleets)
             for item in fleet.encoders.values()
         ]
-        tables = (applied.fleet, *applied.earlier_fleets) if applied else ()
+        tables = (applied.fleet, *(applied.earlier_fleets if includes_replaced else ())) if applied else ()
         names += [encoder.get("pretrained_weights") for table in tables for encoder in table["encoders"].values()]
         return [Path(name) for name in names if name]
 
@@ -282,6 +287,8 @@ class ManifestAgent:
             await self._run_blocking(trials.files.write_weights_file, blob)
         await self._write_earlier_weights(overlay)
         importlib.invalidate_caches()  # A missing factory may have been installed since the last attempt.
+        if overlay.awaited_file_ids and not await self._run_blocking(trials.has_budget_for, overlay):
+            overlay = build_overlay(manifest, base)[0]
         revision = manifest.decode_content().get_revision(config.id)
         if not await self._run_blocking(trials.verify_overlay, overlay, revision, config):
             await self._run_blocking(trials.accept_overlay, overlay)

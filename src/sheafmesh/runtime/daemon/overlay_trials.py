@@ -21,7 +21,7 @@ from sheafmesh.node.definition import (
     describe_model,
     list_usable_sensors,
 )
-from sheafmesh.node.limits import verify_peers
+from sheafmesh.node.limits import verify_budget, verify_peers
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.daemon.replaced_definition import is_earlier_fleet_known, keep_definition
 from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS, build_overlay
@@ -68,6 +68,15 @@ class OverlayTrials:
             apply_definition(config, served)  # The rollout retains this model.
         has_new_fleet = not all(is_earlier_fleet_known(running, fleet) for fleet in config.earlier_fleets)
         return has_new_fleet or _describe_behaviour(config) != _describe_behaviour(running)
+
+    def has_budget_for(self, overlay: Overlay) -> bool:
+        """Return whether the node can relay the logs of `overlay`. Raise `InputError` if it is invalid."""
+        config = upgrade_config(self.load_config(overlay))
+        try:
+            verify_budget(config, len(config.peers))
+        except ValueError:
+            return False
+        return True
 
     def accept_overlay(self, overlay: Overlay) -> None:
         """Record `overlay` as applied, without a trial."""

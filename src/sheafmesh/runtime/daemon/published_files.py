@@ -87,9 +87,16 @@ class PublishedFiles(BlobDirectory):
             if path.name not in kept_names:
                 path.unlink()
 
+    def has_space_for(self, infos: Iterable[BlobInfo]) -> bool:
+        """Return whether the blocks, the weights files and the data directory's copies of `infos` would fit."""
+        return self._get_free_bytes() >= 3 * sum(info.size_bytes for info in infos)
+
+    def _get_free_bytes(self) -> int:
+        return shutil.disk_usage(self._identity_path.parent).free
+
     def _verify_free_space(self, required_bytes: int) -> None:
         """On a full disk the node would store no sample, and not the manifest that undoes the change."""
-        if (free_bytes := shutil.disk_usage(self._identity_path.parent).free) < required_bytes:
+        if (free_bytes := self._get_free_bytes()) < required_bytes:
             raise OSError(errno.ENOSPC, f"the weights file would leave too little of the {free_bytes} free bytes")
 
     def _write_durably(self, path: Path, content: bytes) -> None:

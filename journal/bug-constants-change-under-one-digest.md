@@ -20,7 +20,7 @@ Each stored `ModelDefinition` has a fingerprint of its encoders' constants (`mod
 and refuses a saved or frozen model. The digests are unchanged. A node that trained under PyTorch 2.10 now exits with that message under 2.13.
 
 A new or wiped node has no stored model. So each holder whose encoder is verified or outdated appends its fingerprint to the readiness report, and relays pass on the latest.
-A node that is still catching up, or provisional, exits when it hears another one. If both holders are established, neither is known to be right, so they log an error and are not in sync.
+A node that is still catching up, or provisional, exits when it hears another one, [unless its disk has served](bug-other-constants-stop-serving-nodes.md). If both holders are established, neither is known to be right, so they log an error and are not in sync.
 A disk that has never served is not checked at the start, so the node starts once it has the fleet's PyTorch.
 
 Two designs were not taken. A digest that includes the constants would rename the logs of 0.5.0. A fingerprint from `enroll` would describe the operator's PyTorch, which need not be the nodes'.

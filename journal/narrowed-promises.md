@@ -41,6 +41,9 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | I112 | A scaling that 0.5.0 converted, and that equals its guess, yields to another declaration. |
 | C19 | Among 16 or more holders, fewer than an eighth may differ by twice the threshold in an outage. The exemptions for label streams and for an entry in flight are gone. |
 | C34 | After its wall clock was set back between two runs on one boot, a node must commit before it answers. |
+| I85 | A mount point, the working directory and a directory in a read-only parent get `node.sqlite` last, in place of appearing complete. |
+| I43 | A new origin of one later feature is not adopted, nor swapped axes with a factor of 8 to 500 under few classes. |
+| I13 | Ill-conditioned encoders and attention on values that are not finite need the trainer. |
 | C4 | Noisy readings of 6 to 31 values can lose their privacy budget. |
 
 The fixers have found these rows to be a fix's cost, which its journal file records: C2, C4, C92, C93, I11, I38, I43, I45, I52 to I54, I66, I75, I76, I81, I84, I100, I111 to I113 and I116.

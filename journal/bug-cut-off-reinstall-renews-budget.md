@@ -1,11 +1,11 @@
 # A machine that is reinstalled while its neighbour is down spends a second privacy budget
 
-- State: fixed
+- State: fixed; open if the first neighbour to report lacks the total
 - Rank: 2
 - Promises: C85
 - Scripts: `cut_off_reinstall_renews_privacy_budget`
 - Found by: an independent model that tested the runtime
-- Tests: `tests/sync/log/test_privacy_durability.py::test_updates_without_a_neighbor_leave_only_if_no_record_is_lost`
+- Tests: `tests/sync/log/test_privacy_durability.py::test_updates_without_a_neighbor_leave_only_if_no_record_is_lost`; expected to fail: `::test_reinstalled_node_whose_neighbor_lacks_its_total_spends_no_second_budget`
 
 ## How it showed
 

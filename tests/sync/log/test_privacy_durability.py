@@ -167,3 +167,17 @@ def test_restore_of_a_private_log_does_not_renew_the_budget(released_snrs, expos
     simulation.run_until(60)
 
     assert 0 < sum(released_snrs) <= exposure_limit
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-cut-off-reinstall-renews-budget.md")
+def test_reinstalled_node_whose_neighbor_lacks_its_total_spends_no_second_budget(released_snrs, exposure_limit):
+    simulation = create_fleet(UNLIMITED_SAMPLE_COUNT, SAMPLE_COUNT)
+    simulation.run_until(12.9)
+    for host in simulation.hosts.values():
+        host.replace_disk()
+        host.external_record = None
+    for host in simulation.hosts.values():
+        host.start_process()
+    simulation.run_until(40)
+
+    assert sum(released_snrs) <= exposure_limit

@@ -2,7 +2,7 @@
 
 - State: fixed, except for the copies under Open
 - Rank: 1
-- Scripts: `ingest_writes_beside_copied_config`, `started_copy_takes_commands`
+- Scripts: `ingest_writes_beside_copied_config`, `started_copy_takes_commands`, `failed_start_of_copy_takes_commands`
 - Found by: an independent model that tested the known issues
 - Tests: `tests/cli/test_copied_config.py`, `tests/cli/test_undetected_config_copy.py`, whose case of another user is expected to fail
 
@@ -21,7 +21,8 @@ all.
 request, and a listener that cannot be identified ends the command. Only `ingest` creates a store.
 
 A loopback node records the directory of its last start in the user's state directory (`runtime/daemon/start_record.py`). While that exists, any other directory needs `--installed`, unless a node runs from it.
-A first version accepted each directory that had once run the node.
+A first version accepted each directory that had once run the node. It also recorded a `--single-process` start that then found the ports in use,
+so the copy took `ingest`, and the stopped node refused it.
 
 A directory without `identity.key.state` and without a committed round may be a copy or a new node. It also needs `--installed` if:
 
@@ -35,7 +36,7 @@ An earlier fix compared the inventory's address with those of the machine. It mi
 Each command first connects to `http_address`. In a fleet of several machines, a command before a node's first start needs `--installed`, which is an upgrade step for installation scripts.
 A loopback node writes one symbolic link outside its own directory. A user without a home gets none; a first version created `~` in the working directory.
 
-After a start from a copy, even a failed one, the stopped original needs `--installed` until it starts again or the copy is deleted.
+After a start from a copy, the stopped original needs `--installed` until it starts again or the copy is deleted.
 
 ## Open
 

@@ -1,6 +1,8 @@
 """A copy of `node.toml` has the same files as a new node, and a stopped node does not answer at `http_address`."""
 
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -79,3 +81,14 @@ def test_directory_that_the_node_has_left_takes_no_command(run_command):
     with NodeProcess(load_node_config(COPY_PATH)):
         record_start(load_node_config(INSTALLED_PATH))
         assert "Stored 30" in run_command(f"ingest {COPY_PATH} 2.npz")
+
+
+def test_start_of_a_copy_that_finds_the_ports_in_use_is_not_recorded(run_command):
+    enroll_node(run_command, find_free_address())
+    with NodeProcess(load_node_config(INSTALLED_PATH)):
+        command = [sys.executable, "-m", "sheafmesh", "node", "--single-process", COPY_PATH]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+
+    assert "Address already in use" in result.stderr
+    assert "last started from" in run_command(f"ingest {COPY_PATH} 1.npz", expected_status=2)
+    assert "Stored 10" in run_command(f"ingest {INSTALLED_PATH} 1.npz")

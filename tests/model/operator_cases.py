@@ -124,6 +124,8 @@ CASES = SIGNED_CASES | {
         args=(3,),
     ),
     **_name_calls(functional.max_pool2d, {}, {"stride": 1, "padding": 1}, {"stride": 4, "dilation": 2}, args=(2,)),
+    "avg_pool2d with ceil_mode and whole windows": _bind_first(functional.avg_pool2d, 2, 2, 1, True),
+    "max_pool2d with ceil_mode and whole windows": _bind_first(functional.max_pool2d, 2, 2, 0, 1, True),
     **_name_calls(functional.layer_norm, {}, {"eps": 0.5}, args=((6, 8),)),
     "sum in integers": lambda x, _: x.float().nan_to_num().clamp(-9, 9).sum(1, dtype=torch.int64),
     "maximum": torch.maximum,
@@ -154,13 +156,14 @@ CASES = SIGNED_CASES | {
     "attention": lambda x, y: attend(x, y, y),
     "causal attention": lambda x, y: attend(x, y[:, :2], y[:, :2], is_causal=True, scale=0.1, enable_gqa=True),
     "attention with a scale of 0": lambda x, y: attend(x, y, y, scale=0.0),
+    "attention over values that are all NaN": lambda x, y: attend(x, y, y * torch.nan, _create_mask(y)),
     "attention without a key": lambda x, y: attend(x, y, y, _create_mask(y)),
 }
 
 # They get no program, since their steps lack an option or a result.
 UNSUPPORTED_CASES = {
-    **_name_calls(functional.avg_pool2d, {"ceil_mode": True}, args=(2,)),
-    **_name_calls(functional.max_pool2d, {"ceil_mode": True}, {"return_indices": True}, args=(2,)),
+    **_name_calls(functional.avg_pool2d, {"ceil_mode": True}, args=(4,)),
+    **_name_calls(functional.max_pool2d, {"ceil_mode": True}, {"return_indices": True}, args=(4,)),
     **_name_calls(functional.adaptive_max_pool2d, {"return_indices": True}, args=(2,)),
     "use of pooling indices": lambda x, _: functional.max_pool2d(x, 2, return_indices=True)[1] + 1,
     "statistics of a normalisation": _bind_first(torch.native_layer_norm, (8,), None, None, 0.1),

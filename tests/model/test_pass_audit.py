@@ -18,6 +18,7 @@ from numpy.random import rand
 from torch.nn import functional
 
 from sheafmesh.model.recording import WeightStore, record_pass
+from sheafmesh.runtime.server.publication import get_general_signature
 from tests.model import idioms
 from tests.model.compiled import Compilation, run_recording
 from tests.model.support import create_encoders, create_trainer, run_rounds
@@ -217,6 +218,37 @@ def test_encoder_that_amplifies_the_rounding_of_a_constant_frame_gets_no_program
         program = Compilation(config).get_program(model, "beam", {"sensor": samples.inputs["sensor"][:1]})
 
     assert (program is not None) == is_program_expected
+
+
+class AttentionOverScaledFrames(idioms.Plain):
+    def forward(self, readings):
+        tokens = (readings / readings.abs().amax((1, 2), keepdim=True)).unsqueeze(1)
+        return super().forward(functional.scaled_dot_product_attention(tokens, tokens, tokens).squeeze(1))
+
+
+class GeluOfLogarithms(idioms.Plain):
+    def forward(self, readings):
+        return super().forward(functional.gelu(-readings.abs().log10()))
+
+
+@pytest.mark.parametrize(
+    "encoder",
+    [
+        AttentionOverScaledFrames,
+        pytest.param(
+            GeluOfLogarithms,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-missing-reading-costs-general-program.md"
+            ),
+        ),
+    ],
+)
+def test_encoder_that_is_not_finite_for_the_zeros_of_a_missing_reading_gets_a_general_program(encoder):
+    config = idioms.build_config(encoder)
+    samples, signature = idioms.draw_samples(config, 40), get_general_signature(config)
+    model = run_rounds(create_trainer(config, samples), create_encoders(config), 1)[-1].model
+
+    assert Compilation(config).load_model(model, [signature], samples.inputs).get_program("beam", signature)
 
 
 def test_task_that_keeps_earlier_readings_gets_no_program():

@@ -38,7 +38,7 @@ class Operation(Struct, frozen=True):
                 ) from error
             for result, array in zip(self.results, values if isinstance(values, tuple) else [values], strict=True):
                 if (shape := np.shape(array)) != result.shape:
-                    raise ValueError(f"the operator {self.name} gives the shape {shape}, expected {result.shape}")
+                    raise ValueError(f"the operator {self.name} implements the shape {shape}, expected {result.shape}")
                 np.copyto(result, array, "unsafe")
 
     @property
@@ -144,7 +144,9 @@ def _compute_attention(
     if (group_size := query.shape[-3] // key.shape[-3]) > 1:
         key, value = key.repeat(group_size, -3), value.repeat(group_size, -3)
     logits = query @ key.mT * (query.shape[-1] ** -0.5 if scale is None else scale)
-    if not (np.isfinite(logits).all() and np.isfinite(value).all()):
+    is_finite = np.isfinite(logits).all((-2, -1)) & np.isfinite(value).all((-2, -1))
+    # A head whose values are all NaN gives NaN on any backend. The zeros of a missing reading can cause that.
+    if not (is_finite.all() or (is_finite | np.isnan(value).all((-2, -1))).all()):
         raise FloatingPointError("PyTorch's attention over non-finite values depends on its block sizes")
     if attn_mask is not None:
         logits = logits + attn_mask
@@ -241,19 +243,20 @@ def _convolve_images(images: Array, filters: Array, bias: Array | None, *options
     )
 
 
-def _pool_windows(function: Any, fill_value: float, images: Array, geometry: Sequence[Any], ceil_mode: bool) -> Any:
-    """`geometry` has the sizes, strides, padding and dilation."""
+def _pool_windows(function: Any, fill_value: float, images: Array, geometry: Sequence[Any]) -> Any:
+    """`geometry` has the sizes, strides, padding and dilation.
+
+    If `ceil_mode` adds a partial window, the recorded result has another shape, which `Operation` refuses.
+    """
     windows = _slide_windows(images, 2, geometry, fill_value)
-    if ceil_mode:
-        raise ValueError("ceil_mode = True is not implemented")
     return reduce(function, (windows[..., *index] for index in np.ndindex(windows.shape[-2:])))
 
 
 def _pool_maxima(
-    images: Array, sizes: Any, strides: Any = (), padding: Any = 0, dilation: Any = 1, ceil_mode: bool = False
+    images: Array, sizes: Any, strides: Any = (), padding: Any = 0, dilation: Any = 1, _ceil_mode: bool = False
 ) -> Any:
     lowest = -np.inf if images.dtype.kind == "f" else np.iinfo(images.dtype).min
-    return _pool_windows(np.maximum, lowest, images, [sizes, strides or sizes, padding, dilation], ceil_mode)
+    return _pool_windows(np.maximum, lowest, images, [sizes, strides or sizes, padding, dilation])
 
 
 def _pool_averages(
@@ -261,11 +264,11 @@ def _pool_averages(
     sizes: Any,
     strides: Any = (),
     padding: Any = 0,
-    ceil_mode: bool = False,
+    _ceil_mode: bool = False,
     count_include_pad: bool = True,
     divisor_override: int | None = None,
 ) -> Any:
-    sum_windows = partial(_pool_windows, np.add, 0, geometry=[sizes, strides or sizes, padding, 1], ceil_mode=ceil_mode)
+    sum_windows = partial(_pool_windows, np.add, 0, geometry=[sizes, strides or sizes, padding, 1])
     counts = sizes[0] * sizes[-1] if count_include_pad else sum_windows(np.ones(images.shape[-2:], images.dtype))
     return sum_windows(images) / (divisor_override or counts)
 

@@ -25,6 +25,7 @@ from sheafmesh.node.core import Node
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
+from sheafmesh.runtime.daemon.start_record import record_start
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.http.server import TrainerApi, serve_http
 from sheafmesh.runtime.server.channels import Channels
@@ -115,6 +116,7 @@ class NodeLifecycle:
         return driver.needs_successor
 
     async def _start_serving(self, driver: NodeDriver, agent: ManifestAgent) -> None:
+        record_start(self._config)  # After `listen_address` is bound, which fails for a copy of a running node.
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, self._request_termination)
         self._api = await self._http_resources.enter_async_context(serve_http(driver, self._channels, agent))

@@ -15,7 +15,6 @@ from sheafmesh.runtime.daemon.cpu_quota import pace_process, read_cpu_quota
 from sheafmesh.runtime.daemon.descriptors import reserve_descriptors
 from sheafmesh.runtime.daemon.lifecycle import NodeLifecycle
 from sheafmesh.runtime.daemon.log_handler import log_to_stderr
-from sheafmesh.runtime.daemon.start_record import record_start
 from sheafmesh.runtime.keys import load_identity
 from sheafmesh.runtime.server.channels import Channels
 from sheafmesh.runtime.server.listener import MAX_CONNECTIONS
@@ -53,7 +52,6 @@ def run_node(
             log_to_stderr(),
             pace_process(read_cpu_quota() if channels else math.inf),
         ):
-            record_start(config)
             uvloop.run(NodeLifecycle(config, config_path, identity, channels, lock_descriptor).run_until_stopped())
     except StorageError as error:
         raise InputError(str(error)) from error

@@ -2,9 +2,9 @@
 
 - State: fixed
 - Rank: 2
-- Scripts: `program_differs_on_constant_frame`
+- Scripts: `program_differs_on_constant_frame`, `torch_layers_differ_on_constant_frame`
 - Found by: an independent model that tested the runtime
-- Tests: `tests/model/test_pass_audit.py::test_encoder_that_amplifies_the_rounding_of_a_constant_frame_gets_no_program`
+- Tests: `tests/model/test_pass_audit.py::test_encoder_that_amplifies_the_rounding_of_a_constant_frame_gets_no_program`, `tests/model/test_pass_audit.py::test_encoder_of_standard_layers_is_checked_on_constant_frames`
 
 ## How it showed
 
@@ -16,10 +16,13 @@ The two means round differently, and the division amplifies that. PyTorch's orde
 
 ## Fix
 
-If a model has a user's layer, its check also runs 12 constant rows of the readings' magnitude, with a tolerance of 1%. Such an encoder fails that, and PyTorch answers.
+If a model has a user's encoder or adapter, its check also runs 12 constant rows of the readings' magnitude, with a tolerance of 1%. Such an encoder fails that, and PyTorch answers.
 `std`, `var` and the native layer normalisation now give exactly 0 for equal values, as PyTorch does, so `nn.LayerNorm` keeps its programs.
+
+A first version checked only models with a user's class. With an `nn.Sequential` of a convolution and `nn.GroupNorm(8, 8)`, 57 of 120 answers for constant frames of
+12-bit counts still differed, by up to 0.13.
 
 ## Cost
 
-The check of such a model runs 18 rows instead of 6, and the encoder above has no program for any frame. A model that is ill-conditioned only for other readings can still
+The check of such a model runs 18 rows instead of 6, and the encoder above has no program for any frame. That also holds for an epsilon of 1e-5, and for a point cloud that is scaled to the unit sphere with one of 1e-6. A model that is ill-conditioned only for other readings can still
 amplify rounding.

@@ -220,6 +220,27 @@ def test_encoder_that_amplifies_the_rounding_of_a_constant_frame_gets_no_program
     assert (program is not None) == is_program_expected
 
 
+def build_sequential_encoder(input_shape, embedding_size):
+    return torch.nn.Sequential(
+        torch.nn.Conv1d(input_shape[0], 8, 1),
+        torch.nn.GroupNorm(8, 8),
+        torch.nn.Flatten(),
+        torch.nn.Linear(8 * input_shape[1], embedding_size),
+    )
+
+
+@pytest.mark.parametrize(("scale", "is_program_expected"), [(0.1, True), (1e5, False)])
+def test_encoder_of_standard_layers_is_checked_on_constant_frames(scale, is_program_expected):
+    config = idioms.build_config(build_sequential_encoder, shape=(3, 23))
+    samples = idioms.draw_samples(config, 40)
+    samples.inputs["sensor"][:] *= scale
+    model = run_rounds(create_trainer(config, samples), create_encoders(config), 1)[-1].model
+
+    program = Compilation(config).get_program(model, "beam", {"sensor": samples.inputs["sensor"][:1]})
+
+    assert (program is not None) == is_program_expected
+
+
 class AttentionOverScaledFrames(idioms.Plain):
     def forward(self, readings):
         tokens = (readings / readings.abs().amax((1, 2), keepdim=True)).unsqueeze(1)

@@ -138,7 +138,7 @@ class _Family:
         return recording
 
     def write_programs(
-        self, module: NodeModel, rows: Mapping[Signature, Inputs], descriptor: int, offset: int
+        self, module: NodeModel, rows: Mapping[Signature, Inputs], descriptor: int, offset: int, has_user_code: bool
     ) -> tuple[dict[tuple[str, Signature], ProgramCode], dict[tuple[str, Signature], str]]:
         """Write the memory from `offset` on. Return the first program of each task that passes, or its failure."""
         os.ftruncate(descriptor, offset)
@@ -152,7 +152,7 @@ class _Family:
             if not (missing_keys := set(keys) - programs.keys() - self.unrecorded_tasks):
                 continue
             results = _check_programs(module, codes, memory, rows[signature], signature.is_complete, _TOLERANCE)
-            if not all(results) and _has_user_layer(module):
+            if not all(results) and has_user_code:
                 constant_rows = _create_constant_rows(rows[signature])
                 others = _check_programs(
                     module, codes, memory, constant_rows, signature.is_complete, _CONSTANT_ROW_TOLERANCE
@@ -240,12 +240,14 @@ class ModelCompiler:
         if not family.codes:
             return {}
         offset = -(-os.fstat(descriptor).st_size // mmap.PAGESIZE) * mmap.PAGESIZE
-        programs, failures = family.write_programs(module, rows, descriptor, offset)
+        # A factory may return only PyTorch's layers. A frozen model may have a user's layer from an earlier fleet.
+        has_user_code = not predictor.list_user_code_names().isdisjoint(sensors) or _has_user_layer(module)
+        programs, failures = family.write_programs(module, rows, descriptor, offset, has_user_code)
         precise_variants = {_Variant(signature, torch.float64) for _, signature in failures}
         if any(isinstance(layer, KernelHead) for layer in module.modules()) and family.add_recordings(
             module, tensors, precise_variants
         ):
-            programs, failures = family.write_programs(module, rows, descriptor, offset)
+            programs, failures = family.write_programs(module, rows, descriptor, offset, has_user_code)
         if not family.passed_programs.isdisjoint(failures):  # The pass may depend on more than `structure`.
             del self._families[sensors]
             return self._compile_family(model, sensors, group, examples, descriptor)

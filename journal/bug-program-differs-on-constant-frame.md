@@ -26,3 +26,6 @@ A first version checked only models with a user's class. With an `nn.Sequential`
 
 The check of such a model runs 18 rows instead of 6, and the encoder above has no program for any frame. That also holds for an epsilon of 1e-5, and for a point cloud that is scaled to the unit sphere with one of 1e-6. A model that is ill-conditioned only for other readings can still
 amplify rounding.
+
+PyTorch's own answers for such a frame differ between one row and a batch. In two runs of `program_differs_on_constant_frame`, 18 and 51 of 120 differed by over 0.01, by at most 0.06 and never in their class,
+so the script still exits with 1. A request that gets no answer while the trainer is paused shows that no program takes part.

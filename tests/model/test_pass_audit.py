@@ -32,7 +32,7 @@ LAYERS[0].generator = np.random.default_rng(0)
 class Policy:
     generator: np.random.Generator
 
-    draw_number = staticmethod(rand)
+    draw_number = staticmethod(partial(GENERATORS["exploration"].uniform, 0))
 
 
 def compute_alarms(outputs: torch.Tensor) -> torch.Tensor:
@@ -95,8 +95,8 @@ VARYING_TERMS = {
     "imported function": lambda _: rand() < 0,
     "generator": lambda _: GENERATORS["exploration"].random() < 0,
     "generator of a submodule": lambda _: LAYERS[0].generator.random() < 0,
-    "generator in a slot": lambda _: POLICY.generator.random() < 0,
-    "generator in a read-only mapping": lambda _: READ_ONLY_GENERATORS["exploration"].random() < 0,
+    "generator in a slot": lambda _: POLICY.generator.uniform() < 0,
+    "generator in a read-only mapping": lambda _: READ_ONLY_GENERATORS["exploration"].uniform() < 0,
     "generator in an iterator": lambda _: next(RANDOM_NUMBERS) < 0,
     "static method": lambda _: Policy.draw_number() < 0,
     "TorchScript": lambda x: SCRIPT_ALARMS(x),

@@ -158,7 +158,8 @@ def test_only_a_new_log_a_retraining_and_a_large_restart_are_unlimited():
     assert counts == [0, 0, MOVEMENT.restart_entry_count, MOVEMENT.unlimited_entry_count]
     counts = [count_unlimited_entries(GENESIS.fields, Progress())]
     while counts[-1]:
-        counts.append(count_unlimited_entries(EntryFields(index=len(counts), unlimited_count=counts[-1]), Progress()))
+        parent = EntryFields(index=len(counts), unlimited_count=counts[-1])
+        counts.append(count_unlimited_entries(parent, Progress(step_count=len(counts))))
     assert counts[0] == MOVEMENT.unlimited_entry_count
     assert all(old == new + 1 for old, new in pairwise(counts))
 

@@ -37,6 +37,8 @@ def count_unlimited_entries(parent: EntryFields, progress: Progress) -> int:
     """Return `unlimited_count` for the entry after `parent`, which has `progress`."""
     if not parent.index or progress.retraining_round != parent.progress.retraining_round:
         return MOVEMENT.unlimited_entry_count
+    if progress.step_count <= 1:  # The log awaits its labels, so its empty entries must not use up the count.
+        return max(parent.unlimited_count - 1, MOVEMENT.untrained_entry_count)
     max_step_count = min(parent.progress.step_count - 1, progress.compute_restart_step(MOVEMENT.max_known_fraction))
     return max(parent.unlimited_count - 1, MOVEMENT.restart_entry_count * (progress.step_count <= max_step_count))
 

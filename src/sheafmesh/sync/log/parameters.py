@@ -290,6 +290,7 @@ class MovementParameters:
     budget_fraction: float = 0.8
     # A new log or a retraining would otherwise serve nearly untrained weights for a hundred rounds.
     unlimited_entry_count: int = 16
+    untrained_entry_count: int = 14  # This many remain for as long as the schedule is at its first step.
     # So would a log whose schedule restarts with at most this fraction of known labels. A heal's bound has the time.
     max_known_fraction: float = 2 / 3
     restart_entry_count: int = 8

@@ -1,6 +1,6 @@
 # Neighbours refuse each other's updates after their fast clocks are corrected
 
-- State: fixed
+- State: open: two neighbours that have exchanged updates under fast clocks refuse each other's after a correction, for as long as the clocks were fast.
 - Rank: 2
 - Scripts: none
 - Found by: [the attempt to let the larger side's time win](bug-fast-clocks-move-round.md#attempts-that-failed)
@@ -15,11 +15,10 @@ for its order, so the log had neither that holder's updates nor its survey. It w
 
 The high-water marks outlive a restart, and were at the fast time.
 
-## Fix
+## Attempts that failed
 
-While a mark is more than a round in the future, the peer's updates form a further stream, whose name ends in `+`. Their rounds are below that mark, so none is admitted again when mesh time reaches it.
-An operator can therefore correct such a pair's clocks before the heal, at no loss.
+While a mark was more than a round in the future, the peer's updates formed a further stream, whose name ended in `+`. That broke the second promise, and the checkers missed it, since they compare within a stream.
+An independent model that tested the log ran a pair of real nodes 60 rounds fast, and restarted them with the fleet's time. One applied its neighbour's updates of rounds 75 to 88, then of rounds 39 to 74, and then of most rounds from 75 to 86 again.
+Their contents were new, but the promise is about round numbers, and outranks the pair's contributions. The change was undone.
 
-## Cost
-
-The table of applied updates has a lower round after a higher one for that peer, though in another stream. The peer's updates are refused for two rounds when mesh time reaches the old mark.
+A fix needs update numbers that are apart from mesh time, as [the fast pair](bug-fast-clocks-move-round.md#reopened) does.

@@ -39,7 +39,7 @@ A prototype let the larger side's time win. In a simulated line of six, two node
 | --- | --- | --- | --- |
 | control, with right clocks | 61 | 6 | |
 | Its running clocks stepped back. | 61 | 5 | The sender's last sum and the receiver's mark were of round 1,025. |
-| Both nodes restarted. | 61 | 5 | The mark refused 29 sums. [That is now fixed](bug-corrected-clocks-refuse-updates.md), so an operator can do this. |
+| Both nodes restarted. | 61 | 5 | The mark refused 29 sums. [That is a bug of its own](bug-corrected-clocks-refuse-updates.md). |
 
 Neither was kept as an automatic rule:
 
@@ -55,4 +55,4 @@ the updates. With separate sequence numbers, the larger side's time could win.
 
 A second argument was rejected by another independent model: that promise 1 forces the step, since the pair has reported its rounds. A lone fast node has too, and it rejoins
 without moving the fleet, because its reported round may lead mesh time. Only a fast side that is the larger one is unavoidable. A fix needs each side's size, and marks that
-survive a step back. The marks now do; [the attempt](#attempts-that-failed) has what else is missing.
+survive a step back. [The attempt](#attempts-that-failed) has what else is missing.

@@ -3,9 +3,6 @@
 Invariant: for each peer and stream, the rounds of admitted updates strictly increase, and none is more than
 `max_stale_rounds` old. The high-water marks are committed with the updates' effects and outlive boot ids.
 They do not outlive a change of `round_seconds` or of the epoch, which renumbers the rounds.
-
-A mark is in the future after a restart that has corrected a fast clock. Until mesh time reaches it, the peer's updates
-form a further stream. Their rounds are below that mark, so the first stream admits none of them again.
 """
 
 from collections import deque
@@ -24,7 +21,6 @@ _MARK_SLACK_ROUNDS = 16
 _MAX_UNCOMMITTED_UPDATES = 4096
 _MARKS_DECODER = msgspec.msgpack.Decoder(dict[str, dict[str, int]])
 _TIME_BASE_RECORD = "time_base"
-_RENUMBERED_STREAM_SUFFIX = "+"
 
 
 def encode_time_base(fleet: FleetDefinition) -> dict[str, bytes]:
@@ -51,8 +47,6 @@ class UpdateLedger:
         subject = f"the {stream} update of round {update_round} from peer {peer_id!r}"
         if not current_round - self._max_stale_rounds <= update_round <= current_round + 1:
             raise RefusalError("stale", f"{subject} is out of range in round {current_round}")
-        while self._marks.get(stream, {}).get(peer_id, current_round) > current_round + 1:
-            stream += _RENUMBERED_STREAM_SUFFIX
         marks = self._marks.setdefault(stream, {})
         if peer_id in marks and update_round <= marks[peer_id]:
             raise RefusalError("order", f"{subject} is not after round {marks[peer_id]}")

@@ -46,14 +46,14 @@ class ScriptedFleet:
         self.take_survey(**arguments)
         return self.limiter.defer_snapshot(self.head)
 
-    def append_entries(self, count, silent_ids=(), stalled_ids=(), **fields):
+    def append_entries(self, count, silent_ids=(), stalled_ids=(), progress=STREAM_PROGRESS, **fields):
         """Return the movement of the new entries."""
         start_total = self.totals[self.head.index]
         for _ in range(count):
             fields["holder_count"] = self.take_survey(silent_ids, stalled_ids).holder_count
             step = {
                 "index": self.head.index + 1,
-                "progress": STREAM_PROGRESS,
+                "progress": progress,
                 "factor": b"step",
                 "silence_counts": None,
             }
@@ -81,6 +81,16 @@ def test_silent_holders_stay_within_the_threshold_until_the_timeout(holder_count
     fleet.append_entries(TIMEOUT - 1, silent_ids)
     assert fleet.get_distance("n-0") < THRESHOLD
     assert fleet.append_entries(10, silent_ids, mean_holder_count=holder_count) > 5 * THRESHOLD
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-dead-holder-costs-accuracy.md")
+def test_average_of_a_young_log_makes_up_for_its_wait_for_a_dead_holder():
+    steps = [replace(STREAM_PROGRESS, step_count=count, scaled_freshness=0) for count in range(16, 116)]
+    movements = [
+        sum(fleet.append_entries(1, silent_ids, progress=progress) for progress in steps)
+        for fleet, silent_ids in ((ScriptedFleet(4), ()), (ScriptedFleet(4), {"n-0"}))
+    ]
+    assert movements[1] > 0.9 * movements[0]
 
 
 def test_holder_that_reports_but_never_catches_up_stops_the_average_once():

@@ -1,6 +1,6 @@
 # A holder that dies in a young log costs the others a few points for good
 
-- State: open: In a fleet of under 16 holders, one that is absent early in a log can leave the others' shared encoder 1 to 4 points lower.
+- State: open: In a fleet of under 16 holders, one that is absent early in a log can leave the others' shared encoder 1 to 6 points lower.
 - Rank: 2
 - Promises: C4, C17
 - Scripts: `dead_holder_freezes_learning`
@@ -15,6 +15,7 @@ Four nodes have 2,000, 2,000, 40 and no labels. The last dies at entry 16. Each 
 | --- | --- | --- | --- |
 | real nodes: the small node's score at entry 37 | 80 | 67 | 90 |
 | at entry 87 | 88 | 84 | 90 |
+| at entry 86, with another seed | 92 | 86 | not run |
 | simulated: linear probes of the two large sites at round 120 | 78, 80 | 77, 77 | 79, 82 |
 
 ## Cause

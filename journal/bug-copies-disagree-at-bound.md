@@ -6,6 +6,7 @@
 - Scripts: none
 - Found by: the journal
 - Tests: `tests/sync/log/test_agreement_under_loss.py::test_copies_that_have_agreed_stay_within_the_threshold_during_and_after_an_outage`, `tests/sync/log/test_movement_limit.py`, `tests/simulator/test_fault_search.py::test_fault_schedule_of_an_open_bug_breaks_no_promise`
+- Expected to fail: `tests/sync/log/test_agreement_under_loss.py::test_copies_that_have_agreed_stay_within_the_threshold_if_a_holder_misses_unlimited_entries`
 
 ## How it showed
 

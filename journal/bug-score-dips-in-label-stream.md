@@ -1,11 +1,11 @@
 # A node's score dips while labels keep arriving
 
-- State: open: The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). The dips of nodes with only a linear head have shrunk with the movement limit.
+- State: open: late nodes with only a linear head dip by up to 3.4 points. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md).
 - Rank: 2
 - Promises: P63
 - Found by: [the audit](audit.md), check `node_regression`
 - Tests: `tests/sync/test_plan.py::test_average_is_longer_only_for_few_fresh_labels_beside_many_learned_ones`, `tests/sync/test_freshness.py::test_late_holder_reports_the_freshness_of_a_timely_one`, `tests/sync/log/test_labels.py::test_deletion_counts_once_in_a_survey_that_has_its_holder_twice`
-- Expected to fail: none. No test shows the dip of a timely node.
+- Expected to fail: `tests/node/test_label_stream_dips.py`, for late nodes with a linear head. No test shows the dip of a timely node.
 
 ## How it showed
 
@@ -95,4 +95,5 @@ The held-out rows gave the next snapshot all of the weight too, so the retrained
 Four simulated nodes have the audit's samples with 32 values, linear heads and about 5 new beam indices a round each. From round 35 to 130, every job takes 2.8 rounds.
 Their largest drops are 2.7, 6.7, 4.2 and 6.0 points on seed 2. Under other rounding, the largest was 2.8 to 5.8 in six runs of three seeds.
 With jobs of 2.2 rounds the largest is 3.3 on seed 1 and 4.1 on seed 2. With timely jobs it is 1.8 in 99 rounds of seed 1, which is within the limit.
-With [the movement limit](bug-copies-disagree-at-bound.md), the largest drops on seeds 1 to 3 are 1.5, 0.8 and 1.3, and `tests/node/test_label_stream_dips.py` passes.
+With [the movement limit](bug-copies-disagree-at-bound.md), 6 of the seeds 1 to 20 exceed 2 points, by at most 1.4.
+Seeds 1 to 3 pass with the default kernels, so we first took the bug for fixed. With AVX2, seed 2 loses 3.4.

@@ -3,6 +3,7 @@
 from unittest.mock import Mock
 
 import numpy as np
+import pytest
 
 from audit.checks.regression import MAX_DROP_POINTS, _compute_drops
 from audit.samples import INITIAL_BATCH_INDEX, SampleSource
@@ -12,11 +13,8 @@ from sheafmesh.testbed.scoring import score_model
 from tests.sync.log import radar_fleet
 from tests.sync.log.support import run_round
 
-SEEDS = (
-    2,
-    1,
-    3,
-)  # The size of a drop depends on the CPU's rounding. The first seed that exceeds the limit ends the test.
+# About a third of the seeds exceed the limit, and the CPU's rounding decides which. The first one ends the test.
+SEEDS = (15, 11, 20, 6, 14, 8, 2, 19, 12, 4, 16, 3, 5, 9, 7, 13, 1, 10, 17, 18)
 NODE_COUNT, BEAM_COUNT = 4, 32
 LATE_ROUND, LAST_ROUND, JOB_ROUNDS = 35, 130, 2.8
 BATCHES_PER_ROUND = 2  # A batch has 1 to 4 rows.
@@ -55,6 +53,7 @@ def measure_drops(seed):
     return [max(_compute_drops(node_scores).values()) for node_scores in scores]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-score-dips-in-label-stream.md")
 def test_late_nodes_with_a_linear_head_keep_their_scores_while_labels_arrive(monkeypatch):
     monkeypatch.setattr(served_head, "compute_source_weights", lambda *_: {})
     monkeypatch.setattr(radar_fleet, "BEAM_COUNT", BEAM_COUNT)

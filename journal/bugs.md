@@ -5,42 +5,51 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 2 | 19 | 10 |
+| open | 2 | 25 | 13 |
 | given up | 0 | 1 | 3 |
 | closed as a limit | 0 | 2 | 6 |
-| fixed | 132 | 240 | 188 |
+| fixed | 136 | 254 | 192 |
 
 | rank | bug | state |
 | --- | --- | --- |
 | 1 | [New classes or a second road stop all earlier rows from training](bug-new-classes-count-as-new-unit.md) | fixed; open for a second road with the same beams and 8 times the length, or an eighth |
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Open; the rest is open |
 | 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for drives in recorded order; open for some shuffled drives, and for masks with about 100 labels |
-| 2 | [A file that is ingested after a restore or a wipe undoes corrections](bug-wipe-undoes-corrections-without-ids.md) | fixed; the rest is open |
-| 2 | [A heal across several failing links in series can miss its bound](bug-heal-across-failing-links.md) | open: across three links in series that are each down a fifth of the time, a fork can outlast the bound by a few rounds. |
+| 2 | [A file that is ingested after a restore or a wipe undoes corrections](bug-wipe-undoes-corrections-without-ids.md) | fixed, except for a joined file with recurring rows; the rest is open |
+| 2 | [A heal across several failing links in series can miss its bound](bug-heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, a fork can outlast the bound by tens of rounds. |
+| 2 | [A holder that dies in a young log costs the others a few points for good](bug-dead-holder-costs-accuracy.md) | open: In a fleet of under 16 holders, one that is absent early in a log can leave the others' shared encoder 1 to 6 points lower. |
+| 2 | [A machine that is reinstalled while its neighbour is down spends a second privacy budget](bug-cut-off-reinstall-renews-budget.md) | fixed; open if the first neighbour to report lacks the total |
+| 2 | [A new origin is not adopted if the coordinates follow other features](bug-origin-of-later-features.md) | fixed if two coordinates move; open for a single one |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 183 small fleets, a node still falls 2.1 to 2.5 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
-| 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open: A wiped node can score up to 3.6 points less than before. The dips of nodes with only a linear head have shrunk with the movement limit. |
+| 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open: late nodes with only a linear head dip by up to 3.4 points. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). |
 | 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
 | 2 | [A wiped node with few labels scores less than before](bug-wipe-loses-stepped-weights.md) | fixed for encoders of up to 115,000 parameters in all; open for larger ones, up to the 524,288 at which stepped weights end |
 | 2 | [After a wipe, corrections apply to other recordings](bug-wipe-corrects-other-recordings.md) | fixed, except for a row that equals a unique corrected one in path, index and content; the rest is open |
-| 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bug-restore-after-wipe-returns-class-samples.md) | fixed; after a replaced machine, only for the samples in the backup; the rest is open |
-| 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed; the rest is open |
+| 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bug-restore-after-wipe-returns-class-samples.md) | fixed; after a replaced machine in a fleet without a manifest, only for the samples in the backup; the rest is open |
+| 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed, except that holders which start together with other constants keep training one log; the rest is open |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | fixed for copies that have agreed, apart from the unlimited entries below. [The heal itself can still be late](bug-heal-across-failing-links.md) across several failing links in series; the rest is open |
+| 2 | [Independent samples of a noisy road count as a few scenes](bug-noisy-road-counts-as-few-scenes.md) | open |
 | 2 | [Most positions with an offset are not out of distribution](bug-shifted-positions-are-not-flagged.md) | open: `is_out_of_distribution` flags only 27 to 51% of the positions that are shifted by one standard deviation, at three of four real sites. |
+| 2 | [Neighbours refuse each other's updates after their fast clocks are corrected](bug-corrected-clocks-refuse-updates.md) | open: two neighbours that have exchanged updates under fast clocks refuse each other's after a correction, for as long as the clocks were fast. |
 | 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | fixed from about 60 frames on; open for fewer, and for scenes that differ by less than about half their noise |
+| 2 | [Once one holder serves a draft, the others take that for a rollback](bug-served-draft-counts-as-rollback.md) | open |
 | 2 | [The backup of a replaced machine undoes the new machine's corrections](bug-replaced-machine-backup-undoes-corrections.md) | fixed; open after a restore of a machine image |
 | 2 | [The first `publish` after an upgrade replaces a key that nobody has changed](bug-first-publish-replaces-unchanged-key.md) | fixed for a directory that `upgrade` has seen; open otherwise, for which its test has a case that is expected to fail |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
 | 2 | [The live score of a slow drive overstates the accuracy elsewhere](bug-live-score-overstates-new-site.md) | open |
 | 2 | [Wrong addresses that split the mesh are not reverted](bug-wrong-address-splits-mesh.md) | fixed for changed addresses; open for a new link that does not work, and replaces the only one between two parts |
 | 3 | [A busy node needs more CPU than in 0.4.0](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
+| 3 | [A holder keeps every weights file that it has run](bug-holder-keeps-all-weights-files.md) | open |
 | 3 | [A link that is added, installed and removed by hand stays in force](bug-unseen-edit-stays-in-force.md) | fixed for fleets whose keys and links compress to 16 KiB; open for larger ones, and for any key of a node that release 0.5.0 has enrolled |
 | 3 | [A new fleet whose labels arrive as a stream misses its target at round 20](bug-streamed-labels-close-gap-late.md) | open: A new fleet of small nodes whose labels arrive as a stream closes 59 to 74% of its gap to central training by round 20, against a target of 90%. |
 | 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | fixed for a replaced file whose predecessor had only equal rows; open for a file that is truncated in place |
 | 3 | [A published port moves the default `http_address` only in the fleet directory](bug-published-port-moves-http-address.md) | fixed for a fleet that has a manifest; open if the first manifest changes the port |
 | 3 | [A restored node exits on a full disk if samples were deleted after its backup](bug-restored-node-exits-on-full-disk.md) | fixed for corrections that fit the reserve; the rest is open |
 | 3 | [A small node's score dips while a fleet of 0.1.0 is upgraded](bug-score-dips-in-upgrade-from-first-release.md) | traced; the part after the node's own upgrade is within the limit of 2 points; the rest is open |
+| 3 | [An encoder that is not finite for a frame of zeros has no general program](bug-missing-reading-costs-general-program.md) | fixed for attention, open for GELU; no release had it |
 | 3 | [Another node's export collides with a recording of the same path](bug-exports-of-two-nodes-collide.md) | fixed for new sources; open for those of 0.5.0 |
+| 3 | [Holders that reject a manifest lose the relays of their log](bug-rejecting-holders-fork.md) | open |
 | 3 | [Independent frames with one background and one label count as one scene](bug-independent-rows-count-as-scene.md) | open |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
 | 2 | [A machine that is restored with its clock while cut off reports an older round](bug-restored-machine-reports-older-round.md) | fixed if the host has not rebooted; given up after a reboot or a resumed snapshot, where another model has checked that no fix is possible |
@@ -86,6 +95,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A parameter of size 0 crashes the node at every start](bug-empty-parameter-crashes-node.md) | fixed |
 | 1 | [A partial sweep restores a deleted row, or refuses its file](bug-partial-sweep-undoes-corrections.md) | fixed |
 | 1 | [A program answers with a value that a task computed once](bug-program-freezes-values.md) | fixed |
+| 1 | [A program's operators ignore options, and differ from PyTorch's on special values](bug-program-operators-differ.md) | fixed |
 | 1 | [A promotion ends the rollout of an encoder that the canary did not change](bug-promotion-forces-unrelated-rollout.md) | fixed |
 | 1 | [A reboot ends a rollout without a comparison](bug-restart-adopts-trial-encoder.md) | fixed |
 | 1 | [A recording at 100 Hz gives wrong beams](bug-fast-recording-loses-beams.md) | fixed |
@@ -96,6 +106,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A request with some of a node's sensors gets a head that was not fitted for them](bug-sensor-subsets.md) | fixed |
 | 1 | [A restart undoes the correction of an antenna turn](bug-restart-discards-correction.md) | fixed |
 | 1 | [A restored backup makes the fleet erase its encoder a second time](bug-restore-repeats-deletion-in-log.md) | fixed |
+| 1 | [A return to an earlier machine deletes restored samples and undoes relabellings](bug-return-to-machine-undoes-corrections.md) | fixed; no release had it |
 | 1 | [A revert from a partition stalls the fleet's log, or is dropped](bug-revert-order-names-foreign-point.md) | fixed |
 | 1 | [A revoked node's token and certificate stay valid after a reissue](bug-reissue-keeps-credentials.md) | fixed |
 | 1 | [A rollback of one sensor forces a worse new encoder of another](bug-rollback-forces-other-sensor.md) | fixed |
@@ -139,6 +150,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [Copies of an encoder ran the original's layers, or could not be made](bug-module-copies-share-closures.md) | fixed |
 | 1 | [Deleted labels count again in a fork once a node has trained on others](bug-refilled-node-wins-fork.md) | fixed |
 | 1 | [Deleted labels that never trained a log are subtracted from the other holders' labels](bug-withdrawals-exceed-contributions.md) | fixed |
+| 1 | [Eight labels without the position undo a corrected rotation](bug-rows-without-sensor-undo-rotation.md) | fixed |
 | 1 | [Encoders that trained on wrong labels keep them after a relabelling](bug-private-copy-keeps-wrong-labels.md) | fixed |
 | 1 | [Entries are too large for the worst relay or uplink](bug-hub-leaves-never-catch-up.md) | fixed |
 | 1 | [Failed commits, a crash loop, a wipe or a restore renewed the privacy budget (K15, part of K14)](bug-privacy-budget-renewed.md) | fixed |
@@ -180,6 +192,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [The shared encoder never learns a site whose labels arrive late](bug-late-site.md) | fixed |
 | 1 | [Two equal branches across a slow path stay forked](bug-equal-branches-never-converge.md) | fixed |
 | 1 | [Two holders report different weights for one entry](bug-replicas-differ.md) | fixed |
+| 1 | [Under `torch.inference_mode()`, a program stores a cast as a constant](bug-program-freezes-inference-mode-cast.md) | fixed |
 | 1 | [Undoing a change during a rollout deletes the good model](bug-undo-forces-unproven-encoder.md) | fixed |
 | 1 | [Undoing a rollout replaces a `local` model with the worse `shared` one](bug-reversal-drops-local-model.md) | fixed |
 | 1 | [`ingest --url` converts labels with a unit that a manifest has replaced](bug-remote-ingest-ignores-published-unit.md) | fixed |
@@ -192,12 +205,14 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A backup from before a finished rollout cannot start](bug-restore-after-finished-rollout-prevents-start.md) | fixed |
 | 2 | [A backup on a new machine gives a removed class's labels to another](bug-replaced-machine-renames-removed-class.md) | fixed |
 | 2 | [A backup that is restored while its node is cut off can bring the deleted labels' branch back](bug-cut-off-backup-undoes-deletion.md) | fixed |
+| 2 | [A blockage node never adopts a change from metres to degrees](bug-degrees-count-as-small-area.md) | fixed |
 | 2 | [A bus asks a candidate only at the address to which it last followed it](bug-candidate-keeps-obsolete-address.md) | fixed |
 | 2 | [A bystander's backup, or a holder that leaves at a deletion, brings the deleted labels' branch back](bug-backup-undoes-deletion.md) | fixed |
 | 2 | [A change from powers to beam indices fires the accuracy alert](bug-index-labels-raise-alert.md) | fixed |
 | 2 | [A change soon after a reboot opens no rollout](bug-change-after-reboot-skips-rollout.md) | fixed |
 | 2 | [A change that leaves one best beam for all users is not corrected](bug-constant-new-labels.md) | fixed |
 | 2 | [A cleared inventory cell keeps its value](bug-enroll-keeps-cleared-cells.md) | fixed |
+| 2 | [A constant frame gets two answers from an encoder that standardises it](bug-program-differs-on-constant-frame.md) | fixed |
 | 2 | [A copy from an earlier release gets every label wrong after classes were reordered](bug-migration-ignores-class-order.md) | fixed |
 | 2 | [A custom task removes all of a node's programs](bug-custom-task-disables-programs.md) | fixed |
 | 2 | [A database that lost acknowledged writes is used without an error (K2)](bug-unsynced-watermark.md) | fixed |
@@ -213,6 +228,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A file that joins two growing logs can store rows of the second again](bug-joined-logs-restore-deleted-rows.md) | fixed |
 | 2 | [A fixed terminal among scattered, noisy vehicles is no scene](bug-noisy-vehicles-hide-fixed-terminal.md) | fixed |
 | 2 | [A fleet table in `node.toml` gets `format_version` 3 by default](bug-inline-fleet-changes-format-version.md) | fixed |
+| 2 | [A fleet that starts before its labels arrive serves a half-trained encoder](bug-late-labels-leave-encoder-untrained.md) | fixed |
 | 2 | [A flipped bit in a time of arrival lets a deletion by age remove a new sample](bug-damaged-arrival-time.md) | fixed |
 | 2 | [A fork's loser discards a better model that its held-out rows cannot tell from the winner's](bug-fork-loser-discards-better-model.md) | fixed |
 | 2 | [A fork's loser ends its blend although the winning branch is worse for it](bug-blend-ends-on-worse-branch.md) | fixed |
@@ -247,6 +263,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A node that was promoted on trial keeps the rejected encoder after the change is undone](bug-undone-trial-keeps-rejected-encoder.md) | fixed |
 | 2 | [A node whose link moves while it is down stays isolated](bug-relinked-node-never-gets-manifest.md) | fixed |
 | 2 | [A node with 6,000 revoked keys does not start](bug-many-revoked-keys.md) | fixed |
+| 2 | [A node with a small budget rejects a new weights file](bug-weights-manifest-exceeds-budget.md) | fixed |
 | 2 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | fixed |
 | 2 | [A node writes an earlier definition that stops its later starts](bug-node-writes-invalid-earlier-fleet.md) | fixed |
 | 2 | [A node's score falls while a narrow encoder trains](bug-narrow-encoder-displaces-readings.md) | fixed |
@@ -275,12 +292,15 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A row without readings gets two answers from one mixture](bug-mixture-prior-depends-on-row-count.md) | fixed |
 | 2 | [A scene that is repeated beside many distinct rows stands out in a node's updates (K14)](bug-repeated-scene-stands-out.md) | fixed |
 | 2 | [A second canary gives the stored labels of its nodes to other classes](bug-second-canary-swaps-classes.md) | fixed |
+| 2 | [A second revert order hides the first](bug-second-revert-order-hides-first.md) | fixed |
 | 2 | [A sensor that only buses with over three candidates hold is never in sync](bug-bus-sensor-never-in-sync.md) | fixed |
 | 2 | [A sensor's older rows from another part of the site get wrong targets](bug-other-part-of-site-counts-as-change.md) | fixed |
 | 2 | [A sequencer behind a failing link keeps its role, and the fleet settles far below its level](bug-failing-leaf-keeps-sequencer-role.md) | fixed |
+| 2 | [A site with separate areas adopts a new origin in only one of them](bug-new-origin-splits-site.md) | fixed |
 | 2 | [A small node keeps earlier models that had barely trained, or had trained on deleted labels](bug-earlier-models-withhold-gain.md) | fixed |
 | 2 | [A smaller `input_shape` removes the programs](bug-changed-shape-disables-programs.md) | fixed |
 | 2 | [A start migrates copies of the database before the database itself](bug-start-migrates-database-repeatedly.md) | fixed |
+| 2 | [A store that misses the naming and a reordering of its classes mislabels its samples](bug-missed-class-names-mislabel-samples.md) | fixed for published changes |
 | 2 | [A stored peer list returns after it has ended, or prevents the start](bug-stored-peer-lists.md) | fixed |
 | 2 | [A stream of correct labels makes a healthy fleet revert its log](bug-healthy-stream-reverts-log.md) | fixed |
 | 2 | [A substitute keeps its own rollout open after the fleet's has ended](bug-finished-rollout-reopens.md) | fixed |
@@ -306,13 +326,17 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [After a class is added, relabelled samples stop training](bug-corrected-labels-keep-old-size.md) | fixed |
 | 2 | [After a neighbour's rotation, two outliers rotate all labels](bug-outliers-after-report-rotate-labels.md) | fixed |
 | 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | fixed |
+| 2 | [After a restore, a relabelled sample gets the class that has taken its class's former name](bug-reused-class-name-changes-relabelling.md) | fixed for published changes |
 | 2 | [After a restore, the exports of a stopped node hold deleted samples](bug-export-after-restore-holds-deleted-samples.md) | fixed |
 | 2 | [After a second deletion, a backup from before the first brings the deleted labels' branch back](bug-second-deletion-lets-backup-win.md) | fixed |
 | 2 | [After a short disk fault, a deletion's retry gets 200, and the deleted samples still answer](bug-failed-reload-keeps-deleted-samples.md) | fixed |
 | 2 | [After a swap of all sensors and a new `embedding_size`, every prediction gets 500](bug-sensor-swap-keeps-old-fusion-size.md) | fixed |
 | 2 | [After a task is removed, a node refuses its own files](bug-archive-with-removed-task.md) | fixed |
+| 2 | [After a wipe, `--equal-rows skip` drops undeleted rows of a long file](bug-skip-drops-rows-after-wipe.md) | fixed |
+| 2 | [After a wipe, a rolling log duplicates the rows of the node's own export](bug-rolling-log-duplicates-export.md) | fixed; no release had it |
 | 2 | [After an input shift, 3,000 independent samples count as two scenes](bug-input-shift-counts-as-two-scenes.md) | fixed |
 | 2 | [After an outage of one sensor, its requests get 503](bug-sensor-outage.md) | fixed |
+| 2 | [After an undone rollout, a wiped node serves `local` in place of the shared encoder](bug-undo-resumes-fetched-model-as-local.md) | fixed |
 | 2 | [After an unrelated change, an added sensor's rollout is not compared](bug-added-sensor-counts-as-rollback.md) | fixed |
 | 2 | [After an upgrade, a file from before an appended class is stored again](bug-migration-assumes-one-label-size.md) | fixed |
 | 2 | [After an upgrade, an unedited `publish` removes a node's own settings](bug-upgrade-drops-installed-settings.md) | fixed |
@@ -363,7 +387,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Lossy leaves of one hub lower the level of nodes on lossless links](bug-endless-congestion.md) | fixed |
 | 2 | [MATLAB files of one sample, or with complex readings, are misread or refused](bug-matlab-misread.md) | fixed |
 | 2 | [Malformed requests flood the log, and can put the token there](bug-malformed-http-in-log.md) | fixed |
-| 2 | [Neighbours refuse each other's updates after their fast clocks are corrected](bug-corrected-clocks-refuse-updates.md) | fixed |
 | 2 | [New frames of noisy static scenes renew the privacy budget](bug-noisy-scenes-renew-budget.md) | fixed |
 | 2 | [No node starts with the lowest PyTorch that the package allows](bug-lowest-torch-cannot-start.md) | fixed |
 | 2 | [Nodes disagree on a class that one canary renames and the next moves](bug-canary-groups-disagree-on-classes.md) | fixed |
@@ -375,10 +398,12 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [One extreme label ruins a regression head](bug-extreme-regression-label.md) | fixed |
 | 2 | [One failing row made `evaluate` score nothing](bug-failed-row-aborts-evaluation.md) | fixed |
 | 2 | [One fast oscillator makes current disks look outdated](bug-clock-drift-delays-restart.md) | fixed |
+| 2 | [One holder's other constants stop the nodes that serve](bug-other-constants-stop-serving-nodes.md) | fixed |
 | 2 | [One huge label of a user's task stopped the encoder's training for all tasks](bug-large-target-stops-training.md) | fixed |
 | 2 | [One long point cloud took over a gigabyte in a prediction](bug-long-reading-memory.md) | fixed |
 | 2 | [One restart on a cut-off side makes its own deletion count against the fleet](bug-restart-in-partition-shares-deletion.md) | fixed |
 | 2 | [Rare spikes keep a clamped logarithm from being centred](bug-spikes-prevent-logarithm-unit.md) | fixed |
+| 2 | [Reflections let a noisy radar replace an exact position](bug-reflections-exclude-exact-position.md) | fixed |
 | 2 | [Relays drop the log that holders run while they wait for a weights file](bug-weights-transfer-splits-encoder.md) | fixed |
 | 2 | [Repeats of a few exact states of 24 or more values train once](bug-few-wide-states.md) | fixed |
 | 2 | [Requests that wait for the trainer delay all other predictions](bug-waiting-requests-delay-programs.md) | fixed |
@@ -392,9 +417,11 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Stalled gRPC calls without a token block all gRPC predictions](bug-stalled-grpc-calls.md) | fixed |
 | 2 | [Stored models depend on the path and the presence of a weights file](bug-stored-models-need-weights-files.md) | fixed |
 | 2 | [Sweeps of an outage calibrate beam sets as hits](bug-outage-sweeps-calibrate.md) | fixed |
+| 2 | [The audit misses TorchScript functions, a generator in a slot, and `tensor_split`](bug-audit-misses-script-functions-and-slots.md) | fixed |
 | 2 | [The built-in model fails its program check](bug-default-model-has-no-program.md) | fixed |
 | 2 | [The client pads a short reading, and refuses valid ones](bug-client-guesses-shapes.md) | fixed |
 | 2 | [The exported model differed from the node, or could not be written](bug-export-differs-from-node.md) | fixed |
+| 2 | [The files of replaced encoders leave no room for the next one](bug-replaced-weights-block-next-file.md) | fixed |
 | 2 | [The idle timeout closes connections with a request in progress](bug-idle-timeout-closes-requests.md) | fixed |
 | 2 | [The initial weights depend on `compute.thread_count`](bug-thread-count-changes-initial-weights.md) | fixed |
 | 2 | [The live score skips one of two interleaved users](bug-live-score-skips-users.md) | fixed |
@@ -462,6 +489,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A node stays healthy after an input shift](bug-healthy-after-input-shift.md) | fixed |
 | 3 | [A node that an earlier release promoted on trial keeps the rejected encoder after the change is undone](bug-upgraded-trial-keeps-rejected-encoder.md) | fixed |
 | 3 | [A node that is upgraded for a second time takes its current disk for an outdated one](bug-second-upgrade-waits-for-catch-up.md) | fixed |
+| 3 | [A node that misses a revert and is wiped serves the undone weights](bug-wipe-restores-reverted-snapshot.md) | fixed |
 | 3 | [A node that restarts at once with a corrected wall clock catches up first](bug-corrected-clock-delays-readiness.md) | fixed |
 | 3 | [A node that returns to a TLS fleet serves plain HTTP](bug-returning-node-lacks-tls.md) | fixed |
 | 3 | [A node that started cut off stops answering when its link returns just after the timeout](bug-cut-off-node-refuses-after-timeout.md) | fixed |
@@ -474,10 +502,12 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A peer's host name with several addresses is tried only at the first](bug-host-name-uses-first-address.md) | fixed |
 | 3 | [A pin during a reload gets 400 from a node that answers](bug-pin-during-reload.md) | fixed |
 | 3 | [A pin, an unpin or a revocation on a full disk gets 503, not 507](bug-pin-on-full-disk-gets-503.md) | fixed |
+| 3 | [A pooling layer with `ceil_mode` has no program, even if all its windows are whole](bug-ceil-mode-costs-program.md) | fixed; no release had it |
 | 3 | [A program counts a negative index from the end, where PyTorch raises](bug-program-wraps-negative-index.md) | fixed |
 | 3 | [A promotion times out in the client, and applies later](bug-timed-out-promotion-applies.md) | fixed |
 | 3 | [A relabelling exceeds the sample limit, and a stopped node refuses where a running one evicts](bug-sample-limit-not-applied.md) | fixed |
 | 3 | [A reload reads the wall clock again](bug-reload-reads-wall-clock.md) | fixed |
+| 3 | [A removed peer stays linked to a node that accepts no guests](bug-removed-peer-returns-as-guest.md) | fixed |
 | 3 | [A reordering of classes stops a start on a full disk](bug-reordering-needs-free-space.md) | fixed |
 | 3 | [A repeat of a short discrete file can store rows that its first ingest skipped](bug-chance-matches-are-not-remembered.md) | fixed |
 | 3 | [A report counts the documented wait for the epoch as a stall](bug-epoch-wait-counts-as-stall.md) | fixed |
@@ -595,6 +625,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [Without ids, a new file that could be a version of an earlier one loses its equal rows](bug-equal-files-are-one-recording.md) | fixed |
 | 3 | [Without ids, deleted rows of a discrete sensor return in a file that is unlike their own](bug-subset-of-discrete-file-returns.md) | fixed |
 | 3 | [`POST /v1/revocations` takes more than 1 MiB of JSON](bug-revocations-ignore-json-limit.md) | fixed |
+| 3 | [`backup --output .` leaves the shell in an empty directory](bug-backup-replaces-working-directory.md) | fixed |
 | 3 | [`backup` fails if its output is an empty mount point](bug-backup-to-mount-point.md) | fixed |
 | 3 | [`encoders_in_sync` is true while a model from `local` or a lost branch gives part of the answer](bug-sync-flag-ignores-earlier-models.md) | fixed |
 | 3 | [`enroll --tls` leaves the gRPC host out of the certificate](bug-certificate-omits-grpc-host.md) | fixed |

@@ -63,3 +63,12 @@ From the next testers:
 - Deleting the corrections file under a running node may block erasures until a restart.
 - Blocks are verified on the event loop at each start, which took 1.5 s for 100 MB. After a slow reload, a node was once not ready for 3 rounds.
 - The load checker exited with 1 on seeds 9101 to 9103. Four of its six failed checks were its own faults; C41 and I26 on seed 9101 are not traced. With jobs of 6 to 9 rounds on shared cores, seed 7104 failed C19.
+- From reading: a holder that is absent for 20 of every 25 rounds never times out, and keeps slowing the served weights. Release 0.5.0 takes a limited averaging rate for convergence. `LocalTrial` counts empty entries as a log's age.
+- In a new fleet, a node whose site the shared encoders explain up to 20 points worse than its own still waits for the idle training of `local`.
+- In-process, `tasks/beam/extent.py` missed a rotation on 1 or 2 of 4 seeds, across the ends of the beam axis and at a site with one stop. A very noisy second sensor can hide a rotation.
+- From reading: a wipe may lose the class versions of a task that was named, unnamed and named again. `change_lineage(0)` forgets a store. Two published class lists with equal names and different keys collide. `backup` into an empty directory replaces its mode and owner.
+- A reinstalled holder behind a relay of 0.5.0 once answered 503 for 50 rounds of a weights rollout. A holder with other constants may still send updates. A second canary that drops the first one's `input_shape` may leave its adapters.
+- The audit of a program misses a NumPy generator inside an iterator. The check on constant frames may refuse a sound encoder whose readings are tiny.
+
+At 0f94cc6d, none of the fault seeds 2710000 to 2710299 failed.
+At 4eeaa4c6, all 138 reproductions of the bugs of 48160976 passed in one run, without their variants.

@@ -17,6 +17,7 @@ ROUNDING_ERROR = 2e-7
 def user_state_directory(tmp_path_factory):
     """One for each worker, since a fork server keeps its first environment."""
     os.environ["XDG_STATE_HOME"] = str(directory := tmp_path_factory.mktemp("user-state"))
+    os.environ["SHEAFMESH_START_RECORD_PATH"] = str(directory / "sheafmesh" / "machine")
     return directory
 
 
@@ -24,6 +25,7 @@ def user_state_directory(tmp_path_factory):
 def delete_start_records(user_state_directory):
     """Tests start nodes of one id and fleet from different directories."""
     shutil.rmtree(user_state_directory / "sheafmesh", ignore_errors=True)
+    (user_state_directory / "sheafmesh" / "machine").mkdir(parents=True, exist_ok=True)
 
 
 def pytest_addoption(parser):

@@ -1,5 +1,6 @@
 """A copy of `node.toml` has the same files as a new node, and a stopped node does not answer at `http_address`."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -10,6 +11,7 @@ import pytest
 
 from sheafmesh.config import load_node_config
 from sheafmesh.migrations.database import open_store
+from sheafmesh.runtime.daemon.record_file import RecordFile
 from sheafmesh.runtime.daemon.start_record import record_start
 from sheafmesh.storage.types import Commit
 from tests.cli.test_copied_config import COPY_PATH, INSTALLED_PATH, enroll_node
@@ -48,7 +50,6 @@ def test_restored_backup_needs_no_declaration(run_command):
     assert "Stored 10" in run_command(f"ingest {INSTALLED_PATH} 1.npz")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-copied-config-hides-node.md")
 def test_ingest_refuses_a_copied_config_of_a_node_that_runs_under_another_user(run_command, monkeypatch, tmp_path):
     enroll_node(run_command, find_free_address())
     record_start(load_node_config(INSTALLED_PATH))
@@ -90,5 +91,64 @@ def test_start_of_a_copy_that_finds_the_ports_in_use_is_not_recorded(run_command
         result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
 
     assert "Address already in use" in result.stderr
+    assert "last started from" in run_command(f"ingest {COPY_PATH} 1.npz", expected_status=2)
+    assert "Stored 10" in run_command(f"ingest {INSTALLED_PATH} 1.npz")
+
+
+def forget_starts(monkeypatch):
+    """Give the commands the records of another machine."""
+    for name in ("XDG_STATE_HOME", "SHEAFMESH_START_RECORD_PATH"):
+        monkeypatch.setenv(name, str(Path("other-machine").absolute()))
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "192.0.2.7"])
+def test_copy_of_a_started_directory_takes_no_command_on_another_machine(run_command, monkeypatch, host):
+    enroll_node(run_command, f"{host}:{find_free_address().rpartition(':')[2]}")
+    with open_store(config := load_node_config(INSTALLED_PATH)) as store:
+        store.write_commit(Commit(3, {}, ()))
+    RecordFile(config)
+    record_start(config)
+    shutil.copytree("host", "copy")
+    forget_starts(monkeypatch)
+
+    for command in ("ingest {} 1.npz", "samples delete {} --all", "samples list {}", "backup {} --output backup"):
+        assert "is a copy" in run_command(command.format("copy/node.toml"), expected_status=2)
+    assert "Stored 10" in run_command("ingest copy/node.toml 1.npz --installed")
+    record_start(load_node_config("copy/node.toml"))
+    assert "Stored 30" in run_command("ingest copy/node.toml 2.npz")
+
+
+def test_moved_directory_and_one_restored_to_its_path_need_no_declaration(run_command, monkeypatch):
+    enroll_node(run_command, find_free_address())
+    record_start(load_node_config(INSTALLED_PATH))
+    Path("host").rename("moved")
+    assert "Stored 10" in run_command("ingest moved/node.toml 1.npz")
+
+    shutil.copytree("moved", "host")
+    assert "Stored 30" in run_command(f"ingest {INSTALLED_PATH} 2.npz")
+    assert "last started from" in run_command("ingest moved/node.toml 2.npz", expected_status=2)
+    monkeypatch.setattr("socket.gethostname", lambda: "other-machine")
+    assert "is a copy" in run_command(f"ingest {INSTALLED_PATH} 2.npz", expected_status=2)
+
+
+def test_directory_that_a_node_with_a_network_address_has_left_takes_no_command(run_command):
+    enroll_node(run_command, "192.0.2.7:" + find_free_address().rpartition(":")[2])
+    for path in (COPY_PATH, INSTALLED_PATH):
+        RecordFile(config := load_node_config(path))
+        record_start(config)
+
+    assert "last started from" in run_command(f"ingest {COPY_PATH} 1.npz", expected_status=2)
+
+
+def test_latest_start_of_any_user_decides(run_command, monkeypatch, tmp_path):
+    enroll_node(run_command, find_free_address())
+    record_start(load_node_config(COPY_PATH))
+    for link_path in Path(os.environ["XDG_STATE_HOME"]).rglob("sheafmesh-node-*"):
+        os.utime(link_path, (0, 0), follow_symlinks=False)
+    with monkeypatch.context() as other_user:
+        other_user.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))
+        other_user.setattr("os.getuid", lambda: 54321)
+        record_start(load_node_config(INSTALLED_PATH))
+
     assert "last started from" in run_command(f"ingest {COPY_PATH} 1.npz", expected_status=2)
     assert "Stored 10" in run_command(f"ingest {INSTALLED_PATH} 1.npz")

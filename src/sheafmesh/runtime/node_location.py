@@ -20,7 +20,7 @@ from sheafmesh.runtime.client import (
     get_api_address,
 )
 from sheafmesh.runtime.daemon.record_file import get_external_path, get_identity_path
-from sheafmesh.runtime.daemon.start_record import find_other_directory, has_loopback_address
+from sheafmesh.runtime.daemon.start_record import find_original_location, find_other_directory, has_loopback_address
 from sheafmesh.runtime.fleet.enrollment import read_enrolled_cells
 from sheafmesh.storage.files import lock_directory
 from sheafmesh.storage.schema import DATABASE_FILENAME
@@ -67,16 +67,23 @@ def check_installed_config(config: NodeConfig) -> None:
     """Raise `InputError` if the node may start with another copy of `config`, and is not known to use this one."""
     remedy = "give --url or the node.toml that the node starts from, or pass --installed if that is this one"
     node_directory = get_identity_path(config).absolute().parent
-    if (other_directory := find_other_directory(config)) and not is_directory_locked(config):
+    other_directory, original = find_other_directory(config), find_original_location(config)
+    has_state_file = get_external_path(config, "state").exists()
+    if (other_directory or original) and has_state_file and is_directory_locked(config):
+        return
+    if other_directory:
         raise InputError(f"node {config.id!r} last started from {other_directory}, not from {node_directory}; {remedy}")
-    if get_external_path(config, "state").exists():
+    if original:
+        raise InputError(
+            f"{node_directory} is a copy of {original.path} on {original.host}, from which node {config.id!r} "
+            f"started; {remedy}"
+        )
+    if has_state_file:
         return
     is_enrolled_here = node_directory.parent.name == "nodes" and config.id in read_enrolled_cells(
         node_directory.parents[1]
     )
-    if other_directory:
-        reason = f"it last started from {other_directory}"
-    elif is_enrolled_here and not get_identity_path(config).exists():
+    if is_enrolled_here and not get_identity_path(config).exists():
         reason = "that directory lacks the identity_file"
     elif not has_loopback_address(config):
         reason = f"with listen_address = {config.listen_address!r} it may be installed on another machine"

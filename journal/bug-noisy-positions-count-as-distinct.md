@@ -1,10 +1,10 @@
 # Noisy repeats of static positions count as distinct samples
 
-- State: fixed from about 60 frames on; open for fewer, and for scenes that differ by less than about half their noise
+- State: fixed from about 60 frames on; open for fewer, for scenes that differ by less than about half their noise, and for an eighth of the sets in mixed units
 - Rank: 2
 - Scripts: none
 - Found by: [the attacks on streams](stream-privacy.md#attacks-with-the-count-for-all-labels)
-- Tests: `tests/data/test_noisy_scene_count.py::test_noisy_static_positions_count_once`, `::test_few_overlapping_positions_count_about_once`, `::test_overlapping_scenes_of_short_readings_count_once_in_any_units`; expected to fail: `::test_two_short_scenes_that_differ_by_less_than_their_noise_count_once`
+- Tests: `tests/data/test_noisy_scene_count.py::test_noisy_static_positions_count_once`, `::test_few_overlapping_positions_count_about_once`, `::test_overlapping_scenes_of_short_readings_count_once_in_any_units`; expected to fail: `::test_two_short_scenes_that_differ_by_less_than_their_noise_count_once`, `::test_all_sets_of_scenes_in_mixed_units_count_once`
 
 ## How it showed
 
@@ -32,13 +32,17 @@ Rows whose components above that floor differ by no more than it count as one sc
 
 None of 800 sets of 24 to 200 independent synthetic positions was limited. Of sets with 5 or 10 scenes and a noise of 0.2 to 0.6, it missed 17% at 24 frames, 4% at 40 and none from 60 on.
 
+In mixed units, the noise is white in neither the readings nor their standardised columns. The count therefore also scales each column by the part that the others do not predict.
+Of 40 sets of 12 scenes with one large column, it missed 22 without that and misses 5.
+
 ## Cost
 
 Independent samples of 6 to 31 values lose their budget if they have white noise on every value, and at most 40 of them can be told apart under it. Their node then trains `local` encoders, and still receives the shared ones.
-Synthetic positions with an added noise of 0.6 are such samples, as is a road with 8 features and a noise of a tenth of their range. Readings of under 6 values, such as those of the DeepSense positions, are unaffected.
+Synthetic positions with an added noise of 0.6 are such samples; [a single road is not](bug-noisy-road-counts-as-few-scenes.md). Readings of under 6 values, such as those of the DeepSense positions, are unaffected.
 
 ## Attempts that failed
 
 - Requiring four rows for each value left all sets of under 48 positions uncounted. Two suffice.
 - A stricter test of the floor missed up to 19% of the sets of 200 frames, and gained nothing.
 - Rows that are white as a whole must keep their budget, since independent features are. Two scenes that differ by less than chance are such rows; the attack then finds their common mean.
+- With under 16 rows for each value, the scaling for mixed units limited 73% of the sets of 24 independent positions.

@@ -225,10 +225,42 @@ def test_two_short_scenes_that_differ_by_less_than_their_noise_count_once():
     assert count_position_scenes(readings, np.eye(2)[scenes]) <= 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-noisy-road-counts-as-few-scenes.md")
-def test_independent_samples_of_a_noisy_road_keep_their_budget():
+@pytest.mark.parametrize(
+    ("row_count", "noise", "label_kind"),
+    [(2000, 0.1, "sweep"), (2000, 0.1, "index"), (2000, 0.2, "fading sweep"), (300, 0.1, "sweep")],
+)
+def test_independent_samples_of_a_noisy_road_keep_their_budget(row_count, noise, label_kind):
     rng = np.random.default_rng(0)
-    offsets = rng.uniform(-1, 1, (2000, 1))
-    readings = rng.normal(np.tanh(offsets * rng.normal(size=16)), 0.1)
+    offsets = rng.uniform(-1, 1, (row_count, 1))
+    readings = rng.normal(np.tanh(offsets * rng.normal(size=16)), noise)
+    powers = np.exp(-np.square((16 + 12 * offsets - np.arange(32)) / 2.5))
+    labels = {
+        "sweep": powers,
+        "index": np.eye(32)[powers.argmax(axis=1)],
+        "fading sweep": powers * 10 ** rng.normal(0, 0.2, powers.shape),
+    }[label_kind]
 
-    assert count_position_scenes(readings, np.exp(-np.square((16 + 12 * offsets - np.arange(32)) / 2.5))) > 100
+    assert count_position_scenes(readings, labels) > 100
+
+
+@pytest.mark.parametrize("distance", [2, 4, 8, 30])
+def test_two_scenes_whose_labels_overlap_are_no_road(distance):
+    rng, scenes = np.random.default_rng(0), np.arange(2000) % 2
+    readings = rng.normal(distance * scenes[:, None] * np.full(16, 0.25))
+
+    assert count_position_scenes(readings, rng.normal(2.0 * scenes[:, None])) <= 10
+
+
+def count_mixed_unit_scenes(seed):
+    rng, scenes = np.random.default_rng(seed), np.arange(600) % 12
+    means = np.c_[np.linspace(-2, 2, 12), rng.normal(0, 0.7, (12, 3)) @ rng.normal(size=(3, 15))]
+    return count_position_scenes(rng.normal(means[scenes]) * np.r_[1000, np.ones(15)], np.eye(12)[scenes])
+
+
+def test_most_sets_of_scenes_in_mixed_units_count_once_although_their_largest_column_is_like_a_road():
+    assert sum(count_mixed_unit_scenes(seed) <= 40 for seed in range(20)) >= 15
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-noisy-positions-count-as-distinct.md")
+def test_all_sets_of_scenes_in_mixed_units_count_once():
+    assert all(count_mixed_unit_scenes(seed) <= 40 for seed in range(40))

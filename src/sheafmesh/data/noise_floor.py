@@ -8,9 +8,12 @@ labels. journal/bug-noisy-positions-count-as-distinct.md has the measurements.
 from dataclasses import dataclass
 
 import numpy as np
+from scipy.cluster.hierarchy import fcluster, linkage
+from scipy.spatial.distance import pdist, squareform
 
 from sheafmesh.data import overlap
 from sheafmesh.data.dependence import Matrix
+from sheafmesh.data.duplicates import compute_squared_distances
 
 
 @dataclass(frozen=True)
@@ -20,32 +23,66 @@ class NoiseFloorParameters:
     # With fewer values, fresh readings are as near to an attack's estimates as the stored ones.
     min_value_count: int = 6
     min_rows_per_value: int = 2
+    # With fewer, a regression of each column on the others gives precise positions a floor.
+    min_regression_rows_per_value: int = 16
     # The least eigenvalue, as a fraction of that of white noise. Independent positions reach 0.2.
     min_flatness: float = 0.7
     # The greatest eigenvalue's excess over that of white rows, in units of the Tracy-Widom distribution.
     min_structure_score: float = 3.0
     # No attack gains its limit on more scenes than this, so such rows need not be told from independent samples.
     max_scene_count: float = 40.0
+    # An average of a route's rows is a point of that route, as for precise readings. Static scenes have gaps from 0.2.
+    max_route_gap: float = 0.15
+    group_size: int = 16
+    min_route_fraction: float = 0.9
 
 
 PARAMETERS = NoiseFloorParameters()
 
 
-def count_short_scenes(points: Matrix, labels: Matrix) -> float:
-    """Return the number of groups of `points` that differ only by white noise, or infinity if they are many.
+def count_short_scenes(points: Matrix, labels: Matrix, max_row_count: int) -> float:
+    """Return the number of groups of `points` that differ only by white noise, or infinity if they are many or a route.
 
-    The noise may be white in the readings' own units, or in each column's standard deviations.
+    The noise may be white in the readings' own units, in each column's standard deviations, or in those of the part
+    that the other columns do not predict. The groups are counted among the first `max_row_count` rows.
     """
-    points = points[:, np.ptp(points, axis=0) > 0]
-    row_count, value_count = points.shape
+    points, rows = points[:, np.ptp(points[:max_row_count], axis=0) > 0], slice(max_row_count)
+    row_count, value_count = points[rows].shape
     max_label_rank = row_count - PARAMETERS.min_rows_per_value * value_count
     if not PARAMETERS.min_value_count <= value_count < overlap.PARAMETERS.min_value_count or max_label_rank < 0:
         return np.inf
-    vectors, singular_values, _ = np.linalg.svd(labels - labels.mean(axis=0), full_matrices=False)
+    vectors, singular_values, _ = np.linalg.svd(labels[rows] - labels[rows].mean(axis=0), full_matrices=False)
     label_basis = vectors[:, singular_values > 1e-6 * singular_values[0]][:, :max_label_rank]
-    views = points - points.mean(axis=0), overlap.standardize_columns(points)
+    views = [points[rows] - points[rows].mean(axis=0), standardized := overlap.standardize_columns(points[rows])]
+    if row_count >= PARAMETERS.min_regression_rows_per_value * value_count:
+        precisions = np.linalg.inv(np.cov(standardized.T) + 1e-6 * np.eye(value_count)).diagonal()
+        views.append(standardized * np.sqrt(precisions))
     count = min(_count_scenes_above_floor(values, label_basis) for values in views)
-    return count if count <= min(PARAMETERS.max_scene_count, row_count / 2) else np.inf
+    if count > min(PARAMETERS.max_scene_count, row_count / 2):
+        return np.inf
+    return np.inf if _compute_relative_gap(points, labels, row_count) <= PARAMETERS.max_route_gap else count
+
+
+def _compute_relative_gap(points: Matrix, labels: Matrix, row_count: int) -> float:
+    """Return the longest step that links the means of `points` with similar `labels`, as a fraction of their extent.
+
+    Each of the first `row_count` rows has one group. Its variance beyond the noise lengthens its steps, so groups that
+    mix two scenes do not link them.
+    """
+    label_distances = compute_squared_distances(labels.astype(np.float64), np.arange(row_count))
+    members = label_distances.argsort(axis=1, kind="stable")[:, : PARAMETERS.group_size]
+    # In units of each column's noise, no column hides the gaps in the others.
+    points = points / np.maximum(np.median(points[members].std(axis=1), axis=0), 1e-3 * points.std(axis=0))
+    groups = points[members]
+    variances = groups.var(axis=1, ddof=1).sum(axis=1)
+    spreads = (variances - points.shape[1] * np.median(np.linalg.eigvalsh(np.cov(points.T)))).clip(min=0)
+    distances = squareform(pdist(groups.mean(axis=1), "sqeuclidean"))
+    tree = linkage(squareform(distances + spreads + spreads[:, None], checks=False), "single")
+    step = tree[tree[:, 3] >= PARAMETERS.min_route_fraction * row_count][0, 2]
+    components = fcluster(tree, step, "distance")
+    is_linked = components == np.bincount(components).argmax()
+    extent = distances[is_linked][:, is_linked].max()
+    return float(np.sqrt(step / extent)) if extent else np.inf
 
 
 def _count_scenes_above_floor(points: Matrix, label_basis: Matrix) -> float:

@@ -1,10 +1,10 @@
 # A published port moves the default `http_address` only in the fleet directory
 
-- State: fixed for a fleet that has a manifest; open if the first manifest changes the port
+- State: fixed
 - Rank: 3
 - Scripts: none
 - Found by: reading the code
-- Tests: `tests/control/test_node_keys.py::test_directory_has_the_http_address_of_a_node_whose_port_is_published`, whose case without a manifest is expected to fail
+- Tests: `tests/control/test_node_keys.py::test_directory_has_the_http_address_of_a_node_whose_port_is_published`, `tests/control/test_publish.py::test_first_manifest_leaves_the_directory_with_the_http_address_of_a_node_whose_port_changes`
 
 ## How it showed
 
@@ -16,8 +16,10 @@ After a published change of a node's port, its file in the fleet directory had a
 
 ## Fix
 
-Once the directory has a manifest, `enroll` leaves an enrolled node's `http_address` as it is. Before that, it cannot know whether the change will be copied or published.
+Once the directory has a manifest, `enroll` leaves an enrolled node's `http_address` as it is. Before that, it cannot know whether the change will be copied or published, so it records the replaced defaults.
+`publish` asks the node at the present and the earlier ones, and writes the one that answers to its file.
 
 ## Cost
 
-In a fleet with a manifest, a node keeps its HTTP port until the inventory names another.
+In a fleet with a manifest, a node keeps its HTTP port until the inventory names another. A node that is down during the first `publish` is corrected by a later one.
+The file of a node on another machine keeps the new default, which is a loopback address and so reaches that node in neither case.

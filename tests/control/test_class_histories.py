@@ -198,6 +198,20 @@ def test_canary_whose_new_name_could_rename_either_of_two_classes_is_refused(fle
     assert "tasks.vehicle.arguments.classes: the new name 'coach'" in fleet.publish_fleet("--group test", 2)
 
 
+def test_earlier_list_whose_names_now_denote_other_classes_is_refused(fleet):
+    """A store has only the names of its last list, so a node that has missed the changes would keep its labels."""
+    for classes in (["car", "bus", "cycle"], [*FIRST_CLASSES, "cycle"]):
+        set_classes(fleet, classes)
+        fleet.publish_fleet()
+    set_classes(fleet, FIRST_CLASSES)
+
+    assert "'bicycle' denoted another class" in fleet.publish_fleet(expected_status=2)
+
+    set_classes(fleet, ["bicycle", "car", "bus"])
+    fleet.publish_fleet()
+    assert "bicycle" not in list_label_names(fleet.get_config("b")).values()
+
+
 def test_repeated_class_name_is_refused(fleet):
     set_classes(fleet, ["car", "Car", "bicycle"])
 

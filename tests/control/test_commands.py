@@ -89,6 +89,25 @@ def test_adapter_for_a_canarys_input_shape_applies_only_with_that_shape(fleet, c
     assert list_adapter_arguments(fleet) == expected
 
 
+@pytest.mark.parametrize("failure", [None, "request", "reply"])
+def test_canary_that_returns_to_the_stable_input_shape_ends_the_adapters_of_the_replaced_one(fleet, failure):
+    """Node c gets another adapter together with the second canary."""
+    edited = {"axes": [1, 0]}
+    fleet.edit_encoder("position", input_shape=[4])
+    for node_id in "abc":
+        fleet.edit_node(node_id, adapters={"position": {"input_shape": [2], "arguments": {"axes": [0]}}})
+    start_canary(fleet)
+    fleet.edit_encoder("position", input_shape=[2])
+    fleet.edit_node("c", adapters={"position": {"input_shape": [1, 2], "arguments": edited}})
+
+    if failure:
+        fleet.client.failure = failure
+        start_canary(fleet, 32, expected_status=1)
+    start_canary(fleet, 32)
+
+    assert list_adapter_arguments(fleet) == [None, None, edited]
+
+
 def test_installed_adapter_from_another_shape_outlasts_a_first_canary(fleet):
     for node_id in "ab":
         fleet.edit_node(node_id, adapters={"position": {"input_shape": [3]}})

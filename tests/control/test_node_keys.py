@@ -143,12 +143,10 @@ def test_publish_refuses_the_budget_that_enroll_refuses(offline_fleet):
     fleet.publish_fleet()
 
 
-@pytest.mark.parametrize("has_manifest", [True, mark_open_bug(False, "bug-published-port-moves-http-address.md")])
-def test_directory_has_the_http_address_of_a_node_whose_port_is_published(offline_fleet, has_manifest):
+def test_directory_has_the_http_address_of_a_node_whose_port_is_published(offline_fleet):
     fleet = offline_fleet
     fleet.install_nodes()
-    if has_manifest:
-        fleet.publish_fleet()
+    fleet.publish_fleet()
     fleet.rows["c"] = fleet.rows["c"].replace(":7399", ":7500")
     fleet.enroll_nodes()
 
@@ -248,6 +246,36 @@ def restore_copy_from_before(fleet, change_fleet):
     shutil.move("backup", "fleet")
 
 
+@pytest.mark.parametrize("is_published_first", [False, True])
+def test_older_inventory_undoes_no_published_sensor_and_no_link(offline_fleet, is_published_first):
+    def change_inventory():
+        fleet.set_row("b", "position+radar", "a")
+        fleet.set_row("d", neighbours="c")
+        fleet.enroll_nodes()
+
+    fleet, rows = offline_fleet, dict(offline_fleet.rows)
+    fleet.install_nodes()
+    fleet.publish_fleet()
+    restore_copy_from_before(fleet, change_inventory)
+    fleet.rows = rows
+    if is_published_first:
+        fleet.publish_fleet()
+    fleet.set_row("e", neighbours="c")
+
+    for _ in range(2):
+        fleet.enroll_nodes()
+        fleet.publish_fleet()
+        assert sorted(fleet.get_config("b").sensors) == ["position", "radar"]
+        assert sorted(list_peer_ids(fleet.get_config("c"))) == ["b", "d", "e"]
+    assert "The inventory lacks the published sensors" in fleet.run_command("enroll fleet inventory.csv")
+
+    for sensors in ("position+radar", "position"):
+        fleet.set_row("b", sensors, "a")
+        fleet.enroll_nodes()
+    fleet.publish_fleet()
+    assert fleet.get_config("b").sensors == ("position",)
+
+
 @pytest.mark.parametrize("old_settings", [None, EVICTING])
 @pytest.mark.parametrize("options", ["", "--group test"])
 def test_edited_older_copy_of_the_directory_undoes_no_setting_of_the_fleet(offline_fleet, old_settings, options):
@@ -325,7 +353,7 @@ def test_node_of_an_earlier_release_keeps_its_own_files_keys_until_they_are_publ
         assert fleet.get_config("b").settings.storage.sample_limit_bytes == expected_limit
 
 
-@pytest.mark.parametrize("is_upgraded", [True, mark_open_bug(False, "bug-first-publish-replaces-unchanged-key.md")])
+@pytest.mark.parametrize("is_upgraded", [True, False])
 def test_upgraded_node_without_a_baseline_keeps_its_own_value_until_the_directory_changes(offline_fleet, is_upgraded):
     fleet = offline_fleet
     fleet.edit_node("b", settings=EVICTING)
@@ -339,6 +367,32 @@ def test_upgraded_node_without_a_baseline_keeps_its_own_value_until_the_director
         fleet.edit_node("b", settings=settings)
         fleet.publish_fleet()
         assert fleet.get_config("b").settings.storage.sample_limit_bytes == expected_limit
+
+
+@pytest.mark.parametrize("is_enrolled_again", [False, True])
+def test_first_manifest_without_a_baseline_adds_the_values_that_a_nodes_own_file_lacks(
+    offline_fleet, is_enrolled_again, caplog
+):
+    fleet, path = offline_fleet, Path("b/node.toml")
+    fleet.install_nodes()
+    path.write_text(format_toml(read_toml(path) | {"settings": LARGE, "uplink_kbps": 900.0}))
+    Path("fleet/baselines.json").unlink()
+    fleet.edit_node("b", settings=EVICTING, uplink_kbps=800.0, max_guest_links=1)
+    if is_enrolled_again:
+        fleet.enroll_nodes()
+
+    for _ in range(2):
+        fleet.publish_fleet()
+        config = fleet.get_config("b")
+        storage = config.settings.storage
+        assert (storage.sample_limit_bytes, storage.sample_overflow) == (2**30, "evict_oldest")
+        assert (config.uplink_kbps, config.max_guest_links) == (900.0, 1)
+    assert caplog.text.count("keeps the values of its own node.toml for max_guest_links, settings, uplink_kbps") == 1
+
+    for uplink_kbps in (700.0, 800.0):
+        fleet.edit_node("b", uplink_kbps=uplink_kbps)
+        fleet.publish_fleet()
+        assert fleet.get_config("b").uplink_kbps == uplink_kbps
 
 
 def test_file_that_exceeds_the_free_space_leaves_room_for_a_manifest(offline_fleet, monkeypatch):

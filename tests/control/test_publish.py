@@ -247,6 +247,26 @@ def test_correct_new_addresses_are_applied_also_beside_a_node_that_is_down(fleet
     fleet.wait_for_manifest(1, "ab")
 
 
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_first_manifest_leaves_the_directory_with_the_http_address_of_a_node_whose_port_changes(fleet, is_copied):
+    fleet.start_line({"a": "position"})
+    for _ in range(2):
+        fleet.add_row("a")
+        fleet.enroll_nodes()
+    if is_copied:
+        fleet.kill_node("a")
+        shutil.copy("fleet/nodes/a/node.toml", "a")
+        fleet.start_node("a")
+        wait_until(lambda: fleet.get_status("a"))
+
+    fleet.run_command("publish fleet --via fleet/nodes/a/node.toml")
+
+    fleet.wait_for_manifest(1)
+    fleet.enroll_nodes()
+    enrolled, running = load_node_config("fleet/nodes/a/node.toml"), load_node_config("a/node.toml")
+    assert (enrolled.http_address, enrolled.listen_address) == (running.http_address, running.listen_address)
+
+
 def test_reinstalled_node_gets_the_weights_file_of_a_replaced_encoder(fleet):
     def publish_weights(hidden_size, version):
         module, filename = build_mlp_encoder((2,), 48, hidden_sizes=[hidden_size]), f"{hidden_size}.safetensors"

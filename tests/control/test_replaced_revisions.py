@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from sheafmesh.config import load_node_config
+from sheafmesh.config.loading import get_served_digests_path
 from sheafmesh.control.distribution import ManifestDistributor
 from sheafmesh.mesh.blobs import Blob, store_content
 from sheafmesh.node.checkpoint import list_replaced_definitions
@@ -86,22 +87,48 @@ def receive_manifest(fleet, config, trials, monkeypatch, free_bytes):
     return distributor
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A holder keeps each weights file that it has run.")
-def test_holder_without_space_keeps_at_most_four_replaced_weights_files(fleet, monkeypatch):
+def apply_weights_files(fleet, hidden_sizes):
+    """Publish a file for each of `hidden_sizes`, which node b applies. Return its trials."""
     trials = OverlayTrials(load_node_config(path := Path("b/node.toml")), path)
-    for hidden_size in range(2, 8):
+    for hidden_size in hidden_sizes:
         fleet.set_weights_file(hidden_size)
         fleet.publish_fleet()
         info = store_content(Path(f"fleet/{hidden_size}.safetensors").read_bytes(), trials.files)
         trials.files.write_weights_file(Blob(info, trials.files))
         trials.begin_trial(overlay := fleet.get_overlay("b"), False)
         trials.accept_overlay(overlay)
+    return trials
+
+
+def test_holder_without_space_keeps_at_most_four_replaced_weights_files(fleet, monkeypatch):
+    trials = apply_weights_files(fleet, range(2, 8))
     fleet.set_weights_file(8)
     fleet.publish_fleet()
 
-    receive_manifest(fleet, load_node_config(path), trials, monkeypatch, 256)
+    receive_manifest(fleet, load_node_config("b/node.toml"), trials, monkeypatch, 256)
 
     assert len(list(Path("b").rglob("*.safetensors"))) <= 1 + 4
+
+
+@pytest.mark.parametrize(("free_bytes", "expected_sizes"), [(256, {3, 9}), (2**30, {3, 5, 6, 7, 8, 9})])
+def test_holder_keeps_the_weights_file_that_it_has_last_served(fleet, monkeypatch, free_bytes, expected_sizes):
+    """The encoders of hidden sizes 2 and 3 have won their rollouts, and no later one has."""
+    digests = []
+    for hidden_size in (2, 3):
+        apply_weights_files(fleet, [hidden_size])
+        digests.append(get_digest(fleet.get_config("b")))
+    get_served_digests_path(Path("b/identity.key")).write_text("\n".join(digests))
+    trials = apply_weights_files(fleet, range(4, 10))
+    fleet.set_weights_file(10)
+    fleet.publish_fleet()
+
+    receive_manifest(fleet, load_node_config("b/node.toml"), trials, monkeypatch, free_bytes)
+
+    contents = {path.read_bytes() for path in Path("b").rglob("*.safetensors")}
+    assert {size for size in range(2, 10) if Path(f"fleet/{size}.safetensors").read_bytes() in contents} == (
+        expected_sizes
+    )
+    assert digests[1] in list_replaced_digests(load_node_config("b/node.toml"))
 
 
 @pytest.mark.parametrize("has_space", [True, False])

@@ -39,9 +39,11 @@ def run_publish_command(
     ] = False,
 ) -> None:
     """Sign fleet.toml and the nodes' keys, and hand them to one node for the whole fleet."""
+    from sheafmesh.runtime.fleet.http_addresses import restore_http_addresses
     from sheafmesh.runtime.fleet.publication import publish_fleet
 
     with report_errors():
+        restore_http_addresses(directory)
         signed = publish_fleet(directory, _connect_node(config_path, url), groups or (), allows_split)
     manifest = signed.decode_content()
     scope = f" for {len(manifest.canary_ids):,} nodes of {', '.join(manifest.canary_groups)}" if manifest.canary else ""

@@ -79,6 +79,7 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
         fleet_table = overlay.fleet | {"revoked_keys": fleet_table.get("revoked_keys", ())}
         earlier_fleets = [convert_deployed_fleet(item, fleet_path) for item in overlay.earlier_fleets]
         table["replaced_settings"] = table.get("settings") if "settings" in overlay.node else None
+        table = _add_default_values(table, overlay.default_keys)
         table |= overlay.node | {
             "encoder_histories": overlay.encoder_histories,
             "class_histories": overlay.class_histories,
@@ -110,6 +111,15 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
         token_file=None if config.token_file is None else str(directory / config.token_file),
         validation_file=None if config.validation_file is None else str(directory / config.validation_file),
     )
+
+
+def _add_default_values(table: dict[str, Any], defaults: dict[str, Any]) -> dict[str, Any]:
+    """Return a node's `table` with the keys, the adapters and the single settings of `defaults` that it lacks."""
+    merged = defaults | table
+    for key, value in defaults.items():
+        if isinstance(value, dict) and isinstance(table.get(key), dict):
+            merged[key] = value | table[key] if key == "adapters" else _add_default_values(table[key], value)
+    return merged
 
 
 def add_fleet_settings(table: dict[str, Any], fleet: FleetDefinition) -> dict[str, Any]:

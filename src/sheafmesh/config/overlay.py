@@ -16,7 +16,8 @@ class Overlay(msgspec.Struct, frozen=True, kw_only=True):
 
     `manifest_id` distinguishes two manifests with one `version`. With `is_promoted`, a rollout of `promoted_sensors`
     ends whatever it scores. An earlier release wrote none of the fields after `is_promoted`. The node relays
-    replaced logs until it and its neighbours have the files `awaited_file_ids`.
+    replaced logs until it and its neighbours have the files `awaited_file_ids`. `default_keys` has the values
+    that apply where its `node.toml` has none.
     """
 
     version: int
@@ -30,6 +31,7 @@ class Overlay(msgspec.Struct, frozen=True, kw_only=True):
     class_histories: dict[str, ClassHistory] | None = None
     earlier_fleets: tuple[dict[str, Any], ...] = ()
     awaited_file_ids: tuple[str, ...] = ()
+    default_keys: dict[str, Any] = {}
 
     def belongs_to(self, authority_key: object, node_id: object) -> bool:
         """Return whether the overlay was built for this node, and not for an earlier one on its machine."""

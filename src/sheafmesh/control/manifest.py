@@ -78,7 +78,7 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
 
     `node_groups` has each node's published keys, in a large fleet without links. `nodes` overrides them with those
     changed since a node's enrolment, where None removes a key. `stable_keys` override those for a node
-    that runs `stable` beside a canary, and an abort keeps them.
+    that runs `stable` beside a canary, and an abort keeps them. `default_keys` only add to a node's own `node.toml`.
 
     `histories` and `canary_histories` are by sensor, and end with the encoders of their revisions. A rollout to
     `promoted_digests` ends whatever it scores, except for a node's `expired_promotions`. `aborted_digests` are those of
@@ -102,6 +102,7 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     promoted_digests: tuple[str, ...] = ()
     expired_promotions: dict[str, tuple[str, ...]] = {}
     replaced: tuple[FleetRevision, ...] = ()
+    default_keys: dict[str, dict[str, Any]] = {}
 
     def index_node_groups(self) -> dict[bytes, dict[str, Any]]:
         """Return the keys of `node_groups` by tag."""

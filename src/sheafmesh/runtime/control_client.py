@@ -8,7 +8,7 @@ import msgspec
 from sheafmesh.config import NodeConfig
 from sheafmesh.control.manifest import FleetRevision
 from sheafmesh.mesh.blobs import encode_blocks
-from sheafmesh.runtime.client import NodeClient
+from sheafmesh.runtime.client import NodeClient, NodeRequestError
 
 # 142 kB, which arrive within the timeout of a request down to 40 kbps.
 BLOCKS_PER_REQUEST = 128
@@ -67,5 +67,8 @@ class ControlClient:
             self._client.request_json("PUT", path, b"".join(blocks[start : start + BLOCKS_PER_REQUEST]))
 
     def post_revocations(self, content: bytes) -> None:
-        """Send the content of `revocations.json`."""
-        self._client.request_json("POST", "/v1/revocations", content)
+        """Send the content of `revocations.json`. A node that has not stored it would forget it at a restart."""
+        if not self._client.request_json("POST", "/v1/revocations", content).get("is_durable", True):
+            raise NodeRequestError(
+                f"{self._client.url} enforces but cannot store the revocations; free its disk, or use another node"
+            )

@@ -19,6 +19,7 @@ from sheafmesh.node.definition import compute_log_digests
 from sheafmesh.node.status import ManifestStatus
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
+from sheafmesh.runtime.daemon.replaced_definition import delete_outdated_definitions
 from sheafmesh.runtime.errors import ConflictError
 from sheafmesh.runtime.fleet.revisions import build_overlay, get_weights_filename
 from sheafmesh.storage.errors import select_error_type
@@ -206,26 +207,28 @@ class ManifestAgent:
             self._distributor.drop_replaced_files(self._read_seconds() / self._driver.config.fleet.round_seconds)
         if missing := [blob for blob in self.list_files() if not blob.is_complete]:
             infos = [blob.info for blob in missing]
-            await self._run_blocking(self._trials.files.import_files, infos, self._list_weights_paths(True))
+            await self._run_blocking(self._trials.files.import_files, infos, self._list_weights_paths())
             for blob in missing:
                 blob.verify_blocks()
         if self._trials.state.trial is None:
-            self._trials.files.delete_unused_files(self._distributor.list_blobs(), self._list_weights_paths(has_space))
+            await self._delete_unused_files(has_space)
         self._seen_manifest, self._failure, self._progress = manifest, None, None
         self._handover_deadline = self._get_age_rounds() + AGENT.handover_timeout_rounds
         self._apply_rounds = self._get_age_rounds() + self._rng.uniform(0, AGENT.max_stagger_rounds)
 
-    def _list_weights_paths(self, includes_replaced: bool) -> list[Path]:
-        """`includes_replaced` adds those of the manifest's replaced revisions."""
+    async def _delete_unused_files(self, has_space: bool) -> None:
+        """Without `has_space`, those include the weights files of the manifest's replaced revisions."""
         config, applied = self._driver.config, self._trials.state.applied
-        config = config if includes_replaced else config.omit_published_fleets()
-        names = [
-            item.pretrained_weights
-            for fleet in (config.fleet, *config.earlier_fleets)
-            for item in fleet.encoders.values()
-        ]
-        tables = (applied.fleet, *(applied.earlier_fleets if includes_replaced else ())) if applied else ()
-        names += [encoder.get("pretrained_weights") for table in tables for encoder in table["encoders"].values()]
+        paths = await self._run_blocking(delete_outdated_definitions, config, has_space)
+        tables = (applied.fleet, *(applied.earlier_fleets if has_space else ())) if applied else ()
+        names = [encoder.get("pretrained_weights") for table in tables for encoder in table["encoders"].values()]
+        names += [encoder.pretrained_weights for encoder in config.fleet.encoders.values()]
+        paths += [Path(name) for name in names if name]
+        self._trials.files.delete_unused_files(self._distributor.list_blobs(), paths)
+
+    def _list_weights_paths(self) -> list[Path]:
+        fleets = self._driver.config.fleet, *self._driver.config.earlier_fleets
+        names = [encoder.pretrained_weights for fleet in fleets for encoder in fleet.encoders.values()]
         return [Path(name) for name in names if name]
 
     async def _write_earlier_weights(self, overlay: Overlay) -> bool:

@@ -6,11 +6,18 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from sheafmesh.config import FleetDefinition, NodeConfig, format_toml, load_fleet_definition
+from sheafmesh.config import FleetDefinition, InputError, NodeConfig, format_toml, load_fleet_definition
 from sheafmesh.config.loading import get_served_digests_path, list_earlier_fleet_paths
+from sheafmesh.config.overlay import get_overlay_path
 from sheafmesh.mixture.records import decode_selection
 from sheafmesh.node import checkpoint
-from sheafmesh.node.definition import ModelDefinition, build_fleet, compute_encoder_digests, describe_model
+from sheafmesh.node.definition import (
+    ModelDefinition,
+    build_fleet,
+    compute_encoder_digest,
+    compute_encoder_digests,
+    describe_model,
+)
 from sheafmesh.node.intermediate_models import compute_current_weights
 from sheafmesh.node.saved_model import decode_slot_model
 from sheafmesh.runtime.fleet.changes import find_replaced_sensors
@@ -44,6 +51,50 @@ def keep_definition(config: NodeConfig, definition: ModelDefinition) -> None:
     digests = compute_encoder_digests(config.fleet)
     if not is_known and any(digests.get(sensor, digest) != digest for sensor, digest in definition.digests.items()):
         _write_definition(config, fleet)
+
+
+def delete_outdated_definitions(config: NodeConfig, has_space: bool) -> list[Path]:
+    """Delete each earlier file that names a published weights file which no rollout can retain.
+
+    Return the weights files of the other earlier files. Stored models have their own copies, and a manifest has the
+    latest replaced definitions.
+    """
+    kept_paths: list[Path] = []
+    published_directory = get_overlay_path(config.identity_file).parent
+    for path in list_earlier_fleet_paths(_get_directory(config)):
+        try:
+            fleet = load_fleet_definition(path)
+        except InputError as error:
+            logger.warning("an earlier fleet definition is unusable: %s", error)
+            continue
+        paths = {
+            name: Path(item.pretrained_weights) for name, item in fleet.encoders.items() if item.pretrained_weights
+        }
+        published = [sensor for sensor, item in paths.items() if item.parent.name == published_directory.name]
+        if all(_is_encoder_needed(config, fleet, sensor, has_space) for sensor in published):
+            kept_paths += paths.values()
+        else:
+            path.unlink()
+    return kept_paths
+
+
+def _is_encoder_needed(config: NodeConfig, fleet: FleetDefinition, sensor: str, has_space: bool) -> bool:
+    """After a wipe, the node fetches the model that it last served, which a rollback may have withdrawn since.
+
+    The manifest does not order the encoders up to its first one, so their files stay while there is space.
+    """
+    if (history := (config.encoder_histories or {}).get(sensor)) is None:
+        return has_space or sensor in config.sensors
+    try:
+        digest = compute_encoder_digest(fleet, sensor)
+    except (OSError, ValueError):  # Its factory may be installed again.
+        return has_space
+    served = [item for item in config.served_digests if item in history.digests or item in history.withdrawn]
+    kept = [item for item in served if item in history.digests]
+    is_ordered = digest in history.digests[1:] or digest in history.withdrawn
+    if not is_ordered and (has_space or (digest in config.served_digests and not served)):
+        return True
+    return digest in (*served[-1:], *kept[-1:], *history.digests[-1:])
 
 
 def is_earlier_fleet_known(config: NodeConfig, fleet: FleetDefinition) -> bool:

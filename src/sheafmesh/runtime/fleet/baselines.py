@@ -7,6 +7,7 @@ from typing import Any
 
 from sheafmesh.config import InputError, convert_table, read_toml
 from sheafmesh.config.tables import convert_to_table
+from sheafmesh.runtime.fleet.merging import is_equal
 from sheafmesh.runtime.fleet.revisions import LINK_KEYS, PUBLISHED_NODE_KEYS
 from sheafmesh.storage.files import replace_file
 
@@ -18,6 +19,11 @@ IS_RECREATED = "is_recreated"
 # In a baseline: a key that the directory's `node.toml` lacks is removed from the node. Without this, the node's own
 # file may be the only one that has it, since the directory's was lost, or since releases up to 0.5.0 allowed that.
 HAS_ALL_KEYS = "has_all_keys"
+# In a baseline: the values that the directory's file had when a command first saw it, and has had since. Whether they
+# were installed is unknown, so they replace no value of the node's own file.
+UNVERIFIED_VALUES = "unverified_values"
+# In a baseline: for each key that `publish` has written back to the file, its value before and after that.
+RESTORED_VALUES = "restored_values"
 # `enroll` always writes these from the inventory.
 _ENROLLED_KEYS = ("sensors", "tasks", *LINK_KEYS)
 
@@ -51,7 +57,7 @@ def keep_baselines(
 ) -> NodeTables:
     """Record that `tables` replace the nodes' files, and return all baselines. A new node's is its table.
 
-    A node that an earlier release enrolled gets its present file, without the keys that may have been edited since.
+    A node that an earlier release enrolled gets its present file, whose editable keys are `UNVERIFIED_VALUES`.
     The nodes `installed_ids` may already run from an earlier copy of their files.
     """
     baselines = read_baselines(directory)
@@ -59,8 +65,13 @@ def keep_baselines(
         path = directory / "nodes" / node_id / node_filename
         stored = convert_to_table(read_toml(path)) if path.exists() else None
         first = table if stored is None else {key: stored[key] for key in _ENROLLED_KEYS if key in stored}
+        if stored is not None:
+            first[UNVERIFIED_VALUES] = {key: stored[key] for key in PUBLISHED_NODE_KEYS if key in stored.keys() - first}
         is_new = stored is None and node_id not in installed_ids
         baseline = baselines.setdefault(node_id, first | {HAS_ALL_KEYS: True} if is_new else first)
+        unverified = baseline.pop(UNVERIFIED_VALUES, {})
+        if unverified := {key: value for key, value in unverified.items() if is_equal(value, table.get(key))}:
+            baseline[UNVERIFIED_VALUES] = unverified
         tracked_keys = LINK_KEYS if baseline.get(HAS_ALL_KEYS) else PUBLISHED_NODE_KEYS
         changed_keys = {
             key for key in tracked_keys for item in (table, stored or table) if item.get(key) != baseline.get(key)

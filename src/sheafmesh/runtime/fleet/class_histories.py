@@ -46,9 +46,10 @@ def add_class_version(
     for version in reversed(history):
         keys |= select_free_keys({name: key for name, key in version.index_keys().items() if key not in stable_keys})
     new_keys = count(1 + max((key for version in history for key in version.keys), default=-1))
-    return _append_version(
-        history, ClassVersion(names, tuple(keys[n] if n in keys else next(new_keys) for n in names), is_canary)
-    )
+    added = ClassVersion(names, tuple(keys[name] if name in keys else next(new_keys) for name in names), is_canary)
+    if not any(version.names == names for version in (*stable[-1:], *canary)):
+        _verify_unambiguous(history, added)
+    return _append_version(history, added)
 
 
 def promote_class_version(history: ClassHistory, names: tuple[str, ...]) -> ClassHistory:
@@ -64,6 +65,17 @@ def write_class_histories(node_directories: Iterable[Path], histories: Mapping[s
         for path in (directory / CLASS_HISTORIES_FILENAME for directory in node_directories):
             if not path.exists() or path.read_bytes() != content:
                 replace_file(path, content)
+
+
+def _verify_unambiguous(history: ClassHistory, added: ClassVersion) -> None:
+    """A store identifies its version by the names, so equal lists must have equal keys."""
+    for version in (item for item in history if item.names == added.names):
+        for name, old_key, new_key in zip(added.names, version.keys, added.keys, strict=True):
+            if old_key != new_key:
+                raise InputError(
+                    f"{name!r} denoted another class when the list {list(added.names)} was last published, and a node "
+                    "or a backup from then could not tell the two apart; use another name or another order"
+                )
 
 
 def _append_version(history: ClassHistory, version: ClassVersion) -> ClassHistory:

@@ -8,7 +8,8 @@ an earlier `format_version`, a node's files get no key that the operator's files
 import hashlib
 import os
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -21,15 +22,24 @@ from sheafmesh.config import FleetDefinition, InputError, NodeConfig, TlsFiles, 
 from sheafmesh.config.loading import add_fleet_settings
 from sheafmesh.config.relayed_logs import RELAYED_LOGS_FILENAME, hash_definition
 from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT, FLEET_FORMAT_VERSION, LARGE_FLEET_NODE_COUNT, RelayedLog
+from sheafmesh.config.tables import convert_to_table
 from sheafmesh.control.manifest import verify_document
 from sheafmesh.mesh.identity import KEY_BYTES, Authority
 from sheafmesh.mesh.revocation import Revocation
-from sheafmesh.runtime.fleet.baselines import keep_baselines
+from sheafmesh.runtime.fleet.baselines import (
+    RESTORED_VALUES,
+    NodeTables,
+    keep_baselines,
+    read_baselines,
+    write_baselines,
+)
 from sheafmesh.runtime.fleet.certificates import CertificateAuthority
 from sheafmesh.runtime.fleet.changes import describe_changes
 from sheafmesh.runtime.fleet.class_histories import write_class_histories
 from sheafmesh.runtime.fleet.earlier_fleets import keep_earlier_fleets
 from sheafmesh.runtime.fleet.inventory import Inventory
+from sheafmesh.runtime.fleet.merging import is_equal, merge_node_key
+from sheafmesh.runtime.fleet.revisions import LINK_KEYS
 from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME, decode_revocations, encode_revocations
 from sheafmesh.runtime.keys import load_identity, read_private_file, write_private_file
 from sheafmesh.storage.files import lock_directory, replace_file, sync_path
@@ -75,6 +85,7 @@ class EnrolledCells(msgspec.Struct, kw_only=True):
     http_address: str | None = None
     group: str | None = None
     public_key: str | None = None  # For a registry that is restored from before its issue.
+    earlier_http_addresses: list[str] | None = None  # Replaced defaults, at which the node may still listen.
 
 
 @dataclass(frozen=True)
@@ -124,6 +135,18 @@ def enroll_nodes(
         os.close(descriptor)
 
 
+@contextmanager
+def lock_fleet_directory(directory: Path) -> Iterator[None]:
+    """Exclude other commands. Raise `InputError` if one runs, or if `directory` is not a fleet's."""
+    configuration.load_fleet_definition(directory / FLEET_FILENAME)  # Its error names a wrong directory.
+    if (descriptor := lock_directory(directory)) is None:
+        raise InputError(f"{directory} is in use by another command")
+    try:
+        yield
+    finally:
+        os.close(descriptor)
+
+
 def _enroll_nodes(
     directory: Path,
     inventory: Inventory,
@@ -143,6 +166,8 @@ def _enroll_nodes(
     node_ids = [node_id for node_id in inventory.nodes if node_id not in excluded_ids]
     cells = read_enrolled_cells(directory)
     tables = [_build_node_table(directory, inventory, i, excluded_ids, cells.get(i)) for i in node_ids]
+    removed_ids = sorted(registry.issued_keys.keys() - inventory.nodes.keys())
+    restored_values = _keep_restored_values(tables, read_baselines(directory), inventory, {*excluded_ids, *removed_ids})
     issued_ids = [node_id for node_id in node_ids if node_id not in registry.issued_keys or node_id in reissued_ids]
     tls_table = msgspec.to_builtins(ISSUED_TLS_FILES)
     has_tls = (directory / ROOT_CERTIFICATE_FILENAME).exists() or any(table.get("tls") == tls_table for table in tables)
@@ -159,7 +184,9 @@ def _enroll_nodes(
         for table in tables
     ]
     changes = describe_changes(directory / "nodes", configs)
-    removed_ids = sorted(registry.issued_keys.keys() - inventory.nodes.keys())
+    for node_id, values in restored_values.items():
+        description = f"The inventory lacks the published {', '.join(values)}, which node.toml keeps. Update it."
+        changes.setdefault(description, []).append(node_id)
     if newly_removed_ids := sorted(set(removed_ids) - registry.list_retired_ids()):
         changes["Removed from the inventory and from `status --fleet`. A key is valid until --revoke."] = (
             newly_removed_ids
@@ -183,7 +210,11 @@ def _enroll_nodes(
         write_revoked_keys(directory, registry, authority)
     sync_path(directory)
     keep_earlier_fleets([directory / "nodes" / node_id / FLEET_FILENAME for node_id in node_ids], fleet)
-    keep_baselines(directory, {table["id"]: table for table in tables}, NODE_FILENAME, set(node_ids) - set(issued_ids))
+    tables_by_id = {table["id"]: table for table in tables}
+    baselines = keep_baselines(directory, tables_by_id, NODE_FILENAME, set(node_ids) - set(issued_ids))
+    if restored_ids := [node_id for node_id in node_ids if baselines[node_id].pop(RESTORED_VALUES, None)]:
+        kept = {i: baselines[i] | {RESTORED_VALUES: restored_values[i]} for i in restored_ids if i in restored_values}
+        write_baselines(directory, baselines | kept)
     for table, config in zip(tables, configs, strict=True):
         node_directory = directory / "nodes" / config.id
         if config.id in reissued_ids:  # Before the key, so that an interrupted run leaves the node revoked.
@@ -196,9 +227,11 @@ def _enroll_nodes(
     _write_toml(directory / REGISTRY_FILENAME, registry)
     write_class_histories((directory / "nodes" / node_id for node_id in node_ids), class_histories)
     _issue_certificates(directory, CertificateAuthority(fleet.name, authority.seed), inventory, configs, issued_ids)
-    for node_id in node_ids:
+    for node_id, table in tables_by_id.items():
+        earlier_addresses = _list_earlier_http_addresses(cells.get(node_id), table["http_address"])
         cells[node_id] = msgspec.convert(inventory.nodes[node_id], EnrolledCells, from_attributes=True)
         cells[node_id].public_key = registry.issued_keys[node_id]
+        cells[node_id].earlier_http_addresses = earlier_addresses or None
     _write_toml(directory / CELLS_FILENAME, cells)
     sync_path(directory)
     return result
@@ -342,6 +375,31 @@ def _build_node_table(
 
 def _get_default_http_address(address: str) -> str:
     return f"127.0.0.1:{configuration.parse_address(address)[1]}"
+
+
+def _list_earlier_http_addresses(cells: EnrolledCells | None, http_address: str) -> list[str]:
+    """Return `earlier_http_addresses` for a node that was enrolled with `cells`, and now gets `http_address`."""
+    if cells is None or cells.http_address:
+        return []
+    addresses = [*(cells.earlier_http_addresses or ()), _get_default_http_address(cells.address)]
+    return [address for address in dict.fromkeys(addresses) if address != http_address]
+
+
+def _keep_restored_values(
+    tables: Sequence[dict[str, Any]], baselines: NodeTables, inventory: Inventory, retired_ids: set[str]
+) -> NodeTables:
+    """Add to `tables` the published changes that an older inventory lacks. Return those `RESTORED_VALUES` by id."""
+    kept: NodeTables = {}
+    for table in tables:
+        for key, (old, restored) in baselines.get(table["id"], {}).get(RESTORED_VALUES, {}).items():
+            if key in ("peers", "candidates") and restored:
+                restored = [peer for peer in restored if peer["id"] not in retired_ids]
+            if key in LINK_KEYS or getattr(inventory.nodes[table["id"]], key, None) is not None:
+                value = convert_to_table(table.get(key))
+                if (merged := merge_node_key(key, value, old, restored)) is not None and not is_equal(merged, value):
+                    table[key] = merged
+                    kept.setdefault(table["id"], {})[key] = old, restored
+    return kept
 
 
 def _has_new_load(nodes_directory: Path, table: dict[str, Any], fleet_table: dict[str, Any]) -> bool:

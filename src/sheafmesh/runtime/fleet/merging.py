@@ -6,6 +6,8 @@ import msgspec
 
 from sheafmesh.control.manifest import FleetManifest, FleetRevision
 
+_ITEMIZED_KEYS = ("sensors", "tasks", "peers", "candidates")
+
 
 def merge_values(edited: Any, base: Any, latest: Any) -> Any:
     """Return `edited` with each value of `latest` that it has not changed since `base`. None is an absent value."""
@@ -16,6 +18,17 @@ def merge_values(edited: Any, base: Any, latest: Any) -> Any:
     tables = [item or {} for item in (edited, base, latest)]
     merged = {key: merge_values(*(table.get(key) for table in tables)) for key in tables[0] | tables[2]}
     return {key: value for key, value in merged.items() if value is not None} or (edited if not edited else None)
+
+
+def merge_node_key(key: str, edited: Any, base: Any, latest: Any) -> Any:
+    """Return `merge_values` for a key of `node.toml`. The lists that the inventory gives merge item by item."""
+    if key not in _ITEMIZED_KEYS or is_equal(edited, base) or is_equal(latest, base):
+        return merge_values(edited, base, latest)
+    tables = (
+        {str(item.get("id") if isinstance(item, dict) else item): item for item in items}
+        for items in (value if isinstance(value, list) else [] for value in (edited, base, latest))
+    )
+    return list((merge_values(*tables) or {}).values()) or edited
 
 
 def is_equal(first: Any, second: Any) -> bool:

@@ -32,11 +32,13 @@ from sheafmesh.runtime.fleet.baselines import (
     CHANGED_KEYS,
     HAS_ALL_KEYS,
     IS_RECREATED,
+    RESTORED_VALUES,
+    UNVERIFIED_VALUES,
     NodeTables,
     keep_baselines,
     write_baselines,
 )
-from sheafmesh.runtime.fleet.merging import is_equal, merge_values
+from sheafmesh.runtime.fleet.merging import is_equal, merge_node_key, merge_values
 from sheafmesh.runtime.fleet.revisions import GROUPED_KEYS, LINK_KEYS, PUBLISHED_NODE_KEYS, list_node_keys
 from sheafmesh.storage.files import replace_file
 
@@ -65,7 +67,7 @@ class EnrolledNodes:
         return {
             node_id: {
                 key: value
-                for key, value in (self.baselines[node_id] | keys).items()
+                for key, value in (self.baselines[node_id] | manifest.default_keys.get(node_id, {}) | keys).items()
                 if key in PUBLISHED_NODE_KEYS and value is not None
             }
             for node_id, keys in list_node_keys(manifest, ids).items()
@@ -76,12 +78,15 @@ class EnrolledNodes:
         own_tables = self.resolve_tables(own) if own else self.baselines
         for node_id, keys in list_node_keys(latest, self.tables).items():
             table, known, baseline = self.tables[node_id], own_tables[node_id], self.baselines[node_id]
-            merged = {key: merge_values(table.get(key), known.get(key), value) for key, value in keys.items()}
+            merged = {key: merge_node_key(key, table.get(key), known.get(key), value) for key, value in keys.items()}
             if baseline.pop(IS_RECREATED, False):
                 # A value that such a file lacks, at any depth, was lost and not removed by the operator.
                 merged = {key: merge_values(merged[key], None, value) for key, value in keys.items()}
                 baseline.pop(HAS_ALL_KEYS, None)
             lost = {key: value for key, value in merged.items() if not is_equal(value, table.get(key))}
+            for key, value in lost.items():
+                restored = baseline.setdefault(RESTORED_VALUES, {})
+                restored[key] = restored[key][0] if key in restored else table.get(key), value
             if lost:
                 self.tables[node_id] = table = convert_to_table(table | lost)
                 replace_file(self._get_path(node_id), format_toml(table).encode())
@@ -95,20 +100,64 @@ class EnrolledNodes:
         that is retired may still run, so it keeps its keys too. A node whose own file may have further keys is in no
         group, and so gets only those that have changed. Links above `MAX_LINK_BYTES` are in no group either.
         """
-        nodes, grouped = dict(previous.nodes), previous.index_node_groups()
+        nodes, default_keys, grouped = dict(previous.nodes), dict(previous.default_keys), previous.index_node_groups()
         for node_id, table in self.tables.items():
-            baseline = self.baselines[node_id]
+            baseline, tag = self.baselines[node_id], compute_node_tag(node_id)
             earlier_keys = {*nodes.get(node_id, ()), *baseline.get(CHANGED_KEYS, ())}
+            earlier_defaults = default_keys.pop(node_id, {})
+            if tag not in grouped and (
+                defaults := _select_defaults(baseline, nodes.get(node_id, ()), earlier_defaults)
+            ):
+                default_keys[node_id] = defaults
             if keys := [
-                key for key in PUBLISHED_NODE_KEYS if key in earlier_keys or table.get(key) != baseline.get(key)
+                key
+                for key in PUBLISHED_NODE_KEYS
+                if key in earlier_keys or key in earlier_defaults or table.get(key) != baseline.get(key)
+                if key not in default_keys.get(node_id, ())
             ]:
                 nodes[node_id] = {key: table.get(key) for key in keys}
-            if (tag := compute_node_tag(node_id)) in grouped or baseline.get(HAS_ALL_KEYS):
+            if tag in grouped or baseline.get(HAS_ALL_KEYS):
                 links = {key: table.get(key) for key in LINK_KEYS}
                 grouped[tag] = {key: table[key] for key in GROUPED_KEYS if key in table} | links
         if len(zlib.compress(msgspec.msgpack.encode(list(grouped.values())))) > MAX_LINK_BYTES:
             grouped = {tag: {key: keys[key] for key in GROUPED_KEYS if key in keys} for tag, keys in grouped.items()}
-        return replace(manifest, nodes=nodes, node_groups=group_node_keys(grouped))
+        _report_default_keys({i: keys for i, keys in default_keys.items() if i not in previous.default_keys})
+        return replace(manifest, nodes=nodes, default_keys=default_keys, node_groups=group_node_keys(grouped))
+
+    def end_replaced_adapters(self, previous: FleetManifest, revision: FleetRevision) -> list[str]:
+        """Undo in `tables` the open canary's adapters for the sensors to which `revision` gives the stable shape again.
+
+        Return the nodes that have changed. An adapter that the operator has edited since stays.
+        """
+        if previous.canary is None:
+            return []
+        encoders, stable_encoders = revision.table["encoders"], previous.stable.table["encoders"]
+        sensors = [
+            sensor
+            for sensor in encoders.keys() & stable_encoders.keys()
+            if encoders[sensor]["input_shape"] == stable_encoders[sensor]["input_shape"]
+        ]
+        published, changed_ids = self.resolve_tables(replace(previous, stable_keys={})), []
+        for node_id in previous.stable_keys.keys() & self.tables.keys():
+            adapters, earlier = self.tables[node_id].get("adapters", {}), previous.stable_keys[node_id]
+            restored = restore_stable_adapters(previous, adapters, earlier.get("adapters") or {})
+            old = published[node_id].get("adapters", {})
+            changes = {
+                sensor: restored.get(sensor)
+                for sensor in sensors
+                if "adapters" in earlier and is_equal(adapters.get(sensor), old.get(sensor))
+                if not is_equal(adapters.get(sensor), restored.get(sensor))
+            }
+            if changes:
+                adapters = convert_to_table(adapters | changes)
+                self.tables[node_id] = convert_to_table(self.tables[node_id] | {"adapters": adapters or None})
+                changed_ids.append(node_id)
+        return changed_ids
+
+    def write_restored_adapters(self, node_id: str) -> None:
+        """Write the node's table, which has its adapters from before a canary."""
+        replace_file(self._get_path(node_id), format_toml(self.tables[node_id]).encode())
+        _logger.warning("%s gets its adapters from before the canary", self._get_path(node_id))
 
     def write_stable_adapters(self, aborted: FleetManifest) -> None:
         """Remove the adapters of the `aborted` canary from the nodes' files, or the next manifest would have them."""
@@ -116,12 +165,35 @@ class EnrolledNodes:
             if (table := self.tables.get(node_id)) and "adapters" in keys:
                 adapters = table.get("adapters", {})
                 if (restored := restore_stable_adapters(aborted, adapters, keys["adapters"] or {})) != adapters:
-                    table = convert_to_table(table | {"adapters": restored or None})
-                    replace_file(self._get_path(node_id), format_toml(table).encode())
-                    _logger.warning("%s gets its adapters from before the canary", self._get_path(node_id))
+                    self.tables[node_id] = convert_to_table(table | {"adapters": restored or None})
+                    self.write_restored_adapters(node_id)
 
     def _get_path(self, node_id: str) -> Path:
         return self._directory / "nodes" / node_id / enrollment.NODE_FILENAME
+
+
+def _select_defaults(
+    baseline: Mapping[str, Any], published_keys: Collection[str], earlier_defaults: Mapping[str, Any]
+) -> dict[str, Any]:
+    """Return the unverified values that no manifest has shown to be edits. The baseline may be later than those."""
+    return {
+        key: value
+        for key, value in baseline.get(UNVERIFIED_VALUES, {}).items()
+        if key not in published_keys and is_equal(value, earlier_defaults.get(key, value))
+    }
+
+
+def _report_default_keys(default_keys: NodeTables) -> None:
+    ids_by_keys = defaultdict(list)
+    for node_id, keys in default_keys.items():
+        ids_by_keys[", ".join(sorted(keys))].append(node_id)
+    for keys_text, node_ids in ids_by_keys.items():
+        _logger.warning(
+            "%.300s: the directory has no record of the installed file, so each node keeps the values of its own "
+            "node.toml for %s; a key's next edit in the directory replaces them",
+            ", ".join(node_ids),
+            keys_text,
+        )
 
 
 def list_stable_keys(stable: FleetRevision, table: Mapping[str, Any], earlier: Mapping[str, Any]) -> dict[str, Any]:

@@ -3,7 +3,6 @@
 Invariants: no version is signed twice, and a command builds only on a manifest that a node has confirmed.
 """
 
-import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -28,7 +27,7 @@ from sheafmesh.runtime.fleet.node_keys import (
     verify_connected,
 )
 from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS, describe_revision
-from sheafmesh.storage.files import lock_directory, replace_file, sync_path
+from sheafmesh.storage.files import replace_file, sync_path
 
 # A signed manifest whose arrival no node has confirmed.
 UNCONFIRMED_FILENAME = "unconfirmed.manifest"
@@ -62,6 +61,7 @@ def publish_fleet(
         else:
             manifest = transitions.replace_stable(previous, revision)
         nodes.restore_lost_keys(own, previous)
+        restored_ids = nodes.end_replaced_adapters(previous, revision)
         manifest = nodes.add_node_keys(manifest, previous)
         old_tables, tables = nodes.resolve_tables(previous), nodes.resolve_tables(manifest)
         loaded_ids = {
@@ -76,6 +76,8 @@ def publish_fleet(
             verify_connected(old_tables, tables, publication.list_removed_ids())
         gaining_ids = [i for i, table in tables.items() if not set(table["sensors"]) <= set(old_tables[i]["sensors"])]
         manifest = _add_stable_keys(transitions.expire_promotions(manifest, gaining_ids), previous, nodes)
+        for node_id in restored_ids:  # Before the manifest, after which a repeated command could not tell them.
+            nodes.write_restored_adapters(node_id)
         (directory / BASE_FILENAME).unlink(missing_ok=True)
         signed = publication.send_manifest(manifest, previous)
         write_class_histories((directory / "nodes" / node_id for node_id in nodes.tables), manifest.class_histories)
@@ -211,13 +213,8 @@ class _Publication:
 
 @contextmanager
 def _open_publication(directory: Path, client: ControlClient) -> Iterator[_Publication]:
-    load_fleet_definition(directory / enrollment.FLEET_FILENAME)  # Its error names a wrong directory.
-    if (descriptor := lock_directory(directory)) is None:
-        raise InputError(f"{directory} is in use by another command")
-    try:
+    with enrollment.lock_fleet_directory(directory):
         yield _Publication(directory, client)
-    finally:
-        os.close(descriptor)
 
 
 def _get_running_revision(client: ControlClient, needs_files: bool) -> FleetRevision:

@@ -103,6 +103,7 @@ def build_overlay(
         promoted_sensors=promoted_sensors,
         earlier_fleets=earlier_fleets,
         awaited_file_ids=tuple(awaited_file_ids),
+        default_keys=manifest.default_keys.get(base.id, {}),
         encoder_histories={sensor: history for sensor, history in histories.items() if sensor in sensors} or None,
     )
     return overlay, list(files.values())

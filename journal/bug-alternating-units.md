@@ -1,6 +1,6 @@
 # A sensor that alternates between two units trains on both
 
-- State: given up
+- State: fixed for positions in separate clusters, by [a magnification](bug-new-classes-count-as-new-unit.md); given up for larger readings and overlapping clusters
 - Rank: 3
 - Scripts: none
 - Found by: an independent model that tested the known bugs

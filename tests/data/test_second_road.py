@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition
 from sheafmesh.data.normalization import fit_input_state
-from sheafmesh.data.stage import InputStage
+from sheafmesh.data.stage import InputStage, list_translations
 from sheafmesh.model.encoders import create_initial_weights
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.trainer import Trainer
@@ -67,7 +67,6 @@ def test_rows_of_two_roads_together_are_no_larger_unit(row_counts):
     assert len(list_training_sequences(*batches)) == sum(row_counts)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-classes-count-as-new-unit.md")
 def test_first_road_keeps_training_beside_a_far_longer_road():
     assert np.sum(list_training_sequences(draw_samples(600, 0), draw_samples(200, 1, 20, 300)) < 600) > 300
 
@@ -114,10 +113,11 @@ def test_task_whose_earlier_labels_are_constant_does_not_prevent_a_translation()
     assert compute_extent(samples, fit_input_state(replace(CONFIG, tasks=("beam", "blockage")), "sensor", samples)) < 7
 
 
+@pytest.mark.parametrize("factor", [1, 0.05])
 @pytest.mark.parametrize("dtype", [np.float32, np.float64])
-def test_program_and_export_translate_like_the_module(dtype, tmp_path):
-    model = train_batches(draw_samples(300, 0), draw_samples(150, 1, 1, 30))
-    inputs = {"sensor": np.array([[0.3, 0.7], [30.3, 30.7], [12, 12], [29.1, 30.6]], dtype)}
+def test_program_and_export_translate_like_the_module(dtype, factor, tmp_path):
+    model = train_batches(draw_samples(300, 0), draw_samples(150, 1, factor, 30))
+    inputs = {"sensor": np.array([[0.3, 0.7], [30.3, 30.7], [12, 12], [29.1, 30.6], [30.02, 30.03]], dtype)}
 
     expected = Predictor(CONFIG).predict(model, "beam", inputs)
 
@@ -142,18 +142,7 @@ def test_new_origin_translates_all_areas_of_a_site_together():
     assert fit_input_state(CONFIG, "sensor", samples, state) is state
 
 
-@pytest.mark.parametrize(
-    "offset",
-    [
-        (4e5, 4e6),
-        pytest.param(
-            (4e5, 0),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-origin-of-later-features.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("offset", [(4e5, 4e6), (4e5, 0), (20, 0)])
 def test_coordinates_that_follow_other_features_are_translated(offset):
     config = replace(CONFIG, fleet=replace(CONFIG.fleet, encoders={"sensor": EncoderDefinition(input_shape=(4,))}))
     samples = join_batches(draw_samples(600, 0), draw_samples(300, 1, 1, offset))
@@ -165,3 +154,14 @@ def test_coordinates_that_follow_other_features_are_translated(offset):
     inputs = InputStage(config, "sensor", state)(torch.from_numpy(readings)).numpy()
     assert min(inputs[:600, 2].std(), inputs[600:, 2].std()) > 0.1
     assert fit_input_state(config, "sensor", samples, state) is state
+
+
+@pytest.mark.parametrize("altitude_slope", [0, 1])
+def test_altitude_that_differs_between_drives_is_not_translated(altitude_slope):
+    config = replace(CONFIG, fleet=replace(CONFIG.fleet, encoders={"sensor": EncoderDefinition(input_shape=(3,))}))
+    samples = draw_samples(900, 0)
+    positions = samples.inputs["sensor"]
+    altitudes = np.random.default_rng(0).normal(30 * (np.arange(900) >= 600) + altitude_slope * positions[:, 0], 0.1)
+    samples = SampleBatch({"sensor": np.column_stack([positions, altitudes])}, samples.labels)
+
+    assert not list_translations(fit_input_state(config, "sensor", samples))

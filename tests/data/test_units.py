@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition, TaskDefinition
+from sheafmesh.data import magnification
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.readings import find_usable_readings
 from sheafmesh.data.scenes import find_scenes
@@ -22,6 +23,12 @@ SCALE_CHANGES = [(0.02, 0), (1e-6, 0), (1000, 0), (1e-4, 48)]
 UNIT_CHANGES = [*SCALE_CHANGES, (1, 30)]
 
 
+@pytest.fixture(autouse=True)
+def disable_magnification(monkeypatch):
+    """The positions here stand for any sensor. `test_magnification.py` covers what only small readings get."""
+    monkeypatch.setattr(magnification, "MAX_FEATURE_COUNT", 0)
+
+
 def draw_samples(row_count, seed, factor=1, offset=0):
     positions = np.random.default_rng(seed).uniform((-1, 0.5), (1, 1), (row_count, 2))
     beams = (np.arctan2(positions[:, 1], positions[:, 0]) / np.pi * 32).astype(int)
@@ -36,8 +43,11 @@ def list_training_sequences(*batches, config=CONFIG):
     return buffer.get_rows().sequences
 
 
+@pytest.mark.parametrize("is_magnified", [False, True])
 @pytest.mark.parametrize(("factor", "offset"), UNIT_CHANGES)
-def test_node_scores_as_well_as_one_that_only_knows_the_new_unit(factor, offset):
+def test_node_scores_as_well_as_one_that_only_knows_the_new_unit(factor, offset, is_magnified, monkeypatch):
+    if is_magnified:
+        monkeypatch.undo()
     encoders, scores = {"sensor": create_initial_weights(CONFIG.fleet, "sensor")}, []
     for earlier_batches in ([draw_samples(1000, 0)], []):
         trainer, private = Trainer(CONFIG, 0), {}

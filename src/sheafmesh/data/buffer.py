@@ -3,7 +3,7 @@
 import hashlib
 from bisect import bisect_right
 from collections.abc import Mapping
-from functools import partial
+from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +16,7 @@ from sheafmesh.data.column import Column
 from sheafmesh.data.duplicates import Digests, find_copied_rows, rank_rows
 from sheafmesh.data.held_out import HeldOutState, Sequences
 from sheafmesh.data.identity_cache import IdentityCache
-from sheafmesh.data.normalization import compute_input_statistics
+from sheafmesh.data.normalization import compute_input_statistics, fit_input_state
 from sheafmesh.data.reading_sets import ReadingSet
 from sheafmesh.data.scenes import Indices, find_first_rows, find_scenes
 from sheafmesh.data.sketches import compute_label_sketches, compute_row_digests
@@ -116,7 +116,6 @@ class SampleBuffer:
         """Return the rows that train. It is the same object until samples are added."""
         if self._rows is None:
             self._evict_rows()
-            self._mark_outdated_readings()
             self._rows, self._first_pending_sequence = self._select_training_rows(), self._next_sequence
         return self._rows
 
@@ -282,10 +281,12 @@ class SampleBuffer:
             self._keep_rows(kept)
         self._scenes = scenes[kept]
 
-    def _mark_outdated_readings(self) -> None:
+    def _mark_outdated_readings(self, samples: SampleBatch, rows: Indices) -> None:
+        """Mark the readings in an earlier unit that an input stage for `rows` of `samples` does not resolve."""
         for sensor, index in self._indexes.items():
             readings = self._columns[sensor].values
-            compute_statistics = partial(compute_input_statistics, self._config, sensor, readings)
+            get_state = cache(partial(fit_input_state, self._config, sensor, samples, rows=rows))
+            compute_statistics = partial(compute_input_statistics, self._config, sensor, readings, get_state=get_state)
             is_outdated = find_outdated_readings(
                 readings, index.sketches.values, self._list_labels(), compute_statistics
             )
@@ -318,8 +319,11 @@ class SampleBuffer:
         sketches = [index.sketches.values for index in self._indexes.values()]
         is_copy = find_copied_rows(self._reading_digests.values, self._label_digests.values, samples, sketches)
         ranks = retention.rank_proportionally(2 * groups + is_copy, self._label_digests.values, keys)
+        is_selected = (ranks < MAX_SCENE_ROWS) & ~is_copy
+        selected = np.flatnonzero(is_selected)
+        self._mark_outdated_readings(samples, selected[np.unique(find_first_rows(self._scenes[selected]))])
         is_current = np.any([item.find_present_rows() & ~item.is_outdated for item in self._indexes.values()], axis=0)
-        kept = np.flatnonzero((ranks < MAX_SCENE_ROWS) & ~is_copy & is_current)
+        kept = np.flatnonzero(is_selected & is_current)
         buffered = BufferedRows(samples, keys, is_copy)
         samples = samples if len(kept) == len(ranks) else samples.select_rows(kept)
         scenes = find_first_rows(self._scenes[kept])

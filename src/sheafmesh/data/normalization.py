@@ -13,21 +13,23 @@ from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data import frames
 from sheafmesh.data.altitude import ignore_drifting_altitude
 from sheafmesh.data.frames import Float64Array, Statistics
+from sheafmesh.data.label_evidence import LabelEvidence
+from sheafmesh.data.magnification import find_narrow_clusters, fit_magnifications
 from sheafmesh.data.origins import apply_translations, fit_translations, has_disjoint_rows
 from sheafmesh.data.readings import find_usable_readings, has_variable_length
-from sheafmesh.data.retention import summarize_readings
 from sheafmesh.data.sites import choose_site_statistics, list_dense_statistics
 from sheafmesh.data.stage import (
     LINEAR_LIMIT,
     Frame,
     InputStage,
+    Translation,
     decode_translations,
     encode_scale,
     encode_state,
     list_normalized_columns,
+    translate_readings,
 )
 from sheafmesh.data.subsampling import select_spread_indices
-from sheafmesh.data.units import list_label_matches
 from sheafmesh.storage.ragged import (
     MAX_PADDING_RATIO,
     build_ragged,
@@ -77,8 +79,9 @@ def fit_input_state(
         statistics = frames.choose_statistics(values, input_shape)
     get_targets = partial(_compute_targets, config, samples.labels, rows)
     current = decode_translations(state, statistics.mean.shape)
-    repeats_labels = partial(_repeats_labels, sensor, samples, rows)
-    if translations := fit_translations(values, statistics.mean.shape, repeats_labels, current):
+    if translations := _fit_all_translations(
+        values, statistics.mean.shape, LabelEvidence(sensor, samples, rows), current
+    ):
         values, statistics = apply_translations(values, statistics.mean.shape, translations)
     statistics = _refine_statistics(values, statistics, get_targets, state)
     if (
@@ -95,13 +98,22 @@ def fit_input_state(
 
 
 def compute_input_statistics(
-    config: NodeConfig, sensor: str, readings: Readings, rows: NDArray[np.intp]
+    config: NodeConfig,
+    sensor: str,
+    readings: Readings,
+    rows: NDArray[np.intp],
+    get_state: Callable[[], FloatArray | None] = lambda: None,
 ) -> Statistics | None:
-    """Return the statistics behind a frame for `rows`, or None if the sensor has no frame or no usable reading."""
+    """Return the statistics of `rows` after the state's translations, or None without a frame or a usable reading."""
     if not config.fleet.encoders[sensor].get_scaling().is_normalized:
         return None
     _, values, input_shape = _sample_values(config, sensor, readings, rows)
-    return frames.choose_statistics(values, input_shape) if len(values) else None
+    if not len(values):
+        return None
+    statistics = frames.choose_statistics(values, input_shape)
+    if translations := decode_translations(get_state(), statistics.mean.shape):
+        return frames.choose_statistics(translate_readings(values, translations), input_shape)
+    return statistics
 
 
 def _sample_values(
@@ -125,13 +137,17 @@ def _sample_values(
     return rows[is_usable], values[is_usable], input_shape
 
 
-def _repeats_labels(
-    sensor: str, samples: SampleBatch, rows: NDArray[np.intp], later: NDArray[np.intp], earlier: NDArray[np.intp]
-) -> bool:
-    """Return whether the readings at `later` of `rows` explain the same labels as those at `earlier`."""
-    sketches = summarize_readings({sensor: samples.inputs[sensor][rows]}).sketches[sensor]
-    matches = list_label_matches(sketches, [labels[rows] for labels in samples.labels.values()], later, earlier)
-    return bool(matches) and all(len(item.covering_rows) for item in matches)
+def _fit_all_translations(
+    values: Float64Array, feature_shape: Sequence[int], evidence: LabelEvidence, current: Sequence[Translation]
+) -> list[Translation]:
+    """Return the translations of distant clusters, and then those of narrow ones."""
+    shifts, magnifications = ([item for item in current if item.is_magnifying == flag] for flag in (False, True))
+    clusters = find_narrow_clusters(values, feature_shape, evidence, magnifications)
+    rows = np.delete(np.arange(len(values)), [row for cluster in clusters for row in cluster.rows])
+    translations = fit_translations(values[rows], feature_shape, evidence.select_rows(rows), shifts)
+    if clusters:
+        translations += fit_magnifications(values, feature_shape, evidence, clusters, translations, magnifications)
+    return translations
 
 
 def _refine_statistics(

@@ -1,10 +1,11 @@
 """Translates a distant cluster of readings that has the labels of the oldest cluster, so that one frame resolves both.
 
 A second road with the same beams gives the same rows as a new origin, and contradicts no earlier label. So both
-clusters train. The later one is moved across the long axis of the first, where the heads need the fewest labels to tell
-them apart (journal/bug-new-classes-count-as-new-unit.md).
+clusters train. The later one is moved across the direction in which the labels of the first vary, where the heads need
+the fewest labels to tell them apart (journal/bug-new-classes-count-as-new-unit.md).
 
-The first two features decide, or else two later ones that both have a gap. A single one may be an altitude that drifts.
+The first two features decide, or else two later ones that both have a gap. A single one may be an altitude that drifts,
+so the labels of the oldest cluster must need it.
 """
 
 from collections.abc import Callable, Sequence
@@ -13,7 +14,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from sheafmesh.data.frames import Float64Array, Statistics, compute_statistics
+from sheafmesh.data.frames import PARAMETERS, Float64Array, Statistics, compute_statistics
+from sheafmesh.data.label_evidence import LabelEvidence
 from sheafmesh.data.scenes import Indices
 from sheafmesh.data.stage import Translation, translate_readings
 
@@ -25,7 +27,7 @@ MIN_LATER_SPLIT_FRACTION = 1 / 2  # The same for the features after the first tw
 MIN_GAP, MIN_DISTANCE = 1.0, 6.0
 PLACEMENT_DISTANCE = 3.0  # Times the sum of a cluster's deviation and of that along the step.
 MAX_STEP_RATIO = 1.4  # A translation is kept within this factor of that distance, since the encoder has adapted to it.
-_UNBOUNDED = 1e30
+UNBOUNDED = 1e30
 
 
 class _Cluster(NamedTuple):
@@ -42,29 +44,36 @@ class _Cluster(NamedTuple):
 def fit_translations(
     values: Float64Array,
     feature_shape: Sequence[int],
-    repeats_labels: Callable[[Indices, Indices], bool],
+    evidence: LabelEvidence,
     current: Sequence[Translation],
 ) -> list[Translation]:
-    """Return a translation for each cluster of `values`, oldest first, that `repeats_labels` of the first cluster.
+    """Return a translation for each cluster of `values`, oldest first, that repeats the labels of the first cluster.
 
     The `current` translations are kept while they move the same clusters, and keep them apart.
     """
     other_axes = tuple(axis + 1 for axis, size in enumerate(feature_shape) if size == 1)
     points = (np.nanmedian(values, other_axes) if other_axes else values).reshape(len(values), -1)
-    if translations := _fit_on_points(points[:, :AXIS_COUNT], values, feature_shape, repeats_labels, current):
+    if translations := _fit_on_points(points[:, :AXIS_COUNT], values, feature_shape, evidence, current):
         return translations
     if len(feature_shape) > 1 or len(points) < 2 * MIN_CLUSTER_ROW_COUNT:
         return []
     ordered = np.sort(points, axis=0)[MIN_CLUSTER_ROW_COUNT - 1 : len(points) - MIN_CLUSTER_ROW_COUNT + 1]
     has_gap = np.diff(ordered, axis=0).max(axis=0) > MIN_LATER_SPLIT_FRACTION * np.ptp(ordered, axis=0)
     has_gap[:AXIS_COUNT] = False
+    if has_gap.sum() == 1 and points.shape[1] <= PARAMETERS.max_element_feature_count:
+        index = int(has_gap.argmax())
+        is_low = points[:, index] <= ordered[np.diff(ordered[:, index]).argmax(), index]
+        rows = np.flatnonzero(is_low == is_low[0])
+        is_current = any(item.high[index] < UNBOUNDED / 2 for item in current)
+        if is_current or evidence.select_rows(rows).needs_feature(points[rows], index):
+            # The clusters are placed along the adjacent feature that varies less.
+            adjacent = np.arange(index - 1, min(index + 2, len(has_gap)), 2)
+            has_gap[adjacent[points[rows][:, adjacent].var(axis=0).argmin()]] = True
     if has_gap.sum() < AXIS_COUNT:
         return []
     order = np.argsort(~has_gap, kind="stable")
     current = _reorder_features(current, order)
-    translations = _fit_on_points(
-        points[:, order[:AXIS_COUNT]], values[:, order], feature_shape, repeats_labels, current
-    )
+    translations = _fit_on_points(points[:, order[:AXIS_COUNT]], values[:, order], feature_shape, evidence, current)
     return _reorder_features(translations, order.argsort())
 
 
@@ -76,7 +85,7 @@ def _fit_on_points(
     points: Float64Array,
     values: Float64Array,
     feature_shape: Sequence[int],
-    repeats_labels: Callable[[Indices, Indices], bool],
+    evidence: LabelEvidence,
     current: Sequence[Translation],
 ) -> list[Translation]:
     """Return the result of `fit_translations` for `points`, which have each row's first two features."""
@@ -88,7 +97,8 @@ def _fit_on_points(
         return [
             cluster
             for cluster in clusters[1:]
-            if any(_covers_cluster(item, cluster) for item in current) or repeats_labels(cluster.rows, clusters[0].rows)
+            if any(_covers_cluster(item, cluster) for item in current)
+            or evidence.repeats_labels(cluster.rows, clusters[0].rows)
         ]
 
     partitions = _list_partitions(points, np.arange(len(points)), build_cluster)
@@ -103,17 +113,19 @@ def _fit_on_points(
     if len(current) == len(moved) and all(map(_covers_cluster, current, moved)):
         means = [item.statistics.mean - translation.shift for item, translation in zip(moved, current, strict=True)]
         offsets = np.diff([mean.ravel()[:AXIS_COUNT] for mean in (clusters[0].statistics.mean, *means)], axis=0)
-        if all(_is_step_current(offset, covariances) for offset in offsets):
+        if all(is_step_current(offset, covariances) for offset in offsets):
             return list(current)
-    direction = np.linalg.eigh(np.sum(covariances, axis=0))[1][:, 0]
-    step, translations = _compute_step_length(direction, covariances) * direction, []
+    first_points = points[clusters[0].rows].clip(*clusters[0].get_box())
+    direction = evidence.select_rows(clusters[0].rows).find_neutral_direction(first_points)
+    step, translations = compute_step_length(direction, covariances) * direction, []
     for number, cluster in enumerate(moved, 1):
         margin = min(_compute_gap(cluster, other) for other in clusters if other is not cluster) / 2
         shift = (cluster.statistics.mean - clusters[0].statistics.mean).ravel()
-        low, high = (np.full_like(shift, sign * _UNBOUNDED) for sign in (-1, 1))
+        low, high = (np.full_like(shift, sign * UNBOUNDED) for sign in (-1, 1))
         low[:AXIS_COUNT], high[:AXIS_COUNT] = cluster.get_box()[0] - margin, cluster.get_box()[1] + margin
         shift[:AXIS_COUNT] -= number * step
-        translations.append(Translation(*np.array([low, high, shift], np.float32).reshape(3, *feature_shape)))
+        fields = np.array([low, high, shift, np.ones_like(shift)], np.float32)
+        translations.append(Translation(*fields.reshape(len(fields), *feature_shape)))
     return translations
 
 
@@ -183,15 +195,16 @@ def _compute_covariance(points: Float64Array, cluster: _Cluster) -> Float64Array
     return covariance
 
 
-def _compute_step_length(direction: Float64Array, covariances: Sequence[Float64Array]) -> float:
+def compute_step_length(direction: Float64Array, covariances: Sequence[Float64Array]) -> float:
     """Return the distance at which clusters with `covariances` are placed along the unit vector `direction`."""
     lengths = [np.sqrt(item.trace()) + np.sqrt(abs(direction @ item @ direction)) for item in covariances]
     return PLACEMENT_DISTANCE * float(max(lengths))
 
 
-def _is_step_current(step: Float64Array, covariances: Sequence[Float64Array]) -> bool:
+def is_step_current(step: Float64Array, covariances: Sequence[Float64Array]) -> bool:
+    """Return whether `step` has nearly the length at which clusters with `covariances` are placed in its direction."""
     length = max(float(np.linalg.norm(step)), 1e-300)
-    return 1 / MAX_STEP_RATIO < length / _compute_step_length(step / length, covariances) < MAX_STEP_RATIO
+    return 1 / MAX_STEP_RATIO < length / compute_step_length(step / length, covariances) < MAX_STEP_RATIO
 
 
 def _covers_cluster(translation: Translation, cluster: _Cluster) -> bool:

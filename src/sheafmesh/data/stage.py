@@ -41,11 +41,23 @@ class Frame(NamedTuple):
 
 
 class Translation(NamedTuple):
-    """Subtracts `shift` from each point whose features are all from `low` to `high`. All have a `Frame`'s shape."""
+    """Maps each point whose features are all from `low` to `high` to `(point - shift) * gain`.
+
+    All fields have a `Frame`'s shape. Of several translations that contain a point, the last applies.
+    """
 
     low: FloatArray
     high: FloatArray
     shift: FloatArray
+    gain: FloatArray
+
+    @property
+    def is_magnifying(self) -> bool:
+        """Whether the translation changes a scale."""
+        return bool((self.gain != 1).any())
+
+
+_FIELD_COUNT = len(Translation._fields)
 
 
 def encode_state(frame: Frame, gain: float, translations: Sequence[Translation]) -> FloatArray:
@@ -60,12 +72,12 @@ def decode_translations(state: FloatArray | None, shape: tuple[int, ...]) -> lis
     """Return the translations of `state`, or none unless its rows have `shape`."""
     if state is None or state.shape[1:] != shape:
         return []
-    return [Translation(*state[index : index + 3]) for index in range(_FIRST_TRANSLATION_ROW, len(state), 3)]
+    return [Translation(*fields) for fields in state[_FIRST_TRANSLATION_ROW:].reshape(-1, _FIELD_COUNT, *shape)]
 
 
-def has_translations(state: FloatArray | None) -> bool:
-    """Return whether `state` moves any readings."""
-    return state is not None and len(state) > _FIRST_TRANSLATION_ROW
+def list_translations(state: FloatArray | None) -> list[Translation]:
+    """Return the translations of any `state`."""
+    return [] if state is None else decode_translations(state, state.shape[1:])
 
 
 def encode_scale(scale: float) -> FloatArray:
@@ -175,9 +187,10 @@ def translate_readings(values: NDArray[np.float64], translations: Sequence[Trans
 def _translate_values(values: Tensor, rows: Sequence[Tensor]) -> Tensor:
     """Apply the translations whose fields are the consecutive `rows`. Any result but `values` itself is float64."""
     translated = values
-    for low, high, shift in zip(rows[::3], rows[1::3], rows[2::3], strict=True):
+    for start in range(0, len(rows), _FIELD_COUNT):
+        low, high, shift, gain = rows[start : start + _FIELD_COUNT]
         excess = (low - values).clamp_min(0) + (values - high).clamp_min(0)
         for axis in (axis for axis in range(-low.ndim, 0) if low.shape[axis] > 1):
             excess = excess.sum(axis, True)
-        translated = translated.double().where(excess > 0, values.double() - shift)
+        translated = translated.double().where(excess > 0, (values.double() - shift) * gain)
     return translated

@@ -1,7 +1,8 @@
 """Finds the readings that a sensor gave in another unit than its newest ones.
 
-No frame resolves both kinds, so the earlier kind does not train. It stays in the buffer and the store, and the rule has
-no state: if the sensor returns to the earlier unit, those readings train again.
+Where the two kinds overlap, or are too large for `magnification.py`, no input stage resolves both. The earlier kind
+then does not train. It stays in the buffer and the store, and the rule has no state: if the sensor returns to the
+earlier unit, those readings train again.
 
 A parked vehicle, a slow drive, a distant road and new classes also differ from the other readings. The labels tell them
 from a change of unit, after which other readings explain the same labels (journal/unit-changes.md). Readings that
@@ -60,7 +61,8 @@ def find_outdated_readings(
 ) -> NDArray[np.bool_]:
     """Return which rows, oldest first, are in an earlier unit. `sketches` are NaN for a missing reading.
 
-    Each task whose labels the newest readings explain must show the change. `compute_statistics` takes row indices.
+    Each task whose labels the newest readings explain must show the change. `compute_statistics` takes row indices,
+    and applies the input stage's translations.
     """
     rows, is_outdated = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1)), np.zeros(len(sketches), np.bool_)
     for earlier, later in _list_candidates(sketches, rows):
@@ -69,14 +71,25 @@ def find_outdated_readings(
             break  # The format fixes their unit, so dark frames are no other unit. It does not fix a mask's one value.
         matches = list_label_matches(sketches, task_labels, later, earlier)
         if matches and all(
-            _differ_in_spacing(sketches, match)
+            _shows_other_scale(sketches, match)
             and _differ_in_scale(compute_statistics(match.covering_rows), compute_statistics(match.earlier_rows))
-            and not _may_be_detail(sketches, match)
             for match in matches
         ):
             is_outdated[earlier] = True
             break
     return is_outdated
+
+
+def has_other_scale(sketches: Matrix, task_labels: Sequence[FloatArray], narrow: Indices, wide: Indices) -> bool:
+    """Return whether each part's readings explain its labels, and `narrow` covers those of `wide` at another scale.
+
+    The reverse counts only if all `narrow` rows came first, since a road also covers the labels of a stop on it.
+    """
+    if not (forward := list_label_matches(sketches, task_labels, narrow, wide)):
+        return False
+    backward = list_label_matches(sketches, task_labels, wide, narrow)
+    directions = [forward, backward] if narrow[-1] < wide[0] else [forward]
+    return bool(backward) and any(all(_shows_other_scale(sketches, item) for item in items) for items in directions)
 
 
 def list_label_matches(
@@ -95,6 +108,30 @@ def list_label_matches(
             if np.ptp(values[earlier], axis=0).any() and _need_own_readings(sketches, values, later, earlier):
                 matches.append(LabelMatch(values, later, earlier, _match_earlier_labels(values, later, earlier)))
     return matches
+
+
+def needs_feature(points: Matrix, task_labels: Sequence[FloatArray], feature_index: int) -> bool:
+    """Return whether a task's labels follow twice as well from that column of `points` as from the others.
+
+    Each column is tried alone and with an adjacent one, since a distance over all is mostly that of irrelevant ones.
+    """
+    starts = range(points.shape[1])
+    subsets = [range(start, start + size) for size in (1, 2) for start in starts if start + size <= len(starts)]
+    for labels in task_labels:
+        rows = subsample_rows(np.flatnonzero(find_labelled_rows(labels)), _MAX_TESTED_ROW_COUNT)
+        if len(rows) < _MIN_TESTED_ROW_COUNT:
+            continue
+        values = standardize_labels(labels[rows]).astype(np.float64)
+        scaled = (points[rows] - points[rows].mean(axis=0)) / points[rows].std(axis=0).clip(min=1e-30)
+        predictions = [
+            values[_find_neighbors(compute_squared_distances(scaled[:, subset], np.arange(len(rows))))]
+            for subset in subsets
+        ]
+        order = np.argsort([np.square(values - item).sum() for item in predictions])
+        other = next(predictions[index] for index in order if feature_index not in subsets[index])
+        if _explain_better(values, predictions[order[0]], other):
+            return True
+    return False
 
 
 def remove_readings(readings: Readings, is_removed: NDArray[np.bool_]) -> Readings:
@@ -186,14 +223,23 @@ def _need_own_readings(points: Matrix, labels: Matrix, current: Indices, earlier
     """Return whether the nearest `current` readings explain those rows' labels, and twice as well as `earlier` ones."""
     rows, count = np.append(current, earlier), len(current)
     distances = compute_squared_distances(points[rows] - points[current].mean(axis=0), np.arange(count))
-    blocks = np.arange(count) * _BLOCK_COUNT // count
-    distances[:, :count][blocks == blocks[:, None]] = np.inf
-    centred = labels[rows] - labels[current[0]]  # Equal labels are then exactly 0.
-    centred -= centred[:count].mean(axis=0)
-    own, other = centred[distances[:, :count].argmin(axis=1)], centred[count + distances[:, count:].argmin(axis=1)]
-    own_products, other_products = np.vecdot(centred[:count], own), np.vecdot(centred[:count], other)
+    own_rows, other_rows = _find_neighbors(distances[:, :count]), distances[:, count:].argmin(axis=1)
+    return _explain_better(labels[current], labels[current[own_rows]], labels[earlier[other_rows]])
+
+
+def _find_neighbors(distances: Matrix) -> Indices:
+    """Return each row's nearest one in another block, from their square matrix of `distances`."""
+    blocks = np.arange(len(distances)) * _BLOCK_COUNT // len(distances)
+    return np.asarray(np.where(blocks == blocks[:, None], np.inf, distances).argmin(axis=1))
+
+
+def _explain_better(labels: Matrix, own: Matrix, other: Matrix) -> bool:
+    """Return whether the predictions `own` explain `labels`, and twice as well as `other`."""
+    labels, own, other = (values - labels[0] for values in (labels, own, other))  # Equal labels are then exactly 0.
+    labels, own, other = (values - labels.mean(axis=0) for values in (labels, own, other))
+    own_products, other_products = np.vecdot(labels, own), np.vecdot(labels, other)
     # The earlier readings nearest to far larger ones are the extremes, whose labels have large products and errors.
-    own_error, other_error = (np.square(centred[:count] - values).sum() for values in (own, other))
+    own_error, other_error = (np.square(labels - values).sum() for values in (own, other))
     is_better = own_products.sum() > 2 * other_products.sum() or 2 * own_error < other_error
     return bool(is_better and own_products.sum() > MIN_GAIN_Z * np.linalg.norm(own_products))
 
@@ -247,6 +293,10 @@ def _remove_outliers(points: Matrix, rows: Indices) -> Indices:
     return np.asarray(
         rows[distances <= frames.PARAMETERS.outlier_ratio * np.quantile(distances, frames.PARAMETERS.outlier_quantile)]
     )
+
+
+def _shows_other_scale(points: Matrix, match: LabelMatch) -> bool:
+    return _differ_in_spacing(points, match) and not _may_be_detail(points, match)
 
 
 def _differ_in_spacing(points: Matrix, match: LabelMatch) -> bool:

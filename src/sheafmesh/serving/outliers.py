@@ -11,7 +11,7 @@ from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import find_usable_readings, has_variable_length
@@ -45,6 +45,7 @@ class SensorReference(NamedTuple):
     points: Matrix
     squared_norms: Matrix
     max_squared_distance: float
+    narrow_reference: "SensorReference | None" = None
 
     def compute_squared_distances(self, points: Matrix) -> Matrix:
         """Return the (rows, samples) distances of standardised `points`."""
@@ -55,26 +56,36 @@ class SensorReference(NamedTuple):
         points = (sketches - self.centre) / self.scales
         chunks = (points[start : start + CHUNK_ROW_COUNT] for start in range(0, len(points), CHUNK_ROW_COUNT))
         distances = np.concatenate([self.compute_squared_distances(chunk).min(axis=1) for chunk in chunks])
-        return np.asarray(distances > self.max_squared_distance)
+        is_outlier = np.asarray(distances > self.max_squared_distance)
+        return is_outlier & self.narrow_reference.find_outliers(sketches) if self.narrow_reference else is_outlier
 
 
-def select_reference_rows(sketches: Matrix, is_translated: bool = False) -> Matrix:
+def select_reference_rows(sketches: Matrix, is_translated: bool = False, narrow_rows: ArrayLike = ()) -> Matrix:
     """Return the rows for `fit_reference`, from the samples' similarity sketches in order of arrival, with NaN rows.
 
     The first samples after an input shift are omitted: dark frames are so alike that one would match all others.
     If the sensor `is_translated`, the model has adopted its distant samples, so they count.
+    `narrow_rows` have a far smaller scale, and so their own distances. They follow the others after a NaN row.
     """
     rows = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1))
     shifted_count = 0 if is_translated else count_shifted_rows(sketches, MIN_SHIFTED_ROW_COUNT)
     if 0 < shifted_count < MIN_SHIFTED_ROW_COUNT:
         rows = rows[:-shifted_count]
-    return sketches[rows[np.linspace(0, len(rows) - 1, min(len(rows), MAX_REFERENCE_ROW_COUNT)).astype(np.intp)]]
+    is_narrow = np.isin(rows, narrow_rows)
+    wide, narrow = (
+        sketches[part[np.linspace(0, len(part) - 1, min(len(part), MAX_REFERENCE_ROW_COUNT)).astype(np.intp)]]
+        for part in (rows[~is_narrow], rows[is_narrow])
+    )
+    return np.vstack([wide, np.full_like(narrow[:1], np.nan), narrow])
 
 
 def fit_reference(sketches: Matrix) -> SensorReference | None:
     """Take the result of `select_reference_rows`. Return None for too few rows."""
     if len(sketches) < MIN_REFERENCE_ROW_COUNT:
         return None
+    if len(separators := np.flatnonzero(np.isnan(sketches[:, 0]))):
+        wide = fit_reference(sketches[: separators[0]])
+        return wide and wide._replace(narrow_reference=fit_reference(sketches[separators[0] + 1 :]))
     low, centre, high = np.quantile(sketches, [0.1, 0.5, 0.9], axis=0)
     scales = np.where(high > low, _measure_occupied_ranges(sketches.clip(low, high)), np.ptp(sketches, axis=0))
     scales = np.where(scales > 0, scales, np.maximum(CONSTANT_SCALE_FRACTION * np.abs(centre), 1e-12))

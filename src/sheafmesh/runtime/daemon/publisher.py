@@ -19,8 +19,9 @@ import torch
 from msgspec.structs import replace
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.data.magnification import find_magnified_rows
 from sheafmesh.data.readings import create_example_readings
-from sheafmesh.data.stage import get_state_key, has_translations
+from sheafmesh.data.stage import get_state_key, list_translations
 from sheafmesh.executor.program import Signature
 from sheafmesh.model.compiler import Inputs, ModelCompiler
 from sheafmesh.model.predictor import Predictor
@@ -316,10 +317,12 @@ def create_model_file(
     try:
         with io.FileIO(os.memfd_create("sheafmesh-model"), "r+") as file:
             codes = compiler.compile_model(model, signatures, examples, file.fileno())
-            references = {
-                name: select_reference_rows(rows, has_translations(model.private.get(get_state_key(name))))
-                for name, rows in sketches.items()
-            }
+            references = {}
+            for name, rows in sketches.items():
+                translations = list_translations(model.private.get(get_state_key(name)))
+                references[name] = select_reference_rows(
+                    rows, bool(translations), find_magnified_rows(rows, translations)
+                )
             finish_model_file(file.fileno(), codes, references)
             return io.FileIO(os.dup(file.fileno()), "r+")
     except OSError as error:

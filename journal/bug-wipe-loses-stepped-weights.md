@@ -1,11 +1,10 @@
 # A wiped node with few labels scores less than before
 
-- State: fixed for encoders of up to 115,000 parameters in all; open for larger ones, up to the 524,288 at which stepped weights end
+- State: fixed, except for snapshots that release 0.5.0 took, whose earlier rounds no node has kept
 - Rank: 2
 - Promises: P63
 - Found by: [the audit](bug-score-dips-in-label-stream.md), and tests under [other rounding](test-kernels.md)
-- Tests: `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_through_a_wipe`, `tests/node/test_slot_backup.py::test_wiped_node_rebuilds_the_stepped_weights_of_its_members_and_its_current_model`
-- Expected to fail: `tests/node/test_slot_backup.py::test_wiped_node_rebuilds_the_stepped_weights_of_its_members_and_its_current_model[too_large]`
+- Tests: `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_through_a_wipe`, `tests/node/test_slot_backup.py::test_wiped_node_rebuilds_the_stepped_weights_of_its_members_and_its_current_model`, `tests/node/test_slot_backup.py::test_wiped_node_with_large_encoders_rebuilds_the_stepped_weights_of_its_first_member`
 
 ## How it showed
 
@@ -38,9 +37,18 @@ In 20 unused fleets of the long search (seeds 100 to 123, less four in which a n
 | before | 1.7 | 1.2 | +0.2 | -0.1 |
 | after | 0.6 | 1.0 | +0.1 | -0.1 |
 
+The history first ended at 115,000 parameters, which kept the backup under 4 MiB. It now covers all encoders that have stepped weights.
+These are the losses of the node of `create_pair` through a wipe, with 600 hidden units (159,000 parameters) and even weights:
+
+| | seed 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| without a history | 1.1 | 1.1 | 1.5 | 2.0 | 2.3 | 0.8 | 0.8 | 0.6 |
+| with it | 0.7 | 1.2 | 0.9 | -0.5 | 0.7 | 0.4 | 1.2 | 0.5 |
+
 ## Cost
 
-A snapshot grows from 4 to 18 bytes for each parameter, on the disk and in the backup, which stays under 4 MiB. A wiped node fits 14 more rounds of heads before it answers.
+A snapshot grows from 4 to 18 bytes for each parameter, on the disk and in the backup. That exceeds 4 MiB above 115,000 parameters, and has 18 MiB at the 524,288 at which stepped weights end.
+`node.reserve` grows with the commit of such a snapshot. A wiped node fits 14 more rounds of heads before it answers.
 Snapshots that 0.5.0 took have no history, and neither have the rounds before a restart.
 
 ## Attempts that failed

@@ -41,16 +41,8 @@ def get_stepped_weights(model):
     return np.concatenate([model.private[STEPPED_KEY_PREFIX + sensor] for sensor in sorted(model.encoders)], dtype="f4")
 
 
-NO_HISTORY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-loses-stepped-weights.md")
-
-
-@pytest.mark.parametrize(
-    "has_history", [pytest.param(True, id="small"), pytest.param(False, id="too_large", marks=NO_HISTORY)]
-)
-def test_wiped_node_rebuilds_the_stepped_weights_of_its_members_and_its_current_model(has_history, monkeypatch):
-    if not has_history:
-        monkeypatch.setattr(encoder_history, "MAX_PARAMETER_COUNT", 0)
-    simulation = create_pair()
+def measure_rebuilding_errors(simulation):
+    """Wipe the small node. Return each member's and the current model's error, relative to the length of its steps."""
     run_round(simulation, FULL_ROUND)
     host = simulation.hosts[0]
     lost_models = [*get_members(simulation), host.node.served.model]
@@ -60,12 +52,28 @@ def test_wiped_node_rebuilds_the_stepped_weights_of_its_members_and_its_current_
 
     wait_until_ready(simulation, wipe_hosts(simulation, [0]), 12)
 
-    # The ratios are about 0.2, 0.2 and 0.45. The first is 0.75 without a history, and all are 0.9 for new averages.
-    models, max_ratios = [*get_members(simulation), host.node.served.model], (0.45, 0.45, 0.7)
-    for lost, model, max_ratio in zip(lost_models, models, max_ratios, strict=True):
+    ratios = []
+    for lost, model in zip(lost_models, [*get_members(simulation), host.node.served.model], strict=True):
         shared_weights = np.concatenate([lost.encoders[sensor] for sensor in sorted(lost.encoders)])
         error = np.linalg.norm(get_stepped_weights(model) - get_stepped_weights(lost))
-        assert error < max_ratio * np.linalg.norm(get_stepped_weights(lost) - shared_weights)
+        ratios.append(error / np.linalg.norm(get_stepped_weights(lost) - shared_weights))
+    return ratios
+
+
+def test_wiped_node_rebuilds_the_stepped_weights_of_its_members_and_its_current_model():
+    # The ratios are about 0.2, 0.2 and 0.45. The first is 0.75 without a history, and all are 0.9 for new averages.
+    assert np.less(measure_rebuilding_errors(create_pair()), (0.45, 0.45, 0.7)).all()
+
+
+def test_wiped_node_with_large_encoders_rebuilds_the_stepped_weights_of_its_first_member():
+    simulation = create_pair()
+    fleet = simulation.deployment.fleet
+    radar = replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1000]})
+    simulation.deployment.fleet = replace(fleet, encoders=fleet.encoders | {"radar": radar})
+
+    # The ratio is about 0.15, and 0.8 without a history. Whether the later averages start anew depends on rounding.
+    assert measure_rebuilding_errors(simulation)[0] < 0.45
+    assert len(get_stepped_weights(simulation.hosts[0].node.served.model)) > 250_000
 
 
 def test_members_without_an_encoder_history_return_after_a_wipe(monkeypatch):

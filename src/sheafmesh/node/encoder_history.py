@@ -11,11 +11,11 @@ import numpy as np
 import safetensors.numpy
 
 from sheafmesh.model.progress import AVERAGED_ROUND_COUNT
+from sheafmesh.model.stepped import MAX_PARAMETER_COUNT
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.storage.types import FloatArray
 
 ROUND_COUNT = AVERAGED_ROUND_COUNT + 1
-MAX_PARAMETER_COUNT = 115_000  # A snapshot and its history then have under 2 MiB.
 _MAX_CODE = np.iinfo(np.int8).max
 
 
@@ -27,7 +27,7 @@ class RoundWeights(NamedTuple):
 
 
 class EncoderHistory:
-    """The latest `ROUND_COUNT` rounds since `clear_rounds`, or none if the encoders exceed `MAX_PARAMETER_COUNT`."""
+    """The latest `ROUND_COUNT` rounds since `clear_rounds`, or none if the encoders have no stepped weights."""
 
     def __init__(self) -> None:
         self._rounds: deque[RoundWeights] = deque(maxlen=ROUND_COUNT)

@@ -17,11 +17,11 @@ An encoder was enrolled and never installed, and another one served. A change to
 ## Fix
 
 The files withdraw an encoder only in favour of one that the node has served. It records those in `identity.key.served`, which survives a wipe. Any other node compares,
-until a holder attests that it serves the configured encoder. After a real rollback the holders that had served it do so, and for a draft none does.
+until a holder [attests the rollback](bug-served-draft-counts-as-rollback.md). After a real rollback the holders that had served it do so, and for a draft none does.
 
 A rollback that only the files showed also left the withdrawn encoder in the node's history, so that a change back to it skipped its comparison too. It is now removed.
 
 ## Cost
 
 A node that was added after the restored encoder's time switches later than the others. It keeps comparing if it reaches no holder that has served that encoder.
-Once one holder serves a draft, because it was promoted or has won there, the others [take that for a rollback](bug-served-draft-counts-as-rollback.md). A manifest has neither limit.
+A manifest has no such limit.

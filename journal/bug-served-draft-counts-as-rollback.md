@@ -1,10 +1,10 @@
 # Once one holder serves a draft, the others take that for a rollback
 
-- State: open
+- State: fixed
 - Rank: 2
 - Scripts: none
 - Found by: reading the code
-- Tests: `tests/node/test_served_draft.py::test_draft_that_one_holder_has_promoted_is_still_compared_on_the_others`
+- Tests: `tests/node/test_served_draft.py`
 
 ## How it showed
 
@@ -12,8 +12,17 @@ In the simulator, a fleet without a manifest changed to an encoder that had been
 
 ## Cause
 
-A node that never served the encoder of an [earlier file](bug-enrolled-draft-counts-as-rollback.md) follows a holder that attests it. The attestation does not say whether that holder has rolled back or has been promoted.
+A node that never served the encoder of an [earlier file](bug-enrolled-draft-counts-as-rollback.md) followed a holder that attests it. The attestation did not say whether that holder has rolled back or has been promoted.
 
-## Possible fix
+## Fix
 
-Attest a rollback separately. A manifest names the withdrawn encoders, so `publish` avoids the bug.
+A node in a rollout announces the log that it retains. A verified holder answers with a *rollback* attestation for that log, unless its own encoder has replaced that one by a rollout.
+It knows that from `identity.key.served` and from its history, so nothing new is stored. The node withdraws its encoder only on that attestation.
+
+## Cost
+
+A report has about 14 more bytes for each sensor during a rollback. Release 0.5.0 neither makes nor relays the attestation, so a node that reaches the other holders only
+through that release keeps comparing.
+
+A holder that is installed anew with a draft, and serves it, has no record of the other encoder. It cannot be told from one that never left the restored encoder, so the others follow it.
+A manifest names the withdrawn encoders, and has neither limit.

@@ -67,7 +67,7 @@ from sheafmesh.node.limits import compute_max_link_count, verify_budget
 from sheafmesh.node.live_score import LIVE_SCORE_RECORD, decode_live_scores
 from sheafmesh.node.peer_exposures import PeerExposures
 from sheafmesh.node.readiness import READINESS, Readiness
-from sheafmesh.node.reports import ReportTable, add_exposures
+from sheafmesh.node.reports import Claim, ReportTable, add_exposures
 from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, decode_mesh_round, encode_round_records
 from sheafmesh.node.saved_model import PinnedModel
 from sheafmesh.node.selector import Selector
@@ -676,7 +676,8 @@ class Node:
         self._readiness.pooled_losses = self._selector.pool_losses(self._reports.list_gains(self._clock.get_time(now)))
         self._readiness.finish_round(fitted.observation.evidence, is_fitted, now)
         mesh, attested_sensors = self._readiness.get_mesh_state(now), self._readiness.list_attested_sensors(now)
-        changes = self._selector.prepare_commit(fitted, mesh, attested_sensors)
+        withdrawn_log_ids = self._readiness.get_attested_log_ids(Claim.ROLLBACK, now)
+        changes = self._selector.prepare_commit(fitted, mesh, attested_sensors, withdrawn_log_ids)
         selection = self._selector.prepared_selection
         if self._selector.selection.is_rollout_open and not selection.is_rollout_open:
             self._readiness.verify_provisional_encoders()
@@ -691,6 +692,7 @@ class Node:
     def _announce_rollout(self) -> None:
         self._readiness.rollout_evidence = self._selector.rollout_evidence
         self._readiness.retained_log_ids = self._selector.retained_log_ids
+        self._readiness.superseded_log_ids = self._selector.superseded_log_ids
 
     def _receive_report(self, peer_id: str, payload: bytes, time: float) -> None:
         report = self._reports.receive_report(peer_id, payload, time)

@@ -30,7 +30,7 @@ has never served, that node stops.
 """
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from enum import StrEnum
 from importlib.metadata import version
@@ -107,7 +107,8 @@ class Readiness:
     """One incarnation's readiness. `now` is monotonic seconds, which stay valid when the mesh clock steps.
 
     `is_disk_outdated` lasts from a start without a current disk until the round after the catch-up. The node keeps
-    `rollout_evidence` and `retained_log_ids` equal to those of `Selector`, and `pooled_losses` to those of its pool.
+    `rollout_evidence`, `retained_log_ids` and `superseded_log_ids` equal to those of `Selector`, and `pooled_losses` to
+    those of its pool.
     """
 
     def __init__(
@@ -157,6 +158,7 @@ class Readiness:
         self.is_disk_outdated = self._was_disk_outdated or not self._is_disk_current()
         self.rollout_evidence: Mapping[str, int] = {}
         self.retained_log_ids: Mapping[str, int] = {}
+        self.superseded_log_ids: Mapping[str, Collection[int]] = {}
         self.pooled_losses: Mapping[str, Gain] = {}
         self.is_fetching, self.tolerated_loss_points = False, 0.0  # As in `ReplacedLogs`.
 
@@ -223,6 +225,11 @@ class Readiness:
             or (self._states[sensor] is EncoderState.VERIFIED and (status.is_in_sync or can_be_reached))
             if sensor not in self.rollout_evidence and not status.is_behind
         }
+        values |= {
+            Subject(sensor, Claim.ROLLBACK): log_id
+            for sensor, log_id in self.get_attested_log_ids(Claim.RETAINED, now).items()
+            if Subject(sensor) in values and log_id not in self.superseded_log_ids.get(sensor, ())
+        }
         evidence = dict.fromkeys(self._reports.list_replaced_sensors(time), 0)
         evidence |= {} if self.is_disk_outdated else self.rollout_evidence
         values |= {Subject(sensor, Claim.REPLACEMENT): value for sensor, value in evidence.items()}
@@ -254,6 +261,12 @@ class Readiness:
         attested = self._reports.list_live_subjects(self._clock.get_time(now))
         return [sensor for sensor in self._states if Subject(sensor) in attested]
 
+    def get_attested_log_ids(self, claim: Claim, now: float) -> dict[str, int]:
+        """Return, by sensor, the log that the live attestation of `Claim.RETAINED` or `Claim.ROLLBACK` names."""
+        time = self._clock.get_time(now)
+        items = {sensor: self._reports.get_live_attestation(Subject(sensor, claim), time) for sensor in self._states}
+        return {sensor: item.value for sensor, item in items.items() if item}
+
     def get_served_logs(self, now: float) -> ServedLogs:
         """Return what the node knows about the encoders that other holders serve in place of its unverified ones."""
         time = self._clock.get_time(now)
@@ -273,9 +286,9 @@ class Readiness:
             is_timed_out=commit_time >= self._connected_seconds + self._timeout_seconds,
             loss_points=min((gain.points for gain in self.pooled_losses.values()), default=0.0),
             retained_log_ids={
-                sensor: attestation.value
-                for sensor in empty
-                if (attestation := self._reports.get_live_attestation(Subject(sensor, Claim.RETAINED), time))
+                sensor: log_id
+                for sensor, log_id in self.get_attested_log_ids(Claim.RETAINED, now).items()
+                if sensor in empty
             },
         )
 

@@ -9,6 +9,7 @@ Each hello carries a `Report` with three things:
   A *replacement* attestation says that the log is part of an unfinished change of encoders, so that its weights may be
   untrained. Its value is the evidence of the encoder that a holder serves meanwhile, or 0 from a node whose neighbour
   has another version of the encoder. A *retained* attestation has the id of that encoder's log.
+  A *rollback* attestation answers it with that id: a verified holder's encoder has not won a rollout against that log.
 - The *connected radius*: 0 at a node with a link that is down, and otherwise one more than the least of its
   neighbours'. It reaches `MAX_RADIUS_HOPS` only if no link within that distance is down, however slowly it spreads.
   A link to a peer that does not know all of the node's logs counts as down.
@@ -52,7 +53,10 @@ _EncodedAttestation = tuple[_Count, _Count] | None
 
 
 class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
-    """`attestations` has a round and a value of each `Claim`, for each log that the sender knows."""
+    """`attestations` has a round and a value of each `Claim`, for each log that the sender knows.
+
+    Release 0.5.0 expects four claims there, so `rollbacks` has those of `Claim.ROLLBACK`.
+    """
 
     radius_hops: _Count
     attestations: dict[int, tuple[_EncodedAttestation, _EncodedAttestation, _EncodedAttestation, _EncodedAttestation]]
@@ -63,6 +67,7 @@ class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     sender_exposures: dict[int, ExposureTotal] = {}
     receiver_exposures: dict[int, ExposureTotal] = {}
     fingerprints: dict[int, tuple[_Count, _Count, tuple[float, float, float]]] = {}  # Each follows its round.
+    rollbacks: dict[int, tuple[_Count, _Count]] = {}
 
 
 class _EncodedReport(Report, frozen=True):
@@ -76,6 +81,7 @@ class Claim(IntEnum):
     VERIFIED = 1
     REPLACEMENT = 2
     RETAINED = 3
+    ROLLBACK = 4
 
 
 class Subject(NamedTuple):
@@ -115,7 +121,8 @@ def add_exposures(
 def _encode_to_fit(report: _EncodedReport, time: float) -> bytes:
     """Remove from `report` what exceeds a datagram: the last gains, and then other logs in each round."""
     omitted_ids = None
-    tables = report.attestations, report.sender_exposures, report.receiver_exposures, report.fingerprints
+    exposures = report.sender_exposures, report.receiver_exposures
+    tables = report.attestations, *exposures, report.fingerprints, report.rollbacks
     while len(payload := msgspec.msgpack.encode(report)) > MAX_PAYLOAD_BYTES:
         if len(report.gains) > _MIN_GAIN_COUNT:
             report.gains.popitem()
@@ -151,8 +158,8 @@ class ReportTable:
         is_complete = all(log_id in report.attestations for log_id in self._log_ids.values())
         self._reports[peer_id] = (report if is_complete else replace(report, radius_hops=_DOWN_RADIUS_HOPS), time)
         for subject in self._subjects:
-            items = report.attestations.get(self._log_ids[subject.sensor])
-            if items is None or (item := items[subject.claim]) is None:
+            items = report.attestations.get(log_id := self._log_ids[subject.sensor])
+            if items is None or (item := (*items, report.rollbacks.get(log_id))[subject.claim]) is None:
                 continue
             attestation, known = Attestation(_decode_round(item[0], time), item[1]), self._attestations.get(subject)
             if known is None or attestation.round > known.round:
@@ -246,9 +253,10 @@ class ReportTable:
             (item.round % _ROUND_MODULUS, item.value) if item and time - item.round < _MAX_AGE_ROUNDS else None
             for item in map(latest.get, self._subjects)
         ]
-        log_ids = [self._log_ids[subject.sensor] for subject in self._subjects[::4]]
-        claims = zip(items[::4], items[1::4], items[2::4], items[3::4], strict=True)
-        attestations = dict(zip(log_ids, claims, strict=True))
+        log_ids = [self._log_ids[subject.sensor] for subject in self._subjects[:: len(Claim)]]
+        *columns, rollback_column = (items[claim :: len(Claim)] for claim in Claim)
+        attestations = dict(zip(log_ids, zip(*columns, strict=True), strict=True))
+        rollbacks = {log_id: item for log_id, item in zip(log_ids, rollback_column, strict=True) if item}
         encoded_gains = {key: encode_gain(gain) for key, gain in gains.items()}
         announced = self._fingerprints | {sensor: (floor(time), item) for sensor, item in own_fingerprints.items()}
         fingerprints = {
@@ -257,4 +265,4 @@ class ReportTable:
             if time - round_number < _MAX_AGE_ROUNDS
         }
         report = _EncodedReport(radius_hops, attestations, encoded_gains, search_hops, *joining)
-        return _encode_to_fit(replace(report, fingerprints=fingerprints), time)
+        return _encode_to_fit(replace(report, fingerprints=fingerprints, rollbacks=rollbacks), time)

@@ -37,7 +37,7 @@ from sheafmesh.node.replaced_logs import ServedLogs
 from sheafmesh.node.saved_model import PinnedModel
 from sheafmesh.node.slot_backup import SavedSlot, describe_backup, encode_backup, list_pending_slots
 from sheafmesh.node.status import EarlierModel, MeshGain, RolloutStatus, ServedModel
-from sheafmesh.node.withdrawals import list_sensors_withdrawn_by_files, start_rollback
+from sheafmesh.node.withdrawals import list_sensors_withdrawn_by_files, list_superseded_log_ids, start_rollback
 from sheafmesh.tasks import get_tasks
 
 _logger = logging.getLogger(__name__)
@@ -106,6 +106,11 @@ class Selector:
         return {sensor: log_ids[sensor] for sensor in self.rollout_evidence if sensor in log_ids}
 
     @property
+    def superseded_log_ids(self) -> dict[str, set[int]]:
+        """By sensor, the logs of the encoders that the configured one has replaced here without a rollback."""
+        return list_superseded_log_ids(self._config, self._own_digests, self.selection)
+
+    @property
     def _replaced_slot(self) -> Slot | None:
         return None if (slot_id := self.selection.replaced_id) is None else self.selection.slots[slot_id]
 
@@ -170,16 +175,21 @@ class Selector:
         return partial(self.trainer.train_round, self.selection, removed_ids, served)
 
     def prepare_commit(
-        self, fitted: RoundCandidates, mesh: MeshState, attested_sensors: Collection[str] = ()
+        self,
+        fitted: RoundCandidates,
+        mesh: MeshState,
+        attested_sensors: Collection[str] = (),
+        withdrawn_log_ids: Mapping[str, int] = {},
     ) -> dict[str, bytes | None]:
         """Choose the weights of `fitted`, and return the record changes.
 
-        Other holders serve the configured encoders of `attested_sensors`, which confirms a rollback in the files.
+        Other holders serve the configured encoders of `attested_sensors`, and attest a rollback from
+        `withdrawn_log_ids`, which are by sensor. Together, those confirm a rollback in the files.
         """
         previous, pinned_model, observation = self.selection, self._durable.pinned_model, fitted.observation
         pin_record = self._durable.records.get(PINNED_RECORD)
         if self._withdrawn_sensors and all(name in attested_sensors for name in self.rollout_evidence):
-            previous = self._confirm_rollback(previous)
+            previous = self._confirm_rollback(previous, withdrawn_log_ids)
         self._is_request_committing = self.has_pending_request
         if self._requested_pin:
             pinned_round, pinned_model, pin_record = self._requested_pin[0] or (None, None, None)
@@ -197,8 +207,11 @@ class Selector:
         )
         return checkpoint.list_changes(self._durable.records, records)
 
-    def _confirm_rollback(self, selection: Selection) -> Selection:
+    def _confirm_rollback(self, selection: Selection, withdrawn_log_ids: Mapping[str, int]) -> Selection:
         if (slot := self._replaced_slot) is None or selection.rollback_evidence is not None or selection.is_promoted:
+            return selection
+        log_ids = get_log_ids(slot.digests)
+        if any(withdrawn_log_ids.get(name) != log_ids.get(name) for name in self._withdrawn_sensors):
             return selection
         replaced_sensors = [name for name in self.rollout_evidence if name in slot.digests]
         unproven_sensors = tuple(name for name in replaced_sensors if name not in self._withdrawn_sensors)

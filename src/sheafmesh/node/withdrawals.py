@@ -1,9 +1,11 @@
 """Decides whether the operator has withdrawn an encoder of a model that the node has served.
 
 The applied manifest says so. Without one, the node's own history and its earlier fleet files do. A file may be a draft
-that no node has run, so a return to it counts only if this node has served it, or once another holder serves it.
+that no node has run, so a return to it counts only if this node has served it, or once another holder attests the
+rollback. A holder that has reached the configured encoder by a rollout from the served one attests none.
 """
 
+import re
 from collections.abc import Mapping, Sequence
 from enum import IntEnum
 
@@ -12,7 +14,9 @@ from msgspec.structs import replace
 from sheafmesh.config import NodeConfig
 from sheafmesh.config.encoder_history import EncoderHistory
 from sheafmesh.mixture.selection import Digests, Selection, Slot, change_encoders
-from sheafmesh.node.definition import list_earlier_definitions
+from sheafmesh.node.definition import get_log_ids, list_earlier_definitions
+
+_DIGEST_PATTERN = re.compile("(?:[0-9a-f]{2})+")
 
 
 class Withdrawal(IntEnum):
@@ -72,6 +76,14 @@ def list_sensors_withdrawn_by_files(config: NodeConfig, digests: Digests, served
         for sensor, digest in served.items()
         if digests.get(sensor, digest) != digest and _find_restored_by_files(config, sensor, digest, digests[sensor])
     ]
+
+
+def list_superseded_log_ids(config: NodeConfig, digests: Digests, selection: Selection) -> dict[str, set[int]]:
+    """Return, for each of `digests` that the node has never left, the logs of the encoders that it served earlier."""
+    earlier_digests = [*config.served_digests, *(digest for item, _ in selection.history for digest in item.values())]
+    # The file of `served_digests` may be damaged.
+    log_ids = set(get_log_ids({item: item for item in earlier_digests if _DIGEST_PATTERN.fullmatch(item)}).values())
+    return {sensor: log_ids for sensor, digest in digests.items() if digest not in config.served_digests}
 
 
 def start_rollback(

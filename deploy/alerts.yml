@@ -9,11 +9,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Its log says why it cannot start."
       - alert: SheafmeshNotServing
-        expr: sheafmesh_ready == 0
+        expr: sheafmesh_ready == 0 or sheafmesh_trainer_up == 0
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} is not ready. It needs labelled samples, a writable disk, and links that let it catch up."
+          summary: "{{ $labels.instance }} is not ready. It needs a running trainer, labelled samples, a writable disk, and links that let it catch up."
       - alert: SheafmeshRoundStalled
         expr: changes(sheafmesh_round[3m]) == 0
         for: 2m

@@ -33,3 +33,12 @@ def test_failing_rows_are_left_out_and_logged(caplog):
 def test_other_failures_are_raised(failing_values, status):
     with pytest.raises(NodeRequestError, match="gave NaN"):
         create_client(failing_values, status).evaluate(ARRAYS)
+
+
+@pytest.mark.parametrize("beam_count", [BEAM_COUNT // 2, 2 * BEAM_COUNT])
+def test_node_with_another_beam_count_is_refused(beam_count):
+    client = create_client([], 500)
+    client._send_prediction = lambda task, start, inputs: (1, np.ones((len(inputs["sensor"]), beam_count), np.float32))
+
+    with pytest.raises(NodeRequestError, match=f"beam: the node answers with {beam_count} values"):
+        client.evaluate(ARRAYS)

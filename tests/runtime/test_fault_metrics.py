@@ -25,3 +25,9 @@ def test_each_job_has_an_alert_for_a_failed_scrape():
     job_names = re.findall(r"job_name: (\S+)", (deploy_directory / "prometheus.yml").read_text())
     watched_names = re.findall(r'up\{job="([^"]+)"\}\)? == 0', (deploy_directory / "alerts.yml").read_text())
     assert job_names and set(job_names) <= set(watched_names)
+
+
+def test_one_alert_stays_pending_while_a_trainer_alternates_between_down_and_unready():
+    expressions = re.findall(r"expr: (.*)", (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text())
+
+    assert any({"sheafmesh_ready == 0", "sheafmesh_trainer_up == 0"} <= set(item.split(" or ")) for item in expressions)

@@ -192,3 +192,18 @@ def test_first_ragged_row_is_refused(read_csv, lines):
 def test_numbered_lists_that_may_be_points_or_coordinates_are_refused(read_csv):
     with pytest.raises(InputError, match="may be a row or a column"):
         read_csv("sensor_0,sensor_1,beam", '"[1,2]","[3,4]",1', config=build_config((-1, 2)))
+
+
+def test_hdf5_file_without_a_matlab_header_is_refused(tmp_path):
+    with h5py.File(tmp_path / "a.mat", "w") as file:
+        file["position"], file["beam"] = np.array([[1.0, 2.0], [3.0, 4.0]]), np.array([3, 4])
+
+    with pytest.raises(InputError, match="HDF5 without MATLAB's header"):
+        read_file(tmp_path / "a.mat")
+
+
+@pytest.mark.parametrize("missing_id", ["NA", "NaN", "#N/A"])
+def test_missing_id_among_numeric_ids_is_refused(read_csv, missing_id):
+    with pytest.raises(InputError, match=f"line 3: id = '{missing_id}' is missing"):
+        read_csv(f"id,{HEADER}", "1.0,1,2,3", f"{missing_id},1,3,3", "3.0,1,4,3")
+    assert read_csv(f"id,{HEADER}", "EU,1,2,3", "NA,1,3,3").sample_ids == ["EU", "NA"]

@@ -162,7 +162,10 @@ def verify_prototype(source: EncoderSource, prototype: Prototype) -> None:
             )
         if other_module is None:
             return
-        verify_independent_rows(copy_module(module), example := source.create_example())
+        example = source.create_example()
+        if (dtype := copy_module(module)(example.clone()).dtype) != torch.float32:
+            raise DeclarationError(f"factory {definition.factory!r} returns {dtype}, expected float32; add `.float()`")
+        verify_independent_rows(copy_module(module), example)
         verify_equal_builds(module, other_module, example)
         if definition.reinitialized_weights is None:
             declarations.verify_output_layer(module, example)

@@ -62,6 +62,7 @@ from sheafmesh.storage.sources import EqualRows, RowComparison, SampleKeys, Sour
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.base import Metrics, find_labelled_rows
+from sheafmesh.tasks.guard import GuardedTask
 from sheafmesh.tasks.isolation import RowIndices
 
 __all__ = [
@@ -356,6 +357,12 @@ class NodeClient:
                 indices, predictions = self._predict_rows(name, batch.inputs, np.flatnonzero(is_labelled))
                 if class_order and predictions.shape[1] != labels.shape[1]:
                     raise NodeRequestError(f"{name}: the node runs with more classes than the client; connect again")
+                # A user's task may convert its outputs to any size.
+                if not isinstance(tasks[name], GuardedTask) and predictions.shape[1] != tasks[name].output_size:
+                    raise NodeRequestError(
+                        f"{name}: the node answers with {predictions.shape[1]} values, but the client's configuration "
+                        f"has {tasks[name].output_size}; connect again with the node's current node.toml"
+                    )
                 metrics[name] = tasks[name].compute_metrics(predictions, labels[indices])
         return metrics
 

@@ -61,6 +61,16 @@ class BlockageTask(Task):
         check_values(flags, ~np.isnan(flags) & (flags != 0) & (flags != 1), "0, 1 or NaN")
         return flags.astype(np.float32)
 
+    def compute_targets(self, labels: FloatArray) -> FloatArray:
+        """Interpolate each horizon that no row labels from the nearest others. A fit would answer it as clear."""
+        is_labelled = ~np.isnan(labels).all(axis=0)
+        if is_labelled.all() or not is_labelled.any():
+            return labels
+        horizons, indices = np.array(self.horizons_seconds), np.flatnonzero(is_labelled)
+        fractions, offsets = np.modf(np.interp(horizons, horizons[indices], np.arange(len(indices))))
+        earlier, later = (labels[:, indices[(offsets + step).astype(np.intp)]] for step in (0, fractions > 0))
+        return (earlier + fractions * (later - earlier)).astype(np.float32)
+
     def smooth_targets(self, targets: FloatArray) -> FloatArray:
         """Penalise curvature across the horizons, less so with more rows. It gains 2 points under 50 labels."""
         identity = np.eye(self.output_size)

@@ -1,5 +1,6 @@
 """The classification task: the probability of each of a fixed set of classes."""
 
+import unicodedata
 from collections.abc import Container
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
@@ -96,6 +97,8 @@ class ClassificationTask(Task):
         """Find a class by its name in any letter case, by its name's value, such as 1.0 or true, or by its index."""
         names, text = [name.casefold() for name in self.classes], text.strip().casefold()
         if text in names:
+            return names.index(text)
+        if (text := unicodedata.normalize("NFC", text)) in (names := [unicodedata.normalize("NFC", x) for x in names]):
             return names.index(text)
         value = parse_number(text)
         if value is None or np.isnan(value):

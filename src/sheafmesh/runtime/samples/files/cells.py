@@ -17,6 +17,7 @@ from sheafmesh.tasks.labels import BOOLEAN_WORDS, MISSING_WORDS
 
 _DECIMAL_COMMA = re.compile(r"[-+]?[0-9]*,[0-9]+(e[-+]?[0-9]+)?")
 _THOUSANDS_COMMA = re.compile(r"[-+]?[1-9][0-9]{0,2},[0-9]{3}")
+_INTEGER = re.compile(r"-?[0-9]+(\.0+)?")
 _EXPONENT_NUMBER = re.compile(r"-?[0-9](?:[.,][0-9]+)?[eE]\+[0-9]{2}")
 
 
@@ -66,6 +67,10 @@ class CellParser:
 
     def _parse_ids(self, heading: str, cells: Sequence[str]) -> NDArray[Any]:
         """Return the text of each id. An integer that was written as a float is the same id as in any other format."""
+        is_missing = [cell.casefold() in MISSING_WORDS for cell in cells]
+        if any(is_missing) and all(x or _INTEGER.fullmatch(cell) for x, cell in zip(is_missing, cells, strict=True)):
+            index = is_missing.index(True)
+            raise InputError(f"{self._describe_cell(heading, index, cells[index])} is missing; give each row an id")
         if all(re.fullmatch(r"-?[0-9]+\.0+", cell) for cell in cells):
             return np.array([cell.partition(".")[0] for cell in cells])
         sample_ids = list(cells)

@@ -31,6 +31,8 @@ def read_variables(path: Path, keeps_logicals: bool = False) -> Any:
     """Return the variables by name. Before version 7.3, SciPy keeps either logical types or imaginary parts."""
     if h5py.is_hdf5(path):
         with h5py.File(path) as file:
+            if not file.userblock_size:
+                raise ValueError("it is HDF5 without MATLAB's header, so its axis order is unknown; save it as .npz")
             return _convert_hdf5_value(file)
     with warnings.catch_warnings(action="ignore", category=np.exceptions.ComplexWarning):
         variables = scipy.io.loadmat(path, mat_dtype=keeps_logicals)

@@ -61,6 +61,31 @@ def test_repeats_of_few_scenes_do_not_train(batch, scene_count, noise):
     assert count_added_readings(create_reservoir(inputs, inputs), batch) == [0] * 3
 
 
+@pytest.mark.parametrize(
+    ("scene_count", "noise", "kind"),
+    [(1, 0.01, "white"), (1, 0.3, "white"), (1, 0.05, "blurred"), (1, 0.05, "flicker"), (20, 1.2, "white")],
+)
+def test_noisy_frames_of_static_scenes_do_not_train(batch, scene_count, noise, kind):
+    inputs, rng = render_requests(), np.random.default_rng(0)
+    gains = rng.uniform(0.9, 1.1, MAX_GENERATION_ROW_COUNT) if kind == "flicker" else np.ones(MAX_GENERATION_ROW_COUNT)
+    for name in ("camera", "radar"):
+        frames = (inputs[name][np.arange(MAX_GENERATION_ROW_COUNT) % scene_count].T * gains).T
+        offsets = rng.normal(0, noise, frames.shape)
+        inputs[name] = (frames + (offsets.cumsum(axis=-1) if kind == "blurred" else offsets)).astype(np.float32)
+
+    assert count_added_readings(create_reservoir(inputs), batch) == [0] * 3
+
+
+def test_request_with_an_earlier_input_shape_is_left_out(batch):
+    inputs = render_requests()
+    requests = RequestReservoir(CONFIG)
+    requests.add_rows([{name: rows[:1, ..., :4] for name, rows in inputs.items()}])
+    requests.add_rows([{name: rows[[row]] for name, rows in inputs.items()} for row in range(511)])
+    requests.add_rows([{name: rows[511:] for name, rows in inputs.items()}])
+
+    assert count_added_readings(requests, batch) == [LABELLED_COUNT] * 3
+
+
 def test_idle_scene_among_distinct_requests_is_left_out():
     inputs = render_requests()
     inputs["radar"][:100] = inputs["radar"][0] + np.random.default_rng(0).normal(0, 0.05, inputs["radar"][:100].shape)

@@ -15,8 +15,11 @@ import numpy as np
 import torch
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.data.clusters import PARAMETERS as CLUSTER_PARAMETERS
 from sheafmesh.data.clusters import estimate_scene_count, find_scene_clusters
+from sheafmesh.data.dependence import Matrix, score_rank_dependence
 from sheafmesh.data.duplicates import Digests
+from sheafmesh.data.overlap import count_resolvable_scenes, standardize_columns
 from sheafmesh.data.retention import summarize_readings
 from sheafmesh.data.scenes import find_first_rows
 from sheafmesh.data.stage import get_state_key
@@ -62,7 +65,12 @@ class RequestReservoir:
         self._generation: _Generation | None = None
 
     def add_rows(self, rows: Sequence[Mapping[str, Readings]]) -> None:
-        """Add requests of one row, which each have all of `list_reservoir_sensors`."""
+        """Add requests of one row, which each have all of `list_reservoir_sensors`.
+
+        Those of another shape are dropped. The previous model has answered them during a reload.
+        """
+        shapes = {sensor: (1, *self._config.get_input_shape(sensor)) for sensor in self._sensors}
+        rows = [row for row in rows if all(row[sensor].shape == shape for sensor, shape in shapes.items())]
         self._candidates = [*self._candidates, *rows][-MAX_GENERATION_ROW_COUNT:]
         if len(self._candidates) == MAX_GENERATION_ROW_COUNT:
             self._select_generation(self._candidates)
@@ -111,10 +119,30 @@ class RequestReservoir:
             sensor: inputs[sensor][rows]
             for sensor in inputs
             if np.isfinite(sketches := summary.sketches[sensor][rows]).all()
-            and estimate_scene_count(sketches, find_scene_clusters(sketches, labels[rows])) >= MIN_SCENE_COUNT
+            and estimate_scene_count(sketches, find_scene_clusters(sketches, labels[rows], (inputs[sensor], rows)))
+            >= MIN_SCENE_COUNT
         }
-        if distinct_inputs.keys() >= set(cnn_sensors):
+        if distinct_inputs.keys() >= set(cnn_sensors) and _are_scenes_moving(
+            [summary.sketches[sensor][rows] for sensor in cnn_sensors]
+        ):
             digests = np.concatenate([summary.digests[sensor][rows] for sensor in cnn_sensors])
             self._candidates, self._generation = [], _Generation(SampleBatch(distinct_inputs, {}), digests, {})
         else:
             self._candidates = [candidates[row] for row in rows[-MIN_SCENE_COUNT:]]
+
+
+def _are_scenes_moving(sketches: Sequence[Matrix]) -> bool:
+    """Return whether each sensor's frames differ by more than noise, and vary with another sensor's.
+
+    The noisy frames of a lone scene form no cluster. Without labels, only another sensor shows that they have content.
+    """
+    points = [standardize_columns(values) for values in sketches]
+    return all(
+        count_resolvable_scenes(values) >= MIN_SCENE_COUNT
+        and any(
+            score_rank_dependence(values, others) > CLUSTER_PARAMETERS.min_dependence_score
+            for others in points
+            if others is not values
+        )
+        for values in points
+    )

@@ -69,7 +69,7 @@ class BlockageTask(Task):
         horizons, indices = np.array(self.horizons_seconds), np.flatnonzero(is_labelled)
         fractions, offsets = np.modf(np.interp(horizons, horizons[indices], np.arange(len(indices))))
         earlier, later = (labels[:, indices[(offsets + step).astype(np.intp)]] for step in (0, fractions > 0))
-        return (earlier + fractions * (later - earlier)).astype(np.float32)
+        return np.asarray(earlier + fractions * (later - earlier), np.float32)
 
     def smooth_targets(self, targets: FloatArray) -> FloatArray:
         """Penalise curvature across the horizons, less so with more rows. It gains 2 points under 50 labels."""

@@ -21,4 +21,14 @@ The manifest has all links of the nodes in its groups, while they fit in `MAX_LI
 ## Cost
 
 A manifest grows by up to 16 KiB. It replaces links that were edited only on a node's machine, and links that were copied there after it.
-All links of 12,000 nodes would exceed the manifest's limit. For a node of release 0.5.0, see bug-upgrade-drops-installed-settings.md.
+
+## What stays open, and why
+
+No command has seen the edit, so the directory is the same with and without it, and so is the manifest. That must therefore describe every node's value.
+
+For a node of release 0.5.0 no fix is possible. The directory lacks the key and the machine's file has it in two cases: it was installed and then deleted in the directory, or it was added only on the machine.
+The first must end the key, and the second must keep it (bug-upgrade-drops-installed-settings.md). Every file is the same in both.
+
+For a large fleet's links a fix is possible, and was not built. All links of 12,000 nodes take about 600 kB, above the manifest's limit. They could spread as a file, like weights, but every node would then
+transfer that after each change of a link. A filter of 16 bits per link would fit, but could only remove a link, and restore neither a link nor an address.
+Links that are edited in the inventory, as the manual says, are not affected, since `enroll` sees each change.

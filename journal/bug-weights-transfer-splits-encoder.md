@@ -20,8 +20,7 @@ Each node also relays the replaced log until it has the file and no neighbour ha
 
 ## Cost
 
-A second reload of each node, and the two logs share its budget meanwhile. A node all of whose neighbours have the file relays the replaced log no more, as after any change.
-Holders that reject the manifest, or that wait at two distant ends of the mesh, are then [cut off from each other](bug-rejecting-holders-fork.md).
+A second reload of each node, and the two logs share its budget meanwhile. Holders that reject the manifest, or that wait at two distant ends of the mesh, need [a further mechanism](bug-rejecting-holders-fork.md).
 
 ## Attempts that failed
 

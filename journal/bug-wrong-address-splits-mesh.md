@@ -1,15 +1,14 @@
 # Wrong addresses that split the mesh are not reverted
 
-- State: fixed for changed addresses; open for a new link that does not work, and replaces the only one between two parts
+- State: fixed
 - Rank: 2
 - Scripts: none
 - Found by: reading the code
-- Tests: `tests/control/test_publish.py::test_wrong_addresses_that_split_the_mesh_are_reverted`, `tests/control/test_publish.py::test_correct_new_addresses_are_applied_also_beside_a_node_that_is_down`, `tests/control/test_node_keys.py::test_trial_requires_the_readdressed_peers_that_the_node_reaches`
-- Expected to fail: `tests/control/test_publish.py::test_dead_link_that_replaces_the_only_one_between_two_parts_is_reverted`
+- Tests: `tests/control/test_publish.py::test_wrong_addresses_that_split_the_mesh_are_reverted`, `tests/control/test_publish.py::test_correct_new_addresses_are_applied_also_beside_a_node_that_is_down`, `tests/control/test_node_keys.py::test_trial_requires_the_readdressed_peers_that_the_node_reaches`, `tests/control/test_publish.py::test_only_link_between_two_parts_stays_until_the_one_that_replaces_it_works`, `tests/control/test_notices.py`
 
 ## How it showed
 
-In a line of four, the middle nodes got wrong addresses for each other, and both applied them.
+In a line of four, the middle nodes got wrong addresses for each other, and both applied them. So did all nodes when a link with wrong addresses replaced the middle one.
 
 ## Cause
 
@@ -22,8 +21,16 @@ different times, so each follows the other's datagrams, and the mesh splits only
 
 If a revert does not bring all those links back, the peers have moved, and the next trial requires none. Otherwise one node that rejects a new port would keep its neighbours from the rest.
 
+For each removed link, the manifest has a shortest path between its ends. An end of a link on that path that has not seen it up after 6 rounds raises a notice (`control/notices.py`).
+While a node hears that, it links to its removed peers too. Each end stores that it has seen the link up, so a later outage restores nothing.
+
 ## Cost
 
-A node reverts once if such a peer stops, or applies its new port more than 12 rounds later. It also reverts an address that works in only one direction, until the peer has moved or the address is corrected.
-A new link is not required, since its node may not be installed yet. So one that does not work still splits the mesh if the same manifest removes the link that it replaces.
-A revert at one end would not restore that link, since the other end has dropped it too.
+A node reverts once if a readdressed peer stops, or applies its new port more than 12 rounds later. It also reverts an address that works in only one direction, until the peer has moved or the address is corrected.
+
+The two parts are apart until the notice. One notice covers all removals of a manifest, so a node on one path that is down keeps them all, also where another path works. A notice takes up to 20 bytes of each hello.
+A manifest has its last 8 removals. Nodes of release 0.5.0 pass on no notice. Links to a retired node, and those that only candidates replace, are not kept.
+
+## Designs that were rejected
+
+Reverting the trial at the new link's ends. Those need not be the removed link's ends, and a node that is down or not yet installed would block a correct manifest.

@@ -218,20 +218,38 @@ def test_wrong_addresses_that_split_the_mesh_are_reverted(fleet):
     wait_until(lambda: any(map(is_reverted, "bc")))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wrong-address-splits-mesh.md")
-def test_dead_link_that_replaces_the_only_one_between_two_parts_is_reverted(fleet):
-    fleet.start_line(dict.fromkeys("abcd", "position"))
-    for node_id, kept_id, new_ids in (("b", "a", "d"), ("c", "d", ""), ("d", "c", "b")):
-        path = Path("fleet/nodes", node_id, "node.toml")
-        peers = [peer for peer in load_node_config(path).peers if peer.id == kept_id]
-        peers += [Peer(id=new_id, address=find_free_address()) for new_id in new_ids]
+def list_live_peer_ids(fleet, node_id):
+    return sorted(link["peer_id"] for link in fleet.get_status(node_id)["links"] if link["is_up"])
+
+
+def set_links(fleet, links, dead_link=""):
+    """Write `links` to the files of the nodes a to d. Both ends of `dead_link` get a wrong address."""
+    for node_id in "abcd":
+        peers, path = [], Path("fleet/nodes", node_id, "node.toml")
+        for link in (link for link in links if node_id in link):
+            peer_id = link.replace(node_id, "")
+            address = load_node_config(f"{peer_id}/node.toml").listen_address
+            peers.append(Peer(id=peer_id, address=find_free_address() if link == dead_link else address))
         path.write_text(format_toml(read_toml(path) | {"peers": peers}))
+
+
+@pytest.mark.parametrize("new_link", ["bd", "ad"])
+def test_only_link_between_two_parts_stays_until_the_one_that_replaces_it_works(fleet, new_link):
+    fleet.start_line(dict.fromkeys("abcd", "position"))
+    set_links(fleet, ["ab", "cd", new_link], dead_link=new_link)
 
     fleet.run_command("publish fleet --via a/node.toml")
 
-    wait_until(lambda: fleet.get_status("b")["manifest"]["version"] == 1)
-    wait_until(lambda: fleet.get_status("b")["manifest"]["state"] in ("applied", "rejected"))
-    assert fleet.get_status("b")["manifest"]["state"] == "rejected"
+    fleet.wait_for_manifest(1)
+    wait_until(lambda: "keeps its removed link to c" in (fleet.get_status("b")["manifest"]["detail"] or ""))
+    wait_until(lambda: fleet.get_mesh_status("a")["node_count"] == 4)
+    assert [peer.id for peer in load_node_config("c/node.toml").peers] == ["d"]
+
+    set_links(fleet, ["ab", "cd", new_link])
+    fleet.run_command("publish fleet --via a/node.toml")
+    fleet.wait_for_manifest(2)
+    wait_until(lambda: fleet.is_linked("d") and list_live_peer_ids(fleet, "c") == ["d"])
+    wait_until(lambda: [fleet.get_status(node_id)["manifest"]["detail"] for node_id in "bc"] == [None, None])
 
 
 def test_correct_new_addresses_are_applied_also_beside_a_node_that_is_down(fleet):
@@ -418,7 +436,6 @@ def test_node_whose_budget_lacks_room_for_the_replaced_log_applies_a_weights_man
     assert fleet.get_status("a")["encoder_digests"]["radar"] == get_digest("radar")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A relay drops a log that rejecting holders still run.")
 def test_relay_passes_on_the_log_of_holders_that_reject_a_weights_manifest(fleet, monkeypatch):
     fleet.start_line({"b": "radar", "a": "position", "c": "radar"})
     replaced_digest = get_digest("radar")
@@ -431,7 +448,31 @@ def test_relay_passes_on_the_log_of_holders_that_reject_a_weights_manifest(fleet
     fleet.wait_for_manifest(1, "a")
     wait_until(lambda: not read_overlay_state("a/identity.key").applied.awaited_file_ids)
 
-    assert replaced_digest in [log.digest for log in load_node_config("a/node.toml").fleet.relayed_logs.values()]
+    wait_until(lambda: f"radar@{replaced_digest}" in load_node_config("a/node.toml").fleet.relayed_logs)
+
+
+def test_distant_holders_that_reject_a_manifest_share_their_log_until_they_apply_it(fleet, monkeypatch):
+    def list_relaying_ids():
+        logs = {node_id: load_node_config(f"{node_id}/node.toml").fleet.relayed_logs.values() for node_id in "bc"}
+        return [node_id for node_id in logs if replaced_digest in [log.digest for log in logs[node_id]]]
+
+    fleet.start_line({"a": "radar", "b": "position", "c": "position", "d": "radar"})
+    replaced_digest = get_digest("radar")
+    Path("distant_encoder.py").write_text(FACTORY)
+    monkeypatch.syspath_prepend(Path.cwd())
+    fleet.edit_encoder("radar", factory="distant_encoder:build_encoder")
+
+    fleet.run_command("publish fleet --via b/node.toml")
+
+    fleet.wait_for_manifest(1, "ad", "rejected")
+    fleet.wait_for_manifest(1, "bc")
+    wait_until(lambda: list_relaying_ids() == ["b", "c"])
+    fleet.wait_for_manifest(1, "bc")
+    wait_until(lambda: len({fleet.get_status(node_id)["encoders"]["radar"]["sequencer"] for node_id in "ad"}) == 1)
+    for node_id in "ad":
+        shutil.copy("distant_encoder.py", node_id)
+    fleet.wait_for_manifest(1, "ad")
+    wait_until(lambda: not list_relaying_ids())
 
 
 @pytest.mark.parametrize("command", ["abort", "promote"])

@@ -81,6 +81,7 @@ def receive_manifest(fleet, config, trials, monkeypatch, free_bytes):
     distributor = ManifestDistributor(config.fleet.authority_key, SimpleNamespace(get_live_peers=list), trials.files, 1)
     distributor.add_manifest(fleet.get_manifest(), 0.0)
     control = SimpleNamespace(distributor=distributor, has_live_peers=lambda _: True, has_lagging_peers=lambda _: True)
+    control.link_removals = control.replaced_digests = ()
     agent = ManifestAgent(SimpleNamespace(node=SimpleNamespace(control=control), config=config), trials)
     monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=free_bytes))
     asyncio.run(agent.poll_manifest())

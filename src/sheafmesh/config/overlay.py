@@ -16,8 +16,8 @@ class Overlay(msgspec.Struct, frozen=True, kw_only=True):
 
     `manifest_id` distinguishes two manifests with one `version`. With `is_promoted`, a rollout of `promoted_sensors`
     ends whatever it scores. An earlier release wrote none of the fields after `is_promoted`. The node relays
-    replaced logs until it and its neighbours have the files `awaited_file_ids`. `default_keys` has the values
-    that apply where its `node.toml` has none.
+    replaced logs until it and its neighbours have the files `awaited_file_ids`, and the logs `lagging_digests` while
+    several holders have not applied the manifest. `default_keys` has the values that its `node.toml` lacks.
     """
 
     version: int
@@ -32,6 +32,7 @@ class Overlay(msgspec.Struct, frozen=True, kw_only=True):
     earlier_fleets: tuple[dict[str, Any], ...] = ()
     awaited_file_ids: tuple[str, ...] = ()
     default_keys: dict[str, Any] = {}
+    lagging_digests: tuple[str, ...] = ()
 
     def belongs_to(self, authority_key: object, node_id: object) -> bool:
         """Return whether the overlay was built for this node, and not for an earlier one on its machine."""

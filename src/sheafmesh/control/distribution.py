@@ -1,7 +1,7 @@
 """Spreads the latest manifest and its files.
 
     HEADER    the signed header of the sender's manifest; to all neighbours when it is new, and to one that is behind
-    VERSION   its first 8 bytes; in each hello, and as the answer to a header that is not news
+    VERSION   its first 8 bytes; in each hello, and as the answer to a header that is not news. Notices may follow.
 
 A node without a manifest sends neither. A header proves that its sender has the content, which a `Transfer` fetches.
 """
@@ -30,6 +30,11 @@ _MAX_REPEAT_ROUNDS = 1.0
 class _Kind(IntEnum):
     HEADER = 0
     VERSION = 1
+
+
+def get_notice_entries(payload: bytes) -> bytes:
+    """Return what follows the version in a VERSION message, which earlier releases skip."""
+    return payload[1 + _VERSION_BYTES :] if payload[:1] == bytes([_Kind.VERSION]) else b""
 
 
 class FileTransfer(Transfer):

@@ -19,6 +19,7 @@ import msgspec
 from sheafmesh.config import InputError
 from sheafmesh.config.encoder_history import EncoderHistory
 from sheafmesh.config.schema import ClassHistory, RelayedLog
+from sheafmesh.control.notices import NOTICE_KEY_BYTES
 from sheafmesh.mesh.blobs import HASH_BYTES, BlobInfo, encode_blocks
 from sheafmesh.mesh.identity import SIGNATURE_BYTES, Authority, is_manifest_signed
 
@@ -73,6 +74,27 @@ def group_node_keys(keys_by_tag: Mapping[bytes, dict[str, Any]]) -> tuple[NodeGr
     return tuple(NodeGroup(keys_by_tag[tags[0]], b"".join(tags)) for _, tags in sorted(tags_by_content.items()))
 
 
+class LinkRemoval(msgspec.Struct, frozen=True, array_like=True):
+    """The links that one manifest has removed, and the `required_links` that connect their ends instead.
+
+    `peers` has the removed entries of each node, as addresses by id. An end of a required link that has not seen it up
+    raises the notice `key`, during which the nodes keep those peers.
+    """
+
+    key: bytes
+    peers: dict[str, dict[str, str]]
+    required_links: tuple[tuple[str, str], ...]
+
+    def list_required_ids(self, node_id: str) -> list[str]:
+        """Return the other ends of the node's required links."""
+        return [link[link[0] == node_id] for link in self.required_links if node_id in link]
+
+
+def get_log_notice_key(digest: str) -> bytes:
+    """Return the key of the notice that a holder still runs the replaced log `digest`."""
+    return hashlib.blake2b(digest.encode(), digest_size=NOTICE_KEY_BYTES).digest()
+
+
 class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """`canary_ids`, the nodes of `canary_groups`, run `canary`, and all others `stable`.
 
@@ -103,6 +125,7 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     expired_promotions: dict[str, tuple[str, ...]] = {}
     replaced: tuple[FleetRevision, ...] = ()
     default_keys: dict[str, dict[str, Any]] = {}
+    link_removals: tuple[LinkRemoval, ...] = ()
 
     def index_node_groups(self) -> dict[bytes, dict[str, Any]]:
         """Return the keys of `node_groups` by tag."""
@@ -113,9 +136,16 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
         }
 
     def list_relinked_ids(self, node_id: str) -> set[str]:
-        """Return the nodes whose `peers` have changed since their enrolment, and have `node_id`."""
+        """Return the nodes whose `peers` have changed since their enrolment, and have or have had `node_id`."""
         peer_lists = {other_id: keys.get("peers") or () for other_id, keys in self.nodes.items()}
-        return {other_id for other_id, peers in peer_lists.items() if any(peer["id"] == node_id for peer in peers)}
+        ids = {other_id for other_id, peers in peer_lists.items() if any(peer["id"] == node_id for peer in peers)}
+        return ids.union(*(removal.peers.get(node_id, ()) for removal in self.link_removals))
+
+    def index_replaced_logs(self) -> dict[str, tuple[str, RelayedLog]]:
+        """Return, by digest, the sensor and the log of each encoder that only the `replaced` revisions have."""
+        digests = {log.digest for revision in self.list_revisions() for log in revision.logs.values()}
+        items = (item for revision in self.replaced for item in revision.logs.items())
+        return {log.digest: (sensor, log) for sensor, log in items if log.digest not in digests}
 
     def list_promoted_digests(self) -> tuple[str, ...]:
         """Return `promoted_digests`. An earlier release promoted all of `stable`."""

@@ -5,8 +5,9 @@ from contextlib import suppress
 from math import inf
 
 from sheafmesh.config import InputError, NodeConfig, Peer
-from sheafmesh.control.distribution import ManifestDistributor
-from sheafmesh.control.manifest import SignedManifest
+from sheafmesh.control.distribution import ManifestDistributor, get_notice_entries
+from sheafmesh.control.manifest import LinkRemoval, SignedManifest, get_log_notice_key
+from sheafmesh.control.notices import NoticeTable
 from sheafmesh.control.port import Lane
 from sheafmesh.control.summary import FleetSummary
 from sheafmesh.control.survey import Survey
@@ -24,7 +25,10 @@ CONTROL_FRAME_TYPES = (FrameType.MANIFEST, FrameType.BLOB, FrameType.SURVEY)
 
 
 class ControlPlane:
-    """Implements `ControlPort`. Its own methods take monotonic seconds, as `Node` does."""
+    """Implements `ControlPort`. Its own methods take monotonic seconds, as `Node` does.
+
+    `link_removals` and `replaced_digests` are those of the latest manifest, and name the notices.
+    """
 
     def __init__(
         self,
@@ -42,6 +46,9 @@ class ControlPlane:
         self._now = -inf
         self._node_id, self.public_key = config.id, transport.link_table.public_key
         self._linked_manifest: SignedManifest | None = None
+        self.link_removals: tuple[LinkRemoval, ...] = ()
+        self.replaced_digests: tuple[str, ...] = ()
+        self._notices = NoticeTable(config.id)
         self.distributor = ManifestDistributor(
             config.fleet.authority_key, self, store, config.fleet.file_budget_bytes or config.fleet.budget_bytes
         )
@@ -74,21 +81,35 @@ class ControlPlane:
             FrameType.BLOB: self.distributor.transfer.receive_payload,
             FrameType.SURVEY: self._survey.receive_payload,
         }[frame[0]]
-        handler(peer_id, frame[1], self._advance_time(now))
-        self._update_relinked_peers()
+        handler(peer_id, frame[1], time := self._advance_time(now))
+        self._read_new_manifest()
+        if frame[0] is FrameType.MANIFEST and self._notices.receive_entries(get_notice_entries(frame[1]), time):
+            self._send_notices(set(self.get_live_peers()) - {peer_id})
 
     def get_hello_payloads(self) -> dict[FrameType, bytes]:
         """Return what each hello carries. The payloads are empty without a manifest."""
-        return {FrameType.MANIFEST: self.distributor.encode_version()}
+        return {FrameType.MANIFEST: self._encode_announcement()}
+
+    def raise_notice(self, key: bytes, now: float) -> None:
+        """Tell all nodes of a condition that the manifest names. Repeat the call while that lasts."""
+        if self._notices.raise_notice(key, self._advance_time(now)):
+            self._send_notices(self.get_live_peers())
+
+    def count_notice_origins(self, key: bytes, now: float) -> int:
+        """Return how many nodes raise a notice, up to `MAX_ORIGIN_COUNT`."""
+        return self._notices.count_origins(key, self._advance_time(now))
 
     def add_manifest(self, manifest: SignedManifest, now: float) -> bool:
         """Adopt and announce `manifest` if it is the latest. Return whether it was."""
         is_latest = self.distributor.add_manifest(manifest, self._advance_time(now))
-        self._update_relinked_peers()
+        self._read_new_manifest()
         return is_latest
 
     def has_live_peers(self, now: float) -> bool:
         return bool(self._transport.get_live_peers(now))
+
+    def list_live_peer_ids(self, now: float) -> list[str]:
+        return self._transport.get_live_peers(now)
 
     def list_reached_peers(self, now: float) -> list[Peer]:
         """Return the peers whose links are up at their configured addresses, and not at addresses that they follow."""
@@ -138,12 +159,23 @@ class ControlPlane:
             )
         return seconds / self._round_seconds
 
-    def _update_relinked_peers(self) -> None:
+    def _encode_announcement(self) -> bytes:
+        return self.distributor.encode_version() + self._notices.encode_entries(self._now / self._round_seconds)
+
+    def _send_notices(self, peer_ids: Collection[str]) -> None:
+        for peer_id in sorted(peer_ids):
+            self.send_payload(peer_id, FrameType.MANIFEST, self._encode_announcement())
+
+    def _read_new_manifest(self) -> None:
         """A peer that only the manifest links to this node refuses all but link requests until it has that."""
         if (manifest := self.distributor.manifest) is not None and manifest is not self._linked_manifest:
             self._linked_manifest = manifest
             with suppress(InputError):  # The node reports that it cannot apply the manifest.
-                self._transport.discovery.relinked_ids = manifest.decode_content().list_relinked_ids(self._node_id)
+                content = manifest.decode_content()
+                self._transport.discovery.relinked_ids = content.list_relinked_ids(self._node_id)
+                self.link_removals, self.replaced_digests = content.link_removals, tuple(content.index_replaced_logs())
+                log_keys = map(get_log_notice_key, self.replaced_digests)
+                self._notices.set_keys([*(removal.key for removal in self.link_removals), *log_keys])
 
     def _advance_time(self, now: float) -> float:
         self._now = now

@@ -94,6 +94,7 @@ class NodeDriver:
         predecessor: Node | None = None,
     ) -> None:
         self.config = config
+        self._fallback_peers: tuple[Peer, ...] = ()
         self.udp_socket = udp_socket
         self._store = store
         self._loop = asyncio.get_running_loop()
@@ -480,8 +481,24 @@ class NodeDriver:
             except StorageError as error:
                 logger.warning("the ended list of PUT /v1/peers stays stored until the next start: %s", error)
 
+    def set_fallback_peers(self, peers: tuple[Peer, ...]) -> list[str]:
+        """Link to `peers` too, as far as the budget allows. Return the ids of those that add a link."""
+        self._fallback_peers = peers
+        self.update_node(lambda: self._apply_peers(self.peers))
+        return [peer.id for peer in self._list_fallback_peers()]
+
+    def _list_fallback_peers(self) -> list[Peer]:
+        known_ids, peers = {peer.id for peer in self.peers}, list[Peer]()
+        for peer in (peer for peer in self._fallback_peers if peer.id not in known_ids):
+            with suppress(ValueError):
+                validate_peers(self.config.id, extended := (*self.peers, *peers, peer))
+                verify_peers(self.config, extended)
+                peers.append(peer)
+        return peers
+
     def _apply_peers(self, peers: tuple[Peer, ...]) -> None:
         self.peers = peers
+        peers = (*peers, *self._list_fallback_peers())
         self.udp_socket.set_addresses(peer.address for peer in (*peers, *self.config.candidates))
         self.node.set_peers(peers, read_node_seconds())
 

@@ -6,17 +6,22 @@ import logging
 import random
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from functools import partial
 from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
-from sheafmesh.config import InputError, NodeConfig
+from msgspec.structs import replace
+
+from sheafmesh.config import InputError, NodeConfig, Peer
 from sheafmesh.config.overlay import Overlay, Trial
-from sheafmesh.control.manifest import SignedManifest, verify_document
+from sheafmesh.control.manifest import SignedManifest, get_log_notice_key, verify_document
+from sheafmesh.control.notices import MAX_ORIGIN_COUNT
 from sheafmesh.mesh.blobs import BLOCK_BYTES, Blob, BlobInfo
 from sheafmesh.node.core import Node
 from sheafmesh.node.definition import compute_log_digests
 from sheafmesh.node.status import ManifestStatus
+from sheafmesh.runtime.daemon.fallback_links import FallbackLinks
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
 from sheafmesh.runtime.daemon.replaced_definition import delete_outdated_definitions
@@ -41,6 +46,8 @@ class AgentParameters:
     """It doubles with each reverted trial."""
     demand_timeout_rounds: float = 6.0
     """A neighbour that has not asked for a file for this long has it, and has reloaded."""
+    link_timeout_rounds: float = 6.0
+    """A required link is overdue this long after the node's start and the manifest's arrival."""
 
 
 AGENT = AgentParameters()
@@ -58,6 +65,8 @@ class AgentDriver(Protocol):
     def verify_running(self) -> None: ...
 
     def request_successor(self) -> None: ...
+
+    def set_fallback_peers(self, peers: tuple[Peer, ...]) -> list[str]: ...
 
 
 class AgentEnvironment(NamedTuple):
@@ -93,6 +102,10 @@ class ManifestAgent:
         self._progress: str | None = None
         self._store_lock = asyncio.Lock()
         self._needs_restart = False
+        self._fallback_links = FallbackLinks(driver.config.id, self._control, trials.files)
+        self._fallback_peers: tuple[Peer, ...] = ()
+        self._fallback_ids: list[str] = []
+        self._link_deadline = inf
         if self._stored_manifest:
             self._control.add_manifest(self._stored_manifest, self._start_seconds)
         self._update_status()
@@ -111,6 +124,8 @@ class ManifestAgent:
         except OSError as error:
             self._record_failure(f"cannot write the published files: {error}")
         self._update_status()
+        if self._control.link_removals or self._control.replaced_digests or self._fallback_peers:
+            self._exchange_notices()
         if self._needs_restart:
             self._driver.request_successor()
 
@@ -149,6 +164,30 @@ class ManifestAgent:
     def _get_age_rounds(self) -> float:
         return (self._read_seconds() - self._start_seconds) / self._driver.config.fleet.round_seconds
 
+    def _exchange_notices(self) -> None:
+        """Raise the notices of the node's overdue links and of the replaced logs that it cannot leave yet."""
+        if self._driver.stopped.done():
+            return
+        now, is_overdue = self._read_seconds(), self._get_age_rounds() > self._link_deadline
+        self._driver.update_node(lambda: self._fallback_links.check_required_links(is_overdue, now))
+        if (peers := self._fallback_links.list_peers(now)) != self._fallback_peers:
+            self._fallback_peers, self._fallback_ids = peers, self._driver.set_fallback_peers(peers)
+        if self._driver.node.manifest_status.state == "rejected" or self._progress:
+            digests = self._driver.node.get_status(now).encoder_digests
+            for digest in {digests[sensor] for sensor in self._driver.config.sensors} & {
+                *self._control.replaced_digests
+            }:
+                self._driver.update_node(partial(self._control.raise_notice, get_log_notice_key(digest), now))
+
+    def _list_lagging_digests(self) -> tuple[str, ...]:
+        """Return the replaced logs that several holders run. A single one needs no relay."""
+        now = self._read_seconds()
+        return tuple(
+            digest
+            for digest in self._control.replaced_digests
+            if self._control.count_notice_origins(get_log_notice_key(digest), now) == MAX_ORIGIN_COUNT
+        )
+
     async def _follow_manifest(self) -> None:
         state, manifest = self._trials.state, self._distributor.manifest
         if self._first_link_rounds == inf and self._control.has_live_peers(self._read_seconds()):
@@ -177,15 +216,14 @@ class ManifestAgent:
         return unpromoted != set(rollout.sensors) and unpromoted.issubset(rollout.added_sensors)
 
     def _is_unapplied(self, manifest: SignedManifest) -> bool:
-        """The overlay can be ahead if the stored manifest was lost. It changes once an awaited file has spread."""
+        """The overlay can be ahead if the stored manifest was lost. It changes with the logs that must be relayed."""
         applied = self._trials.state.applied
-        if applied and applied.awaited_file_ids and applied.manifest_id == manifest.header.encode_id():
+        if applied and applied.manifest_id == manifest.header.encode_id():
             spreading_ids = {info.id.hex() for info in self._list_spreading_files()}
+            is_changed = applied.lagging_digests != self._list_lagging_digests()
             is_settled = self._get_age_rounds() > AGENT.demand_timeout_rounds
-            return is_settled and not spreading_ids.issuperset(applied.awaited_file_ids)
-        return not applied or (
-            applied.manifest_id != manifest.header.encode_id() and applied.version <= manifest.header.version
-        )
+            return is_settled and (is_changed or not spreading_ids.issuperset(applied.awaited_file_ids))
+        return not applied or applied.version <= manifest.header.version
 
     def _list_spreading_files(self) -> list[BlobInfo]:
         """Return the files that this node or a neighbour lacks."""
@@ -214,6 +252,7 @@ class ManifestAgent:
             await self._delete_unused_files(has_space)
         self._seen_manifest, self._failure, self._progress = manifest, None, None
         self._handover_deadline = self._get_age_rounds() + AGENT.handover_timeout_rounds
+        self._link_deadline = self._get_age_rounds() + AGENT.link_timeout_rounds
         self._apply_rounds = self._get_age_rounds() + self._rng.uniform(0, AGENT.max_stagger_rounds)
 
     async def _delete_unused_files(self, has_space: bool) -> None:
@@ -277,7 +316,8 @@ class ManifestAgent:
         # The neighbours may not have asked for a new encoder's file yet.
         stable, digests = manifest.decode_content().stable, await self._run_blocking(compute_log_digests, config.fleet)
         new_files = [info for name, info in stable.files.items() if stable.logs[name].digest not in digests.values()]
-        overlay, infos = build_overlay(manifest, base, [*new_files, *self._list_spreading_files()])
+        lagging_digests = self._list_lagging_digests()
+        overlay, infos = build_overlay(manifest, base, [*new_files, *self._list_spreading_files()], lagging_digests)
         if manifest is not self._distributor.manifest:
             return
         blobs = [self._distributor.transfer.get_blob(info) for info in infos]
@@ -290,8 +330,9 @@ class ManifestAgent:
             await self._run_blocking(trials.files.write_weights_file, blob)
         await self._write_earlier_weights(overlay)
         importlib.invalidate_caches()  # A missing factory may have been installed since the last attempt.
-        if overlay.awaited_file_ids and not await self._run_blocking(trials.has_budget_for, overlay):
-            overlay = build_overlay(manifest, base)[0]
+        has_replaced_log = overlay.awaited_file_ids or lagging_digests
+        if has_replaced_log and not await self._run_blocking(trials.has_budget_for, overlay):
+            overlay = replace(build_overlay(manifest, base)[0], lagging_digests=lagging_digests)
         revision = manifest.decode_content().get_revision(config.id)
         if not await self._run_blocking(trials.verify_overlay, overlay, revision, config):
             await self._run_blocking(trials.accept_overlay, overlay)
@@ -320,7 +361,8 @@ class ManifestAgent:
         if state.trial and not self._needs_restart:
             status = ManifestStatus(state="trial", detail=None, **versions)
         elif manifest is None or not (self._needs_restart or self._is_unapplied(manifest)):
-            status = ManifestStatus(state="applied", detail=None, **versions)
+            detail = f"keeps its removed link to {', '.join(self._fallback_ids)} until the replacing links have been up"
+            status = ManifestStatus(state="applied", detail=detail if self._fallback_ids else None, **versions)
         elif reason:
             status = ManifestStatus(state="rejected", detail=reason, **versions)
         else:

@@ -25,6 +25,7 @@ class PublishedFiles(BlobDirectory):
         self._identity_path = get_identity_path(config)
         super().__init__(get_overlay_path(self._identity_path).parent)
         self._manifest_path = self._directory / "manifest"
+        self._links_path = self._directory / "confirmed-links"
         self._authority_key, self._node_id = config.fleet.authority_key, config.id
 
     def write_block(self, blob_id: bytes, index: int, block: bytes) -> None:
@@ -59,6 +60,16 @@ class PublishedFiles(BlobDirectory):
 
     def write_state(self, state: OverlayState) -> None:
         self._write_durably(get_overlay_path(self._identity_path), encode_overlay_state(state))
+
+    def read_confirmed_links(self) -> set[str]:
+        """Return the names of `write_confirmed_links`. Without them, the node checks its links again."""
+        try:
+            return set(self._links_path.read_text(errors="replace").splitlines())
+        except OSError:
+            return set()
+
+    def write_confirmed_links(self, names: Iterable[str]) -> None:
+        self._write_durably(self._links_path, "\n".join(sorted(names)).encode())
 
     def import_files(self, infos: Iterable[BlobInfo], paths: Iterable[Path]) -> None:
         """Store the blobs that one of `paths`, or an earlier manifest's weights file, already has."""

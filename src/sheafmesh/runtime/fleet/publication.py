@@ -18,6 +18,7 @@ from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.control_client import ControlClient
 from sheafmesh.runtime.fleet import enrollment, transitions
 from sheafmesh.runtime.fleet.class_histories import write_class_histories
+from sheafmesh.runtime.fleet.link_removals import list_link_removals
 from sheafmesh.runtime.fleet.merging import list_undone_keys
 from sheafmesh.runtime.fleet.node_keys import (
     EnrolledNodes,
@@ -74,6 +75,7 @@ def publish_fleet(
         validate_nodes(manifest, tables | nodes.tables, client.config.settings.encoder.sync, loaded_ids)
         if not allows_split:
             verify_connected(old_tables, tables, publication.list_removed_ids())
+        manifest = replace(manifest, link_removals=list_link_removals(previous.link_removals, old_tables, tables))
         gaining_ids = [i for i, table in tables.items() if not set(table["sensors"]) <= set(old_tables[i]["sensors"])]
         manifest = _add_stable_keys(transitions.expire_promotions(manifest, gaining_ids), previous, nodes)
         for node_id in restored_ids:  # Before the manifest, after which a repeated command could not tell them.

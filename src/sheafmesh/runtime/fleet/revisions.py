@@ -1,6 +1,6 @@
 """Converts a fleet definition to a manifest's revision, and a manifest to one node's overlay."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -59,12 +59,16 @@ def list_node_keys(manifest: FleetManifest, node_ids: Iterable[str]) -> dict[str
 
 
 def build_overlay(
-    signed: SignedManifest, base: NodeConfig, incomplete_files: Collection[BlobInfo] = ()
+    signed: SignedManifest,
+    base: NodeConfig,
+    incomplete_files: Collection[BlobInfo] = (),
+    lagging_digests: Sequence[str] = (),
 ) -> tuple[Overlay, list[BlobInfo]]:
     """Return what a manifest means for the node whose own files give `base`, and the files that this needs.
 
     The node builds only its own sensors' encoders. It relays the other logs, among them those of the other revision.
-    The holders of a sensor whose file is among `incomplete_files` still run a replaced log, so it relays that too.
+    The holders of a sensor whose file is among `incomplete_files` still run a replaced log, so it relays that too,
+    and the replaced logs `lagging_digests`.
     """
     manifest = signed.decode_content()
     revision = manifest.get_revision(base.id)
@@ -80,6 +84,9 @@ def build_overlay(
         if info in incomplete_files and earlier:
             relayed_logs[f"{sensor}@{earlier[-1].logs[sensor].digest}"] = earlier[-1].logs[sensor]
             awaited_file_ids.append(info.id.hex())
+    for digest, (sensor, log) in manifest.index_replaced_logs().items():
+        if digest in lagging_digests:
+            relayed_logs[f"{sensor}@{digest}"] = log
     files = {sensor: info for sensor, info in revision.files.items() if sensor in sensors}
     fleet = _add_weights_filenames(revision, sensors) | {"relayed_logs": convert_to_table(relayed_logs)}
     distributed_files = manifest.list_distributed_files()
@@ -103,6 +110,7 @@ def build_overlay(
         promoted_sensors=promoted_sensors,
         earlier_fleets=earlier_fleets,
         awaited_file_ids=tuple(awaited_file_ids),
+        lagging_digests=tuple(lagging_digests),
         default_keys=manifest.default_keys.get(base.id, {}),
         encoder_histories={sensor: history for sensor, history in histories.items() if sensor in sensors} or None,
     )

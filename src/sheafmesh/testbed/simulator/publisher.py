@@ -151,6 +151,9 @@ class _AgentHost:
         self.stopped.set_result(None)
         self._host.restart_process()
 
+    def set_fallback_peers(self, peers: tuple[Peer, ...]) -> list[str]:
+        raise NotImplementedError("the scenario gives the links, so no manifest removes one")
+
     async def run_blocking(self, function: Callable[..., Any], *arguments: object) -> Any:
         if self._host.is_disk_full:
             raise OSError(errno.ENOSPC, "No space left on device")

@@ -1,6 +1,6 @@
 # A new recording loses the rows that equal the whole earlier file
 
-- State: fixed for a replaced file whose predecessor had only equal rows; open for a file that is truncated in place
+- State: fixed for a replaced file whose predecessor had only equal rows; no fix is possible for a file that is truncated in place
 - Rank: 3
 - Scripts: `overwritten_recording_loses_first_rows`
 - Found by: an independent model that tested the known issues
@@ -25,7 +25,11 @@ starts with that row. The message names `--first-row-index=0` for the same recor
 A log that `rsync` replaces is refused while all its ingested rows are equal, until one command has `--first-row-index=0` or `--source`. A log that grows in place is not.
 The table `sources` has a second row for each path.
 
-## Open
+## Why the rest has no fix
+
+Two histories end in the same store, command line, path, inode, generation, birth time and bytes: a logger appends 100 rows to its 40, or it truncates the file and writes the same 40 and those 100.
+`ingest` runs only afterwards, and a file system keeps no record of a truncation. Modification and change times are those of the last write in both.
+So each rule gives both one outcome. Storing 140 rows again duplicates every growing log, and a refusal ends the manual's `ingest` of a grown file, whose first rows are often a stop.
 
 A logger that truncates its file keeps the inode, so its new recording has the path, the identity and the bytes of a grown log. The right totals are 180 and 140, and a refusal would stop each log that begins with a stop.
 A new recording that repeats an earlier file of differing rows, such as an exact lap, cannot be told from a log that `rsync` has delivered. A source of 0.5.0 has no `file_id` until it grows.

@@ -1,10 +1,10 @@
 # The backup of a replaced machine undoes the new machine's corrections
 
-- State: fixed; open after a restore of a machine image
+- State: fixed
 - Rank: 2
 - Scripts: `backup_of_replaced_machine_undoes_deletion`, `later_restore_undoes_deletion`
 - Found by: an independent model that tested the clients, and one that tested the operator's tools
-- Tests: `tests/storage/test_corrections.py::test_backup_of_a_replaced_machine_gets_the_corrections_of_the_new_one`
+- Tests: `tests/storage/test_corrections.py::test_backup_of_a_replaced_machine_gets_the_corrections_of_the_new_one`, `tests/storage/test_corrections.py::test_backup_from_after_a_machine_image_gets_the_corrections_of_the_restored_machine`, `tests/storage/test_corrections.py::test_restore_after_a_machine_image_keeps_the_later_label_of_the_backup`, `tests/storage/test_corrections.py::test_backup_that_precedes_every_remembered_lineage_gets_all_corrections`
 
 ## How it showed
 
@@ -16,12 +16,16 @@ A restore brought back deleted samples and a replaced label, although `identity.
 
 ## Fix
 
-A store's first correction draws a random `correction_lineage`, and so does a store whose file is missing. A store of another lineage than the file applies all records [that it lacks](bug-return-to-machine-undoes-corrections.md), joins that lineage, and copies its own corrections to the file.
+Each opening of a store draws a random lineage for its corrections, and each record names its own. A store keeps its version of each lineage (`lineage_versions`), and applies the records [that it lacks](bug-return-to-machine-undoes-corrections.md).
+If it has corrections that the file lacks, it then copies its own to the file.
+
+A first fix drew one lineage for each store. A machine that was restored from an image continued it, so a backup from after that image hid the corrections of the restored machine.
 
 ## Cost
 
 Such a restore writes all records once. If both have corrected one sample, the file's state wins.
+Each transaction rewrites up to 32 lineages, of about 12 bytes each. A backup that is older than all of them repeats every record, and each import decodes every record.
 
-## Open
+## Limit
 
-A machine that is restored from an image with its file keeps the lineage. If a backup from after that image is restored later, its version can still hide the corrections made between the two restores. `test_backup_from_after_a_machine_image_gets_the_corrections_of_the_restored_machine` is expected to fail.
+A virtual machine that resumes from a snapshot of its memory continues its lineage until the node restarts.

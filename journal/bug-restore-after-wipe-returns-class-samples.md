@@ -1,10 +1,10 @@
 # After reordered classes and a wipe, a restore undoes the corrections of rows without ids
 
-- State: fixed; after a replaced machine in a fleet without a manifest, only for the samples in the backup
+- State: fixed
 - Rank: 2
 - Scripts: `restore_after_wipe_returns_deleted_class_samples`
 - Found by: an independent model that tested the clients
-- Tests: `tests/storage/test_corrections.py::test_backup_gets_the_corrections_of_a_store_that_began_after_a_reordering`, `tests/storage/test_restored_classes.py::test_replaced_machine_keeps_the_relabelling_of_a_row_that_the_backup_lacks`, whose unpublished case is expected to fail
+- Tests: `tests/storage/test_corrections.py::test_backup_gets_the_corrections_of_a_store_that_began_after_a_reordering`, `tests/storage/test_restored_classes.py::test_replaced_machine_keeps_the_relabelling_of_a_row_that_the_backup_lacks`, `tests/storage/test_restored_classes.py::test_replaced_machine_keeps_the_deletion_of_a_row_that_the_backup_lacks`, `tests/storage/test_restored_classes.py::test_backup_without_names_follows_an_unpublished_naming_and_reordering`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_reuse_of_a_class_name`, `tests/storage/test_restored_classes.py::test_relabelling_keeps_its_class_over_an_unpublished_reuse_of_its_name`
 
 ## How it showed
 
@@ -18,7 +18,16 @@ Without a corrections file, the wiped store numbered the classes in their presen
 
 A store writes the file's header whenever it has a class that the header lacks, so a wiped store keeps the keys. A new store starts from the first published list. If the keys differ nevertheless, as on a replaced machine, the import compares a source's rows without that task's labels.
 
+Without a manifest, a restore also mislabelled samples if classes had been named and reordered since the backup, or a name had been reused. `storage/correction_classes.py` has both remedies:
+
+- A store has a random `class_key_id`, which its backups and its successor after a wipe share. With an equal id, keys identify the classes, so the restored store takes the header's lists.
+- With another id, names identify them, and the import converts the records' hashes of single classes to the store's keys.
+
 ## Cost
 
-A node with named classes has `identity.key.corrections` from its first start.
-If the reordering was not published, then after a replaced machine and such a restore, the corrected rows that the backup lacks keep hashes of the other keys. Ingesting them again can be refused, or can lose their relabelling.
+A node with named classes has `identity.key.corrections` from its first start. A restore with another `class_key_id`, which includes each backup of 0.5.0, writes all records once.
+
+## Limit
+
+If the machine is replaced as well, or the backup is from 0.5.0, nothing links an unpublished naming or reuse to the backup: its store and configuration equal those of a plain naming or reordering.
+After a replaced machine, hashes of soft labels keep the other keys, so a file with such a corrected row that the backup lacks can be refused.

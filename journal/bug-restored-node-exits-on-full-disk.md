@@ -1,10 +1,10 @@
 # A restored node exits on a full disk if samples were deleted after its backup
 
-- State: fixed for corrections that fit the reserve
+- State: fixed
 - Rank: 3
 - Scripts: `restored_node_exits_on_full_disk`
 - Found by: an independent model that tested the clients
-- Tests: `tests/runtime/test_backup.py::test_backup_fills_a_mount_point_and_reads_a_full_disk`, whose case `restore_many_corrections_on_a_full_disk` is expected to fail
+- Tests: `tests/runtime/test_backup.py::test_backup_fills_a_mount_point_and_reads_a_full_disk`
 
 ## How it showed
 
@@ -16,8 +16,13 @@ A start must first repeat the missing corrections, and a backup had no `node.res
 
 ## Fix
 
-A backup includes a reserve of 512 KiB.
+A backup includes a reserve of 512 KiB. That alone failed for 6,000 corrections.
+If a step does not fit, the import continues in steps of 64 records, and removes deleted rows in between. It postpones the records of samples that the store lacks (`postponed_lineage_versions`), which only a later ingest needs.
 
 ## Cost
 
-Each backup is 512 KiB larger. A node whose missing corrections need more space still does not start, since it would train on the deleted samples.
+Each backup is 512 KiB larger. After such a start, the first ingest imports the postponed records, and is refused until they fit.
+
+## Limit
+
+Each relabelled sample of the backup grows by its new hashes. A node that has no space for those does not start, since it would train on the replaced labels.

@@ -16,7 +16,7 @@ The spare started a new [lineage](bug-replaced-machine-backup-undoes-corrections
 
 ## Fix
 
-A store and its file keep the version at which they left each earlier lineage (`earlier_lineages`). Only later records of that lineage apply.
+A store and its file keep their version of each lineage (`lineage_versions`). Only later records of that lineage apply.
 
 ## Cost
 

@@ -174,15 +174,27 @@ def restore_on_a_full_disk(directory, deleted_count=1):
     with DiskStore(config) as store:
         store.attach_corrections(get_external_path(config, "corrections"))
         assert store.manifest.sample_count == 19
+    (directory / "filler").unlink()
+    with open_node(config) as node:
+        assert node.add_samples(sample_ids, batch)["sample_count"] == 19
+
+
+def restore_many_deleted_samples_on_a_full_disk(directory):
+    sample_ids, batch = create_samples(6000)
+    with open_node(config := build_config(directory)) as node:
+        node.add_samples(sample_ids, batch)
+        write_backup(config, directory.parent / "copy")
+        node.delete_samples(SampleSelection(ids=sample_ids[10:]))
+    shutil.rmtree(config.data_directory)
+    shutil.copytree(directory.parent / "copy", config.data_directory)
+    fill_disk(directory)
+    with DiskStore(config) as store:
+        store.attach_corrections(get_external_path(config, "corrections"))
+        assert store.load_sample_ids() == sample_ids[:10]
 
 
 def restore_many_corrections_on_a_full_disk(directory):
     restore_on_a_full_disk(directory, deleted_count=6000)
-
-
-RESERVE_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restored-node-exits-on-full-disk.md"
-)
 
 
 @pytest.mark.parametrize(
@@ -190,7 +202,8 @@ RESERVE_XFAIL = pytest.mark.xfail(
     [
         copy_to_and_from_a_mount_point,
         restore_on_a_full_disk,
-        pytest.param(restore_many_corrections_on_a_full_disk, marks=RESERVE_XFAIL),
+        restore_many_corrections_on_a_full_disk,
+        restore_many_deleted_samples_on_a_full_disk,
     ],
 )
 def test_backup_fills_a_mount_point_and_reads_a_full_disk(tmp_path, function):
@@ -223,3 +236,14 @@ def test_restored_model_is_not_evaluated_while_its_node_catches_up(tmp_path):
     assert load_durable_model(config)[0] == backup_round
     with DiskStore(config), pytest.raises(ValueError, match="restored disk"):
         load_durable_model(config)
+
+
+def test_empty_output_directory_keeps_its_mode_and_owner(tmp_path):
+    (directory := tmp_path / "copy").mkdir()
+    directory.chmod(0o2750)
+    if os.getuid() == 0:
+        os.chown(directory, 54321, 54322)
+    initial = directory.stat()
+    write_backup(create_stopped_node(tmp_path), directory)
+    status = directory.stat()
+    assert (status.st_mode, status.st_uid, status.st_gid) == (initial.st_mode, initial.st_uid, initial.st_gid)

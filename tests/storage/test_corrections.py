@@ -13,6 +13,7 @@ from msgspec import structs
 from typer.testing import CliRunner
 
 from sheafmesh.cli import app
+from sheafmesh.cli import ingest as ingest_command
 from sheafmesh.cli import samples as samples_commands
 from sheafmesh.config import TaskDefinition
 from sheafmesh.runtime.backup import write_backup
@@ -531,9 +532,6 @@ def test_commands_that_read_a_restored_store_show_no_deleted_sample(config, monk
     assert np.load(tmp_path / "samples.npz")["id"].tolist() == SAMPLE_IDS[4:10]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-replaced-machine-backup-undoes-corrections.md"
-)
 def test_backup_from_after_a_machine_image_gets_the_corrections_of_the_restored_machine(config, tmp_path):
     correct_samples(config, [0])
     image = (path := get_external_path(config, "corrections")).read_bytes()
@@ -657,7 +655,6 @@ def test_moved_file_in_parts_keeps_a_row_with_the_readings_of_a_later_deleted_on
     assert list(load_beams(config).values()) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-corrects-other-recordings.md")
 def test_new_recording_keeps_a_row_with_the_path_index_and_content_of_a_unique_deleted_one(tmp_path):
     add_rows(config := build_config(tmp_path), Source("drive"), slice(10))
     correct_samples(config, [0])
@@ -666,7 +663,6 @@ def test_new_recording_keeps_a_row_with_the_path_index_and_content_of_a_unique_d
         assert add_rows(config, Source("drive"), [0, *range(11, 20)])["added_count"] == 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-undoes-corrections-without-ids.md")
 def test_second_copy_of_a_deleted_recurring_row_in_a_joined_file_is_skipped_after_a_wipe(tmp_path):
     batch = SampleBatch({"position": np.ones((2, 2))}, {"beam": np.r_[NEW_LABEL, BEAMS[:1]]})
     add_rows(config := build_config(tmp_path), Source("drive"), batch=batch)
@@ -677,10 +673,110 @@ def test_second_copy_of_a_deleted_recurring_row_in_a_joined_file_is_skipped_afte
     assert NEW_LABEL[0].tolist() not in load_beams(config).values()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-exports-of-two-nodes-collide.md")
-def test_recordings_with_equal_first_readings_get_different_ids_over_a_wipe(tmp_path):
+def test_export_with_the_ids_of_a_recording_after_a_wipe_is_stored_without_them(tmp_path, monkeypatch):
     add_rows(config := build_config(tmp_path), Source("drive"), slice(10))
-    exported_ids = set(list(load_beams(config))[1:])
+    for module in (samples_commands, ingest_command):
+        monkeypatch.setattr(module, "load_node_config", lambda _: config)
+    CliRunner().invoke(app, ["samples", "export", "node.toml", f"--output={tmp_path}/samples.npz"])
     wipe_store(config)
     add_rows(config, Source("drive"), [0, *range(11, 20)])
-    assert exported_ids.isdisjoint(load_beams(config))
+    command = ["ingest", "node.toml", f"{tmp_path}/samples.npz"]
+    assert "--columns id=" in CliRunner().invoke(app, command).stderr
+    assert "Stored 9" in CliRunner().invoke(app, [*command, "--columns=id=", "--equal-rows=skip"]).stdout
+    assert sorted(load_beams(config).values()) == sorted(BEAMS[[*range(10), *range(11, 20)]].tolist())
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+@pytest.mark.parametrize("deleted_row", [0, 5])
+def test_new_recording_that_repeats_only_a_deleted_row_of_its_name_is_refused_after_a_wipe(
+    tmp_path, is_declared, deleted_row
+):
+    add_rows(config := build_config(tmp_path), source := Source("drive", is_declared), slice(10))
+    correct_samples(config, [deleted_row])
+    wipe_store(config)
+    rows = [deleted_row if index == deleted_row else 10 + index for index in range(10)]
+    with pytest.raises(AmbiguousSampleError, match="--source"):
+        add_rows(config, source, rows)
+    assert add_rows(config, Source("new", True, equal_rows="store"), rows)["added_count"] == 10
+    assert add_rows(config, source, slice(10))["added_count"] == 9
+
+
+@pytest.mark.parametrize("corrected_rows", [([0, 1, 2], []), ([], [0, 1, 2])], ids=["deleted", "relabelled"])
+def test_joined_file_returns_no_copy_of_equal_rows_that_were_all_corrected(tmp_path, corrected_rows):
+    batch = SampleBatch({"position": np.ones((4, 2))}, {"beam": BEAMS[[0, 0, 0, 1]]})
+    add_rows(config := build_config(tmp_path), Source("drive"), batch=batch)
+    expected = correct_samples(config, *corrected_rows)
+    wipe_store(config)
+    add_rows(config, Source("joined", equal_rows="skip"), [0, 1, 2, 0, 1, 2, 3], batch)
+    assert list(load_beams(config).values()) == expected
+
+
+def test_restore_after_a_machine_image_keeps_the_later_label_of_the_backup(config, tmp_path):
+    correct_samples(config, [], [0])
+    image = (path := get_external_path(config, "corrections")).read_bytes()
+    write_backup(config, tmp_path / "image")
+    with open_node(config) as node:
+        node.relabel_samples(SAMPLE_IDS[:1], {"beam": BEAMS[11:12]})
+    expected = load_beams(config)
+    shutil.rmtree(tmp_path / "backup")
+    write_backup(config, tmp_path / "backup")
+    wipe_store(config)
+    shutil.copytree(tmp_path / "image", config.data_directory)
+    path.write_bytes(image)
+    correct_samples(config, [-1])
+    restore_backup(config)
+    del expected[SAMPLE_IDS[9]]
+    assert load_beams(config) == expected
+
+
+def test_backup_that_precedes_every_remembered_lineage_gets_all_corrections(config, tmp_path, monkeypatch):
+    monkeypatch.setattr("sheafmesh.storage.schema.MAX_LINEAGE_COUNT", 2)
+    correct_samples(config, [], [1])
+    shutil.rmtree(tmp_path / "backup")
+    write_backup(config, tmp_path / "backup")
+    for _ in range(4):
+        expected = correct_samples(config, [-1], [0])
+    restore_backup(config)
+    assert list(load_beams(config).values()) == expected
+    with open_reader(config.data_directory) as reader:
+        assert len(reader.load_manifest().lineage_versions) == 2
+
+
+def test_deletion_of_a_row_without_readings_leaves_the_backup_of_its_id_alone(config):
+    expected = load_beams(config)
+    wipe_store(config)
+    add_rows(config, SAMPLE_IDS[:1], batch=SampleBatch({"position": np.full((1, 2), np.nan)}, {"beam": NEW_LABEL}))
+    correct_samples(config, [0])
+    restore_backup(config)
+    assert load_beams(config) == expected
+
+
+def test_sample_that_was_restored_without_a_sensor_does_not_get_it_from_a_backup(tmp_path):
+    batch = SampleBatch({"position": np.ones((1, 2)), "speed": np.ones((1, 1))}, {"beam": NEW_LABEL})
+    add_rows(config := build_config(tmp_path), ["a"], batch=batch)
+    write_backup(config, tmp_path / "backup")
+    correct_samples(config, [0])
+    add_rows(config, ["a"], batch=SampleBatch({"position": np.ones((1, 2))}, batch.labels), restore_deleted=True)
+    restore_backup(config)
+    assert list(load_beams(config)) == ["a"]
+    with open_reader(config.data_directory) as reader:
+        assert list(reader.load_samples().inputs) == ["position"]
+        assert reader.load_manifest().withdrawn_sample_count == 1
+
+
+def test_label_that_relabel_gave_to_an_unlabelled_sample_outlasts_a_wipe_and_a_labelled_file(tmp_path):
+    add_rows(config := build_config(tmp_path), SAMPLE_IDS[:1], slice(1), SampleBatch(SAMPLES.inputs, {}))
+    with open_node(config) as node:
+        node.relabel_samples(SAMPLE_IDS[:1], {"beam": NEW_LABEL})
+    wipe_store(config)
+    add_rows(config, SAMPLE_IDS[:1], slice(1))
+    assert list(load_beams(config).values()) == NEW_LABEL.tolist()
+
+
+def test_corrections_file_that_is_deleted_under_an_open_store_is_written_again(config):
+    with open_node(config) as node:
+        node.delete_samples(SampleSelection(ids=SAMPLE_IDS[:1]))
+        get_external_path(config, "corrections").unlink()
+        node.delete_samples(SampleSelection(ids=SAMPLE_IDS[1:2]))
+    restore_backup(config)
+    assert list(load_beams(config)) == SAMPLE_IDS[2:10]

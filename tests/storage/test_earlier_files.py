@@ -214,11 +214,16 @@ def test_float32_copy_from_a_client_of_release_0_1_0_is_refused(config):
             store.add_samples(*validate_old_samples(config, arrays | {"position": np.float32(arrays["position"])}))
 
 
-@pytest.mark.xfail(strict=True, raises=SampleConflictError, reason="Release 0.5.0 gave one path one id on all nodes.")
-def test_export_fills_a_node_whose_recording_of_the_same_path_is_from_release_0_5_0(config):
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_export_with_the_ids_of_another_recording_is_refused_and_fills_the_node_without_them(config, is_deleted):
     sample_ids = [format_row_id(hash_values("drive") % 2**63, index) for index in range(12)]
+    own, exported = (validate_samples(config, {"position": POSITIONS + shift, "beam": POWERS})[1] for shift in (0, 100))
     with DiskStore(config) as store:
-        for offset in (0, 100):
-            store.add_samples(sample_ids, validate_samples(config, {"position": POSITIONS + offset, "beam": POWERS})[1])
+        store.add_samples(sample_ids, own)
+        if is_deleted:
+            store.delete_samples(SampleSelection())
 
-        assert store.manifest.sample_count == 24
+        with pytest.raises(SampleConflictError, match="--columns id="):
+            store.add_samples(sample_ids, exported)
+        assert len(store.add_samples(sample_ids, own).added) == 0
+        assert len(store.add_samples(Source("export"), exported).added) == 12

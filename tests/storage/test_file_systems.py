@@ -9,6 +9,7 @@ from contextlib import suppress
 
 import pytest
 
+from sheafmesh.migrations.scalings import keep_scalings
 from sheafmesh.runtime.daemon.record_file import RecordFile
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import CorruptStorageError, StorageFullError
@@ -71,6 +72,14 @@ def test_root_leaves_the_files_to_their_owner(tmp_path):
         store.add_samples(*create_samples(5))
         replace_file(tmp_path / "round-1.model", b"erased")
     assert {path.stat().st_uid for path in tmp_path.iterdir()} == {OTHER_USER_ID}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change an owner")
+def test_root_leaves_the_kept_scalings_to_the_owner_of_the_identity(tmp_path):
+    (path := tmp_path / "identity.key").touch()
+    os.chown(path, OTHER_USER_ID, OTHER_USER_ID)
+    keep_scalings(build_config(tmp_path, identity_file=str(path)), {"digest": {"normalization": "none"}})
+    assert (tmp_path / "identity.key.scalings.json").stat().st_uid == OTHER_USER_ID
 
 
 @pytest.fixture(params=["xfs", "btrfs"])

@@ -10,7 +10,6 @@ from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.fleet.class_histories import add_class_version
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.samples.batches import validate_samples
-from sheafmesh.storage.errors import AmbiguousSampleError
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import SampleSelection
@@ -86,12 +85,7 @@ def test_relabelling_keeps_its_class_whose_former_name_a_new_class_has(config, t
     assert load_class_indices(config) == [2, 0]
 
 
-UNPUBLISHED_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AmbiguousSampleError, reason="journal/bug-restore-after-wipe-returns-class-samples.md"
-)
-
-
-@pytest.mark.parametrize("is_published", [True, pytest.param(False, marks=UNPUBLISHED_XFAIL)])
+@pytest.mark.parametrize("is_published", [True, False])
 def test_replaced_machine_keeps_the_relabelling_of_a_row_that_the_backup_lacks(config, tmp_path, is_published):
     add_labels(config := publish_classes(config, FIRST_NAMES), ["car"])
     write_backup(config, tmp_path / "backup")
@@ -104,3 +98,55 @@ def test_replaced_machine_keeps_the_relabelling_of_a_row_that_the_backup_lacks(c
     restore_backup(config)
     add_labels(config, ["car", "bus"])
     assert load_class_indices(config) == [1, 0]
+
+
+def change_classes(config, *lists):
+    """Open the store with each of `lists`, as in a fleet without a manifest, and return the last configuration."""
+    for names in lists:
+        load_class_indices(config := build_class_config(config.data_directory, list(names)))
+    return config
+
+
+@pytest.mark.parametrize("last_names", [REORDERED_NAMES, (*REORDERED_NAMES, "tram")])
+def test_backup_without_names_follows_an_unpublished_naming_and_reordering(config, tmp_path, last_names):
+    add_labels(unnamed := remove_class_names(config), [0, 1, 2])
+    write_backup(unnamed, tmp_path / "backup")
+    config = change_classes(config, FIRST_NAMES, REORDERED_NAMES, last_names)
+    add_labels(config, list(FIRST_NAMES))
+    restore_backup(config)
+    add_labels(config, list(FIRST_NAMES))
+    assert load_class_indices(config) == [1, 2, 0]
+
+
+def test_backup_follows_an_unpublished_reuse_of_a_class_name(config, tmp_path):
+    add_labels(config, list(FIRST_NAMES))
+    write_backup(config, tmp_path / "backup")
+    config = change_classes(config, ("car", "coach", "van"), ("bus", "coach", "van"))
+    restore_backup(config)
+    assert load_class_indices(config) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("lose_store", [restore_backup, wipe_store])
+def test_relabelling_keeps_its_class_over_an_unpublished_reuse_of_its_name(config, tmp_path, lose_store):
+    add_labels(config, ["van", "van"])
+    write_backup(config, tmp_path / "backup")
+    relabel_sample(config, 0, "bus")
+    config = change_classes(config, ("car", "coach", "van"), ("bus", "coach", "van"))
+    lose_store(config)
+    add_labels(config, ["van", "van"])
+    assert load_class_indices(config) == [1, 2]
+
+
+def test_replaced_machine_keeps_the_deletion_of_a_row_that_the_backup_lacks(config, tmp_path):
+    add_labels(config, ["car"])
+    write_backup(config, tmp_path / "backup")
+    wipe_store(config)
+    get_external_path(config, "corrections").unlink()
+    add_labels(config := change_classes(config, REORDERED_NAMES), labels := ["car", "bus", "van"])
+    with open_node(config) as node, open_reader(config.data_directory) as reader:
+        node.delete_samples(SampleSelection(ids=reader.load_sample_ids()[1:2]))
+    relabel_sample(config, 1, "bus")
+    for lose_store in (restore_backup, wipe_store):
+        lose_store(config)
+        add_labels(config, labels)
+        assert load_class_indices(config) == [1, 2]

@@ -27,7 +27,7 @@ from sheafmesh.model.prototype import EncoderSource
 from sheafmesh.model.subset_heads import list_trained_sensors
 from sheafmesh.node.definition import ModelDefinition, build_fleet, locate_weights
 from sheafmesh.storage.errors import StorageError
-from sheafmesh.storage.files import replace_file
+from sheafmesh.storage.files import copy_owner, replace_file
 from sheafmesh.storage.schema import DATABASE_FILENAME
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks.isolation import is_user_factory
@@ -85,6 +85,7 @@ def keep_scalings(config: NodeConfig, scalings: Scalings) -> None:
         content = msgspec.json.encode({digest: {**item, **flags.get(digest, {})} for digest, item in scalings.items()})
         with suppress(OSError):
             replace_file(_get_kept_path(config), content)
+            copy_owner(Path(config.identity_file), _get_kept_path(config))
 
 
 def _get_kept_path(config: NodeConfig) -> Path:

@@ -12,7 +12,7 @@ from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.migrations.database import open_store_reader
 from sheafmesh.runtime.node_location import check_installed_config, find_running_copy
 from sheafmesh.storage.errors import ConcurrentWriteError
-from sheafmesh.storage.files import PRIVATE_MODE, lock_directory, replace_file, sync_path
+from sheafmesh.storage.files import PRIVATE_MODE, copy_owner, lock_directory, replace_file, sync_path
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.reserve import RESERVE_BYTES, RESERVE_FILENAME
 from sheafmesh.storage.schema import DATABASE_FILENAME, Manifest
@@ -47,6 +47,9 @@ def write_backup(config: NodeConfig, output_directory: Path, is_installed: bool 
             with suppress(FileNotFoundError):  # The node has deleted a saved model.
                 status = path.stat()  # A saved model's time is that of its file.
                 os.utime(shutil.copy(path, directory), ns=(status.st_atime_ns, status.st_mtime_ns))
+        if is_existing and not is_filled_in_place:
+            copy_owner(output_directory, directory)
+            shutil.copymode(output_directory, directory)
         for path in (*directory.iterdir(), directory):
             sync_path(path)
         if is_filled_in_place:

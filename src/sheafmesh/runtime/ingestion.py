@@ -192,7 +192,7 @@ def apply_missing_corrections(config: NodeConfig) -> None:
         owner, database_path = reader.load_manifest().owner, Path(config.data_directory, DATABASE_FILENAME)
         # A running node writes its store before the file, so the file is read first.
         file = CorrectionFile(path, owner, database_path, verifies_records=False)
-        is_current = file.version <= file.get_applied_version(reader.load_manifest())
+        is_current = reader.load_manifest().has_corrections_of(file.parameters)
     if not is_current:
         with open_node(config, may_create=False, is_installed=True):
             pass

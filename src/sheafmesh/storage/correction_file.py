@@ -2,16 +2,15 @@
 
 It is an SQLite database with the latest state of each corrected sample. Of a deleted sample it has only hashes.
 
-Invariant: a record is written after the store's transaction, and has the store's `correction_version` of that time. So
-only an old copy of the store has a lower version than the file, and it lacks exactly the records above its own.
-That holds within one `correction_lineage`. A store of another, such as a replaced machine's backup, lacks all records,
-except those that its `earlier_lineages` cover.
+Invariant: a record is written after the store's transaction, and has the store's lineage and `correction_version` of
+that time. A lineage is one opening of a store, so no restore of the store or of the file can continue it. A store thus
+lacks exactly the records above its `lineage_versions`.
 """
 
 import logging
 import os
 import sqlite3
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager
 from pathlib import Path
 
@@ -21,6 +20,7 @@ from sheafmesh.storage import schema
 from sheafmesh.storage.errors import CorruptStorageError
 from sheafmesh.storage.files import create_missing_file, disable_copy_on_write
 from sheafmesh.storage.reader import connect_database
+from sheafmesh.storage.reference_rows import ReferenceReading
 from sheafmesh.storage.sample_encoding import StoredArray
 from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.scrubbing import scrub_table
@@ -37,7 +37,14 @@ _CREATE_TABLES = (
 )
 _SELECT_RECORD = "SELECT rowid, checksum, value FROM corrections WHERE rowid = ?"
 # The fields of the manifest without which an empty store cannot compare rows with the records' hashes.
-HASH_PARAMETERS = ("class_lists", "digest_layouts", "digest_label_sizes", "id_formats", "has_unknown_ids")
+HASH_PARAMETERS = (
+    "class_lists",
+    "class_key_id",
+    "digest_layouts",
+    "digest_label_sizes",
+    "id_formats",
+    "has_unknown_ids",
+)
 
 
 class Correction(msgspec.Struct, array_like=True):
@@ -45,6 +52,7 @@ class Correction(msgspec.Struct, array_like=True):
 
     `name_hash` is the name of the sample's source, if that was the latest source of its name. With
     `has_unique_readings`, it is a source's row, and its store had no other sample with its readings.
+    One record of each source has its `reference_readings`. `write_corrections` sets `lineage` and `class_key_id`.
     """
 
     id_hash: int
@@ -53,6 +61,10 @@ class Correction(msgspec.Struct, array_like=True):
     has_unique_readings: bool = False
     labels: dict[str, StoredArray] = {}
     classes: dict[str, ClassList] = {}
+    reference_readings: list[ReferenceReading] = []
+    removed_sensors: list[str] = []  # The sample was restored without their readings.
+    lineage: int = 0
+    class_key_id: int = 0
 
     def list_id_hashes(self) -> list[int]:
         """Return the hashes of all keys of the sample, that of its id first."""
@@ -86,20 +98,25 @@ class CorrectionFile:
         except CorruptStorageError as error:
             logger.error("%s; the store's own corrections replace it", error)
 
-    def get_applied_version(self, manifest: schema.Manifest) -> int:
-        """Return the version up to which the store of `manifest` has the records."""
-        return manifest.get_lineage_versions().get(self.parameters.correction_lineage, 0)
+    @property
+    def is_deleted(self) -> bool:
+        """Whether the file has been removed since it was opened or written."""
+        with schema.translate_errors(str(self._path)):
+            return bool(self.version) and not self._path.exists()
 
-    def iterate_corrections(self, after_version: int) -> Iterator[Correction]:
-        """Yield the records that a store of `after_version` lacks, oldest first."""
+    def iterate_corrections(self, lineage_versions: Mapping[int, int]) -> Iterator[Correction]:
+        """Yield the records that a store of `lineage_versions` lacks, oldest first."""
         with self._connect() as connection:
-            query = "SELECT rowid FROM corrections WHERE version > ? ORDER BY version, sequence"
-            for row in connection.execute(query, (after_version,)):
-                yield _decode_row(connection.execute(_SELECT_RECORD, row).fetchone())
+            for record_id, version in connection.execute(
+                "SELECT rowid, version FROM corrections ORDER BY version, sequence"
+            ):
+                item = _decode_row(connection.execute(_SELECT_RECORD, (record_id,)).fetchone())
+                if version > lineage_versions.get(item.lineage, 0):
+                    yield item
 
     def load_corrections(self, record_ids: Iterable[int]) -> dict[int, Correction]:
         """Return the records of those of `record_ids` that have one."""
-        if not self.version:
+        if not self.version or self.is_deleted:
             return {}
         with self._connect() as connection:
             connection.execute("BEGIN")
@@ -118,10 +135,11 @@ class CorrectionFile:
             for statement in _CREATE_TABLES:
                 connection.execute(statement)
             for item in corrections:
+                item.lineage, item.class_key_id = manifest.get_latest_lineage(), manifest.class_key_id
                 record_id, value = item.history.get_record_id(), msgspec.msgpack.encode(item)
                 row = record_id, version, item.history.sequence, schema.compute_checksum(str(record_id), value), value
                 connection.execute("REPLACE INTO corrections VALUES (?, ?, ?, ?, ?)", row)
-            names = "owner", "correction_lineage", "earlier_lineages", *HASH_PARAMETERS
+            names = "owner", "lineage_versions", *HASH_PARAMETERS
             fields = {name: getattr(manifest, name) for name in names}
             value = msgspec.msgpack.encode(fields | {"withdrawal_offsets": dict(manifest.count_lifetime_withdrawals())})
             connection.execute(

@@ -13,7 +13,8 @@ from msgspec.structs import replace
 
 from sheafmesh.storage import schema
 from sheafmesh.storage.correction_file import Correction
-from sheafmesh.storage.fingerprints import ClassNames, Fingerprint, hash_bytes
+from sheafmesh.storage.fingerprints import ClassNames, Fingerprint, hash_bytes, hash_values
+from sheafmesh.storage.reference_rows import list_reference_readings, save_reference_readings
 from sheafmesh.storage.sample_encoding import StoredArray, decode_sample
 from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.sample_ids import NO_SOURCE
@@ -35,6 +36,12 @@ class CorrectionWriter(SampleWriter):
             if history.is_deleted or (history.id_hash is None and (history.corrections or history.is_restored))
         ]
         name_hashes = self._histories.find_name_hashes({item.source_id for item in histories} - {0}, first_sequence)
+        references = {
+            source_id: list_reference_readings(self._histories, source_id, source[1])
+            for source_id, name_hash in name_hashes.items()
+            if (source := self._histories.load_source(name_hash))
+        }
+        uncorrected_copies: dict[int, bool] = {}
         for history in histories:
             name_hash = name_hashes.get(history.source_id)
             equal = self._list_equal_samples(history)
@@ -42,19 +49,30 @@ class CorrectionWriter(SampleWriter):
                 history.has_recurring_readings = True
                 history.is_ambiguous = history.is_ambiguous or self._is_ambiguous(history)
                 history.equal_source_ids = sorted({*history.equal_source_ids, *self._list_equal_sources(history)})
+                if (content := hash_values(history.inputs, history.labels)) not in uncorrected_copies:
+                    uncorrected_copies[content] = self._has_uncorrected_copy(history)
+                history.has_uncorrected_copy |= uncorrected_copies[content]
             is_unique = bool(history.source_id) and equal == [history.sequence] and not history.is_ambiguous
             if history.id_hash is not None:
-                yield Correction(history.id_hash, history, name_hash, is_unique)
+                yield Correction(
+                    history.id_hash, history, name_hash, is_unique, {}, {}, references.pop(history.source_id, [])
+                )
             elif not self._is_pending(history):  # Its removal writes its record.
                 sample_id, value = schema.load_sample_row(self._connection, history.sequence)
-                labels = decode_sample(value).labels
+                inputs, labels = decode_sample(value)
+                removed_sensors = [name for name, item in history.inputs.items() if item and name not in inputs]
                 classes = {
                     task: item
                     for task, label in labels.items()
                     for item in self._manifest.class_lists.get(task, ())
                     if label.shape == (len(item.names),)
                 }
-                yield Correction(hash_bytes(sample_id.encode()), history, name_hash, is_unique, labels, classes)
+                for task in (
+                    (history.labels.keys() & self._manifest.class_lists.keys()) - classes.keys() - labels.keys()
+                ):
+                    classes[task] = self._manifest.class_lists[task][-1]  # For the hashes of a removed label.
+                id_hash, readings = hash_bytes(sample_id.encode()), references.pop(history.source_id, [])
+                yield Correction(id_hash, history, name_hash, is_unique, labels, classes, readings, removed_sensors)
 
     def map_id_hashes(self) -> dict[int, int]:
         """Return the sequences of the rows of `samples`, by the hashes of their ids."""
@@ -67,31 +85,48 @@ class CorrectionWriter(SampleWriter):
         sequences: Mapping[int, int],
         class_names: ClassNames,
         incomparable_tasks: Collection[str],
+        imports_absent: bool,
     ) -> None:
         """Repeat in an old copy of the store what it lacks. `sequences` is the result of `map_id_hashes`.
 
-        The records hash the labels of `incomparable_tasks` with other class keys than the store.
+        The records hash the labels of `incomparable_tasks` with other class keys than the store. Without
+        `imports_absent`, the records of samples that the store lacks are left to `import_absent_samples`.
         """
         manifest = self._manifest
         unsaved = manifest.correction_version, list(manifest.unsaved_corrections)
         for item in corrections:
             manifest.has_rounded_readings |= item.history.is_rounded
             history = self._find_sample(item, sequences, incomparable_tasks)
-            if history is None or (history.eviction_index and item.history.is_deleted):
-                self._import_history(item)
-            elif not history.eviction_index:
+            if history and not history.eviction_index:
                 self._correct_sample(history, item, class_names)
+            if imports_absent:
+                self._import_if_absent(history, item)
         manifest.correction_version, manifest.unsaved_corrections = unsaved
+
+    def import_absent_samples(
+        self, corrections: Iterable[Correction], sequences: Mapping[int, int], incomparable_tasks: Collection[str]
+    ) -> None:
+        """Complete an `apply_corrections` without `imports_absent`."""
+        for item in corrections:
+            self._import_if_absent(self._find_sample(item, sequences, incomparable_tasks), item)
+
+    def _import_if_absent(self, history: SampleHistory | None, correction: Correction) -> None:
+        if history is None or (history.eviction_index and correction.history.is_deleted):
+            self._import_history(correction)
+        source_id, readings = correction.history.source_id, correction.reference_readings
+        save_reference_readings(self._histories, source_id, readings, self._manifest.last_sequence)
 
     def correct_added_sample(self, history: SampleHistory, correction: Correction, class_names: ClassNames) -> bool:
         """Give a sample that had `is_missing` the labels of its record, and return whether any has changed.
 
-        A label that the sample never had is the user's own correction, and stays.
+        A label that replaces the one of the sample's earlier row is the user's own correction, and stays.
         """
         tasks = [
             task
             for task in {*correction.history.corrections, *correction.labels}
-            if not history.list_labels(task) or correction.history.has_label(task, history.list_labels(task)[-1])
+            if not history.list_labels(task)
+            or not any(label.size for label in correction.history.labels.get(task, ()))
+            or correction.history.has_label(task, history.list_labels(task)[-1])
         ]
         return self._replace_labels(history, correction, tasks, class_names, is_withdrawal=False)
 
@@ -125,6 +160,17 @@ class CorrectionWriter(SampleWriter):
         return any(
             count == MAX_EQUAL_SAMPLE_COUNT or other.source_id != history.source_id or not other.list_changed_tasks(row)
             for count, other in enumerate(others)
+        )
+
+    def _has_uncorrected_copy(self, history: SampleHistory) -> bool:
+        """Return whether a sample has the readings and the labels that `history` arrived with, and has kept them."""
+        row = Fingerprint(history.inputs, {task: items[-1] for task, items in history.labels.items() if items})
+        others = map(
+            self._histories.load_history, self._histories.find_equal_samples(row, self._manifest.sensor_sets, None)
+        )
+        return any(
+            not (other.is_deleted or other.corrections or other.list_changed_tasks(row) or self._is_pending(other))
+            for other in others
         )
 
     def _find_sample(
@@ -165,10 +211,19 @@ class CorrectionWriter(SampleWriter):
             self._manifest.attribute_withdrawals(1, decode_sample(value).inputs)
         else:
             history.is_restored |= record.is_restored
+            self._remove_readings(history, correction.removed_sensors)
             tasks = [*correction.labels, *filter(record.list_labels, {*history.labels, *history.corrections})]
             self._replace_labels(history, correction, tasks, class_names, is_withdrawal=True)
             return
         self._histories.save_history(history)
+
+    def _remove_readings(self, history: SampleHistory, sensors: Collection[str]) -> None:
+        sample_id, value = schema.load_sample_row(self._connection, history.sequence)
+        sample = decode_sample(value)
+        if (inputs := {name: item for name, item in sample.inputs.items() if name not in sensors}) != sample.inputs:
+            self._replace_row(history.sequence, sample_id, value, sample._replace(inputs=inputs))
+            self._manifest.count_withdrawals(1, history.sequence)
+            self._manifest.attribute_withdrawals(1, sample.inputs)
 
     def _replace_labels(
         self,
@@ -238,6 +293,8 @@ def _is_same_sample(history: SampleHistory, record: SampleHistory, incomparable_
     """A key can name other content after an eviction, a restoration or a wipe. A source's row includes its labels."""
     row = Fingerprint(record.inputs, {task: items[-1] for task, items in record.labels.items() if items})
     if history.is_rounded == record.is_rounded and not history.matches_readings(row):
+        return False
+    if not any(record.inputs.values()) and any(map(history.inputs.get, record.inputs)):  # No sample loses a hash.
         return False
     return not history.source_id or all(
         any(record.has_label(task, label) for label in history.list_labels(task))

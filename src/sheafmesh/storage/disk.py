@@ -15,7 +15,9 @@ then in the unused middle of a page that a row has left (`scrubbing.py`). A dele
 """
 
 import logging
+import math
 import os
+import secrets
 import shutil
 import sqlite3
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -26,7 +28,8 @@ from pathlib import Path
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import align_new_keys, list_class_keys, rename_classes
+from sheafmesh.storage.class_changes import align_new_keys, list_class_keys
+from sheafmesh.storage.correction_classes import ClassTranslator, list_class_replacements
 from sheafmesh.storage.correction_file import HASH_PARAMETERS, Correction, CorrectionFile
 from sheafmesh.storage.correction_writer import CorrectionWriter
 from sheafmesh.storage.errors import (
@@ -56,9 +59,8 @@ from sheafmesh.storage.reader import (
 from sheafmesh.storage.reserve import STEP_BYTES, Reserve, ResultT
 from sheafmesh.storage.sample_history import HistoryTable
 from sheafmesh.storage.scrubbing import scrub_table
-from sheafmesh.storage.sources import RowComparison, Source
 from sheafmesh.storage.store import Store
-from sheafmesh.storage.types import ClassList, Commit, SampleBatch, SampleSelection
+from sheafmesh.storage.types import ClassList, Commit, SampleSelection
 from sheafmesh.storage.watermark import WATERMARK_FILENAME, read_watermark, write_watermark
 from sheafmesh.storage.write_ahead_log import INDEX_BYTES, WriteAheadLog
 
@@ -87,7 +89,7 @@ class DiskStore(Store):
         self, config: NodeConfig, migrate: schema.Migration = refuse_migration, lock_descriptor: int | None = None
     ) -> None:
         self._path = Path(config.data_directory).resolve() / schema.DATABASE_FILENAME
-        self._config = config
+        self._config, self._lineage = config, secrets.randbits(63)
         self._corrections: CorrectionFile | None = None
         self._unadopted_config: NodeConfig | None = None
         self._has_committed = self._has_failed_commit = self._uses_reserve = self._is_writable = False
@@ -163,10 +165,17 @@ class DiskStore(Store):
             self._uses_reserve = uses_reserve
         self._permutations, self._class_lists = {}, {}
 
-    def compare_rows(self, source: Source, batch: SampleBatch) -> RowComparison:
-        """The hashes of labels depend on the adopted classes."""
+    def _prepare_comparison(self) -> None:
+        """The hashes of labels depend on the adopted classes, and a row may be a sample of a postponed record."""
         self._adopt_classes()
-        return super().compare_rows(source, batch)
+        if (versions := self.manifest.postponed_lineage_versions) is None:
+            return
+        if self._corrections and self._corrections.version and not self._corrections.is_deleted:
+            for step in self._iterate_steps(self._corrections, versions):
+                with self._begin_write() as manifest:
+                    writer = CorrectionWriter(self._connection, manifest)
+                    writer.import_absent_samples(step, writer.map_id_hashes(), self._class_names.keys())
+        self._update_manifest(postponed_lineage_versions=None)
 
     def _resize_log(self, round_bytes: int) -> None:
         """Let the log grow to `WAL_COMMIT_COUNT` such rounds, but only on a disk with far more free space."""
@@ -231,60 +240,91 @@ class DiskStore(Store):
     def attach_corrections(self, path: Path) -> None:
         """Apply what an old copy of the store lacks of the `CorrectionFile` at `path`, and keep that file current."""
         file, initial = CorrectionFile(path, self.manifest.owner, self._path), self.manifest
-        is_other_lineage = file.version and file.parameters.correction_lineage != initial.correction_lineage
-        if is_other_lineage or file.version > initial.correction_version:
+        if not initial.has_corrections_of(file.parameters):
             self._import_corrections(file)
         self._corrections = file
-        is_file_old = file.version < initial.correction_version and not initial.unsaved_corrections
+        is_file_old = not (file.parameters.has_corrections_of(initial) or self.manifest.unsaved_corrections)
         # Without a task's first list of classes, a wiped store would give the records' class indices another meaning.
         is_file_old |= bool(file.version and self.manifest.class_lists.keys() - file.parameters.class_lists.keys())
         if is_file_old or (initial.withdrawn_sample_count and not (file.version and initial.correction_version)):
-            with suppress(StorageError), self._begin_write() as manifest:  # The next start tries again.
-                if not file.version:  # A backup of this lineage may have corrections that were lost with the file.
-                    manifest.change_lineage(0)
-                manifest.record_correction(1, manifest.last_sequence)
+            with suppress(StorageError):  # The next start tries again.
+                self._invalidate_records()
         elif list_class_keys(self.manifest.class_lists) - list_class_keys(file.parameters.class_lists):
             # A store that follows a wipe must number the classes as this one's backups do.
             with suppress(StorageError), self._begin_write() as manifest:
                 manifest.record_correction(0, 0)  # No sample has that sequence, so only the header is written.
 
     def _import_corrections(self, file: CorrectionFile) -> None:
-        if not self.manifest.last_sequence:
+        initial, class_lists = self.manifest, file.parameters.class_lists
+        has_own_corrections = not file.parameters.has_corrections_of(initial)
+        if not initial.last_sequence:
             parameters = {name: getattr(file.parameters, name) for name in HASH_PARAMETERS}
             self._write_with_reserve(partial(self._update_manifest, **parameters))
-            self._unadopted_config = self._config
-            self._adopt_classes()
-        elif file.parameters.class_lists:
-            self._write_with_reserve(partial(self._take_class_keys, file.parameters.class_lists))
-            self._unadopted_config = self._config
-            self._adopt_classes()
-        applied_version = file.get_applied_version(self.manifest)
+        elif class_lists:
+            self._write_with_reserve(partial(self._take_class_keys, class_lists))
+            if has_own_corrections:  # Each store may have given a key to another new class.
+                self._write_with_reserve(partial(self._update_manifest, class_key_id=self._lineage))
+            elif initial.class_key_id == file.parameters.class_key_id:
+                self._take_class_lists(class_lists)
+        self._unadopted_config = self._config
+        self._adopt_classes()
         keys, file_keys = (list_class_keys(item.class_lists) for item in (self.manifest, file.parameters))
         named_classes = {(task, name) for task, name, _ in keys}
         other_tasks = {task for task, name, _ in file_keys - keys if (task, name) in named_classes}
         with self._begin_transaction() as manifest:
             sequences = CorrectionWriter(self._connection, manifest).map_id_hashes()
+        is_disk_full = False
 
-        def apply_step() -> None:
+        def apply_records(records: Sequence[Correction]) -> None:
             with self._begin_write() as manifest:
                 CorrectionWriter(self._connection, manifest).apply_corrections(
-                    step, sequences, self._class_names, other_tasks
+                    records, sequences, self._class_names, other_tasks, imports_absent=not is_disk_full
                 )
 
         def finish_import() -> None:
             with self._begin_write() as manifest:
-                has_own_corrections = manifest.correction_version > applied_version
-                lineage = file.parameters.correction_lineage
-                manifest.change_lineage(lineage, file.parameters.earlier_lineages | {lineage: file.version})
+                is_file_incomplete = not file.parameters.has_corrections_of(manifest)
+                manifest.add_lineage_versions(file.parameters.lineage_versions)
+                if is_disk_full and manifest.postponed_lineage_versions is None:
+                    manifest.postponed_lineage_versions = initial.lineage_versions
                 if counts := file.parameters.withdrawal_offsets:  # Else an earlier release wrote the file.
                     manifest.continue_withdrawals(counts)
-                if has_own_corrections:
+                # A deleted sample's record has the keys of the file's header, which the next write replaces.
+                if is_file_incomplete or (class_lists and manifest.class_key_id != file.parameters.class_key_id):
                     manifest.record_correction(1, manifest.last_sequence)
 
-        corrections = map(self._update_class_names, file.iterate_corrections(applied_version))
-        while step := list(islice(corrections, CORRECTION_STEP_ROW_COUNT)):
-            self._write_with_reserve(apply_step)
+        small_row_count = math.ceil(MIN_STEP_FRACTION * CORRECTION_STEP_ROW_COUNT)
+        for step in self._iterate_steps(file, initial.lineage_versions):
+            if not is_disk_full:
+                with suppress(StorageFullError):
+                    apply_records(step)
+                    continue
+            is_disk_full = True
+            for start in range(0, len(step), small_row_count):
+                self._write_with_reserve(partial(apply_records, step[start : start + small_row_count]))
+                self._write_step(super().continue_deletion, MIN_STEP_FRACTION)  # It frees pages for the next records.
         self._write_with_reserve(finish_import)
+
+    def _iterate_steps(self, file: CorrectionFile, lineage_versions: Mapping[int, int]) -> Iterator[list[Correction]]:
+        """Yield the records above `lineage_versions` in the store's classes, as many at a time as one step writes."""
+        translator = ClassTranslator(self.manifest, self._config.class_histories or {}, file.parameters.class_lists)
+        corrections = map(translator.convert_record, file.iterate_corrections(lineage_versions))
+        while step := list(islice(corrections, CORRECTION_STEP_ROW_COUNT)):
+            yield step
+
+    def _take_class_lists(self, class_lists: Mapping[str, list[ClassList]]) -> None:
+        """Follow the changes of classes that the store's successor has seen, in place of the inferred ones."""
+
+        def replace_list(task: str, class_list: ClassList, permutation: list[int]) -> None:
+            with self._begin_write() as manifest:
+                others = [item for item in manifest.class_lists.get(task, ()) if len(item.keys) != len(class_list.keys)]
+                manifest.class_lists[task] = [*others, class_list]
+                manifest.pending_permutations = {task: permutation} if permutation else {}
+
+        for task, lists in class_lists.items():
+            for replacement in list_class_replacements(self.manifest.class_lists.get(task, ()), lists):
+                self._write_with_reserve(partial(replace_list, task, *replacement))
+                self._finish_permutations()
 
     def _take_class_keys(self, class_lists: Mapping[str, list[ClassList]]) -> None:
         """Give the classes that no stored hash depends on the keys of `class_lists`, which the records' hashes use."""
@@ -300,24 +340,21 @@ class DiskStore(Store):
                 elif task not in stored_names:
                     manifest.class_lists[task] = list(lists)
 
-    def _update_class_names(self, correction: Correction) -> Correction:
-        """Give the record's classes their present names, since another class may have taken a former one."""
-        histories, class_names = self._config.class_histories or {}, get_class_names(self._config)
-        for task, class_list in correction.classes.items():
-            correction.classes[task] = rename_classes(class_list, class_names.get(task, ()), histories.get(task, ()))
-        return correction
-
     def _correct_added_samples(self, manifest: schema.Manifest, sequences: Sequence[int]) -> bool:
         if self._corrections is None or not sequences:
             return False
         writer, table = CorrectionWriter(self._connection, manifest), HistoryTable(self._connection)
         stored = {item.get_record_id(): item for item in map(table.load_history, sequences) if item.id_hash is None}
         records = self._corrections.load_corrections(stored)
-        corrections = ((key, self._update_class_names(item)) for key, item in records.items())
+        translator = ClassTranslator(manifest, self._config.class_histories or {}, {})
+        corrections = ((key, translator.convert_record(item)) for key, item in records.items())
         return sum(writer.correct_added_sample(stored[key], item, self._class_names) for key, item in corrections) > 0
 
     def save_corrections(self) -> bool:
         """Copy some corrections to their file. Return False if none is left, or if a full disk postpones them."""
+        if self._corrections and self._corrections.is_deleted:
+            self._write_with_reserve(self._invalidate_records)
+            self._corrections.version = 0
         if self._corrections is None or not self.manifest.unsaved_corrections:
             return False
         (first, last), *ranges = self.manifest.unsaved_corrections
@@ -335,6 +372,11 @@ class DiskStore(Store):
         ranges = [(stop, last), *ranges] if stop <= last else ranges
         self._write_with_reserve(partial(self._update_manifest, unsaved_corrections=ranges))
         return True
+
+    def _invalidate_records(self) -> None:
+        """Make `save_corrections` write every record again."""
+        with self._begin_write() as manifest:
+            manifest.record_correction(1, manifest.last_sequence)
 
     def _erase_corrected_labels(self) -> None:
         """Replace at least the records that hold withdrawn labels, if a full disk has postponed the others."""
@@ -564,6 +606,15 @@ class DiskStore(Store):
                     f"{self._location}: {error.strerror}; until the disk accepts a write, "
                     f"{event} may still apply the last refused change"
                 ) from error
+
+    @contextmanager
+    def _begin_write(self) -> Iterator[schema.Manifest]:
+        """Assign the block's corrections to this opening's lineage."""
+        with super()._begin_write() as manifest:
+            yield manifest
+            manifest.class_key_id = manifest.class_key_id or self._lineage
+            if manifest.correction_version > max(manifest.lineage_versions.values(), default=0):
+                manifest.add_lineage_versions({self._lineage: manifest.correction_version})
 
     @contextmanager
     def _begin_transaction(self, mode: str = "DEFERRED") -> Iterator[schema.Manifest]:

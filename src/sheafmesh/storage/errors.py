@@ -34,8 +34,8 @@ class DatabaseGrowthError(StorageFullError):
 class SampleConflictError(StorageError):
     """The id of row `row_index` is already stored with different content."""
 
-    def __init__(self, row_index: int, sample_id: str) -> None:
-        super().__init__(f"row {row_index}: id {sample_id!r} already names a different sample")
+    def __init__(self, row_index: int, sample_id: str, remedy: str = "") -> None:
+        super().__init__(f"row {row_index}: id {sample_id!r} already names a different sample{remedy}")
         self.row_index = row_index
 
 

@@ -49,6 +49,7 @@ class SampleHistory(msgspec.Struct, array_like=True):
     is_ambiguous: bool = False  # Another sample had its content, so a new recording may have that under its key too.
     has_recurring_readings: bool = False  # Another sample had its readings, or that is unknown.
     equal_source_ids: list[int] = []  # The other sources that had its readings. None of their rows is this sample.
+    has_uncorrected_copy: bool = False  # Another sample had its content, and was neither deleted nor relabelled.
 
     @property
     def is_deleted(self) -> bool:

@@ -32,6 +32,10 @@ from sheafmesh.storage.sample_ids import is_digest_id, list_spellings, parse_sou
 from sheafmesh.storage.sample_writer import SampleWriter
 from sheafmesh.storage.types import SampleBatch
 
+_OTHER_RECORDING_REMEDY = (
+    ", which is stored or deleted; if the file is an export of another recording, ignore its ids with --columns id="
+)
+
 
 class Outcome(Enum):
     """What became of a sample that was sent to the store."""
@@ -142,10 +146,21 @@ class SampleInserter(SampleWriter):
             ]
             if not is_digest_id(sample_id):  # A digest identifies the content, also of a history without hashes.
                 histories = [history for history in histories if not row.is_unrelated_to(history)]
+            self._check_exported_id(sample_id, row, histories)
             histories = histories or self._pair_with_unknown_id(sample_id, row)
             if not histories and has_derived_ids and is_digest_id(sample_id):
                 self._check_digest_id(sample_id, row)
             yield self._insert_known_key(sample_id, row, histories) if histories else self._add_sample(sample_id, row)
+
+    def _check_exported_id(self, sample_id: str, row: Row, histories: Sequence[SampleHistory]) -> None:
+        """Refuse a source's id with other readings. The export may be edited, or hold another recording of its path."""
+        if not histories or not parse_source_id(sample_id) or histories[0].eviction_index:
+            return
+        self._remove_if_pending(histories[0])
+        if histories[0].is_deleted and self._restores_deleted:
+            return
+        if not any(history.matches_readings(row.get_fingerprint(history)) for history in histories):
+            raise SampleConflictError(row.number, sample_id, _OTHER_RECORDING_REMEDY)
 
     def _check_rounded_digests(self, sample_ids: Sequence[str]) -> None:
         """Refuse new digest ids for a source's rows in float32, which a client of 0.1.0 sends."""
@@ -272,6 +287,7 @@ class SampleInserter(SampleWriter):
         history = self._histories.load_history(self.inserted_sequences[-1])
         history.record_id, history.is_restored = missing.get_record_id(), True
         history.is_ambiguous, history.has_recurring_readings = missing.is_ambiguous, missing.has_recurring_readings
+        history.has_uncorrected_copy = missing.has_uncorrected_copy
         history.equal_source_ids, history.paired_source_id = missing.equal_source_ids, missing.paired_source_id
         history.add_id_hashes([missing.id_hash, *missing.other_id_hashes])
         self._histories.save_history(history)

@@ -2,7 +2,6 @@
 
 import errno
 import os
-import secrets
 import sqlite3
 import tempfile
 import zlib
@@ -24,6 +23,8 @@ APPLICATION_ID = 0x53484D31
 # Each transaction rewrites a few partly changed pages; this size writes 15% less than 4096 (journal/storage.md).
 PAGE_BYTES = 2048
 MAX_CORRECTION_RANGE_COUNT = 64
+# A backup that is older than this many lineages repeats all corrections, and not only those that it lacks.
+MAX_LINEAGE_COUNT = 32
 
 # Queries say `rowid`, which `sequence` names, because a damaged schema could silently make the two differ.
 # The large column of a table is its last, so that a query of the others reads no overflow pages.
@@ -110,10 +111,13 @@ class Manifest(msgspec.Struct):
     # The part of `withdrawn_sample_count` whose arrays are known, and how many of those had each array.
     attributed_withdrawal_count: int = 0
     withdrawn_array_counts: dict[str, int] = {}
-    correction_lineage: int = 0  # Random. Values of `correction_version` are comparable only within one lineage.
     # What continues the result of `count_lifetime_withdrawals` over a wipe or a restore.
     withdrawal_offsets: dict[str, int] = {}
-    earlier_lineages: dict[int, int] = {}  # The version up to which the store has the corrections of each.
+    # By lineage, the `correction_version` up to which the store has its corrections. Each opening draws a lineage.
+    lineage_versions: dict[int, int] = {}
+    # While a full disk postpones the records of samples that the store lacks, its `lineage_versions` before the import.
+    postponed_lineage_versions: dict[int, int] | None = None
+    class_key_id: int = 0  # Random. The keys in `class_lists` are comparable only between stores that share it.
     # For a task whose classes had no names in this store, how many lists had been published before that.
     unrelated_class_version_counts: dict[str, int] = {}
 
@@ -133,15 +137,21 @@ class Manifest(msgspec.Struct):
         self.sample_bytes += sample_bytes
         self.arrival_checksum_sum += arrival_checksum_sum
 
-    def get_lineage_versions(self) -> dict[int, int]:
-        """Return the version up to which the store has the corrections of each lineage, its own included."""
-        return self.earlier_lineages | {self.correction_lineage: self.correction_version}
+    def get_latest_lineage(self) -> int:
+        """Return the lineage of the latest correction, or 0."""
+        return max(self.lineage_versions, key=self.lineage_versions.__getitem__, default=0)
 
-    def change_lineage(self, lineage: int, imported_versions: Mapping[int, int] | None = None) -> None:
-        """Join `lineage`, or with 0 start one at the next correction. `imported_versions` are by lineage."""
-        versions = Counter(self.get_lineage_versions()) | Counter(imported_versions)
-        self.correction_version = max(self.correction_version, versions.pop(lineage, 0))
-        self.correction_lineage, self.earlier_lineages = lineage, dict(versions)
+    def has_corrections_of(self, other: "Manifest") -> bool:
+        """Return whether the store has the latest correction of `other`, and thus all of them."""
+        lineage = other.get_latest_lineage()
+        return self.lineage_versions.get(lineage, 0) >= other.lineage_versions.get(lineage, 0)
+
+    def add_lineage_versions(self, versions: Mapping[int, int]) -> None:
+        """Record that the store has the corrections up to `versions`."""
+        self.lineage_versions = dict(
+            (Counter(self.lineage_versions) | Counter(versions)).most_common(MAX_LINEAGE_COUNT)
+        )
+        self.correction_version = max(self.lineage_versions.values(), default=0)
 
     def select_class_history(self, task: str, history: ClassHistory) -> ClassHistory:
         """Return the published lists of `history` that can apply to the stored labels of `task`."""
@@ -150,7 +160,6 @@ class Manifest(msgspec.Struct):
     def record_correction(self, first_sequence: int, last_sequence: int) -> None:
         """Note that samples in this range were removed by a deletion, relabelled or restored."""
         self.correction_version += 1
-        self.correction_lineage = self.correction_lineage or 1 + secrets.randbits(62)
         ranges = self.unsaved_corrections
         if ranges and ranges[-1][0] <= first_sequence <= ranges[-1][1] + 1:
             ranges[-1] = ranges[-1][0], max(ranges[-1][1], last_sequence)

@@ -8,6 +8,7 @@ from itertools import chain, islice
 from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
 from sheafmesh.storage.fingerprints import hash_bytes, hash_values
 from sheafmesh.storage.imported_rows import IndexMatches, match_row_indices
+from sheafmesh.storage.reference_rows import differs_from_reference
 from sheafmesh.storage.rounded_copies import ROUNDED_COPY_REASON, RowHashes, find_rounded_copy
 from sheafmesh.storage.row_digests import find_digested_samples
 from sheafmesh.storage.sample_history import SampleHistory
@@ -62,11 +63,17 @@ class SourceInserter(SampleInserter):
         new_rows: list[RowHashes | None] = [None] * len(self._batch)
         first_index = source.first_row_index or 0
         # An imported source without rows gives way to a new one instead, unless the user has declared it.
-        is_other = bool(known_row_count or source.is_declared) and self._is_other_recording(source_id, first_index)
+        is_continued = bool(known_row_count or source.is_declared)
+        is_other = is_continued and self._is_other_recording(source_id, first_index)
+        changed_row = self._find_changed_reference_row(source_id, first_index)
+        if not is_continued:
+            different_row = changed_row
         for row in self.iterate_rows():
             histories = self._find_histories(format_row_id(source_id, first_index + row.number), row, is_other)
             if histories and histories[0].id_hash is None:  # A missing sample needs another key.
                 histories[1:] = [history for history in histories[1:] if not history.is_missing]
+            if different_row is None and histories and histories[0].is_imported:
+                different_row = changed_row  # Another recording must not get the correction.
             if not any(map(row.is_repeat_of, histories)):
                 self._check_comparable(source, row)
                 if source.equal_rows != "store":
@@ -157,8 +164,17 @@ class SourceInserter(SampleInserter):
                 f"rows had that content too; {RECORDING_REMEDIES}",
             )
 
+    def _find_changed_reference_row(self, source_id: int, first_index: int) -> int | None:
+        """Return the number of the first row that the source had with other readings before a restore or a wipe."""
+        for row in self.iterate_rows() if self._manifest.has_absent_corrections else ():
+            if differs_from_reference(self._histories, source_id, first_index + row.number, row.fingerprints[False]):
+                return row.number
+        return None
+
     def _is_other_recording(self, source_id: int, first_index: int) -> bool:
         """Return whether the batch differs from an imported history of the source, as a new log may after a wipe."""
+        if self._find_changed_reference_row(source_id, first_index) is not None:
+            return True
         return self._manifest.has_absent_corrections and any(
             _is_other_row(history, row)
             for row in self.iterate_rows()
@@ -365,15 +381,23 @@ class SourceInserter(SampleInserter):
             self._surplus_cache[readings] = next(verdicts, is_single) or any(verdicts)
         return self._surplus_cache[readings]
 
+    @cached_property
+    def _second_copy_cache(self) -> dict[int, bool]:
+        return {}
+
     def _is_second_copy(self, row: Row, source_id: int) -> bool:
-        """Return whether another row of the source has paired with a corrected sample whose readings were unique."""
-        return self._manifest.has_absent_corrections and any(
-            item.record_id
-            and item.paired_source_id == source_id
-            and not item.has_recurring_readings
-            and row.is_repeat_of(item)
-            for item in islice(self._find_equal_histories(row, None), 1)
-        )
+        """Return whether all samples of that content were corrected, and are paired with the source's other rows."""
+        if not self._manifest.has_absent_corrections:
+            return False
+        if (key := hash_bytes(row.value)) not in self._second_copy_cache:
+            self._second_copy_cache[key] = any(
+                item.record_id
+                and (item.paired_source_id == source_id or item.sequence in self._matched_sequences)
+                and not item.has_uncorrected_copy
+                and row.is_repeat_of(item)
+                for item in self._find_equal_histories(row, None)
+            )
+        return self._second_copy_cache[key]
 
     def _skip_if_equal(self, source: Source, sample_id: str, row: Row) -> Outcome | None:
         """Make `sample_id` an alias if a sample of another source has the row's readings."""

@@ -122,6 +122,7 @@ class Store(StoreReader):
         elif len(keys) != len(batch):
             raise ValueError(f"got {len(keys)} sample ids for {len(batch)} rows")
         settings = settings or StorageSettings()
+        self._prepare_comparison()
         with self._begin_write() as manifest:
             inserter = SourceInserter(
                 self._connection, manifest, batch, self._class_names, arrival_time, restores_deleted
@@ -160,6 +161,9 @@ class Store(StoreReader):
             extended_sequences=inserter.replaced_sequences,
         )
 
+    def _prepare_comparison(self) -> None:
+        """Finish the writes that a full disk has postponed, on which the comparison of rows depends."""
+
     def _correct_added_samples(self, manifest: schema.Manifest, sequences: Sequence[int]) -> bool:
         """Apply earlier relabellings to the samples of `sequences`, and return whether any has changed."""
         return False
@@ -184,6 +188,7 @@ class Store(StoreReader):
 
     def compare_rows(self, source: Source, batch: SampleBatch) -> RowComparison:
         """Compare a part of a file without ids with the known samples, for `sources.resolve_source`."""
+        self._prepare_comparison()
         while self.extend_reading_index():
             pass
         with self._begin_transaction() as manifest:

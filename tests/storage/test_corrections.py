@@ -707,8 +707,20 @@ def test_joined_file_returns_no_copy_of_equal_rows_that_were_all_corrected(tmp_p
     add_rows(config := build_config(tmp_path), Source("drive"), batch=batch)
     expected = correct_samples(config, *corrected_rows)
     wipe_store(config)
-    add_rows(config, Source("joined", equal_rows="skip"), [0, 1, 2, 0, 1, 2, 3], batch)
+    with pytest.raises(AmbiguousSampleError, match="joined from"):
+        add_rows(config, Source("joined", equal_rows="skip"), [0, 1, 2, 0, 1, 2, 3], batch)
+    add_rows(config, Source("moved", equal_rows="skip"), batch=batch)
     assert list(load_beams(config).values()) == expected
+
+
+def test_moved_log_keeps_the_equal_rows_that_it_gained_after_a_deletion(tmp_path):
+    add_rows(config := build_config(tmp_path), Source("drive"), [0, 0])
+    correct_samples(config, [0, 1])
+    add_rows(config, Source("drive"), [0] * 5)
+    wipe_store(config)
+    with pytest.raises(AmbiguousSampleError, match="--equal-rows=resume"):
+        add_rows(config, Source("moved", equal_rows="skip"), [0] * 5)
+    assert add_rows(config, Source("moved", equal_rows="resume"), [0] * 5)["added_count"] == 3
 
 
 def test_restore_after_a_machine_image_keeps_the_later_label_of_the_backup(config, tmp_path):
@@ -780,3 +792,24 @@ def test_corrections_file_that_is_deleted_under_an_open_store_is_written_again(c
         node.delete_samples(SampleSelection(ids=SAMPLE_IDS[1:2]))
     restore_backup(config)
     assert list(load_beams(config)) == SAMPLE_IDS[2:10]
+
+
+@pytest.mark.parametrize("is_export_first", [False, True])
+def test_correction_reaches_a_backup_between_an_export_and_a_moved_file(tmp_path, is_export_first):
+    add_rows(config := build_config(tmp_path), Source("drive"))
+    keys = [list(load_beams(config)), Source("moved")][:: 1 if is_export_first else -1]
+    wipe_store(config)
+    add_rows(config, keys[0])
+    write_backup(config, tmp_path / "backup")
+    wipe_store(config)
+    add_rows(config, keys[1])
+    expected = correct_samples(config, [1], [2])
+    restore_backup(config)
+    assert list(load_beams(config).values()) == expected
+
+
+def test_deletion_of_a_row_with_an_id_skips_only_one_of_its_equal_rows_without_ids(tmp_path):
+    add_rows(config := build_config(tmp_path), SAMPLE_IDS[:4], [0] * 4)
+    correct_samples(config, [1])
+    wipe_store(config)
+    assert add_rows(config, Source("drive", equal_rows="skip"), [0] * 4)["added_count"] == 3

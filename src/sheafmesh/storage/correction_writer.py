@@ -94,7 +94,11 @@ class CorrectionWriter(SampleWriter):
         """
         manifest = self._manifest
         unsaved = manifest.correction_version, list(manifest.unsaved_corrections)
+        is_indexed = False
         for item in corrections:
+            if item.has_unique_readings and imports_absent and not is_indexed:  # An export's rows may lack the index.
+                self.extend_reading_index(manifest.last_sequence)
+                is_indexed = True
             manifest.has_rounded_readings |= item.history.is_rounded
             history = self._find_sample(item, sequences, incomparable_tasks)
             if history and not history.eviction_index:
@@ -164,6 +168,8 @@ class CorrectionWriter(SampleWriter):
 
     def _has_uncorrected_copy(self, history: SampleHistory) -> bool:
         """Return whether a sample has the readings and the labels that `history` arrived with, and has kept them."""
+        if not history.source_id or history.sequence > self._manifest.indexed_sequence:  # The index may lack a copy.
+            return True
         row = Fingerprint(history.inputs, {task: items[-1] for task, items in history.labels.items() if items})
         others = map(
             self._histories.load_history, self._histories.find_equal_samples(row, self._manifest.sensor_sets, None)

@@ -151,6 +151,8 @@ class SampleInserter(SampleWriter):
             if not histories and has_derived_ids and is_digest_id(sample_id):
                 self._check_digest_id(sample_id, row)
             yield self._insert_known_key(sample_id, row, histories) if histories else self._add_sample(sample_id, row)
+        if any(map(parse_source_id, sample_ids)):  # The record of a source's row says whether its readings recur.
+            self.extend_reading_index(self._manifest.last_sequence)
 
     def _check_exported_id(self, sample_id: str, row: Row, histories: Sequence[SampleHistory]) -> None:
         """Refuse a source's id with other readings. The export may be edited, or hold another recording of its path."""

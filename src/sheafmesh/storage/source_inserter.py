@@ -20,6 +20,10 @@ _EDITED_ROW_REASON = (
     "it has the readings and the index of a row that was deleted before a restore or a wipe, but another label; ingest "
     "the unedited file first, or pass --equal-rows=store with --source NAME if the rows are new measurements"
 )
+_FURTHER_COPY_REASON = (
+    "all samples with its content were deleted or relabelled before a restore or a wipe, and the file has more such "
+    "rows; pass --equal-rows=resume if its log has gained them since, or ingest the files that it was joined from"
+)
 
 
 def _compute_source_id(*values: object) -> int:
@@ -382,30 +386,35 @@ class SourceInserter(SampleInserter):
         return self._surplus_cache[readings]
 
     @cached_property
-    def _second_copy_cache(self) -> dict[int, bool]:
+    def _second_copy_cache(self) -> dict[int, SampleHistory | None]:
         return {}
 
     def _is_second_copy(self, row: Row, source_id: int) -> bool:
-        """Return whether all samples of that content were corrected, and are paired with the source's other rows."""
+        """Return whether all samples of that content were corrected, and are paired with the source's other rows.
+
+        Raise if their readings recurred, since their log may then have gained such a row after the correction.
+        """
         if not self._manifest.has_absent_corrections:
             return False
         if (key := hash_bytes(row.value)) not in self._second_copy_cache:
-            self._second_copy_cache[key] = any(
-                item.record_id
-                and (item.paired_source_id == source_id or item.sequence in self._matched_sequences)
-                and not item.has_uncorrected_copy
-                and row.is_repeat_of(item)
+            originals = (
+                item
                 for item in self._find_equal_histories(row, None)
+                if item.record_id and not item.has_uncorrected_copy and row.is_repeat_of(item)
+                if item.paired_source_id == source_id or item.sequence in self._matched_sequences
             )
-        return self._second_copy_cache[key]
+            self._second_copy_cache[key] = next(originals, None)
+        if (original := self._second_copy_cache[key]) and original.has_recurring_readings:
+            raise AmbiguousSampleError(row.number, _FURTHER_COPY_REASON)
+        return original is not None
 
     def _skip_if_equal(self, source: Source, sample_id: str, row: Row) -> Outcome | None:
         """Make `sample_id` an alias if a sample of another source has the row's readings."""
         source_id = source.source_id
         assert source_id is not None
         original = self._pair_row(row, source_id) or self._pair_corrected_row(row, source_id)
-        is_second_copy = not original and source.equal_rows == "skip" and self._is_second_copy(row, source_id)
-        if original is None and not is_second_copy and not self._is_surplus_copy(row, source_id):
+        is_copy = original or self._is_surplus_copy(row, source_id)
+        if not (is_copy or (source.equal_rows == "skip" and self._is_second_copy(row, source_id))):
             return None
         if original and original.is_missing:
             outcome = self._recover_sample(original, sample_id, row)

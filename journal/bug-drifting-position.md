@@ -66,6 +66,9 @@ Applying it without curves, where the other sensor has the lower error, took a n
 The ratio of the errors is 0.4 to 0.7 both there and on many shuffled drives.
 During a single pass, a sensor that only drifts with time would also replace the position, until a second pass.
 
+A statistic that needs no drives failed too: how well the rows with the nearest labels agree in the best cubic function of the position, against the best linear one of the other sensor.
+The ratio was 0.1 to 1.8 on those 16 real cases, and 0.2 to 1.5 on independent, exact positions.
+
 ## What remains
 
 - Shuffled drives whose positions show no curves. With boxes, 9 of the 16 real cases with 100 or 300 rows lose 2 to 15 points

@@ -5,7 +5,9 @@ import json
 import numpy as np
 import pytest
 import tritonclient.http as triton
+from msgspec.structs import replace
 
+from sheafmesh.config import Settings, StorageSettings
 from sheafmesh.runtime.client import NodeRequestError, SampleSelection, encode_inference_request
 from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER, RequestDecoder, encode_inference_response
 from sheafmesh.serving.advice import describe_tasks
@@ -198,3 +200,18 @@ def test_strongest_beam_alone_trains_and_calibrates_as_its_index(tmp_path):
         client.send_feedback("second", {"beam": sweeps[300:390]}, includes_best_beam=True)
         assert not client.advise_beams("beam", {"position": POSITIONS[390:]}, "third").beam_set.all()
         assert client.send_feedback("third", {"beam": sweeps[390:]})["unusable_count"] == 10
+
+
+def test_feedback_that_a_full_store_refuses_still_calibrates(tmp_path):
+    settings = Settings(storage=StorageSettings(sample_limit_bytes=20_000))
+    with NodeProcess(replace(build_beam_config(tmp_path), settings=settings)) as node:
+        client = node.client
+        client.ingest({"position": POSITIONS[:60], "beam": POWERS[:60]})
+        node.wait_until_ready()
+        assert client.advise_beams("beam", {"position": POSITIONS[60:]}, "refused").beam_set.all()
+
+        status, message = get_error(client.send_feedback, "refused", {"beam": POWERS[60:]})
+
+        assert (status, "sample_limit_bytes" in message) == (507, True)
+        assert len(client.list_samples()) == 60
+        assert not client.advise_beams("beam", {"position": POSITIONS[:1]}).beam_set.all()

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from sheafmesh.serving.advice import TaskSchema
-from sheafmesh.serving.beam_sets import MAX_TRACKER_COUNT, BeamSetCalibrator, CoverageTarget, select_beam_sets
+from sheafmesh.serving.beam_sets import BeamSetCalibrator, CoverageTarget, select_beam_sets
 from sheafmesh.serving.feedback_state import FeedbackState
 
 BEST_BEAM = CoverageTarget(0.95, 0)
@@ -100,7 +100,50 @@ def test_new_target_has_the_threshold_of_one_that_followed_the_stream():
         calibrator.add_rows(*stream)
     thresholds = [replayed.get_threshold(CoverageTarget(0.5 + index / 50, 0)) for index in range(20)]
     assert thresholds[0] < thresholds[-1] < replayed.get_threshold(BEST_BEAM) == followed.get_threshold(BEST_BEAM)
-    assert len(replayed._trackers) == MAX_TRACKER_COUNT
+
+
+def test_number_of_trackers_is_bounded():
+    calibrator = BeamSetCalibrator()
+    for coverage, tolerance_db in np.random.default_rng(0).uniform((0.5, 0), (0.99, 30), (1000, 2)):
+        calibrator.get_threshold(CoverageTarget(coverage, tolerance_db))
+    assert len(calibrator.get_snapshot().thresholds) <= 24
+
+
+def run_bursts(scores, powers, burst_size, target_count=1):
+    """Return the sets of requests with one row each, whose feedback follows after every `burst_size` requests."""
+    state, entries, sets = FeedbackState(), [], []
+    state.apply_tasks({"beam": TaskSchema("scores", 64, True)})
+    for row in range(len(scores)):
+        target = CoverageTarget(0.95, 1e-6 * (row % target_count))
+        sets.append(select_beam_sets(scores[[row]], state.calibrators["beam"].get_threshold(target))[0])
+        entries.append(state.request_log.add_request(str(row), {}, 0))
+        state.record_prediction(entries[-1], "beam", scores[[row]])
+        if len(entries) % burst_size == 0:
+            for index in range(row + 1 - burst_size, row + 1):
+                state.calibrate_beam_sets(entries[index], "beam", powers[[index]], False)
+    return np.array(sets)
+
+
+@pytest.mark.parametrize("burst_size", [100, 500])
+def test_sets_stay_small_after_a_shift_with_feedback_in_bursts(burst_size):
+    scores, powers = create_stream(np.full(5000, 0.7), 0)
+    scores[1000:] = np.roll(scores[1000:], 5, axis=1)
+
+    sets = run_bursts(scores, powers, burst_size)[2000:]
+
+    assert (sets & (powers[2000:] == 1)).any(axis=1).mean() > 0.94
+    assert sets.sum(axis=1).max() < 32
+
+
+@pytest.mark.parametrize("target_count", [9, 1000])
+def test_many_targets_keep_their_coverage_with_late_feedback(target_count):
+    rng, (scores, powers) = np.random.default_rng(0), create_stream(np.zeros(6000), 0)
+    shifts = np.repeat(rng.integers(-14, 14, 200) * (rng.random(200) < 0.3), 30)
+    scores = np.take_along_axis(scores, (np.arange(64) + shifts[:, None]) % 64, axis=1)
+
+    sets = run_bursts(scores, powers, 50, target_count)[1000:]
+
+    assert (sets & (powers[1000:] == 1)).any(axis=1).mean() == pytest.approx(0.955, abs=0.02)
 
 
 @pytest.mark.parametrize("value", [0, -1, 1e30])

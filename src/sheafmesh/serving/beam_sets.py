@@ -8,15 +8,17 @@ is the least of its good beams'. A set has the beams whose nonconformity is at m
 The interval is the mean number of requests per feedback. A threshold that drifts like a random walk moves by its root.
 The delay is the mean number of rows that calibrate from a set's request up to its own row, which is 1 for immediate
 feedback. All of them were served before the threshold could react, so full steps would overshoot.
+If more later requests await their feedback, as in a burst, those are the delay.
 `is_missed` refers to the set that was served, not to the present threshold.
 
+The threshold follows the sum more slowly where it exceeds the nonconformities of all recent rows.
 The sum is bounded, so at a steady interval the fraction of misses tends to 1 - coverage on any stream. This is adaptive
 conformal prediction in the form of quantile tracking. journal/radio-loop.md compares it with a quantile of recent rows.
 """
 
 import math
-from collections import OrderedDict, deque
-from collections.abc import Mapping
+from collections import deque
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -32,8 +34,12 @@ INTERVAL_AVERAGING_RATE = 0.1
 MAX_DELAYED_STEP_COUNT = 5  # The full steps that all rows within one delay add up to. More would oscillate.
 # Sets of one beam cannot shrink. Without this limit, their hits would delay the response to a shift indefinitely.
 MIN_LOG_SIZE = -1.0
+# Of the log size beyond the largest nonconformity of the recent rows. Those rows show no need for larger sets.
+EXCESS_GAIN = 0.25
 MAX_CALIBRATION_ROW_COUNT = 300
-MAX_TRACKER_COUNT = 8
+# Further targets are rounded to a stricter one of the grid. A tracker is never dropped, since its sum would be lost.
+MAX_EXACT_TARGET_COUNT = 8
+GRID_COVERAGES, GRID_TOLERANCES_DB = (0.8, 0.9, 0.95, MAX_COVERAGE), (0.0, 1.0, 3.0, 6.0)
 MIN_SCORE = 1e-6
 
 
@@ -45,10 +51,11 @@ class CoverageTarget(NamedTuple):
 
 
 class CalibrationSnapshot(NamedTuple):
-    """A calibrator's thresholds at the time of a request, and the number of rows that it had taken."""
+    """A calibrator's thresholds at the time of a request, and the numbers of rows and requests until then."""
 
     thresholds: Mapping[CoverageTarget, float]
     row_count: int
+    request_count: int
 
 
 def compute_nonconformities(scores: FloatArray) -> FloatArray:
@@ -63,6 +70,14 @@ def select_beam_sets(scores: FloatArray, threshold: float) -> NDArray[np.bool_]:
     return np.asarray(compute_nonconformities(scores) <= threshold)
 
 
+class _CalibrationRow(NamedTuple):
+    """`values` are its nonconformities and powers. `lag` rows have calibrated between its request and its feedback."""
+
+    values: FloatArray
+    step: float
+    lag: int
+
+
 class _ThresholdTracker:
     """Follows one target. It starts at the largest nonconformity of the fewest rows that can show the coverage."""
 
@@ -70,70 +85,85 @@ class _ThresholdTracker:
         self._min_power = np.float32(10 ** (-target.tolerance_db / 10))
         self._miss_fraction = 1 - target.coverage
         self._missing_row_count = math.ceil(target.coverage / self._miss_fraction - 1e-9)
-        self._log_size, self._feedback_interval = 0.0, 1.0
-        self.request_count = 0  # Since the last feedback.
+        self._log_size, self.threshold = 0.0, math.inf
+        self._recent_values: deque[float] = deque(maxlen=MAX_CALIBRATION_ROW_COUNT)
 
-    @property
-    def threshold(self) -> float:
-        return math.inf if self._missing_row_count else max(math.expm1(self._log_size), 0.0)
-
-    def add_rows(
-        self, nonconformities: FloatArray, powers: FloatArray, served_threshold: float | None = None, delay: float = 1.0
-    ) -> None:
-        """Without a `served_threshold`, the rows count as if each had been served after the previous one's feedback."""
-        self._feedback_interval += INTERVAL_AVERAGING_RATE * (self.request_count - self._feedback_interval)
-        self.request_count = 0
-        step = STEP * math.sqrt(min(max(self._feedback_interval, 1), MAX_FEEDBACK_INTERVAL))
-        step *= min(1 / math.sqrt(delay), MAX_DELAYED_STEP_COUNT / delay)
-        for value in np.where(powers >= self._min_power, nonconformities, np.inf).min(axis=1).tolist():
+    def add_rows(self, rows: Sequence[_CalibrationRow], served_threshold: float = math.inf) -> None:
+        """Without a `served_threshold`, each row counts as served with the threshold of `lag` rows before it."""
+        nonconformities, powers = np.stack([row.values for row in rows], axis=1)
+        values, thresholds = np.where(powers >= self._min_power, nonconformities, np.inf).min(axis=1).tolist(), []
+        for row, value in zip(rows, values, strict=True):
+            self._recent_values.append(value)
             if self._missing_row_count:
                 self._missing_row_count -= 1
                 self._log_size = max(self._log_size, math.log1p(value))
             else:
-                threshold = self.threshold if served_threshold is None else served_threshold
-                change = step * ((value > threshold) - self._miss_fraction)
-                self._log_size = max(self._log_size + change, MIN_LOG_SIZE)
+                thresholds.append(self.threshold)
+                is_served = served_threshold < math.inf
+                served = served_threshold if is_served else thresholds[max(len(thresholds) - 1 - row.lag, 0)]
+                self._log_size = max(self._log_size + row.step * ((value > served) - self._miss_fraction), MIN_LOG_SIZE)
+            if not self._missing_row_count:
+                excess = max(self._log_size - math.log1p(max(self._recent_values)), 0.0)
+                self.threshold = max(math.expm1(self._log_size - (1 - EXCESS_GAIN) * excess), 0.0)
 
 
 class BeamSetCalibrator:
     """Serves any target from one task's recent rows. Only one thread may use it."""
 
     def __init__(self) -> None:
-        self._rows: deque[FloatArray] = deque(maxlen=MAX_CALIBRATION_ROW_COUNT)
-        self._trackers: OrderedDict[CoverageTarget, _ThresholdTracker] = OrderedDict()
-        self._row_count, self._delay = 0, 1.0
-        self._snapshot: CalibrationSnapshot | None = None
+        self._rows: deque[_CalibrationRow] = deque(maxlen=MAX_CALIBRATION_ROW_COUNT)
+        self._trackers: dict[CoverageTarget, _ThresholdTracker] = {}
+        self._row_count = self._request_count = self._labelled_request_count = 0
+        self._delay = self._feedback_interval = 1.0
+        self._thresholds: Mapping[CoverageTarget, float] | None = None
 
     def get_snapshot(self) -> CalibrationSnapshot:
         """Return what `add_rows` needs to know about a request that is served now."""
-        if self._snapshot is None:
-            thresholds = {target: tracker.threshold for target, tracker in self._trackers.items()}
-            self._snapshot = CalibrationSnapshot(thresholds, self._row_count)
-        return self._snapshot
+        if self._thresholds is None:
+            self._thresholds = {target: tracker.threshold for target, tracker in self._trackers.items()}
+        return CalibrationSnapshot(self._thresholds, self._row_count, self._request_count)
 
     def add_rows(self, scores: FloatArray, labels: FloatArray, snapshot: CalibrationSnapshot | None = None) -> None:
-        """Take the `scores` that were served at `snapshot`, and the labels of rows whose best beam was measured."""
-        rows = subsample_rows(np.arange(len(scores)), MAX_CALIBRATION_ROW_COUNT)
-        nonconformities, labels = compute_nonconformities(scores[rows]), labels[rows]
-        self._rows.extend(np.stack(row) for row in zip(nonconformities, labels, strict=True))
-        self._row_count, self._snapshot = self._row_count + len(rows), None
-        if snapshot:
-            weight = 1 - (1 - INTERVAL_AVERAGING_RATE) ** len(rows)
-            self._delay += weight * (max(self._row_count - snapshot.row_count, 1) - self._delay)
+        """Take the `scores` that were served at `snapshot`, and the labels of rows whose best beam was measured.
+
+        Without a `snapshot`, each row counts as served after the previous one's feedback.
+        """
+        indices = subsample_rows(np.arange(len(scores)), MAX_CALIBRATION_ROW_COUNT)
+        step, rows = self._update_step(len(indices), snapshot), []
+        for values in np.stack([compute_nonconformities(scores[indices]), labels[indices]], axis=1):
+            rows.append(_CalibrationRow(values.copy(), step, self._row_count - snapshot.row_count if snapshot else 0))
+            self._row_count += 1
+        self._rows.extend(rows)
+        self._thresholds = None
         for target, tracker in self._trackers.items():
-            if snapshot and snapshot.thresholds.get(target, math.inf) < math.inf:
-                tracker.add_rows(nonconformities, labels, snapshot.thresholds[target], self._delay)
-            else:
-                tracker.add_rows(nonconformities, labels)
+            tracker.add_rows(rows, snapshot.thresholds.get(target, math.inf) if snapshot else math.inf)
 
     def get_threshold(self, target: CoverageTarget) -> float:
         """Return the argument for `select_beam_sets`, and count one request. A new target replays the recent rows."""
+        if target not in self._trackers and len(self._trackers) >= MAX_EXACT_TARGET_COUNT:
+            target = CoverageTarget(
+                min(item for item in GRID_COVERAGES if item >= target.coverage),
+                max(item for item in GRID_TOLERANCES_DB if item <= target.tolerance_db),
+            )
         if target not in self._trackers:
-            if len(self._trackers) >= MAX_TRACKER_COUNT:
-                self._trackers.popitem(last=False)
-            self._trackers[target], self._snapshot = _ThresholdTracker(target), None
+            self._trackers[target], self._thresholds = _ThresholdTracker(target), None
             if self._rows:
-                self._trackers[target].add_rows(*np.stack(self._rows, axis=1))
-        self._trackers.move_to_end(target)
-        self._trackers[target].request_count += 1
+                self._trackers[target].add_rows(self._rows)
+        self._request_count += 1
         return self._trackers[target].threshold
+
+    def _update_step(self, row_count: int, snapshot: CalibrationSnapshot | None) -> float:
+        """Update the interval and the delay for one request's feedback, and return the step of each of its rows."""
+        request_count = snapshot.request_count if snapshot else self._request_count
+        gap = max(request_count - self._labelled_request_count, 0)
+        self._labelled_request_count += gap
+        self._feedback_interval += INTERVAL_AVERAGING_RATE * (gap - self._feedback_interval)
+        interval = max(self._feedback_interval, 1)
+        step = STEP * math.sqrt(min(interval, MAX_FEEDBACK_INTERVAL))
+        if snapshot is None:
+            return step
+        # The first feedback of a burst follows no other, but that of all later requests is still to come.
+        pending_count = (self._request_count - request_count) / interval
+        delay = max(self._row_count - snapshot.row_count, pending_count * row_count) + row_count
+        self._delay += (1 - (1 - INTERVAL_AVERAGING_RATE) ** row_count) * (delay - self._delay)
+        return step * min(1 / math.sqrt(self._delay), MAX_DELAYED_STEP_COUNT / self._delay)

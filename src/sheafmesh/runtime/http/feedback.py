@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable, Mapping
+from http import HTTPStatus
 from typing import Any
 
 import numpy as np
@@ -18,9 +19,9 @@ from sheafmesh.runtime.samples.arrays import convert_column
 from sheafmesh.runtime.samples.class_order import check_class_order
 from sheafmesh.runtime.samples.normalized_powers import NORMALIZED_SUFFIX, list_beam_tasks
 from sheafmesh.runtime.server.feedback import decode_arrays, encode_arrays
-from sheafmesh.storage.errors import SampleConflictError
+from sheafmesh.storage.errors import SampleConflictError, StorageFullError
 from sheafmesh.storage.store import Store
-from sheafmesh.storage.types import SampleBatch
+from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import Task, find_labelled_rows, get_tasks
 from sheafmesh.tasks.beam.task import BeamTask
 
@@ -36,14 +37,16 @@ class FeedbackRoutes:
         check_class_order(self._config, request.query.get("class_order", ""))
         table, inputs = decode_arrays(await read_body(request))
         labels, all_sample_ids = table["labels"], table["sample_ids"]
+        converted_labels: dict[str, FloatArray] = {}
 
-        def store_samples(store: Store) -> tuple[tuple[dict[str, Any], SampleBatch], SampleBatch | None]:
+        def store_samples(store: Store) -> tuple[dict[str, Any], SampleBatch | None]:
             batch = _convert_feedback(self._config, inputs, labels)
             if table["includes_best_beam"]:
                 batch = _convert_single_beams(self._config, batch)
             is_labelled = np.any(list(map(find_labelled_rows, batch.labels.values())), axis=0)
             if not len(rows := np.flatnonzero(is_labelled)):
                 raise InputError(f"labels = {labels!a:.80}: expected a label for at least one row")
+            converted_labels.update(batch.labels)
             sample_ids, labelled = [all_sample_ids[row] for row in rows], batch.select_rows(rows)
             try:
                 receipt = store.add_samples(sample_ids, labelled, self._config.settings.storage, time.time())
@@ -53,11 +56,16 @@ class FeedbackRoutes:
                     f"to replace that, relabel the sample {sample_ids[error.row_index]}"
                 ) from error
             answer = {**batches.summarize_receipt(self._config, labelled, receipt), "sample_ids": sample_ids}
-            return (answer, batch), load_changed_samples(self._config, store, receipt)
+            return answer, load_changed_samples(self._config, store, receipt)
 
-        async with self._get_write_slot():
-            answer, batch = await self._driver.run_on_node_loop(self._driver.add_samples(store_samples))
-        return web.Response(body=encode_arrays(answer, batch.labels))
+        try:
+            async with self._get_write_slot():
+                answer = await self._driver.run_on_node_loop(self._driver.add_samples(store_samples))
+        except StorageFullError as error:  # The labels still calibrate the beam sets.
+            return web.Response(
+                status=HTTPStatus.INSUFFICIENT_STORAGE, body=encode_arrays(str(error), converted_labels)
+            )
+        return web.Response(body=encode_arrays(answer, converted_labels))
 
 
 def _convert_feedback(config: NodeConfig, inputs: Mapping[str, Any], labels: Mapping[str, Any]) -> SampleBatch:

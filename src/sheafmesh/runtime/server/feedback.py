@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Mapping
+from http import HTTPStatus
 from typing import Annotated, Any
 
 import msgspec
@@ -19,6 +20,7 @@ from sheafmesh.runtime.server.proxy import ManagementProxy
 from sheafmesh.serving import request_log
 from sheafmesh.serving.feedback_state import FeedbackState
 from sheafmesh.serving.request_log import LoggedRequest
+from sheafmesh.storage.errors import StorageFullError
 
 
 class _Feedback(Section, frozen=True, kw_only=True):
@@ -30,7 +32,7 @@ class _Feedback(Section, frozen=True, kw_only=True):
 
 
 class FeedbackRoutes:
-    """The labelled rows become samples, in one transaction, and then calibrate the beam sets."""
+    """The labelled rows become samples, in one transaction, and then calibrate the beam sets, even on a full store."""
 
     def __init__(self, state: FeedbackState, proxy: ManagementProxy) -> None:
         self._state, self._proxy = state, proxy
@@ -42,11 +44,13 @@ class FeedbackRoutes:
         sample_ids = self._state.request_log.list_sample_ids(entry)
         table = {"labels": feedback.labels, "sample_ids": sample_ids, "includes_best_beam": feedback.includes_best_beam}
         async with self._proxy.send_request(request, encode_arrays(table, entry.inputs)) as response:
-            if response.status != 200:
+            if response.status not in (HTTPStatus.OK, HTTPStatus.INSUFFICIENT_STORAGE):
                 return await response.relay_to_client(request)
             answer, stored_labels = decode_arrays(await response.read_body())
         for task, labels in stored_labels.items():
             self._state.calibrate_beam_sets(entry, task, labels, feedback.includes_best_beam)
+        if response.status != HTTPStatus.OK:
+            raise StorageFullError(answer)
         return build_json_response(answer)
 
     def _get_logged_request(self, request_id: str) -> LoggedRequest:

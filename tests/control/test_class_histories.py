@@ -2,13 +2,16 @@
 
 import random
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from sheafmesh.config import load_node_config
+from sheafmesh.config.overlay import get_overlay_path
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.migrations.database import open_store
+from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 
@@ -61,7 +64,7 @@ def test_class_that_is_added_after_a_missed_removal_gets_no_labels(fleet):
 @pytest.mark.parametrize(
     ("class_lists", "expected"),
     [
-        ((["car", "bus"], ["car", "bus", "tram"]), {}),
+        ((["car", "bus"], ["car", "bus", "tram"]), {0: "car", 1: "bus"}),
         ((["auto", "bus", "bike"], ["bike", "bus", "auto"]), {0: "auto", 1: "bus", 2: "bike"}),
     ],
 )
@@ -77,6 +80,48 @@ def test_old_disk_on_a_new_machine_follows_the_missed_classes(fleet, class_lists
     fleet.install_nodes("b")
 
     assert list_label_names(load_node_config("b/node.toml")) == expected
+
+
+@pytest.mark.parametrize("has_overlay", [False, True])
+@pytest.mark.parametrize("ending", ["revert", "lost state"])
+def test_labels_keep_their_classes_when_a_node_returns_to_an_earlier_configuration(fleet, has_overlay, ending):
+    path, last_classes = Path("b/node.toml").absolute(), ["coach", "auto", "bicycle"]
+    trials = OverlayTrials(load_node_config(path), path)
+    if has_overlay:
+        fleet.publish_fleet()
+        trials.accept_overlay(fleet.get_overlay("b"))
+    for classes in (["auto", "coach", "bicycle"], last_classes):
+        set_classes(fleet, classes)
+        fleet.publish_fleet()
+
+    for _ in range(2):
+        trials.begin_trial(fleet.get_overlay("b"), True)
+        assert list_label_names(load_node_config(path)) == {0: "auto", 1: "coach", 2: "bicycle"}
+        if ending == "revert":
+            trials.revert_trial("no link was up")
+        else:
+            get_overlay_path("b/identity.key").unlink()
+        assert list_label_names(load_node_config(path)) == dict(enumerate(FIRST_CLASSES))
+
+
+@pytest.mark.parametrize("is_ingested_again", [False, True])
+@pytest.mark.parametrize("classes", [["tram", *FIRST_CLASSES], ["bus", "car"]])
+def test_labels_train_during_and_after_an_aborted_canary_with_another_number_of_classes(
+    fleet, classes, is_ingested_again
+):
+    set_classes(fleet, classes)
+    fleet.publish_fleet("--group test")
+    if is_ingested_again:
+        readings = np.arange(2, dtype=np.float32).repeat(2).reshape(2, 2)
+        labels = np.eye(len(classes), dtype=np.float32)[[classes.index(name) for name in FIRST_CLASSES[:2]]]
+        with open_store(fleet.get_config("b")) as store:
+            store.add_samples(list("xy"), SampleBatch({"position": readings}, {"vehicle": labels}))
+    canary_labels = list_label_names(fleet.get_config("b"))
+
+    fleet.end_canary("abort")
+
+    assert list_label_names(fleet.get_config("b")) == dict(enumerate(FIRST_CLASSES))
+    assert canary_labels == {index: name for index, name in enumerate(FIRST_CLASSES) if name in classes}
 
 
 def test_class_of_a_canary_after_a_missed_abort_gets_no_labels(fleet):

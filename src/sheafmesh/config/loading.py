@@ -25,7 +25,8 @@ from sheafmesh.config.validation import validate_fleet, validate_node_config
 
 # The definitions that `enroll` or a rollout has replaced. The field is the time of the replacement.
 EARLIER_FLEET_FILENAME = "fleet.earlier-{}.toml"
-# The published `class_histories`, for a node that has not applied a manifest.
+# The published `class_histories`: beside `node.toml` for a node that has not applied a manifest, and beside the
+# overlay those of the last trial.
 CLASS_HISTORIES_FILENAME = "class-histories.toml"
 
 
@@ -95,14 +96,12 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
         validate_node_config(config)
     if (tls := config.tls) is not None:
         tls = TlsFiles(certificate_file=str(directory / tls.certificate_file), key_file=str(directory / tls.key_file))
-    if config.class_histories is None and (histories_path := directory / CLASS_HISTORIES_FILENAME).exists():
-        histories = convert_table(read_toml(histories_path), dict[str, ClassHistory], histories_path)
-        config = replace(config, class_histories=histories)
     earlier_paths = list_earlier_fleet_paths(directory, (directory / config.identity_file).parent)
     return replace(
         config,
         fleet=add_relayed_logs(config.fleet, config.sensors, directory),
         tls=tls,
+        class_histories=_load_class_histories(config, directory),
         earlier_fleets=(*earlier_fleets, *map(load_fleet_definition, earlier_paths)),
         published_fleet_count=len(earlier_fleets),
         served_digests=read_served_digests(directory / config.identity_file),
@@ -111,6 +110,22 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
         token_file=None if config.token_file is None else str(directory / config.token_file),
         validation_file=None if config.validation_file is None else str(directory / config.validation_file),
     )
+
+
+def _load_class_histories(config: NodeConfig, directory: Path) -> dict[str, ClassHistory] | None:
+    """A trial gives the store its classes at once, so its histories outlast its revert and the overlay's loss."""
+
+    def read_histories(path: Path) -> dict[str, ClassHistory]:
+        return convert_table(read_toml(path), dict[str, ClassHistory], path) if path.exists() else {}
+
+    histories = dict(config.class_histories or read_histories(directory / CLASS_HISTORIES_FILENAME))
+    tried_path = get_overlay_path(directory / config.identity_file).with_name(CLASS_HISTORIES_FILENAME)
+    for task, tried in read_histories(tried_path).items():
+        known = histories.get(task, ())
+        has_names = task in config.fleet.tasks and config.fleet.tasks[task].arguments.get("classes")
+        if has_names and tried[: len(known)] == known:
+            histories[task] = tried
+    return histories or None
 
 
 def _add_default_values(table: dict[str, Any], defaults: dict[str, Any]) -> dict[str, Any]:

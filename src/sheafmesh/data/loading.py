@@ -21,6 +21,8 @@ from sheafmesh.data.readings import matches_input_shape
 from sheafmesh.data.scenes import Indices, find_scenes
 from sheafmesh.data.sketches import compute_label_sketches
 from sheafmesh.data.subsampling import select_spread_indices
+from sheafmesh.storage.class_changes import unify_label_sizes
+from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.reader import StoreReader
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, stack_samples
 from sheafmesh.storage.types import SampleBatch
@@ -89,6 +91,13 @@ class _Loader:
         self._config, self._read_store = config, read_store
         self._input_shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
         self._label_shapes = {name: (task.label_size,) for name, task in get_tasks(config).items()}
+        class_names = get_class_names(config)
+        class_lists = read_store(StoreReader.load_class_lists) if any(class_names.values()) else {}
+        self._class_lists = {
+            task: lists
+            for task, lists in class_lists.items()
+            if task in self._label_shapes and lists and lists[-1].names == class_names.get(task)
+        }
         self.dense_sensors = {sensor for sensor, shape in self._input_shapes.items() if shape[0] != VARIABLE_LENGTH}
         self.mismatches: dict[tuple[int, str], tuple[str, tuple[int, ...], tuple[int, ...]]] = {}
 
@@ -181,7 +190,7 @@ class _Loader:
                 yield {chunk[row]: samples[row] for row in rows[labelled].tolist()}, batch.select_rows(labelled)
 
     def select_matching_arrays(self, sequence: int, sample: StoredSample) -> StoredSample:
-        """Return `sample` without the arrays that do not fit the configuration."""
+        """Return `sample` without the arrays that do not fit the configuration. A label of a named class is resized."""
 
         def select_arrays(
             arrays: Mapping[str, StoredArray], shapes: Mapping[str, tuple[int, ...]]
@@ -194,6 +203,8 @@ class _Loader:
                     self.mismatches[sequence, name] = name, arrays[name].shape, shapes[name]
             return selected
 
+        sizes = {task: self._label_shapes[task][0] for task in self._class_lists}
+        sample = unify_label_sizes(sample, sizes, self._class_lists) if sizes else sample
         inputs = select_arrays(sample.inputs, self._input_shapes)
         return StoredSample(inputs, select_arrays(sample.labels, self._label_shapes) if inputs else {})
 

@@ -263,6 +263,10 @@ class StoreReader:
                 samples.append(permute_labels(sample, self._permutations) if self._permutations else sample)
         return samples
 
+    def load_class_lists(self) -> dict[str, list[ClassList]]:
+        """Return, by task, the lists of the labels that `load_stored_samples` returns."""
+        return self._class_lists or self.load_manifest().class_lists
+
     def load_peers(self, configured_peers: tuple[Peer, ...]) -> tuple[Peer, ...]:
         """Return the peers of the last `save_peers`, unless the configured peers have changed since that call."""
         override = self.load_manifest().peer_override

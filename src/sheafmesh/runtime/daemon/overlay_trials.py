@@ -95,6 +95,8 @@ class OverlayTrials:
         rejection = self.state.rejection
         if rejection and rejection.manifest_id == overlay.manifest_id:
             peer_ids = peer_ids if addresses.keys() >= set(rejection.readdressed_peer_ids) else ()
+        if overlay.class_histories:
+            self.files.write_class_histories(overlay.class_histories)
         trial = Trial(previous=self.state.applied, had_links=had_links, readdressed_peer_ids=peer_ids)
         self._store_state(replace(self.state, applied=overlay, trial=trial))
 

@@ -1,0 +1,23 @@
+# After an aborted canary with another number of classes, the stored labels do not train
+
+- State: fixed
+- Rank: 2
+- Scripts: `abort_of_added_class_ends_task`
+- Found by: an independent model that tested the operator's tools
+- Tests: `tests/control/test_class_histories.py::test_labels_train_during_and_after_an_aborted_canary_with_another_number_of_classes`
+
+## How it showed
+
+A canary added a class, and its node's files were ingested again. After the abort the task answered 503 until another `ingest`. In a test where the canary removed a class, only that class's labels trained after the abort.
+
+## Cause
+
+Only labels with the configured number of values trained, and only `ingest` converted the others.
+
+## Fix
+
+The loader converts each label whose class the configured list has, by the store's class keys, as `ingest` does. Named classes can now be added and removed without an `ingest`.
+
+## Cost
+
+A node answers at once after a class is added, and never names that class until it has labels for it. Classes without names still need the `ingest`.

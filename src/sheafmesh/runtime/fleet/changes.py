@@ -91,7 +91,7 @@ def _describe_node_changes(old: NodeConfig, new: NodeConfig, replaced_sensors: s
         if task not in old.tasks:
             yield f"Task {task} is added. It answers, and /v2/health/ready succeeds, once the node has labels for it."
         elif old.fleet.tasks.get(task) != new.fleet.tasks[task]:
-            yield f"Task {task} is redefined. Its head is fitted again, on the stored labels that have its size."
+            yield f"Task {task} is redefined. Its head is fitted again, on the stored labels that still apply."
     for task in sorted(set(old.tasks) - set(new.tasks)):
         yield f"Task {task} is removed. Its stored labels are kept."
     if old.beam_count != new.beam_count:

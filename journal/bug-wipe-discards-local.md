@@ -46,4 +46,4 @@ A node with under 10 independent held-out rows or with costly encoders runs none
 
 **An attempt that failed.** A trial on every node at its log's 16th entry also moved ordinary nodes of new fleets to `local`, in three tests: a young log is still 3 or 4 points behind on a large node.
 Running none in a new fleet left the bug there. So a node that has served from the logs' first 8 entries switches in its trial only for a lead of 10 points beyond the margin, and otherwise discards what it has trained, unless its idle `local` is due anyway.
-Such a node serves `shared` for the first 16 entries, and a smaller loss waits for the idle `local` as before.
+Such a node serves `shared` for the first 16 entries. [A later fix](bug-new-fleet-selects-local-late.md) covers smaller losses.

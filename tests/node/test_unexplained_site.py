@@ -5,8 +5,9 @@ from functools import cache
 import numpy as np
 import pytest
 
+from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.selection import Source
-from sheafmesh.node import local_trial
+from sheafmesh.node import candidates, local_trial
 from sheafmesh.node.local_model import LocalModel
 from tests.sync.log.radar_fleet import create_star, measure_accuracy, store_site_samples
 from tests.sync.log.support import run_round
@@ -99,15 +100,20 @@ def test_early_trial_leaves_nodes_with_a_small_loss_as_they_would_be_without_it(
         np.testing.assert_equal(dict(served.model.private), dict(expected.model.private))
 
 
-def test_node_of_a_new_fleet_selects_local_before_an_idle_one_would_start(monkeypatch):
-    """Its updates are dropped, as if the other holders' outweighed them."""
-    simulation = create_star(2, {"hidden_sizes": [4]})
+def start_outweighed_node(monkeypatch, neighbor_row_count, row_count):
+    """Return a new fleet, and a host whose updates are dropped, as if the other holders' outweighed them."""
+    simulation = create_star(2, {"hidden_sizes": [4]}, seed=0)
     neighbor, host = simulation.hosts.values()
-    store_site_samples(neighbor, 3000)
-    store_site_samples(host, 2000, SITE_LATENT_INDEX)
+    store_site_samples(neighbor, neighbor_row_count)
+    store_site_samples(host, row_count, SITE_LATENT_INDEX)
     run_round(simulation, 1)
     finish_training = host.node.log_engine.finish_training
     monkeypatch.setattr(host.node.log_engine, "finish_training", lambda _, time: finish_training({}, time))
+    return simulation, host
+
+
+def test_node_of_a_new_fleet_selects_local_before_an_idle_one_would_start(monkeypatch):
+    simulation, host = start_outweighed_node(monkeypatch, 3000, 2000)
     run_round(simulation, local_trial.MIN_UPDATE_COUNT - 3)
     assert host.node.served.sources == (Source.SHARED,)
 
@@ -115,3 +121,35 @@ def test_node_of_a_new_fleet_selects_local_before_an_idle_one_would_start(monkey
 
     assert Source.LOCAL in host.node.served.sources
     assert measure_accuracy(host, SITE_LATENT_INDEX) >= list_unlinked_scores()[0]
+
+
+@pytest.mark.parametrize(
+    ("points", "margin", "expected_source", "keeps_encoders"),
+    [(-20, 15, Source.LOCAL, True), (-8, 5, Source.SHARED, True), (-20, 25, Source.SHARED, False)],
+    ids=["large", "small", "insignificant"],
+)
+def test_early_trial_acts_on_a_significant_loss_at_its_end(
+    local_models, monkeypatch, points, margin, expected_source, keeps_encoders
+):
+    monkeypatch.setattr(candidates, "compare_candidates", lambda *_: Comparison(points, margin, 50, -50, 10))
+    simulation, host = start_outweighed_node(monkeypatch, 1000, 500)
+
+    run_round(simulation, local_trial.MIN_UPDATE_COUNT + 8)
+
+    (local_model,) = (model for model in local_models if model._config.id == host.config.id)
+    assert local_model.update_count >= local_trial.MAX_UPDATE_COUNT
+    assert host.node.served.sources[0] is expected_source
+    assert bool(local_model.list_fitted_tasks()) == keeps_encoders
+
+
+def test_local_with_a_few_updates_does_not_displace_a_more_accurate_snapshot(monkeypatch):
+    """The current model scores about 65, its first snapshot 86, and LOCAL 78 after its first updates."""
+    monkeypatch.setattr(local_trial.LocalTrial, "start_round", lambda *_: False)
+    simulation, host = start_outweighed_node(monkeypatch, 6000, 1000)
+    scores = []
+
+    for round_number in range(28, 37):
+        run_round(simulation, round_number)
+        scores.append(measure_accuracy(host, SITE_LATENT_INDEX))
+
+    assert min(scores) >= scores[0] - 2

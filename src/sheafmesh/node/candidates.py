@@ -17,6 +17,7 @@ from sheafmesh.mixture.records import decode_selection
 from sheafmesh.mixture.selection import Case, Observation, Origin, Selection, Slot, Source
 from sheafmesh.mixture.stacking import ErrorModel
 from sheafmesh.model.state import ModelState, TrainingResult
+from sheafmesh.model.validation import ALL_SENSORS
 from sheafmesh.node.definition import describe_model
 from sheafmesh.node.external_record import LocalChoice
 from sheafmesh.node.local_model import LocalModel, SharedRound, count_earned_updates
@@ -94,7 +95,7 @@ class CandidateTrainer:
         replaced_digests = slots.replaced.slot.digests if slots.replaced else None
         if self._validation and self._validation.set_replaced_digests(replaced_digests):
             self._frozen = {}
-        source, current, records = self._train_current_model(selection.trained_source, shared)
+        source, current, records = self._train_current_model(selection, shared)
         if slots.replaced:
             logs.update_encoders(slots.replaced, served, shared)
         elif fetched := logs.fetch_model(_FETCHED_SLOT_ID, served, shared, partial(self._is_worse, current)):
@@ -142,7 +143,7 @@ class CandidateTrainer:
         if self._local.lost_row_count:
             return self._lost_choice
         is_selected_by_score = source is Source.LOCAL and not self._local.required_evidence
-        points = {task: score.metrics[SCORE_METRIC] for task, score in current.task_scores.items()}
+        points = _get_task_points(current)
         return LocalChoice(len(shared.buffer.samples), task_points=points) if is_selected_by_score else None
 
     def _compare_models(self, key: Source | int, first: TrainingResult, second: TrainingResult) -> Comparison:
@@ -153,11 +154,11 @@ class CandidateTrainer:
         return compare_candidates(self._tasks, current, self._apply_validation(other)).points < 0
 
     def _train_current_model(
-        self, previous: Source, shared: SharedRound
+        self, selection: Selection, shared: SharedRound
     ) -> tuple[Source, TrainingResult, dict[str, bytes]]:
         """Return the choice of SHARED or LOCAL, that model, and the records of LOCAL if it must survive a restart."""
         result, was_log_weaker = self._apply_validation(shared.result), bool(self._local.required_evidence)
-        previous = Source.LOCAL if self._awaits_local else previous
+        previous = Source.LOCAL if self._awaits_local else selection.trained_source
         is_chosen, is_scored = previous is Source.LOCAL, bool(result.task_scores)
         is_trial = self._trial.start_round(shared, result) and not (self.slots.replaced or self._local.lost_row_count)
         is_urgent = is_trial or any(item.is_negative for item in self._expiring_comparisons)
@@ -166,21 +167,24 @@ class CandidateTrainer:
             return Source.SHARED, result, {}
         local, is_log_weaker = self._apply_validation(local), bool(self._local.required_evidence)
         gain = self._compare_models(Source.LOCAL, result, local)
-        trial_round = len(shared.buffer.samples), self._local.update_count - previous_update_count, gain
+        source = select_trained_source(previous, gain, is_log_weaker, was_log_weaker)
         is_idle = not (is_chosen or is_log_weaker or self._expiring_comparisons)
-        if is_trial and self._trial.is_early and is_idle and not is_large_loss(gain):
-            if self._trial.record_round(*trial_round):
-                self._local.undo_trial()
+        is_early_trial, has_trial_ended = is_trial and self._trial.is_early, False
+        if is_trial and not is_log_weaker:
+            added_update_count = self._local.update_count - previous_update_count
+            has_trial_ended = self._trial.record_round(len(shared.buffer.samples), added_update_count, gain)
+        if is_early_trial and is_idle and not is_large_loss(gain, has_trial_ended and source is Source.LOCAL):
+            if has_trial_ended:
+                self._local.resume_wait(keeps_encoders=source is Source.LOCAL)
             return Source.SHARED, result, {}
         self._baseline_gain = gain if self._local.is_baseline and gain.row_count else None
         if self._local_reliability or (gain.points < gain.margin and gain.error_gain < -gain.error_margin):
             self._local_reliability = local.reliability
-        source = select_trained_source(previous, gain, is_log_weaker, was_log_weaker)
+        if is_idle and source is Source.LOCAL and self._trails_snapshots(selection, result, gain):
+            source = Source.SHARED
         is_relearning = any(log.is_relearning for log in shared.plan.evidence.values())
         if self._expiring_comparisons and is_relearning and not is_log_weaker:
             source = previous  # The slot still serves, and a switch would displace the other one.
-        if is_trial and not is_log_weaker:
-            self._trial.record_round(*trial_round)
         if self._awaits_local:
             # New samples do not extend the wait. Failing steps give no update, so a round also counts as one.
             self._awaited_round_count += bool(local.model.private)
@@ -191,6 +195,21 @@ class CandidateTrainer:
             source = Source.LOCAL if self._awaits_local else source
         records = self._local.encode_records(local) if is_log_weaker or source is Source.LOCAL else {}
         return source, local if source is Source.LOCAL else result, records
+
+    def _trails_snapshots(self, selection: Selection, shared: TrainingResult, gain: Comparison) -> bool:
+        """Return whether LOCAL, over which `shared` has `gain`, scores less than `shared` and its weighted snapshots.
+
+        Weights follow the squared error, in which a LOCAL with a few updates can displace a more accurate snapshot.
+        Only the tasks count in which LOCAL leads significantly, unless it leads only in their mean.
+        """
+        tasks = [name for name, item in gain.tasks.items() if item.points < -item.margin] or [*gain.tasks]
+        lead_points = -sum(gain.tasks[name].points for name in tasks)
+        for key, slot in selection.slots.items():
+            if slot.origin.is_snapshot and key in self._frozen and key in self.slots.models:
+                scores = _get_task_points(self._frozen[key]), _get_task_points(shared)
+                for name in set(tasks).intersection(slot.weights, *scores):
+                    lead_points -= slot.weights[name][ALL_SENSORS] * (scores[0][name] - scores[1][name])
+        return lead_points < 0
 
     def _create_observation(
         self, source: Source, current: TrainingResult, shared: SharedRound, rollout_gain: Comparison
@@ -242,6 +261,10 @@ class CandidateTrainer:
 
     def _apply_validation(self, result: TrainingResult) -> TrainingResult:
         return self._validation.score_result(result) if self._validation else result
+
+
+def _get_task_points(result: TrainingResult) -> dict[str, float]:
+    return {task: score.metrics[SCORE_METRIC] for task, score in result.task_scores.items()}
 
 
 def _has_regained_scores(local: TrainingResult, lost: LocalChoice) -> bool:

@@ -229,11 +229,13 @@ class LocalModel:
             self.lost_row_count = 0
         return result
 
-    def undo_trial(self) -> None:
-        """Discard the encoders of an idle LOCAL and resume its first wait, unless that would be over by now."""
+    def resume_wait(self, keeps_encoders: bool) -> None:
+        """Resume the first wait of an idle LOCAL after a trial, unless that would be over by now."""
         if (wait_round_count := LOCAL.interval_round_range[1] - self._round_count) > 0:
-            self._discard_encoders()
-            self._private, self._wait_round_count = {}, wait_round_count
+            self._wait_round_count = wait_round_count
+            if not keeps_encoders:
+                self._discard_encoders()
+                self._private = {}
 
     def _train_once(self, shared: SharedRound, is_chosen: bool, is_scored: bool) -> TrainingResult | None:
         plan, buffer = shared.plan, shared.buffer

@@ -4,7 +4,8 @@ An idle LOCAL takes too long to replace encoders that have discarded what the no
 gives it its first updates at once. A trial delays no answer: a node that joins runs it during its catch-up.
 
 Labels that a node has had since the logs' first steps get an *early* trial. Those logs are still learning, and LOCAL
-often leads them by a few points. So an early trial leaves no trace unless it finds a large loss.
+often leads them by a few points. So an early trial selects it only for a large loss. After a smaller significant
+one, LOCAL keeps its updates for the comparisons of an idle one. Otherwise the trial leaves no trace.
 """
 
 from sheafmesh.mixture.acceptance import Comparison
@@ -67,6 +68,9 @@ class LocalTrial:
         return has_ended
 
 
-def is_large_loss(gain: Comparison) -> bool:
-    """Return whether the lower bound of some task's loss exceeds `LARGE_LOSS_POINTS`."""
-    return any(item.points + item.margin < -LARGE_LOSS_POINTS for item in gain.list_tasks())
+def is_large_loss(gain: Comparison, has_trial_ended: bool) -> bool:
+    """Return whether some task's loss exceeds `LARGE_LOSS_POINTS`. Until the trial has ended, its lower bound must."""
+    return any(
+        item.points + (0 if has_trial_ended else item.margin) < -LARGE_LOSS_POINTS and item.points < -item.margin
+        for item in gain.list_tasks()
+    )

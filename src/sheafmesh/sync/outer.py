@@ -122,6 +122,11 @@ def build_entry_factor(
     return codec.encode_step(join_arrays(pieces), basis, tag)
 
 
+def encode_zero_step(codec: FactorCodec, basis: Basis) -> bytes:
+    """Return a factor without a step or a decay. Unlike an empty one, it moves the served average."""
+    return codec.encode_step(np.zeros(basis.shape.value_count, np.float32), basis, 0)
+
+
 def compute_step_alignment(codec: FactorCodec, step: Factor, inputs: Sequence[Factor], basis: Basis) -> float:
     """Return the mean cosine, by size, between the sides of `step` and of the sum of `inputs`. It is 1 for no step."""
     cosine_sum = size_sum = 0.0

@@ -6,6 +6,7 @@ any age learns new labels like a young one. journal/outer-optimizer.md, journal/
 journal/shared-encoder.md and journal/streams.md have the measurements.
 """
 
+import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -116,6 +117,12 @@ def limit_averaging_rate(progress: Progress, averaging_rate: float) -> Progress:
     return replace(progress, averaging_rule=AveragingRule(0, 1, averaging_rate, 1))
 
 
+def rewind_schedule(progress: Progress, withheld_rate: float) -> Progress:
+    """Return the progress at the step that an average has reached which is yet to move by `withheld_rate`."""
+    step_fraction = (1 - withheld_rate) ** (1 / _compute_averaging_count(progress))
+    return replace(progress, step_count=math.ceil(step_fraction * progress.step_count))
+
+
 def limit_freshness(progress: Progress, lag: float) -> Progress:
     """Return the progress for an entry whose holders are `lag` entries behind, and must still agree with each other."""
     max_freshness = max(_compute_lag_limit(lag, progress.step_count), PARAMETERS.min_lagging_freshness)
@@ -138,9 +145,13 @@ def _compute_lag_limit(lag: float, step_count: int) -> float:
     return max((PARAMETERS.full_rate_lag / max(lag, PARAMETERS.full_rate_lag)) ** 2, lowest_limit)
 
 
-def _compute_averaging_rate(progress: Progress, entry_capacity: float) -> float:
+def _compute_averaging_count(progress: Progress) -> float:
     min_count, max_count = PARAMETERS.averaging_count_range
-    count = min_count + (max_count - min_count) * min(1.0, progress.mean_weight / PARAMETERS.reference_weight)
+    return min_count + (max_count - min_count) * min(1.0, progress.mean_weight / PARAMETERS.reference_weight)
+
+
+def _compute_averaging_rate(progress: Progress, entry_capacity: float) -> float:
+    count = _compute_averaging_count(progress)
     size = progress.fleet_weight / PARAMETERS.small_fleet_weight
     scale = max(1.0, progress.evidence / PARAMETERS.small_fleet_label_count, size * size) / entry_capacity
     step_count = max(progress.step_count, count)

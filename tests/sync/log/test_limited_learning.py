@@ -1,10 +1,16 @@
 """What the served encoder learns under the movement limit."""
 
+import numpy as np
 import pytest
 
 from sheafmesh.storage.types import SampleSelection
+from sheafmesh.sync.log.contributor import Contributor
 from tests.sync.log.radar_fleet import create_samples, create_star, probe_encoder, store_site_samples
-from tests.sync.log.support import get_log_weights, run_round
+from tests.sync.log.support import get_log_weights, get_relay, is_agreed, run_round
+
+
+def get_replica(simulation):
+    return get_relay(simulation, 0, "radar")._participant._weights.trained.replica
 
 
 @pytest.mark.parametrize("has_earlier_labels", [False, True], ids=["new_log", "retraining"])
@@ -19,3 +25,22 @@ def test_labels_that_arrive_after_many_empty_entries_are_learned_at_once(has_ear
     store_site_samples(roof, 2000)
     run_round(simulation, 42)
     assert probe_encoder(roof, get_log_weights(roof, "radar"), 0) > 60
+
+
+def test_average_moves_after_its_wait_for_a_dead_holder_although_no_steps_follow(monkeypatch):
+    simulation = create_star(3)
+    for index in range(2):
+        store_site_samples(simulation.hosts[index], 2000)
+    run_round(simulation, 18)
+    simulation.hosts[2].kill_process()
+    run_round(simulation, 36)
+    monkeypatch.setattr(Contributor, "is_idle", lambda *_: True)
+    run_round(simulation, 39)
+    waiting = get_replica(simulation)
+
+    run_round(simulation, 62)
+
+    moved = get_replica(simulation)
+    old_gap, new_gap = (np.linalg.norm(moved.weights - item.served_weights) for item in (waiting, moved))
+    assert new_gap < 0.5 * old_gap
+    assert is_agreed(simulation, "radar")

@@ -20,6 +20,7 @@ THRESHOLD = 0.05
 GAP = 2.0
 TIMEOUT = MOVEMENT.holder_timeout_entry_count
 STREAM_PROGRESS = Progress(100, 20 * UNITS, scaled_mean_weight=40 * UNITS, scaled_freshness=FRESHNESS_UNITS // 2)
+STATIC_PROGRESS = replace(STREAM_PROGRESS, step_count=20, scaled_freshness=0)
 
 
 class ScriptedFleet:
@@ -56,9 +57,11 @@ class ScriptedFleet:
                 "progress": progress,
                 "factor": b"step",
                 "silence_counts": None,
+                "withheld_rate": 0.0,
             }
-            self.head = self.limiter.limit_entry(Entry.create(replace(self.head.fields, **step, **fields)), 1.0)
-            rate = compute_step_plan(Entry.decode(self.head.data).fields.progress).averaging_rate
+            entry = Entry.create(replace(self.head.fields, **step | fields))
+            self.head = Entry.decode(self.limiter.limit_entry(entry, 1.0, lambda: b"zero").data)
+            rate = compute_step_plan(self.head.fields.progress).averaging_rate if self.head.fields.factor else 0.0
             self.totals[self.head.index] = self.totals[self.head.index - 1] + GAP * rate
         return self.totals[self.head.index] - start_total
 
@@ -83,7 +86,6 @@ def test_silent_holders_stay_within_the_threshold_until_the_timeout(holder_count
     assert fleet.append_entries(10, silent_ids, mean_holder_count=holder_count) > 5 * THRESHOLD
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-dead-holder-costs-accuracy.md")
 def test_average_of_a_young_log_makes_up_for_its_wait_for_a_dead_holder():
     steps = [replace(STREAM_PROGRESS, step_count=count, scaled_freshness=0) for count in range(16, 116)]
     movements = [
@@ -91,6 +93,43 @@ def test_average_of_a_young_log_makes_up_for_its_wait_for_a_dead_holder():
         for fleet, silent_ids in ((ScriptedFleet(4), ()), (ScriptedFleet(4), {"n-0"}))
     ]
     assert movements[1] > 0.9 * movements[0]
+
+
+def create_waiting_fleet():
+    """Return a fleet without fresh labels whose average has waited 20 entries for n-0."""
+    fleet = ScriptedFleet(4)
+    fleet.append_entries(20, {"n-0"}, progress=STATIC_PROGRESS)
+    return fleet
+
+
+def test_withheld_movement_follows_within_the_threshold_without_steps_and_under_new_sequencers():
+    fleet, movements = create_waiting_fleet(), []
+    for _ in range(20):
+        fleet.limiter = MovementLimiter(THRESHOLD)
+        movements += [fleet.append_entries(1, progress=STATIC_PROGRESS, factor=b"") for _ in range(5)]
+    assert max(movements) < THRESHOLD
+    assert sum(movements) > 20 * THRESHOLD
+    assert (fleet.head.fields.factor, fleet.head.fields.withheld_rate) == (b"", 0)
+
+
+def test_last_holder_applies_the_withheld_movement_at_once():
+    fleet = ScriptedFleet(2)
+    assert fleet.append_entries(TIMEOUT + 1, {"n-0"}, progress=STATIC_PROGRESS, factor=b"") > 2 * THRESHOLD
+    assert not fleet.head.fields.withheld_rate
+
+
+def test_periodic_snapshot_waits_for_the_withheld_movement():
+    fleet = create_waiting_fleet()
+    fleet.append_entries(1, progress=STATIC_PROGRESS, factor=b"")
+    assert fleet.defer_snapshot()
+    assert fleet.append_entries(1, progress=STATIC_PROGRESS, factor=b"") > THRESHOLD / 2
+
+
+def test_schedule_repeats_the_steps_that_a_snapshot_discards():
+    fleet = create_waiting_fleet()
+    fleet.append_entries(1, {"n-0"}, progress=STATIC_PROGRESS, snapshot_index=fleet.head.index + 1)
+    assert fleet.head.fields.progress.step_count < 0.7 * STATIC_PROGRESS.step_count
+    assert not fleet.head.fields.withheld_rate
 
 
 def test_holder_that_reports_but_never_catches_up_stops_the_average_once():

@@ -95,6 +95,8 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     # The number of consecutive surveys, up to a limit, in which every holder sent a `MovementReport`.
     reported_survey_count: Count = 0
     is_snapshot_fine: bool = False  # See `encode_snapshot`. Release 0.5.0 ignores it, and would compute other weights.
+    # The fraction of the gap that the served average has yet to move, since earlier entries had a limited rate.
+    withheld_rate: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
 
     @property
     def has_sufficient_contributors(self) -> bool:

@@ -3,7 +3,8 @@
 An entry moves the served weights by its averaging rate times their *gap* to the training weights. Each holder measures
 that gap in output space, as a disagreement, and reports it with the entry that it serves. The sequencer tracks the
 `MOVEMENT.max_tracked_count` holders with the lowest hashes, and sums the movement that each has not confirmed. It
-lowers the averaging rate until the root mean square of the largest sums is within the budget.
+lowers the averaging rate until the root mean square of the largest sums is within the budget. Later entries apply
+the rate that it has withheld.
 
 The lower rate is an `AveragingRule`, which every release replays. The training weights are not limited.
 docs/protocol.md has the rules, and journal/bug-copies-disagree-at-bound.md the measurements.
@@ -13,6 +14,7 @@ import math
 import statistics
 import zlib
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -21,7 +23,7 @@ from sheafmesh.sync.log.entry import Entry, EntryFields
 from sheafmesh.sync.log.messages import MovementReport, SubtreeStatistics
 from sheafmesh.sync.log.parameters import CATCH_UP, MOVEMENT, SUMS
 from sheafmesh.sync.log.tally import decode_size, encode_size
-from sheafmesh.sync.plan import compute_step_plan, limit_averaging_rate
+from sheafmesh.sync.plan import compute_step_plan, limit_averaging_rate, rewind_schedule
 from sheafmesh.sync.progress import Progress
 
 
@@ -67,6 +69,7 @@ class MovementLimiter:
         self._reporter_hashes: set[int] = set()
         self._is_snapshot_pending = self._is_snapshot_requested = False
         self._reported_survey_count = 0
+        self._withheld_rate = 0.0  # Of the head.
 
     def record_survey(self, head: Entry, survey: SubtreeStatistics) -> None:
         """Take the survey of `head`, and remove the holders that have timed out."""
@@ -74,6 +77,7 @@ class MovementLimiter:
         survey_count = min(head.fields.reported_survey_count + 1, MOVEMENT.min_reported_survey_count)
         self._reported_survey_count = survey_count if report.holder_count == survey.holder_count else 0
         self._is_snapshot_requested = survey.needs_snapshot or survey.is_congested
+        self._withheld_rate = head.fields.withheld_rate
         if head.hash != self._last_hash:
             self._inherit_records(head)
         self._head_index, self._reporter_hashes, self._is_snapshot_pending = (
@@ -107,29 +111,37 @@ class MovementLimiter:
             agreeing = [item for item in reporters if item and self._total - item.confirmed_total <= max_distance]
             is_replaying = any(head.index - item.confirmed_index > SUMS.max_sync_lag for item in agreeing)
             return is_replaying and len(agreeing) == len(reporters)
+        # Training restarts from the served weights, and only fresh labels would teach the withheld movement again.
+        is_withheld = self._withheld_rate and not head.fields.progress.freshness
+        if is_withheld and interval < CATCH_UP.max_snapshot_interval + MOVEMENT.holder_timeout_entry_count // 2:
+            return True
         records, tolerated_count = self._list_records(), self._get_group_size() // 2
         if sum(item.heard_index < head.index for item in records) > tolerated_count:
             return True
         self._is_snapshot_pending = sum(item.confirmed_total < self._total for item in records) > tolerated_count
         return self._is_snapshot_pending
 
-    def limit_entry(self, entry: Entry, entry_capacity: float) -> Entry:
+    def limit_entry(self, entry: Entry, entry_capacity: float, encode_zero_step: Callable[[], bytes]) -> Entry:
         """Return `entry`, which follows the surveyed head, with an averaging rate within the remaining budget."""
-        fields, progress = entry.fields, entry.fields.progress
+        fields = entry.fields
         holder_count = max(fields.holder_count, fields.mean_holder_count, len(self._list_records()))
         if self._gap is None or holder_count < 2:
             self._last_hash = b""
-            return entry
+            if not self._withheld_rate or fields.checks.restored_index or fields.unlimited_count:
+                return entry
+            return Entry.create(self._set_averaging_rate(fields, 1.0, entry_capacity, encode_zero_step)[0])
         if fields.checks.restored_index or fields.unlimited_count:
             # A holder that lacks this entry disagrees, however little the next ones move.
             self._history, self._records, self._inherited_records = {}, {}, []
-        elif fields.factor:
-            plan = compute_step_plan(progress, entry_capacity=entry_capacity)
-            gap = math.hypot(self._gap, MOVEMENT.step_gap * plan.rate * progress.training_fraction)
+        else:
+            step_rate = compute_step_plan(fields.progress).rate * fields.progress.training_fraction
+            gap = math.hypot(self._gap, MOVEMENT.step_gap * step_rate)
             max_rate = 0.0 if entry.is_snapshot or self._is_snapshot_pending else self._compute_allowance() / gap
-            if max_rate < plan.averaging_rate:
-                progress = limit_averaging_rate(progress, max_rate)
-            self._total += gap * min(max_rate, plan.averaging_rate)
+            fields, rate = self._set_averaging_rate(fields, max_rate, entry_capacity, encode_zero_step)
+            self._total += gap * rate
+        if entry.is_snapshot and not fields.progress.freshness:
+            progress = rewind_schedule(fields.progress, fields.withheld_rate)
+            fields = replace(fields, progress=progress, withheld_rate=0.0)
         self._total += self._budget * entry.is_snapshot
         silences = Counter(self._head_index - record.heard_index for record in self._list_records())
         silence_counts = bytes(silences[count] for count in range(1 + max(silences, default=-1)))
@@ -137,7 +149,6 @@ class MovementLimiter:
         is_periodic = entry.is_snapshot and not (self._is_snapshot_requested or fields.checks.restored_index)
         fields = replace(
             fields,
-            progress=progress,
             silence_counts=silence_counts,
             reported_survey_count=survey_count,
             is_snapshot_fine=is_periodic and survey_count == MOVEMENT.min_reported_survey_count,
@@ -145,6 +156,24 @@ class MovementLimiter:
         entry = Entry.create(fields)
         self._last_hash = entry.hash
         return entry
+
+    def _set_averaging_rate(
+        self, fields: EntryFields, max_rate: float, entry_capacity: float, encode_zero_step: Callable[[], bytes]
+    ) -> tuple[EntryFields, float]:
+        """Return `fields` with the planned and the withheld rate applied up to `max_rate`, and the applied rate."""
+        plan = compute_step_plan(fields.progress, entry_capacity=entry_capacity)
+        planned_rate = plan.averaging_rate if fields.factor else 0.0
+        due_rate = planned_rate + self._withheld_rate * (1 - planned_rate)
+        rate = min(due_rate, max_rate)
+        if not fields.factor and (rate < MOVEMENT.min_withheld_rate or fields.term_start_index == fields.index):
+            return replace(fields, withheld_rate=self._withheld_rate), 0.0
+        if rate != planned_rate:
+            factor = fields.factor or encode_zero_step()
+            logged_bytes = fields.logged_bytes + len(factor) - len(fields.factor)
+            progress = limit_averaging_rate(fields.progress, rate)
+            fields = replace(fields, factor=factor, logged_bytes=logged_bytes, progress=progress)
+        withheld_rate = min((due_rate - rate) / (1 - rate) if rate < due_rate else 0.0, MOVEMENT.max_withheld_rate)
+        return replace(fields, withheld_rate=withheld_rate * (withheld_rate >= MOVEMENT.min_withheld_rate)), rate
 
     def _inherit_records(self, head: Entry) -> None:
         """Start a term. The previous sequencer may still spend the budget on another branch, so none is left."""

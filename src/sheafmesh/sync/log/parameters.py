@@ -294,6 +294,9 @@ class MovementParameters:
     # So would a log whose schedule restarts with at most this fraction of known labels. A heal's bound has the time.
     max_known_fraction: float = 2 / 3
     restart_entry_count: int = 8
+    # The range of a nonzero `withheld_rate`. At 1, the served weights would end as one entry's training weights.
+    min_withheld_rate: float = 1 / 128
+    max_withheld_rate: float = 0.75
 
     max_tracked_count: int = 32
     # The budget applies to the root mean square over this fraction of the tracked holders, or to the slowest one.

@@ -15,7 +15,7 @@ from sheafmesh.sync.log.route import extend_path
 from sheafmesh.sync.log.state import Role
 from sheafmesh.sync.log.tally import OrderTarget, Revert, Tally, is_revert_due
 from sheafmesh.sync.log.voter import Voter
-from sheafmesh.sync.outer import compute_entry_capacity
+from sheafmesh.sync.outer import compute_entry_capacity, encode_zero_step
 
 
 class Sequencer:
@@ -186,8 +186,9 @@ class Sequencer:
         entry = build_entry(total, statistics, time)
         if entry.fields.factor and not relay.inspector.verify_step(entry, position.head, time):
             entry = build_entry(None, statistics, time)
-        entry_capacity = compute_entry_capacity(relay.store.codec, relay.store.get_basis(position.head))
-        entry = self._limiter.limit_entry(entry, entry_capacity)
+        codec, basis = relay.store.codec, relay.store.get_basis(position.head)
+        entry_capacity = compute_entry_capacity(codec, basis)
+        entry = self._limiter.limit_entry(entry, entry_capacity, partial(encode_zero_step, codec, basis))
         if revert is not None:
             relay.channel.port.count_event("ordered_reverts" if revert.order_round else "reverts")
             if not revert.order_round:  # Its own steps may have done the harm.

@@ -1,26 +1,46 @@
-# A holder that dies in a young log costs the others a few points for good
+# The movement limit costs a fleet accuracy for good
 
-- State: open: In a fleet of under 16 holders, one that is absent early in a log can leave the others' shared encoder 1 to 6 points lower.
+- State: fixed
 - Rank: 2
-- Promises: C4, C17
-- Scripts: `dead_holder_freezes_learning`
-- Found by: an independent model that tested the log
-- Expected to fail: `tests/sync/log/test_movement_limit.py::test_average_of_a_young_log_makes_up_for_its_wait_for_a_dead_holder`
+- Promises: C3, C4, C17, C88
+- Scripts: `dead_holder_freezes_learning`, `movement_limit_loses_streamed_labels`
+- Found by: independent models that tested the log and the core
+- Tests: `tests/sync/log/test_movement_limit.py::test_average_of_a_young_log_makes_up_for_its_wait_for_a_dead_holder`, `tests/sync/log/test_movement_limit.py::test_schedule_repeats_the_steps_that_a_snapshot_discards`, `tests/sync/log/test_limited_learning.py::test_average_moves_after_its_wait_for_a_dead_holder_although_no_steps_follow`
 
 ## How it showed
 
-Four nodes have 2,000, 2,000, 40 and no labels. The last dies at entry 16. Each figure is from one run.
+Four real nodes have 2,000, 2,000, 40 and no labels. The last dies at entry 16. The small node ended at 84 and 86 points, against 88 and 92 without the death.
 
-| | with the limit, no death | with the limit | before the limit |
-| --- | --- | --- | --- |
-| real nodes: the small node's score at entry 37 | 80 | 67 | 90 |
-| at entry 87 | 88 | 84 | 90 |
-| at entry 86, with another seed | 92 | 86 | not run |
-| simulated: linear probes of the two large sites at round 120 | 78, 80 | 77, 77 | 79, 82 |
+Three real nodes had no fault, and one got 15 labels a round for 100 rounds. A small one ended at 75 and 87 points, against 93 without the limit.
 
 ## Cause
 
-[The movement limit](bug-copies-disagree-at-bound.md) holds the served weights for 24 entries. The averaging rate declines with the step count meanwhile, and no later entry makes up for the movement that was withheld.
+[The movement limit](bug-copies-disagree-at-bound.md) lowers the averaging rate. The planned rate declines meanwhile, and no later entry made up for the movement that was withheld.
 A snapshot then restarts training from the served weights.
 
-The limit stays, since it keeps the brief's fourth promise. Untried: entries could carry the withheld rate, and later ones apply it within the limit. That needs steps, which a converged log or a spent privacy budget does not give.
+## Fix
+
+An entry carries `withheld_rate`, the fraction of the gap that the average has yet to move. Later entries apply it within the limit, also under another sequencer.
+A converged log or a spent privacy budget gives no steps, so the sequencer then writes a step of zero, which release 0.5.0 can replay too.
+
+If no label is fresh, a periodic snapshot waits up to 12 entries for that movement, and any snapshot moves the rate schedule back to the step that the average has reached.
+
+Linear probes of the served encoder in the simulator. The first four rows are means of two seeds with the four nodes above, and the others one seed of the stream.
+
+| case | round | without the limit | before | after |
+| --- | --- | --- | --- | --- |
+| no fault | 120 | 82.8 | 83.2 | 83.9 |
+| a holder dies at round 17 | 120 | | 81.7 | 83.6 |
+| it returns at round 42 | 120 | | 82.4 | 83.8 |
+| it is absent for 20 of every 25 rounds | 200 | | 80.5 | 82.0 |
+| the stream | 220 | 71 | 72 | 74 |
+| the stream, with a holder absent for 12 of every 20 rounds | 220 | 52 | 44 | 55 |
+
+The first three rows were measured before snapshots moved the schedule back.
+
+A holder that is mostly absent still has no timeout. One behind four links that each fail a fifth of the time in each direction has a path for a sixth of the time, and must agree too.
+
+## Cost
+
+Entries grow by 9 bytes. The limit still costs time: the stream's encoder was at 57 in round 80, against 66. A sequencer of 0.5.0 drops the withheld rate.
+A snapshot during a stream still discards the training weights' lead.

@@ -4,11 +4,12 @@ import pytest
 
 from sheafmesh.testbed.record.schedule import Schedule
 from sheafmesh.testbed.simulator.simulation import create_simulation
-from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, get_encoder_statuses
+from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, create_line, cut_link, get_encoder_statuses, run_round
 
 HEAL_ROUND = 35
-# About one seed in seven misses the bound. Outages depend on the seed alone, and these miss it by 9 rounds or more.
 SEEDS = (3, 22, 31, 46)
+# Outages depend on the seed alone. With these, a link is up only while the relays boot, and then fails for long.
+LATE_SEEDS = (3, 31)
 LATE_HEAL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-heal-across-failing-links.md")
 
 
@@ -24,9 +25,11 @@ def create_relayed_line(seed, outage_fraction):
 
 
 @pytest.mark.usefixtures("random_updates")
-@pytest.mark.parametrize("outage_fraction", [0, pytest.param(0.2, marks=LATE_HEAL)])
-def test_both_ends_serve_a_common_entry_within_the_bound_of_a_heal(outage_fraction):
-    for seed in SEEDS:
+@pytest.mark.parametrize(
+    ("outage_fraction", "seeds"), [(0, SEEDS), (0.2, (22, 46)), pytest.param(0.2, LATE_SEEDS, marks=LATE_HEAL)]
+)
+def test_both_ends_serve_a_common_entry_within_the_bound_of_a_heal(outage_fraction, seeds):
+    for seed in seeds:
         simulation, near_hashes, far_hashes = create_relayed_line(seed, outage_fraction), set(), set()
         (heal,) = Schedule(simulation.deployment).heals
 
@@ -37,3 +40,21 @@ def test_both_ends_serve_a_common_entry_within_the_bound_of_a_heal(outage_fracti
             far_hashes.add(far.entry_hash)
 
         assert near_hashes & far_hashes, f"seed {seed} has two branches after bound_rounds = {heal.bound_rounds}"
+
+
+@pytest.mark.usefixtures("random_updates")
+def test_fork_ends_after_three_crossings_of_two_links_that_are_never_up_together():
+    simulation = create_line(["camera", "camera", "camera", "radar", "radar", "camera"])
+    near_link, far_link, near_hashes = (2, 3), (4, 5), set()
+    run_round(simulation, 5)
+    cut_link(simulation, *near_link)
+    cut_link(simulation, *far_link)
+    run_round(simulation, 35)
+
+    for round_number, down_link in enumerate(([far_link] * 3 + [near_link] * 2) * 2, 36):
+        simulation.blocked_links.clear()
+        cut_link(simulation, *down_link)
+        run_round(simulation, round_number)
+        near_hashes.add(get_encoder_statuses(simulation)[0].entry_hash)
+
+    assert get_encoder_statuses(simulation)[5].entry_hash in near_hashes

@@ -7,7 +7,7 @@ from msgspec.structs import astuple, replace
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.log.deletion_tracker import DeletionTracker
-from sheafmesh.sync.log.deletions import DeletionSet
+from sheafmesh.sync.log.deletions import Deletion, DeletionSet
 from sheafmesh.sync.log.entry import GENESIS
 from sheafmesh.sync.log.labels import DeletedLabels, LabelSummary
 from sheafmesh.sync.log.ledger import Credit, Ledger
@@ -79,3 +79,13 @@ def test_deletions_that_an_earlier_release_reports_without_parts_are_added():
     earlier = msgspec.msgpack.decode(msgspec.msgpack.encode(astuple(large.deleted)[:5]), type=DeletedLabels)
 
     assert earlier.merge(small.deleted).label_count == earlier.merge(small.deleted).merge(earlier).label_count == 630
+
+
+def test_holder_that_reports_before_and_after_its_deletion_counts_once():
+    late, current = (
+        replace(summarize_holder(count, fingerprint=count), reports=(Credit(deletion, 0, count),))
+        for count, deletion in ((400, Deletion(70_000)), (110, Deletion(70_000, 20, 110, 290)))
+    )
+    survey = merge_along_random_tree([late, current, summarize_holder(50, fingerprint=1)])
+    assert survey.label_count == 160
+    assert Ledger().record_survey(survey.reports, survey.label_count, 1).pool.present_count == 50

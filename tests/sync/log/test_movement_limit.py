@@ -78,7 +78,7 @@ def test_lone_holder_is_not_limited():
     assert ScriptedFleet(1).append_entries(1) == pytest.approx(GAP * compute_step_plan(STREAM_PROGRESS).averaging_rate)
 
 
-@pytest.mark.parametrize(("holder_count", "silent_count"), [(2, 1), (12, 1), (100, 30), (1000, 300)])
+@pytest.mark.parametrize(("holder_count", "silent_count"), [(2, 1), (12, 1), (16, 1), (31, 1), (100, 30), (1000, 300)])
 def test_silent_holders_stay_within_the_threshold_until_the_timeout(holder_count, silent_count):
     fleet, silent_ids = ScriptedFleet(holder_count), {f"n-{index}" for index in range(silent_count)}
     fleet.append_entries(TIMEOUT - 1, silent_ids)

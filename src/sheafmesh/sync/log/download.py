@@ -53,12 +53,13 @@ class Downloader:
         self._backlog_source: str | None = None
         self._backlog_time = self._progress_time = -inf
         self._received_bytes = 0
+        self._was_snapshot_needed = False
 
         self._standing_request: tuple[str, Span] | None = None
         self._push_source: str | None = None
         self._is_trunk = False
         self._push_end_time = inf
-        self._standing_end_time = -inf
+        self._standing_end_time = self._rejoin_end_time = -inf
         self._usual_delay = self._late_time = self._poll_time = inf
 
     @property
@@ -79,6 +80,10 @@ class Downloader:
         previous, position = self._position, self._state.position
         if time > self._late_time + FLOOD.late_rounds and position.head.is_in_term_of(previous.head):
             self._standing_end_time = time + FLOOD.standing_rounds
+        fields = position.head.fields
+        is_continued = previous.is_flooded and previous.head.term_id in (position.head.term_id, fields.previous_term_id)
+        if not (is_continued or fields.origin or fields.is_large_fleet):
+            self._rejoin_end_time = time + FLOOD.rejoin_rounds
         self._position, self._head_request, self.timer = position, None, -inf
         if position.upstream and self._standing_request == (position.upstream[0], Span(position.head.key)):
             self._standing_request = None
@@ -89,7 +94,6 @@ class Downloader:
         self._first_request_times.clear()
         self._late_time = self._poll_time = inf
         if position.upstream:
-            fields = position.head.fields
             self._usual_delay = min(position.arrival_delay, self._usual_delay + FLOOD.max_delay_increase_rounds)
             self._late_time = fields.round + fields.skipped_round_count + 1 + self._usual_delay
             # Each further announcer makes it less likely that all announcements were lost.
@@ -169,6 +173,10 @@ class Downloader:
             for peer_id, _ in filter(None, (self._standing_request, standing_request)):
                 self._due_peers.setdefault(peer_id, False)
             self._standing_request = standing_request
+        needs_snapshot = self._is_snapshot_needed(children)
+        if needs_snapshot and not self._was_snapshot_needed and (receiver_id := self._get_report_receiver()):
+            self._due_peers.setdefault(receiver_id, False)
+        self._was_snapshot_needed = needs_snapshot
         for peer_id in dict.fromkeys([*masks, *self._requested_keys, *self._due_peers]):
             if peer_id in self._due_peers or masks[peer_id].keys() != self._requested_keys.get(peer_id, set()):
                 self._send_request(peer_id, masks[peer_id], children, time)
@@ -231,7 +239,10 @@ class Downloader:
             if self._state.role is not Role.RELAY or key in demand or self._channel.is_flood_cheap(head):
                 requests.append((peer_id, key))
             elif flood.list_uninformed_peers(key):
-                requests.append((peer_id, (Kind.HEADER, *key[1:])))
+                # A holder of another branch needs the entry itself, and its request would cross each link twice more.
+                is_rejoining = key[1] != head.term_id and not flood.announcements[peer_id].origin
+                is_rejoining = (is_rejoining or time < self._rejoin_end_time) and not head.fields.is_large_fleet
+                requests.append((peer_id, key if is_rejoining else (Kind.HEADER, *key[1:])))
         if requests or head.key not in demand:
             return requests
         return [
@@ -334,9 +345,7 @@ class Downloader:
         (self._peers_without_credit.add if needs_credit else self._peers_without_credit.discard)(peer_id)
         is_head_source = self._head_request is not None and self._head_request[0] == peer_id
         standing_peer_id, standing_span = self._standing_request or (None, None)
-        # The children's state goes to one neighbour only, so that it counts once.
-        is_reported = peer_id == (self._backlog_source or standing_peer_id)
-        needs_snapshot = self.needs_snapshot or (children.needs_snapshot and not self.has_recent_snapshot())
+        is_reported = peer_id == self._get_report_receiver()
         request = Request(
             self._modality,
             create_spans(masks),
@@ -344,7 +353,7 @@ class Downloader:
             standing_span if peer_id == standing_peer_id else None,
             has_credit,
             self._due_peers.pop(peer_id, False) or needs_credit,
-            is_reported and needs_snapshot,
+            is_reported and self._is_snapshot_needed(children),
             is_reported * (children.lagging_count + (time > self.behind_since + SUMS.lagging_rounds)),
             self._is_trunk or time < self._standing_end_time or self._position.head.fields.is_broadcast,
         )
@@ -352,6 +361,13 @@ class Downloader:
         self._requested_keys[peer_id], self._request_times[peer_id] = set(masks), time
         if peer_id == self._backlog_source:
             self._received_bytes, self._backlog_time = 0, channel.compute_poll_time(time)
+
+    def _is_snapshot_needed(self, children: SubtreeStatistics) -> bool:
+        return self.needs_snapshot or (children.needs_snapshot and not self.has_recent_snapshot())
+
+    def _get_report_receiver(self) -> str | None:
+        """Return the only neighbour that gets the children's state, so that it counts once."""
+        return self._backlog_source or (self._standing_request[0] if self._standing_request else None)
 
     def _get_missing_mask(self, key: ObjectKey, mask: int) -> int:
         blob = self._store.get_partial_blob(key)

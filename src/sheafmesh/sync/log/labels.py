@@ -198,6 +198,9 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
         largest_sets = sorted(sets.values(), key=lambda item: item.label_count * item.holder_count, reverse=True)
         # A survey can count a subtree twice. The report with the later deletion record is the newer one.
         reports = {item.holder_id: item for item in sorted(self.reports + other.reports, key=attrgetter("deletion"))}
+        for item in self.reports + other.reports:
+            if item.deletion != reports[item.holder_id].deletion:  # The deletion has changed the fingerprint too.
+                label_count -= item.present_count
         return LabelSummary(
             max(0, label_count),
             max(0, holder_weight),

@@ -205,7 +205,9 @@ class MovementLimiter:
         return [*self._records.values(), *self._inherited_records]
 
     def _get_group_size(self) -> int:
-        return max(1, int(MOVEMENT.group_fraction * len(self._list_records())))
+        """Return 1 while every holder is tracked. A sample cannot limit the distance of each holder."""
+        count = len(self._list_records())
+        return int(MOVEMENT.group_fraction * count) if count >= MOVEMENT.max_tracked_count else 1
 
     def _compute_allowance(self) -> float:
         """Return the movement after which the slowest group's root mean square distance equals the budget."""

@@ -59,6 +59,9 @@ class FloodParameters:
     # How many entries a standing request names, and for how many rounds any request stays open.
     standing_entry_count: int = 8
 
+    # A relay fetches whole entries for this long after it has joined a running log, or has changed the branch.
+    rejoin_rounds: float = 24.0
+
     poll_rounds: float = 0.125
     # An entry is late after its usual delay, which one late entry raises only by this much.
     max_delay_increase_rounds: float = 0.03
@@ -299,7 +302,7 @@ class MovementParameters:
     max_withheld_rate: float = 0.75
 
     max_tracked_count: int = 32
-    # The budget applies to the root mean square over this fraction of the tracked holders, or to the slowest one.
+    # With that many, the budget applies to the root mean square over this fraction, and otherwise to the slowest one.
     group_fraction: float = 1 / 8
     # A holder is removed after this many surveys without it, or if it serves an entry that is this old.
     holder_timeout_entry_count: int = 24

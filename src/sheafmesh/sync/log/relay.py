@@ -33,6 +33,7 @@ from sheafmesh.sync.log.messages import (
     SubtreeStatistics,
     SumRequest,
 )
+from sheafmesh.sync.log.prefetch import SnapshotPrefetcher
 from sheafmesh.sync.log.quarantine import Quarantine
 from sheafmesh.sync.log.revert_orders import RevertOrders
 from sheafmesh.sync.log.rivals import Rivals
@@ -97,6 +98,7 @@ class Relay:
         self.downloader = Downloader(modality, self.state, channel, self.store, self.flood)
         self.modality, self.snapshots = modality, snapshots
         snapshots.logs[modality] = SnapshotLog(self.store, self.downloader.list_backlog_sources, self._handle_snapshot)
+        self._prefetcher = SnapshotPrefetcher(modality, self.downloader, snapshots)
         self.rivals = Rivals(self.state, channel, self.store)
         self._uploader = uploader
         self._deletion_survey = DeletionSurvey()
@@ -137,6 +139,8 @@ class Relay:
                 self._receive_announcement(peer_id, message, time)
             case Request():
                 self.flood.receive_request(peer_id, message, time)
+                if message.needs_snapshot:
+                    self._update_prefetch(time)
                 self.wake_transfers()
             case Chunk():
                 self._receive_chunk(peer_id, message, time)
@@ -198,6 +202,7 @@ class Relay:
         self.echo.start_position(self.state.position)
         self.downloader.start_position(time)
         self._participant.handle_new_head(time)
+        self._update_prefetch(time)
         self.flood.spread_head(time)
         self.revert_orders.send_pending(time)
         for peer_id, announcement in self.flood.announcements.items():
@@ -207,6 +212,11 @@ class Relay:
     def wake_transfers(self) -> None:
         """Let the requests and the uploads follow a change of the cached objects or of the neighbours' requests."""
         self.downloader.timer = self._uploader.timer = -inf
+
+    def _update_prefetch(self, time: float) -> None:
+        if self.state.role is Role.RELAY:
+            is_requested = self.flood.summarize_requests(time).needs_snapshot
+            self._prefetcher.update_demand(self.state.position.head, is_requested, time)
 
     def _handle_snapshot(self, time: float) -> None:
         self._participant.handle_backlog(True, time)

@@ -30,3 +30,5 @@ but one have a head.
 
 A sensor with few rows answers about as well as a node with only those rows. With 12 of 500, four kinds of reading scored
 16, 61, 26 and 29, against 25, 55, 25 and 31 (means of six seeds). A tenth of the ridge and no prior head gave 24, 61, 24 and 29, so that was not adopted.
+That does not hold for a small sensor that a node adds late, since a task has one code head, on its best sensor. On DeepSense 6G scenario 1, after 600 positions,
+requests with only boxes scored 50, 67 and 87 with 40, 100 and 300 such rows. A node with only those rows scored 90, 95 and 95.

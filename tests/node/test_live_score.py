@@ -93,6 +93,20 @@ def test_replaced_random_labels_do_not_raise_the_live_score():
     assert node.get_status().live_score < 30
 
 
+def test_large_first_batch_after_a_fault_is_a_drop():
+    """The batch also lowers the held-out score, and the node has no earlier live score."""
+    node = VirtualNode({"position": EncoderDefinition(input_shape=(2,))}, {"beam": TaskDefinition()}, 0, 8)
+    rng = np.random.default_rng(0)
+    points = rng.random((1000, 2))
+    node.add_samples({"position": points, "beam": (8 * points[:, 0]).astype(int)})
+    node.run_rounds(12)
+
+    for _ in range(3):
+        node.add_samples({"position": 5 * rng.random((400, 2)), "beam": rng.integers(8, size=400)})
+        node.run_rounds(3)
+        assert node.get_status().live_score_drop > 50
+
+
 def draw_drives(rng, drive_count, row_count):
     """Return predictions and powers of drives, on each third of which the model is right with probability 0.8."""
     beams = np.tile(np.linspace(4, 27, row_count), drive_count)

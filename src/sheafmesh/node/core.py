@@ -421,6 +421,7 @@ class Node:
             self._are_logs_in_sync(now),
             self.served.model if self.served else None,
             list(self._request_rows),
+            self._selector.get_task_scores(),
         )
         self._request_rows.clear()
         return partial(self._learner.run_round, job)

@@ -15,6 +15,7 @@ from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult
 from sheafmesh.model.stepped import continue_steps
 from sheafmesh.model.trainer import Trainer
+from sheafmesh.model.validation import TaskScore
 from sheafmesh.node import checkpoint
 from sheafmesh.node.candidates import RoundCandidates
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
@@ -47,6 +48,7 @@ class JobInput:
     is_in_sync: bool = False
     served_model: ModelState | None = None
     request_rows: Sequence[Mapping[str, Readings]] = ()
+    served_scores: Mapping[str, TaskScore] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -100,7 +102,8 @@ class Learner:
         for batch in job.new_samples:
             self._trainer.add_samples(batch)
         self._trainer.reservoir.add_rows(job.request_rows)
-        live_scores = self._live_scorer.score_round(job.round, self._trainer.buffer.get_rows(), job.served_model)
+        rows = self._trainer.buffer.get_rows()
+        live_scores = self._live_scorer.score_round(job.round, rows, job.served_model, job.served_scores)
         encoders = job.get_encoders()
         plan = job.get_training_plan()
         self._start_sheaf_round(job, encoders, plan)

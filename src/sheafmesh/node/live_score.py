@@ -110,8 +110,13 @@ class LiveScorer:
         self._windows = _decode_windows(config, record)
         self._rows: TrainingRows | None = None
 
-    def score_round(self, round_number: int, rows: TrainingRows, model: ModelState | None) -> LiveScores:
-        """Predict the new ones of `rows` with `model`, which served before this job, and score the windows."""
+    def score_round(
+        self, round_number: int, rows: TrainingRows, model: ModelState | None, estimates: Mapping[str, TaskScore]
+    ) -> LiveScores:
+        """Predict the new ones of `rows` with `model`, which served before this job, and score the windows.
+
+        Its held-out `estimates` are the first references, since faulty new rows lower the later ones too.
+        """
         outputs_by_rows: dict[bytes, dict[str, FloatArray]] = {}  # Tasks with the same new rows share one pass.
         for name, previous in self._windows.items():
             window = previous
@@ -119,6 +124,8 @@ class LiveScorer:
                 window = replace(window, first_round=round_number)
             lifetime = int(np.clip(round_number - (window.first_round or 0), *LIFETIME_ROUND_RANGE))
             new_predictions = self._predict_new_rows(name, rows, model, round_number + lifetime, outputs_by_rows)
+            if new_predictions and not window.predictions:
+                window = _start_reference(window, estimates.get(name), round_number)
             labelled_keys = set(rows.buffered.keys[find_labelled_rows(rows.buffered.samples.labels[name])].tolist())
             predictions = {
                 item.key: item
@@ -169,6 +176,14 @@ class LiveScorer:
             for key, values in zip(keys[indices].tolist(), outputs, strict=False)
             if np.isfinite(values).all()
         ]
+
+
+def _start_reference(window: _Window, estimate: TaskScore | None, round_number: int) -> _Window:
+    """Return `window` with `estimate` in place of a missing or expired reference."""
+    has_reference = window.reference and abs(round_number - window.reference_round) < REFERENCE_LIFETIME_ROUNDS
+    if has_reference or estimate is None or estimate.row_count < DROP_ROW_COUNT:
+        return window
+    return replace(window, reference=estimate, reference_round=round_number)
 
 
 def decode_live_scores(config: NodeConfig, record: bytes | None) -> LiveScores:

@@ -10,7 +10,8 @@ from numpy.typing import NDArray
 
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import SCORE_METRIC, Calibration, CorrectedLabels, LabelHistory, Metrics, Task
-from sheafmesh.tasks.drift.filter import OutcomeModel, filter_labels
+from sheafmesh.tasks.drift.earlier_changes import filter_history
+from sheafmesh.tasks.drift.filter import OutcomeModel
 from sheafmesh.tasks.drift.reports import RotationPrior
 from sheafmesh.tasks.features import partition_features
 from sheafmesh.tasks.labels import MISSING_INDEX, check_values, convert_to_matrix
@@ -112,7 +113,7 @@ class BlockageTask(Task):
         densities = np.exp(-np.abs(counts[:, None] - counts) / OUTCOME_SPREADS[:, None, None]) + 1e-6
         confusions = (densities / densities.sum(axis=2, keepdims=True)).astype(np.float32)
         model = OutcomeModel(lambda labels: labels.sum(axis=1).round().astype(np.intp), confusions, idle_outcome=0)
-        return CorrectedLabels(filter_labels(model, history).labels)
+        return CorrectedLabels(filter_history(lambda _: model, history).labels)
 
     def compute_metrics(self, predictions: FloatArray, labels: FloatArray) -> Metrics:
         """The score is F1 of the blocked class. F1 is undefined if no blockage is labelled or predicted."""

@@ -18,7 +18,8 @@ from sheafmesh.tasks.beam.extent import compute_change_ratio, is_rotation_widesp
 from sheafmesh.tasks.beam.ordering import estimate_beam_order
 from sheafmesh.tasks.beam.rotation import Alignment, align_beam_powers
 from sheafmesh.tasks.drift.changepoints import MIN_OLD_ROWS, list_change_points
-from sheafmesh.tasks.drift.filter import FilteredLabels, OutcomeModel, RotationModel, filter_labels
+from sheafmesh.tasks.drift.earlier_changes import filter_history
+from sheafmesh.tasks.drift.filter import FilteredLabels, OutcomeModel, RotationModel
 from sheafmesh.tasks.drift.reports import RotationPrior
 from sheafmesh.tasks.features import compute_squared_distances
 
@@ -45,36 +46,53 @@ def correct_beam_labels(
 
 
 def _correct_full_sweeps(history: LabelHistory, prior: RotationPrior, is_numbered_by_angle: bool) -> FilteredLabels:
-    features, labels, beam_count = history.features, history.labels, history.labels.shape[1]
+    labels, beam_count = history.labels, history.labels.shape[1]
     order, is_index = np.arange(beam_count), np.count_nonzero(labels, axis=1) == 1
     order = order if is_index.all() else estimate_beam_order(labels.astype(np.float64), order)
     ordered = labels[:, order]
 
-    def round_indices(powers: FloatArray) -> FloatArray:
-        """The task would take a mixture of beam indices for measured powers."""
-        return np.where(is_index[:, None], np.arange(beam_count) == powers.argmax(axis=1, keepdims=True), powers)
+    def create_model(row_count: int) -> OutcomeModel:
+        rows = np.arange(row_count)
+        part = history._replace(labels=ordered).select_rows(rows)
+        weights = {row: weight for row, weight in prior.report_weights.items() if row < row_count}
+        part_prior = prior if row_count == len(labels) else prior._replace(report_weights=weights).select_rows(rows)
+        return _create_outcome_model(part, part_prior, is_numbered_by_angle)
+
+    result = filter_history(create_model, history._replace(labels=ordered))
+    is_unchanged = result.labels is ordered
+    return result._replace(
+        labels=labels if is_unchanged else _round_indices(result.labels, is_index)[:, order.argsort()]
+    )
+
+
+def _round_indices(powers: FloatArray, is_index: NDArray[np.bool_]) -> FloatArray:
+    """The task would take a mixture of beam indices for measured powers."""
+    return np.where(is_index[:, None], np.arange(powers.shape[1]) == powers.argmax(axis=1, keepdims=True), powers)
+
+
+def _create_outcome_model(history: LabelHistory, prior: RotationPrior, is_numbered_by_angle: bool) -> OutcomeModel:
+    """The labels of `history` are in angular order, if that is known."""
+    features, beam_count = history.features, history.labels.shape[1]
+    is_index = np.count_nonzero(history.labels, axis=1) == 1
 
     def estimate_rotation(powers: FloatArray) -> Alignment:
-        values = powers if powers is ordered or not is_index.any() else round_indices(powers)
+        values = _round_indices(powers, is_index) if is_index.any() else powers
         change_points, calibration_rows = list_change_points(features, values), history.find_calibration_rows()
         alignment = align_beam_powers(features, values, change_points, prior, calibration_rows, is_numbered_by_angle)
         return alignment._replace(powers=powers) if alignment.powers is values else alignment
 
     # A report concerns an axis of angles, which beam indices and a flattened grid of beams do not confirm.
-    filter_prior = prior if has_angular_order(ordered) else RotationPrior()
+    filter_prior = prior if has_angular_order(history.labels) else RotationPrior()
     transitions = outcomes.build_rotation_transitions(beam_count)
     rotation = RotationModel(
         transitions, outcomes.rotate_powers, estimate_rotation, partial(is_rotation_widespread, features), filter_prior
     )
-    model = OutcomeModel(
+    return OutcomeModel(
         outcomes.find_best_sectors,
         outcomes.build_confusions(beam_count),
         rotation,
         compute_change_ratio=partial(compute_change_ratio, features),
     )
-    result = filter_labels(model, history._replace(labels=ordered))
-    is_unchanged = result.labels is ordered
-    return result._replace(labels=labels if is_unchanged else round_indices(result.labels)[:, order.argsort()])
 
 
 def _shift_partial_sweeps(history: LabelHistory, full_rows: NDArray[np.intp], corrected: FloatArray) -> None:

@@ -113,3 +113,23 @@ def test_altitude_that_decides_only_one_of_two_tasks_is_kept():
 
     scales = Frame.decode_state(model.private[get_state_key("position")]).scale
     assert scales[2] < np.ptp(heights)
+
+
+def test_rare_task_chooses_the_scale_of_its_site_beside_a_long_drive():
+    rng, config = np.random.default_rng(0), build_config(("position",), ("beam",), beam_count=16)
+    fleet = replace(
+        config.fleet,
+        encoders={"position": EncoderDefinition(input_shape=(2,))},
+        tasks={**config.fleet.tasks, "rate": TaskDefinition(factory="regression")},
+    )
+    positions, beams = create_drives(4000, 0)
+    readings = np.vstack([positions, ORIGIN + np.linspace(0.001, 0.06, 2000)[:, None]])
+    labels = {"beam": np.full((6000, 16), np.nan, np.float32), "rate": np.float32(rng.normal(size=(6000, 1)))}
+    rows = rng.choice(4000, 120, replace=False)
+    labels["beam"][rows] = np.eye(16)[beams[rows]]
+
+    state = fit_input_state(
+        replace(config, fleet=fleet, tasks=tuple(labels)), "position", SampleBatch({"position": readings}, labels)
+    )
+
+    assert Frame.decode_state(state).scale.max() < 1e-3

@@ -91,7 +91,8 @@ def fit_magnifications(
         own_points = points[reduce(np.setdiff1d, [cluster.rows for cluster in clusters[number:]], rows)]
         narrow = _compute_statistics(own_points)
         gains = np.sqrt(wide.variance / np.where(narrow.variance > 0, narrow.variance, np.inf))
-        gain = _compute_deviation(wide, features) / _compute_deviation(narrow, features)
+        deviation = _compute_deviation(narrow, features) or math.inf  # A cluster around another may be one point.
+        gain = min(max(_compute_deviation(wide, features) / deviation, 1), origins.UNBOUNDED)
         gains = np.where(gains > MIN_GAIN, np.minimum(gains, gain), 1)
         gains[features] = gain
         covariances = [

@@ -159,7 +159,7 @@ def _refine_statistics(
     """Apply the rules for world coordinates that depend on the labels."""
     current = Frame.decode_state(state) if state is not None and state.shape[1:] == statistics.mean.shape else None
     if dense_statistics := list_dense_statistics(values, statistics):
-        statistics = choose_site_statistics(values, np.hstack(get_targets()), [statistics, *dense_statistics], current)
+        statistics = choose_site_statistics(values, get_targets(), [statistics, *dense_statistics], current)
     return ignore_drifting_altitude(values, statistics, get_targets, current)
 
 

@@ -40,20 +40,27 @@ def list_dense_statistics(values: Float64Array, statistics: Statistics) -> list[
 
 
 def choose_site_statistics(
-    values: Float64Array, targets: Float64Array, candidates: Sequence[Statistics], current: Frame | None
+    values: Float64Array, task_targets: Sequence[Float64Array], candidates: Sequence[Statistics], current: Frame | None
 ) -> Statistics:
     """Return the candidate nearest to the `current` frame, or else the first, unless another is significantly better.
 
-    The last of `candidates` is of a dense part. `targets` are the centred ones of the rows of `values`.
+    The last of `candidates` is of a dense part. `task_targets` are each task's centred ones of the rows of
+    `values`, and 0 without a label. Each task is tested on its own rows, and the most significant one decides.
     """
     points, is_coordinate = compute_points(values, candidates[0]), candidates[-1].find_world_coordinates().ravel()
     estimates, best = [statistics.estimate_frame() for statistics in candidates], 0
     if current is not None:
         best = int(np.argmin([np.abs(np.log(frame.scale / current.scale)).sum() for frame in estimates]))
-    scaled_points = (((points - offset.ravel()) / scale.ravel())[:, is_coordinate] for offset, scale in estimates)
-    errors = [np.square(_compute_cell_residuals(scaled, targets)).sum(axis=1) for scaled in scaled_points]
-    for index, candidate_errors in enumerate(errors):
-        if (gains := errors[best] - candidate_errors).sum() > MIN_GAIN_Z * np.linalg.norm(gains):
+    scaled_points = [((points - offset.ravel()) / scale.ravel())[:, is_coordinate] for offset, scale in estimates]
+    task_errors = [
+        [np.square(_compute_cell_residuals(scaled[rows], targets[rows])).sum(axis=1) for scaled in scaled_points]
+        for targets in task_targets
+        if (rows := targets.any(axis=1)).any()
+    ]
+    for index in range(len(candidates)):
+        task_gains = [errors[best] - errors[index] for errors in task_errors]
+        scores = [gains.sum() / max(np.linalg.norm(gains), 1e-30) for gains in task_gains]
+        if max(scores, default=0) > max(MIN_GAIN_Z, -min(scores, default=0)):
             best = index
     return candidates[best]
 

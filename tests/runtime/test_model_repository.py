@@ -159,6 +159,19 @@ def test_model_that_ended_for_withdrawn_samples_stays_ended(mailbox, monkeypatch
     asyncio.run(reload_trainer())
 
 
+def test_ended_model_does_not_shorten_the_withdrawal_timeout_of_a_restored_store(mailbox, monkeypatch):
+    async def restore_store():
+        repository = TimedRepository(mailbox, monkeypatch)
+        repository.publish(0, REFITTED._replace(withdrawn_count=2))
+        repository.publish(0, STARTING._replace(withdrawn_count=2, stored_round=8))
+        assert not repository.has_model(3)
+        repository.publish(3, READY)
+        repository.publish(3, DELETED)
+        assert repository.has_model(3)
+
+    asyncio.run(restore_store())
+
+
 ANSWERING = READY._replace(
     model=READY.model._replace(
         sensors_by_task=dict.fromkeys(CONFIG.tasks, frozenset()), status_fields={"served_sources": ["local"]}

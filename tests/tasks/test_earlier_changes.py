@@ -2,9 +2,14 @@
 
 import numpy as np
 import pytest
+import torch
 
-from tests.tasks.test_beam_powers import create_powers
-from tests.tasks.test_drift_filter import compute_accuracy, correct_labels
+from sheafmesh.storage.types import SampleBatch
+from sheafmesh.tasks.drift.reports import RotationPrior
+from sheafmesh.tasks.drift.tracking import estimate_correction
+from sheafmesh.tasks.features import TaskFeatures
+from tests.tasks.test_beam_powers import TASK, create_powers
+from tests.tasks.test_drift_filter import build_history, compute_accuracy, correct_labels
 
 OLD_ROW_COUNT = 1000
 
@@ -38,3 +43,20 @@ def test_labels_from_one_area_undo_no_correction(change, later_range, later_coun
 @pytest.mark.parametrize("change", ["obstacle", "rotation"])
 def test_change_that_later_labels_contradict_is_not_corrected(change, later_range):
     assert min(measure_old_labels(change, later_range, 1000, seed, has_ended=True) for seed in range(3)) > 0.95
+
+
+def test_rows_between_those_of_the_head_lose_their_labels_if_they_precede_a_rotation():
+    rng = np.random.default_rng(0)
+    positions = rng.random(600)
+    labels = create_powers(rng.normal(6 + 16 * positions + 4 * (np.arange(600) >= 400), 0.2))
+    rows = np.arange(0, 600, 2)
+    features = torch.from_numpy(build_history(positions[rows], labels[rows]).features)
+    layers = torch.tensor(positions[rows], dtype=torch.float32).reshape(-1, 1, 1, 1)
+    samples = SampleBatch({"position": positions[:, None]}, {"beam": labels})
+
+    correction = estimate_correction(
+        {"beam": TASK}, {"beam": TaskFeatures(rows, features, layers)}, samples, RotationPrior()
+    )
+
+    is_labelled = ~np.isnan(correction.labels["beam"]).any(axis=1)
+    assert is_labelled[rows].all() and is_labelled[430:].all() and not is_labelled[1:370:2].any()

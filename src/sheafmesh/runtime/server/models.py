@@ -176,6 +176,7 @@ class ModelRepository:
         if is_first_publication and publication.previous_model:
             self._set_model(LoadedModel(publication.previous_model, descriptor))
         if publication.model:
+            self._ended_withdrawn_count = -1  # A restored store counts from a lower number.
             self._set_model(LoadedModel(publication.model, descriptor))
             if self._references.is_used:
                 asyncio.get_running_loop().run_in_executor(None, self._references.refresh_references)

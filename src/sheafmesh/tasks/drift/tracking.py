@@ -35,6 +35,7 @@ class TrackingParameters:
     max_interval_rounds: int = 32
     max_idle_interval_rounds: int = 512
     max_tentative_row_count: int = 4
+    min_rotated_fraction: float = 0.1  # Of the largest change of a label. A shift also rounds the later labels.
     min_new_report_weight: float = 0.05  # Less is not new evidence.
 
 
@@ -207,7 +208,7 @@ def estimate_correction(
     prior: RotationPrior,
     is_held_out: NDArray[np.bool_] | None = None,
 ) -> Correction:
-    """Correct the labels of the rows in `task_features`. After a rotation, the task's older labels are removed."""
+    """Correct the labels of the rows in `task_features`. The labels of the other rows before a rotation are removed."""
     labels, rotation_probability, is_tentative, rotated_tasks = {}, 0.0, False, set()
     is_held_out = np.zeros(len(samples), np.bool_) if is_held_out is None else is_held_out
     for name, (rows, features, layers) in task_features.items():
@@ -223,7 +224,9 @@ def estimate_correction(
             labels[name][rows] = result.labels
             if result.is_rotated:
                 rotated_tasks.add(name)
-                labels[name][: rows[0]] = np.nan
+                changes = np.nansum(np.abs(result.labels - original), axis=1)
+                last_rotated_row = rows[np.flatnonzero(changes >= PARAMETERS.min_rotated_fraction * changes.max())[-1]]
+                labels[name][np.setdiff1d(np.arange(last_rotated_row), rows)] = np.nan
                 newest_rows = range(len(rows))[-PARAMETERS.max_tentative_row_count :]
                 is_tentative |= any(row in newest_rows for row in task_prior.report_weights)
     return Correction(labels, rotation_probability, is_tentative, frozenset(rotated_tasks))

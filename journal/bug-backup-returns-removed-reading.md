@@ -19,4 +19,4 @@ The record lists the `removed_sensors`, and the import removes their readings as
 
 ## Cost
 
-A reading that a later ingest has added again needs that file again after such a restore, as any later extension does.
+The record has the sensors' names, and is written again when an ingest returns one.

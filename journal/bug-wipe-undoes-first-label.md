@@ -2,7 +2,8 @@
 
 - State: fixed
 - Rank: 2
-- Found by: an independent model that tested the fixes of storage, as a lead
+- Scripts: `wipe_replaces_label_of_later_task`
+- Found by: an independent model that tested the fixes of storage, and one that tested the operator's tools
 - Tests: `tests/storage/test_corrections.py::test_label_that_relabel_gave_to_an_unlabelled_sample_outlasts_a_wipe_and_a_labelled_file`
 
 ## How it showed

@@ -317,3 +317,18 @@ def test_labels_follow_their_classes_through_random_changes_that_a_node_misses(f
             labels = list_label_names(fleet.get_config(node_id))
             assert labels.items() <= expected.items()
             assert labels == expected or set(classes) != set(expected.values())
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+def test_edit_that_may_replace_a_class_or_rename_and_move_it_is_refused(fleet, is_published):
+    if is_published:
+        fleet.publish_fleet()
+    set_classes(fleet, ["car", "bicycle", "tram"])
+    for command in ("publish fleet --via a/node.toml", "enroll fleet inventory.csv")[: 2 - is_published]:
+        assert "'tram' may be a new class, or the new name of 'bus'" in fleet.run_command(command, 2)
+
+    for classes in (["car", "bicycle"], ["car", "bicycle", "tram"]):
+        set_classes(fleet, classes)
+        fleet.publish_fleet()
+    fleet.enroll_nodes()
+    assert list_label_names(fleet.get_config("b")) == {0: "car", 2: "bicycle"}

@@ -6,6 +6,7 @@ import threading
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.config import InputError
 from sheafmesh.runtime import backup
@@ -247,3 +248,11 @@ def test_empty_output_directory_keeps_its_mode_and_owner(tmp_path):
     write_backup(create_stopped_node(tmp_path), directory)
     status = directory.stat()
     assert (status.st_mode, status.st_uid, status.st_gid) == (initial.st_mode, initial.st_uid, initial.st_gid)
+
+
+@pytest.mark.parametrize("name", ["identity.key", "keys/identity.key"])
+def test_backup_refuses_an_identity_inside_the_data_directory(tmp_path, name):
+    config = create_stopped_node(tmp_path)
+    config = replace(config, identity_file=f"{config.data_directory}/{name}")
+    with pytest.raises(InputError, match="is inside data_directory"):
+        write_backup(config, tmp_path / "copy")

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -11,6 +11,8 @@ from sheafmesh.runtime import client as client_module
 from sheafmesh.runtime.client import NodeClient, NodeRequestError
 from sheafmesh.runtime.daemon import driver as driver_module
 from sheafmesh.runtime.errors import OverloadError
+from sheafmesh.runtime.http import feedback
+from sheafmesh.runtime.server.feedback import encode_arrays
 from sheafmesh.storage.types import SampleSelection
 from tests.runtime.support import build_config
 from tests.runtime.test_erasure import run_driver
@@ -86,3 +88,22 @@ def test_samples_wait_for_the_first_job_until_a_timeout(tmp_path, monkeypatch):
             assert driver.manifest.sample_count == 20
 
     asyncio.run(run_requests())
+
+
+def test_feedback_beyond_the_limit_is_refused(tmp_path, monkeypatch):
+    config = build_config(tmp_path, settings=Settings(storage=StorageSettings(buffer_limit_bytes=1)))
+    monkeypatch.setattr(driver_module, "MIN_PENDING_SAMPLE_BYTES", 0)
+    monkeypatch.setattr(driver_module, "BACKPRESSURE_TIMEOUT_SECONDS", 0)
+    table = {"labels": {"beam": [0]}, "sample_ids": ["feedback"], "includes_best_beam": False}
+    body = encode_arrays(table, {"position": SAMPLES.inputs["position"][:1]})
+    monkeypatch.setattr(feedback, "read_body", AsyncMock(return_value=body))
+
+    async def send_feedback():
+        async with run_driver(config) as driver:
+            with monkeypatch.context() as patch:
+                patch.setattr(driver.node, "count_pending_sample_bytes", lambda: 1)
+                with pytest.raises(OverloadError, match="buffer_limit_bytes"):
+                    await feedback.FeedbackRoutes(driver, asyncio.Semaphore).add_feedback(Mock(query={}))
+            assert driver.manifest.sample_count == 0
+
+    asyncio.run(send_feedback())

@@ -2,6 +2,7 @@
 
 import io
 import tracemalloc
+import zipfile
 
 import numpy as np
 import pytest
@@ -9,11 +10,14 @@ from msgspec.structs import replace
 
 from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.archives import read_npz, write_npz
+from sheafmesh.runtime.samples.download import open_downloaded_samples
 from sheafmesh.runtime.samples.export import write_export
+from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.ragged import build_ragged
 from sheafmesh.storage.types import SampleBatch, SampleSelection
+from tests.storage.test_repeated_ingest import build_class_config
 from tests.storage.test_sample_identity import FULL_BATCH, GIVEN_IDS, select_arrays
 from tests.support import CONFIG
 
@@ -78,3 +82,34 @@ def test_memory_of_a_streamed_export_does_not_grow_with_the_samples(tmp_path):
     tracemalloc.stop()
     assert peak_bytes < readings.nbytes / 8
     np.testing.assert_array_equal(np.load(tmp_path / "export.npz")["radar"], readings)
+
+
+@pytest.mark.parametrize("selected_ids", [["beam"], ["tram"], ["shape"], ["tram", "bus"]])
+def test_downloaded_export_of_earlier_sizes_equals_the_local_one(tmp_path, selected_ids):
+    def build_classes(*names):
+        config = build_class_config(tmp_path, list(names))
+        return replace(
+            config, tasks=("kind", "beam"), fleet=replace(config.fleet, tasks=CONFIG.fleet.tasks | config.fleet.tasks)
+        )
+
+    def add_sample(store, sample_id, width=2, **label):
+        store.add_samples([sample_id], SampleBatch({"position": np.ones((1, width))}, label))
+
+    with DiskStore(build_classes("car", "tram", "bus")) as store:
+        add_sample(store, "tram", kind=np.float32([[0, 1, 0]]))
+        add_sample(store, "beam", beam=np.eye(7, dtype=np.float32)[3:4])
+    with DiskStore(config := build_classes("bus", "car")) as store:
+        add_sample(store, "bus", kind=np.float32([[1, 0]]))
+        add_sample(store, "shape", 5, kind=np.float32([[1, 0]]))
+        class_lists, files = store.manifest.class_lists, (io.BytesIO(), io.BytesIO())
+        with store.open_samples(SampleSelection(ids=selected_ids), ("position", "kind", "beam")) as (_, read_samples):
+            write_export(files[0], config, read_samples, class_lists)
+        pages = [
+            batches.encode_export(config, *store.export_samples(SampleSelection(ids=[key])), class_lists)
+            for key in selected_ids
+        ]
+    with open_downloaded_samples(config, pages) as (read_samples, page_lists):
+        write_export(files[1], config, read_samples, page_lists)
+
+    np.testing.assert_equal(*map(read_npz, files))
+    assert len({zipfile.ZipFile(file).comment for file in files}) == 1

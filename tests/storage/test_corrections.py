@@ -24,7 +24,7 @@ from sheafmesh.storage import disk
 from sheafmesh.storage.correction_file import CorrectionFile
 from sheafmesh.storage.errors import AmbiguousSampleError, StorageFullError
 from sheafmesh.storage.fingerprints import hash_values
-from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.reader import open_reader, write_manifest
 from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.runtime.support import NodeProcess, build_config
@@ -813,3 +813,43 @@ def test_deletion_of_a_row_with_an_id_skips_only_one_of_its_equal_rows_without_i
     correct_samples(config, [1])
     wipe_store(config)
     assert add_rows(config, Source("drive", equal_rows="skip"), [0] * 4)["added_count"] == 3
+
+
+@pytest.mark.parametrize("zero_count", [1, 2, 3, 9])
+def test_whole_number_ids_find_their_rows_with_any_number_of_decimals(tmp_path, zero_count):
+    add_rows(config := build_config(tmp_path), [f"{number:.{zero_count}f}" for number in (1, 1.5, 2)], slice(3))
+    expected = correct_samples(config, [0])
+    add_rows(config, ["1", "2"], [0, 2])
+    assert list(load_beams(config).values()) == expected
+
+
+def test_store_that_release_0_5_0_has_corrected_since_is_no_old_copy(config):
+    correct_samples(config, [0], [1])
+    with disk.DiskStore(config) as store:  # That release has no corrections file, and drops the manifest's new fields.
+        source_rows = store._connection.execute("SELECT * FROM sources").fetchall()
+        store.add_samples(SAMPLE_IDS[:1], SAMPLES.select_rows([0]), restores_deleted=True)
+        store.relabel_samples(SAMPLE_IDS[1:2], {"beam": BEAMS[12:13]})
+        fields = {"lineage_versions": {}, "correction_version": 0, "unsaved_corrections": [], "class_key_id": 0}
+        write_manifest(store._connection, structs.replace(store.manifest, **fields))
+        store._connection.executemany("REPLACE INTO sources VALUES (?, ?, ?, ?)", source_rows)
+    expected = BEAMS[[0, 12, *range(2, 10)]].tolist()
+    assert list(load_beams(config).values()) == expected
+    restore_backup(config)
+    assert list(load_beams(config).values()) == expected
+
+
+@pytest.mark.parametrize("is_extended_first", [False, True])
+def test_restored_sample_keeps_the_arrays_of_a_second_file_over_a_restore(tmp_path, is_extended_first):
+    first = SampleBatch({"position": np.ones((1, 2))}, {"beam": NEW_LABEL})
+    second = SampleBatch({**first.inputs, "speed": np.ones((1, 1))}, {"zone": BEAMS[:1]})
+    for batch in (first, second):
+        add_rows(config := build_config(tmp_path), ["a"], batch=batch)
+    write_backup(config, tmp_path / "backup")
+    correct_samples(config, [0])
+    add_rows(config, ["a"], batch=first, restore_deleted=True)
+    if not is_extended_first:
+        restore_backup(config)
+    assert add_rows(config, ["a"], batch=second)["extended_count"] == 1
+    restore_backup(config)
+    with open_node(config), open_reader(config.data_directory) as reader:
+        assert set(reader.load_samples().array_names) == {"position", "speed", "beam", "zone"}

@@ -103,11 +103,11 @@ def export_samples(
     config = load_node_config(config_path)
     if output_path.suffix.lower() != ".npz":
         raise InputError(f"--output {output_path}: expected a name that ends in .npz")
-    selection, class_lists = _build_selection(ids, since, until), {}
+    selection = _build_selection(ids, since, until)
     with report_errors(), ExitStack() as resources:
         if client := find_remote_node(config, url, is_installed):
             pages = client.iterate_export_pages(selection)
-            read_samples = resources.enter_context(open_downloaded_samples(config, pages))
+            read_samples, class_lists = resources.enter_context(open_downloaded_samples(config, pages))
         else:
             reader, names = resources.enter_context(_open_reader(config)), (*config.sensors, *config.tasks)
             manifest, read_samples = resources.enter_context(reader.open_samples(selection, names))

@@ -10,6 +10,7 @@ from tempfile import TemporaryDirectory
 
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.migrations.database import open_store_reader
+from sheafmesh.runtime.daemon.record_file import get_identity_path
 from sheafmesh.runtime.node_location import check_installed_config, find_running_copy
 from sheafmesh.storage.errors import ConcurrentWriteError
 from sheafmesh.storage.files import PRIVATE_MODE, copy_owner, lock_directory, replace_file, sync_path
@@ -30,6 +31,12 @@ def write_backup(config: NodeConfig, output_directory: Path, is_installed: bool 
         raise InputError(f"{output_directory} already exists; a backup overwrites nothing")
     if output_directory.is_relative_to(data_directory):
         raise InputError(f"{output_directory} is inside the data directory")
+    if (identity_directory := get_identity_path(config).parent.resolve()).is_relative_to(data_directory):
+        raise InputError(
+            f"identity_file in {identity_directory} is inside data_directory, so a restore would replace the node's "
+            "last round and its record of deletions; stop the node, and move that file and those whose names begin "
+            "with it out of data_directory, or the other files into a new data_directory below it"
+        )
     if client := find_running_copy(config):
         raise InputError(f"the node at {client.url} does not use {data_directory}; give its installed node.toml")
     if not is_installed:

@@ -220,7 +220,9 @@ class CorrectionWriter(SampleWriter):
             self._remove_readings(history, correction.removed_sensors)
             tasks = [*correction.labels, *filter(record.list_labels, {*history.labels, *history.corrections})]
             self._replace_labels(history, correction, tasks, class_names, is_withdrawal=True)
-            return
+            history = self._histories.load_history(history.sequence)
+            for task in set(tasks) - correction.labels.keys() - record.corrections.keys():
+                history.corrections.pop(task, None)  # It was restored without that label, which a row may add again.
         self._histories.save_history(history)
 
     def _remove_readings(self, history: SampleHistory, sensors: Collection[str]) -> None:

@@ -75,6 +75,7 @@ MAX_WAL_CHECKPOINT_PAGES = 2**14
 # A write that fails for lack of space is retried at most this often, each time with more of the reserve in the log.
 RESERVED_RETRY_COUNT = 16
 CORRECTION_STEP_ROW_COUNT = 4096
+_LATEST_LINEAGE_KEY = 0  # In the table `sources`, whose rows release 0.5.0 keeps.
 _PAGE_COUNT_OFFSET = 28  # In the database's header (sqlite.org/fileformat2.html).
 MIN_STEP_FRACTION = 1 / 64  # Of a deletion's step. It fits the smallest reserve.
 
@@ -239,7 +240,10 @@ class DiskStore(Store):
 
     def attach_corrections(self, path: Path) -> None:
         """Apply what an old copy of the store lacks of the `CorrectionFile` at `path`, and keep that file current."""
-        file, initial = CorrectionFile(path, self.manifest.owner, self._path), self.manifest
+        file = CorrectionFile(path, self.manifest.owner, self._path)
+        if file.version and not self.manifest.lineage_versions:
+            self._recover_lineage(file)
+        initial = self.manifest
         if not initial.has_corrections_of(file.parameters):
             self._import_corrections(file)
         self._corrections = file
@@ -253,6 +257,16 @@ class DiskStore(Store):
             # A store that follows a wipe must number the classes as this one's backups do.
             with suppress(StorageError), self._begin_write() as manifest:
                 manifest.record_correction(0, 0)  # No sample has that sequence, so only the header is written.
+
+    def _recover_lineage(self, file: CorrectionFile) -> None:
+        """Release 0.5.0 drops `lineage_versions`, and corrects without the file. Its store then replaces the file."""
+        with self._begin_transaction():
+            latest = HistoryTable(self._connection).load_source(_LATEST_LINEAGE_KEY)
+        if latest and schema.Manifest("", lineage_versions=dict([latest])).has_corrections_of(file.parameters):
+            self._write_with_reserve(
+                partial(self._update_manifest, lineage_versions=dict([latest]), correction_version=latest[1])
+            )
+            file.version, file.parameters = 0, schema.Manifest(self.manifest.owner)
 
     def _import_corrections(self, file: CorrectionFile) -> None:
         initial, class_lists = self.manifest, file.parameters.class_lists
@@ -611,10 +625,14 @@ class DiskStore(Store):
     def _begin_write(self) -> Iterator[schema.Manifest]:
         """Assign the block's corrections to this opening's lineage."""
         with super()._begin_write() as manifest:
+            initial_versions = manifest.lineage_versions
             yield manifest
             manifest.class_key_id = manifest.class_key_id or self._lineage
             if manifest.correction_version > max(manifest.lineage_versions.values(), default=0):
                 manifest.add_lineage_versions({self._lineage: manifest.correction_version})
+            if manifest.lineage_versions != initial_versions:
+                lineage, table = manifest.get_latest_lineage(), HistoryTable(self._connection)
+                table.save_source(_LATEST_LINEAGE_KEY, lineage, manifest.correction_version, last_sequence=-1)
 
     @contextmanager
     def _begin_transaction(self, mode: str = "DEFERRED") -> Iterator[schema.Manifest]:

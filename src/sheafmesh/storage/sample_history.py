@@ -19,6 +19,7 @@ from sheafmesh.storage.fingerprints import (
 from sheafmesh.storage.sample_ids import NO_SOURCE, list_spellings
 
 _ANCHOR_INTERVAL = 4
+_MAX_ZERO_COUNT = 9  # After the decimal point of an id, as in a time with nanoseconds.
 _ANCHOR_SALT = hash_values("anchor")
 
 
@@ -189,8 +190,18 @@ class HistoryTable:
 
     def resolve_id(self, sample_id: str) -> str:
         """Return `sample_id`, or another spelling of its number if only that is known."""
-        spellings = [sample_id, *list_spellings(sample_id, max_zero_count=9)]
-        return next(filter(self.find_all, spellings), sample_id)
+        return sample_id if self.find_all(sample_id) else next(iter(self.list_known_spellings(sample_id)), sample_id)
+
+    def list_known_spellings(self, sample_id: str, id_formats: Collection[str] = ()) -> list[str]:
+        """Return the other spellings of `sample_id` that a sample has or had. One query excludes all of a new id's."""
+        if not (spellings := list_spellings(sample_id, _MAX_ZERO_COUNT, id_formats)):
+            return []
+        marks = ",".join("?" * len(spellings))
+        query = (
+            f"SELECT 1 FROM samples WHERE id IN ({marks}) UNION ALL SELECT 1 FROM histories WHERE id_hash IN ({marks})"
+        )
+        is_known = self._execute(query, (*spellings, *(hash_bytes(item.encode()) for item in spellings))).fetchall()
+        return list(filter(self.find_all, spellings)) if is_known else []
 
     def find_equal_samples(
         self,

@@ -28,7 +28,7 @@ from sheafmesh.storage.rounded_copies import RowHashes, find_rounded_copy
 from sheafmesh.storage.row_digests import find_digested_samples, is_digest_of
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample, encode_samples
 from sheafmesh.storage.sample_history import SampleHistory
-from sheafmesh.storage.sample_ids import is_digest_id, list_spellings, parse_source_id
+from sheafmesh.storage.sample_ids import is_digest_id, parse_source_id
 from sheafmesh.storage.sample_writer import SampleWriter
 from sheafmesh.storage.types import SampleBatch
 
@@ -141,7 +141,7 @@ class SampleInserter(SampleWriter):
         for sample_id, row in zip(sample_ids, self.iterate_rows(), strict=True):
             histories = self._histories.find_all(sample_id) or [
                 history
-                for spelling in list_spellings(sample_id, 1, self._manifest.id_formats)
+                for spelling in self._histories.list_known_spellings(sample_id, self._manifest.id_formats)
                 for history in filter(row.is_repeat_of, self._histories.find_all(spelling))
             ]
             if not is_digest_id(sample_id):  # A digest identifies the content, also of a history without hashes.
@@ -324,6 +324,8 @@ class SampleInserter(SampleWriter):
         for task in labels.keys() & history.corrections.keys():
             history.corrections[task].append(row.labels[task])
             self._histories.save_history(history)
+            self._manifest.record_correction(history.sequence, history.sequence)
+        if history.is_restored:  # Its record removes the arrays that it lacked.
             self._manifest.record_correction(history.sequence, history.sequence)
         self._replace_row(
             history.sequence,

@@ -128,6 +128,7 @@ class Store(StoreReader):
                 self._connection, manifest, batch, self._class_names, arrival_time, restores_deleted
             )
             outcomes, added_rows, evicted_count = list[Outcome](), [], 0
+            initial_version = manifest.correction_version
             rows = (
                 inserter.insert_rows(keys) if isinstance(keys, Source) else inserter.insert_samples(keys, has_given_ids)
             )
@@ -143,7 +144,7 @@ class Store(StoreReader):
             if evicted_count:
                 inserter.expire_histories(arrival_time, max_count=2 * (len(batch) + evicted_count))
         with suppress(StorageError):  # The samples are stored, and the next erasure continues this.
-            while Outcome.RESTORED in outcomes and self.save_corrections():
+            while manifest.correction_version > initial_version and self.save_corrections():
                 pass
         added = batch if len(added_rows) == len(batch) else batch.select_rows(added_rows)
         sequences = np.array(inserter.inserted_sequences, np.int64)

@@ -235,9 +235,11 @@ class NodeDriver:
         self.example_readings = ({} if batch.is_replacement else self.example_readings) | select_example_readings(batch)
         self.update_node(lambda: self.node.add_samples(batch, self.manifest.sample_count))
 
-    async def add_new_samples(self, write: Callable[[Store], tuple[ResultT, SampleBatch | None]]) -> ResultT:
+    async def add_new_samples(
+        self, write: Callable[[Store], tuple[ResultT, SampleBatch | None]], waits_for_job: bool = True
+    ) -> ResultT:
         """Like `add_samples`, but wait while too many are pending. A timeout raises `OverloadError` before `write`."""
-        if self._job_task and not self._job_task.done() and read_node_seconds() >= self._job_deadline:
+        if waits_for_job and self._job_task and not self._job_task.done() and read_node_seconds() >= self._job_deadline:
             await asyncio.wait([self._job_task], timeout=LATE_JOB_WAIT_SECONDS)
         deadline = read_node_seconds() + BACKPRESSURE_TIMEOUT_SECONDS + 2 * self.config.fleet.round_seconds
         limit_bytes = max(self.config.settings.storage.buffer_limit_bytes, MIN_PENDING_SAMPLE_BYTES)

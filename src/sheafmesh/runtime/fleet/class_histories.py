@@ -1,6 +1,6 @@
 """Decides once, for all nodes, which earlier class each name of a task's published `classes` denotes."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import count
 from pathlib import Path
 
@@ -50,6 +50,33 @@ def add_class_version(
     if not any(version.names == names for version in (*stable[-1:], *canary)):
         _verify_unambiguous(history, added)
     return _append_version(history, added)
+
+
+def check_renamings(earlier_lists: Sequence[tuple[str, ...]], names: tuple[str, ...], history: ClassHistory) -> None:
+    """Raise `InputError` if, as an edit of each of `earlier_lists`, a new name would rename a class at another index.
+
+    That edit may as well remove one class and add another. A name of `history` is not new.
+    """
+    known_names = {name for item in (*earlier_lists, *(version.names for version in history)) for name in item}
+    renamings = []
+    for earlier in earlier_lists:
+        class_lists: list[ClassList] = []
+        for item in (earlier, names):
+            update_class_lists(class_lists, item)
+        indices = enumerate(map(int, class_lists[-1].keys))
+        renamings.append(
+            [
+                (earlier[old], names[new])
+                for new, old in indices
+                if new != old < len(earlier) and names[new] not in known_names
+            ]
+        )
+    if renamings and all(renamings):
+        old_name, new_name = renamings[0][0]
+        raise InputError(
+            f"{new_name!r} may be a new class, or the new name of {old_name!r} at another index; make two changes, and "
+            f"let each reach the nodes: first remove {old_name!r}, or else first rename it at its index"
+        )
 
 
 def promote_class_version(history: ClassHistory, names: tuple[str, ...]) -> ClassHistory:

@@ -35,7 +35,7 @@ from sheafmesh.runtime.fleet.baselines import (
 )
 from sheafmesh.runtime.fleet.certificates import CertificateAuthority
 from sheafmesh.runtime.fleet.changes import describe_changes
-from sheafmesh.runtime.fleet.class_histories import write_class_histories
+from sheafmesh.runtime.fleet.class_histories import check_renamings, write_class_histories
 from sheafmesh.runtime.fleet.earlier_fleets import keep_earlier_fleets
 from sheafmesh.runtime.fleet.inventory import Inventory
 from sheafmesh.runtime.fleet.merging import is_equal, merge_node_key
@@ -43,6 +43,7 @@ from sheafmesh.runtime.fleet.revisions import LINK_KEYS
 from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME, decode_revocations, encode_revocations
 from sheafmesh.runtime.keys import load_identity, read_private_file, write_private_file
 from sheafmesh.storage.files import lock_directory, replace_file, sync_path
+from sheafmesh.storage.fingerprints import list_class_names
 
 FLEET_FILENAME = "fleet.toml"
 AUTHORITY_FILENAME = "authority.key"
@@ -147,6 +148,14 @@ def lock_fleet_directory(directory: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
+def _check_classes(earlier_paths: Sequence[Path], fleet: FleetDefinition) -> None:
+    for path in {path.read_bytes(): path for path in earlier_paths if path.exists()}.values():
+        earlier = list_class_names(configuration.load_fleet_definition(path).tasks)
+        for task, names in list_class_names(fleet.tasks).items():
+            with configuration.prefix_input_errors(f"tasks.{task}.arguments.classes"):
+                check_renamings([earlier[task]] if names and earlier.get(task) else [], names, ())
+
+
 def _enroll_nodes(
     directory: Path,
     inventory: Inventory,
@@ -202,6 +211,8 @@ def _enroll_nodes(
             manifest = verify_document(manifest_path.read_bytes(), fleet.authority_key).decode_content()
         manifest.check_not_aborted(logs)
         class_histories = manifest.class_histories
+    else:  # Otherwise `publish` compares the classes with those that the nodes run.
+        _check_classes([directory / "nodes" / node_id / FLEET_FILENAME for node_id in node_ids], fleet)
     if is_dry_run:
         return result
 

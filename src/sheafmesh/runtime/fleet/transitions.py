@@ -8,7 +8,7 @@ from sheafmesh.config import InputError, TaskDefinition, convert_table, prefix_i
 from sheafmesh.config.encoder_history import EncoderHistory
 from sheafmesh.config.schema import ClassHistory
 from sheafmesh.control.manifest import FleetManifest, FleetRevision
-from sheafmesh.runtime.fleet.class_histories import add_class_version, promote_class_version
+from sheafmesh.runtime.fleet.class_histories import add_class_version, check_renamings, promote_class_version
 from sheafmesh.storage.fingerprints import list_class_names
 
 Histories = dict[str, EncoderHistory]
@@ -23,6 +23,7 @@ def replace_stable(previous: FleetManifest, revision: FleetRevision) -> FleetMan
         raise InputError(f"a rollout is open: publish with {options}, or end it with `sheafmesh rollout promote|abort`")
     previous.check_not_aborted(revision.logs)
     previous = _add_histories(previous)
+    _check_classes(previous, revision)
     is_promoted = previous.is_promoted and revision.logs == previous.stable.logs
     histories = _add_revision(previous.histories, revision)
     return _end_promotions(
@@ -48,6 +49,7 @@ def start_canary(
     if revision == previous.stable:
         raise InputError("--group: fleet.toml is what the fleet already runs")
     previous = _add_histories(previous)
+    _check_classes(previous, revision)
     digests = {log.digest for log in revision.logs.values()}
     return replace(
         previous,
@@ -179,6 +181,15 @@ def _add_revision(histories: Mapping[str, EncoderHistory], revision: FleetRevisi
         sensor: histories.get(sensor, EncoderHistory()).add_digests([log.digest])
         for sensor, log in revision.logs.items()
     }
+
+
+def _check_classes(previous: FleetManifest, revision: FleetRevision) -> None:
+    earlier = [_list_classes(item) for item in (previous.stable, previous.canary) if item]
+    for task, names in _list_classes(revision).items():
+        with prefix_input_errors(f"tasks.{task}.arguments.classes"):
+            check_renamings(
+                [item[task] for item in earlier if task in item], names, previous.class_histories.get(task, ())
+            )
 
 
 def _add_classes(

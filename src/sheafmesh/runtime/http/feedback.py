@@ -60,7 +60,8 @@ class FeedbackRoutes:
 
         try:
             async with self._get_write_slot():
-                answer = await self._driver.run_on_node_loop(self._driver.add_samples(store_samples))
+                addition = self._driver.add_new_samples(store_samples, waits_for_job=False)
+                answer = await self._driver.run_on_node_loop(addition)
         except StorageFullError as error:  # The labels still calibrate the beam sets.
             return web.Response(
                 status=HTTPStatus.INSUFFICIENT_STORAGE, body=encode_arrays(str(error), converted_labels)

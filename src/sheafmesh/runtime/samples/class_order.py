@@ -18,6 +18,7 @@ from sheafmesh.tasks.classification import ClassificationTask
 
 # In an export's ZIP comment, so that every member is still an array with one row per sample.
 _COMMENT_PREFIX = "sheafmesh classes of "
+_HASH_PREFIX = "\0"  # Of a class name of which only the hash is known.
 # Of an item of `class_order` that names no task, so that a node of an earlier release ignores it.
 _CONVERSION_SUFFIX = "/conversion"
 
@@ -76,11 +77,9 @@ def apply_class_order(
     archive_file: IO[bytes], arrays: Mapping[str, NDArray[Any]], class_names: ClassNames
 ) -> dict[str, NDArray[Any]]:
     """Return the `arrays` of an archive, with the labels of `encode_class_comment` in the order of `class_names`."""
-    with zipfile.ZipFile(archive_file) as archive:
-        lines = dict(line.partition(":")[::2] for line in archive.comment.decode(errors="replace").splitlines())
-    arrays = dict(arrays)
+    comment_hashes, arrays = _read_class_comment(archive_file), dict(arrays)
     for task in class_names.keys() & arrays.keys():
-        old_hashes, new_hashes = lines.get(_COMMENT_PREFIX + task, "").split(","), _hash_names(class_names[task])
+        old_hashes, new_hashes = comment_hashes.get(task, [""]), _hash_names(class_names[task])
         labels = arrays[task]
         if old_hashes == [""] or not new_hashes or labels.shape[1:] != (len(old_hashes),) or labels.dtype.kind != "f":
             continue
@@ -96,6 +95,31 @@ def apply_class_order(
     return arrays
 
 
+def read_class_lists(archive_file: IO[bytes]) -> dict[str, ClassList]:
+    """Return the classes of an archive's labels, in the form that `encode_class_comment` writes unchanged."""
+    return {task: _build_hashed_list(hashes) for task, hashes in _read_class_comment(archive_file).items()}
+
+
+def build_class_list(names: Sequence[str]) -> ClassList:
+    """Return the classes `names` with the keys of `read_class_lists`."""
+    return _build_hashed_list(_hash_names(names))
+
+
+def _build_hashed_list(name_hashes: Sequence[str]) -> ClassList:
+    keys = tuple(str(int(item, 16)) for item in name_hashes)
+    return ClassList(tuple(_HASH_PREFIX + item for item in name_hashes), keys, keys)
+
+
+def _read_class_comment(archive_file: IO[bytes]) -> dict[str, list[str]]:
+    with zipfile.ZipFile(archive_file) as archive:
+        lines = (line.partition(":") for line in archive.comment.decode(errors="replace").splitlines())
+    return {
+        key.removeprefix(_COMMENT_PREFIX): hashes.split(",")
+        for key, _, hashes in lines
+        if key.startswith(_COMMENT_PREFIX)
+    }
+
+
 def _describe_conversion(config: NodeConfig, name: str) -> str:
     task, definition = get_tasks(config)[name], config.fleet.tasks[name]
     values: object = definition.factory or name, definition.arguments
@@ -109,4 +133,9 @@ def _describe_classes(task: str, names: tuple[str, ...]) -> str:
 
 
 def _hash_names(names: Iterable[str]) -> list[str]:
-    return [f"{zlib.crc32(name.casefold().encode()):x}" for name in names]
+    return [
+        name.removeprefix(_HASH_PREFIX)
+        if name.startswith(_HASH_PREFIX)
+        else f"{zlib.crc32(name.casefold().encode()):x}"
+        for name in names
+    ]

@@ -95,7 +95,6 @@ def test_established_holders_with_other_constants_keep_running_and_are_not_in_sy
     assert list_sync_flags(simulation) == [True, True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-constants-change-under-one-digest.md")
 def test_holders_that_start_together_with_other_constants_stop_training_one_log(monkeypatch):
     simulation, contributor_counts, build_entry = create_fleet(UNLIMITED_SAMPLE_COUNT), [], EntryBuilder.build_entry
     monkeypatch.setattr(definition, "verify_constants", lambda *_: None)  # The hosts share one cache of modules.
@@ -114,6 +113,10 @@ def test_holders_that_start_together_with_other_constants_stop_training_one_log(
         simulation.run_until(15.9)
 
     assert max(contributor_counts, default=0) < 2
+    simulation.hosts[2].kill_process()
+    simulation.hosts[2].start_process()
+    simulation.run_until(32.9)
+    assert contributor_counts[-1] == 2
 
 
 def test_disk_of_a_node_that_has_never_served_accepts_other_constants(simulation, monkeypatch):

@@ -440,7 +440,10 @@ class Node:
             self._engine.finish_training({}, self._advance_time(now))
             self._phase, self._is_job_early = _Phase.REPEATING, False
             return
-        self._engine.finish_training(result.training.updates, self._advance_time(now))
+        updates = {
+            name: item for name, item in result.training.updates.items() if self._readiness.may_contribute(name, now)
+        }
+        self._engine.finish_training(updates, self._advance_time(now))
         self._exchange.count_event("trained_rounds")
         self._exchange.counters["failed_readings"] += result.training.failed_reading_count
         self._exchange.counters["failed_steps"] += result.training.failed_step_count

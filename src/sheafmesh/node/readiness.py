@@ -26,7 +26,7 @@ the log has under half of that evidence, a neighbour has another version, or the
 
 A holder announces the constants of each encoder that is VERIFIED or OUTDATED. If another holder has other constants, a
 node whose encoder is in one of those states is not in sync, and any other node's is EMPTY until they agree. If its disk
-has never served, that node stops.
+has never served, that node stops. No such node contributes to that log.
 """
 
 import logging
@@ -85,6 +85,8 @@ class ReadinessParameters:
     """An encoder is as trained as the one that other holders retain if it has this fraction of its evidence."""
     min_fitted_fraction: float = 0.9
     """A node becomes ready only with heads that were fitted on this fraction of its stored samples."""
+    contradiction_rounds: float = 8.0
+    """How long other constants suspend a holder's updates. A relay passes on only one fingerprint in each round."""
 
 
 READINESS = ReadinessParameters()
@@ -135,6 +137,7 @@ class Readiness:
         self._stored_states = decode_encoder_states(records, sensors)
         self._fingerprints = {name: item for name in sensors if (item := get_prototype(config.fleet, name).fingerprint)}
         self._contradicted_sensors: set[str] = set()
+        self._contradiction_times: dict[str, float] = {}
         self._is_disk_new = checkpoint.decode_serving_state(records) is checkpoint.ServingState.NEVER_SERVED
         self._timeout_seconds = READINESS.timeout_rounds * config.fleet.round_seconds
         bound_rounds = compute_reconvergence_bound_rounds(config.fleet, get_layouts(config.fleet), 0)
@@ -169,6 +172,10 @@ class Readiness:
             state in _WAITING_STATES and (not self._is_cut_off or self._stored_states[sensor] is EncoderState.EMPTY)
             for sensor, state in self._states.items()
         )
+
+    def may_contribute(self, sensor: str, now: float) -> bool:
+        """Return whether no holder of the sensor's log has recently announced other constants."""
+        return self._clock.get_time(now) > self._contradiction_times.get(sensor, -inf) + READINESS.contradiction_rounds
 
     def may_serve(self, selection: Selection) -> bool:
         """Return whether the model of `selection` may answer.
@@ -387,6 +394,7 @@ class Readiness:
             if self._states[sensor] is EncoderState.PROVISIONAL:
                 self._set_state(sensor, EncoderState.EMPTY)
         self._contradicted_sensors = sensors
+        self._contradiction_times |= dict.fromkeys(sensors, time)
 
     def _is_awaiting_replacement(self, sensor: str, log_evidence: int, now: float) -> bool:
         time, is_compared = self._clock.get_time(now), self._config.settings.encoder.rollout == "compared"

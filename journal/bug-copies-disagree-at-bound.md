@@ -31,7 +31,7 @@ The sequencer now lowers an entry's averaging rate until the movement that holde
 In the first test, the disagreement reached 0.18 after one delayed entry and 0.87 in a fork of 20 rounds without the limit.
 
 - **Dead holders.** A sequencer cannot tell one from a holder behind a failing link. It tracks a sample of 32, so the chance that it waits does not grow with the fleet. The budget applies to the root mean square
-  of the slowest eighth, so one missing holder of 32 only slows the average, for 12 entries. Below 16 holders, one stops it for 24.
+  of the slowest eighth, so one missing holder of 32 only slows the average, for 12 entries. Below 32 holders, all are tracked, and one stops it for 24. [Later entries make up for that](bug-dead-holder-costs-accuracy.md).
 - **The event loop.** Holders measure the gap in their jobs, with two forward passes. The sequencer only multiplies and adds.
 - **Privacy.** One of 41 levels leaves a node, a ratio of two means over at least 16 readings. It has no noise, like the votes, which are finer. No attack was run on it.
 - **Release 0.5.0** knows the `AveragingRule` that carries the rate. It replayed a chain with 21 limited entries to the same bytes. It cannot compute a fine snapshot, so there is none for 20 entries after a survey
@@ -74,6 +74,9 @@ score of round 50 about 50 rounds later. With churn it loses 0.8 points at round
 Surveys grow by up to 200 bytes, entries by up to 40, and periodic snapshots by a bit per weight.
 
 ## Attempts that failed
+
+We limited a log's first entries too, with the withheld rate. In a simulated line of four, the probes were at 30, 37, 48 and 76 points in rounds 16, 37, 60 and 120, against 80, 81, 82 and 84 (two seeds).
+An encoder would be useless for its first 60 rounds, and after each retraining. A revert or a retraining cannot be limited at all while it must take effect at once, since a cut-off holder cannot know of it.
 
 While we built the limit:
 

@@ -38,6 +38,9 @@ Linear probes of the served encoder in the simulator. The first four rows are me
 
 The first three rows were measured before snapshots moved the schedule back.
 
+On real nodes, the stream's small node now ends at 90 and 91, from 75 and 87. With a holder that is absent for 12 of every 20 rounds it ends at 80, from 51; without the limit it has 58.
+That loss is from [the limit on steps while holders lag](lagging-holders.md), which release 0.5.0 has too.
+
 A holder that is mostly absent still has no timeout. One behind four links that each fail a fifth of the time in each direction has a path for a sixth of the time, and must agree too.
 
 ## Cost

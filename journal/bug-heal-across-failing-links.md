@@ -1,11 +1,11 @@
 # A heal across several failing links in series can miss its bound
 
-- State: open: across links in series that are each down a fifth of the time, a fork can outlast the bound by tens of rounds.
+- State: open: across links in series that are each down a fifth of the time, 7% of the forks outlast the bound, from 20%.
 - Rank: 2
 - Promises: P18
 - Scripts: none
 - Found by: runs of `valley` for [the movement limit](bug-copies-disagree-at-bound.md)
-- Tests: `tests/sync/log/test_heal_across_failing_links.py::test_both_ends_serve_a_common_entry_within_the_bound_of_a_heal`, an expected failure
+- Tests: `tests/sync/log/test_heal_across_failing_links.py::test_both_ends_serve_a_common_entry_within_the_bound_of_a_heal`, of which one case is expected to fail, `tests/sync/log/test_heal_across_failing_links.py::test_fork_ends_after_three_crossings_of_two_links_that_are_never_up_together`
 
 ## How it showed
 
@@ -23,6 +23,32 @@ had served no common entry by the checker's bound. Seven late seeds were run aga
 
 ## Cause
 
-Not isolated. The far side had no entry of the winning branch, so the movement limit does not apply. But its larger periodic snapshots may have cost those 3 rounds.
-The bound counts three crossings of the mesh, and a catch-up probably needs more when links fail between them.
-It adds no wait for an outage after those crossings. In five of the seven runs, the far side heard the winning head before the bound, but had not applied that branch by then.
+The bound counts three crossings of the mesh: the head, the request and the snapshot. The protocol took up to seven, each of which can wait for an outage. Relays had only the winning head's header, so a holder's request for the entry
+and that entry crossed first. After the snapshot's entry, the request for its blocks and those blocks crossed again. A relay also passed on a request for a snapshot only with its next regular request.
+
+## Fix
+
+In part. A relay fetches whole entries for 24 rounds after it has joined a running log or changed the branch. It passes on a request for a snapshot at once, and fetches that snapshot as soon as it sees its entry (`sync/log/prefetch.py`).
+The checker's bound is unchanged.
+
+| relays | each link is down | mean rounds to heal on seeds 0 to 29, before | after | late after, on those seeds | on the fresh seeds 30 to 59 |
+| --- | --- | --- | --- | --- | --- |
+| 2 | 25% | 13.0 | 11.1 | 1 | 1 |
+| 3 | 20% | 23.9 | 20.7 | 5 | 1 |
+| 5 | 25% | 32.1 | 24.4 | 3 | 1 |
+
+Before, 18 of the 90 runs on seeds 0 to 29 were late. In all, 12 of 180 are now.
+
+## Cost
+
+Such a relay receives entries that no holder behind it may need, and at most one snapshot for each request whose holder has taken another path.
+
+## Open
+
+- The bound's model starts the three crossings at the heal, and takes no time between them. With seed 31, a link is up while its relays boot, and then fails in one direction or both for 27 rounds. The bound is 13, which no protocol with a round of silence after a boot can meet.
+- A head expires at a relay after 7 to 13 rounds, so that a lesser branch which still grows can pass. The model keeps it for good. Seed 17 took 94 rounds against 74.
+
+## Attempts that failed
+
+We started the model's crossings after the detection and the election. The mean bound stayed within 3 rounds, and 8 of the 180 runs were late, on other seeds.
+With 3 more rounds between the crossings, the bound grew by 1 to 10 rounds, and 5 of the 90 fresh runs were late by one. Neither was kept.

@@ -23,4 +23,4 @@ A start does not compare the stored constants of an empty encoder, so the node s
 
 ## Cost
 
-With `rollout = "immediate"`, such a node answers 503 until the constants agree. Nothing was added to keep its updates out of the log meanwhile.
+With `rollout = "immediate"`, such a node answers 503 until the constants agree.

@@ -24,6 +24,6 @@ and then replace them. A step restores at most 3% of a log's validity. The model
 
 ## Cost
 
-`local` takes twice the CPU for 20 rounds, plus one for every 16 rows. A restart begins those rounds again.
+`local` takes twice the CPU for 20 updates, plus one for every 16 rows, at [up to 16 in a round](bug-wrong-ingest-removes-held-out-rows.md). A restart begins those again.
 The script waits by the clock, so it fails on an overloaded machine: with 4 to 22 commits in 50 rounds the node scored 40 to 43.
 With rounds of 1.6 s and 49 commits it scored 64, against 66 and 72. Other failures had [a further cause](bug-earlier-models-keep-wrong-labels.md).

@@ -58,13 +58,26 @@ def test_deletion_within_a_block_while_the_node_is_stopped_keeps_the_rest_of_it(
     assert rows.sequences[rows.is_held_out].tolist() == np.setdiff1d(expected, expected[5::20]).tolist()
 
 
-def test_early_blocks_train_once_the_node_is_large():
-    samples, buffer = create_samples(1500, 0), SampleBuffer(CONFIG)
-    buffer.add_samples(samples.select_rows(slice(300)))
-    assert 20 < buffer.get_rows().is_held_out.sum() < 40
+def test_early_blocks_outlast_a_large_ingest_that_is_deleted_again():
+    samples, buffer = dataclasses.replace(create_samples(1500, 0), sequences=np.arange(1500)), SampleBuffer(CONFIG)
+    first_samples = samples.select_rows(slice(300))
+    buffer.add_samples(first_samples)
+    expected = buffer.get_rows().is_held_out
+    assert 20 < expected.sum() < 40
 
     buffer.add_samples(samples.select_rows(slice(300, None)))
-
     rows = buffer.get_rows()
-    np.testing.assert_array_equal(rows.is_held_out, find_held_out_rows(rows.keys, 0))
-    assert not rows.is_held_out[:400].any()
+    np.testing.assert_array_equal(rows.is_held_out, np.append(expected, find_held_out_rows(rows.keys, 0)[300:]))
+    buffer.add_samples(dataclasses.replace(first_samples, is_replacement=True, withdrawn_count=1200))
+
+    np.testing.assert_array_equal(buffer.get_rows().is_held_out, expected)
+
+
+def test_early_blocks_train_once_the_node_evicts_rows():
+    keys, sequences = np.random.default_rng(0).integers(2**63, size=1500, dtype=np.uint64), np.arange(1500)
+    state = HeldOutState().update_rows(sequences[:300], keys[:300], 0)
+    assert state.find_rows(sequences[5:300]).any()
+
+    state = state.update_rows(sequences[5:], keys[5:], 5)
+
+    np.testing.assert_array_equal(state.find_rows(sequences[5:]), find_held_out_rows(keys[5:], 5))

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+import pytest
 
 from sheafmesh.config import EncoderDefinition
 from sheafmesh.model.predictor import Predictor
@@ -89,3 +90,22 @@ def test_idle_local_model_starts_anew_after_a_relabelling():
     corrected, expected = train_idle_model(SHUFFLED, CORRECTION), train_idle_model(SAMPLES)
 
     assert np.linalg.norm(corrected - expected) < 0.5 * np.linalg.norm(expected - encoders["radar"])
+
+
+@pytest.mark.parametrize(("is_late", "expected_round_count"), [(False, 2), (True, count_earned_updates(ROW_COUNT))])
+def test_serving_local_model_retrains_at_the_recovery_rate_unless_the_job_is_late(is_late, expected_round_count):
+    encoders, plan = create_encoders(CONFIG), TrainingPlan(evidence={"radar": LogEvidence(np.inf, np.inf)})
+    trainer, local = create_trainer(CONFIG, SHUFFLED), LocalModel(CONFIG, DIGESTS, {})
+
+    def train_round():
+        shared = trainer.train_round(encoders, {}, None, plan)
+        shared_round = SharedRound(0, shared, encoders, plan, trainer.buffer, LabelCoupler({}), b"", ())
+        local.train_round(shared_round._replace(is_late=lambda: is_late), is_chosen=True, is_scored=True)
+        return local.is_retraining
+
+    assert not train_round()
+    trainer.add_samples(CORRECTION)
+
+    states = [train_round() for _ in range(expected_round_count)]
+
+    assert states == [True] * (expected_round_count - 1) + [False]

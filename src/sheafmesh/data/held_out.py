@@ -27,7 +27,7 @@ class BlockParameters:
     anchor_radius_rows: int = 200
     block_row_count: int = 72
     # The first 2 * radius rows have no such block. They are cut into intervals that grow geometrically, and the end of
-    # each is held out, until the node has `max_early_row_count` rows.
+    # each is held out if it arrives while the node has at most `max_early_row_count` rows.
     early_fraction: float = 0.1
     first_interval_rows: int = 12
     interval_growth: float = 1.5
@@ -72,7 +72,8 @@ class HeldOutState(msgspec.Struct, frozen=True):
         """Return the state for the buffer's present rows, which have `sequences` and the pseudo-random `keys`."""
         is_in_block = find_held_out_rows(keys, evicted_row_count)
         state, is_released = self.add_rows(sequences, is_in_block), np.zeros(len(keys), np.bool_)
-        if not has_early_blocks(len(keys), evicted_row_count):
+        # The early blocks outlast `max_early_row_count`, since a deletion of the later rows may leave no other block.
+        if evicted_row_count:
             early_rows = slice(3 * PARAMETERS.anchor_radius_rows)
             is_released[early_rows] = ~is_in_block[early_rows]
         ranges, kept, released = list[tuple[int, int]](), np.sort(sequences), np.sort(sequences[is_released])

@@ -56,7 +56,7 @@ class LocalParameters:
     max_postponed_round_count: int = 16
     """Late jobs postpone the fit of an idle LOCAL by at most this many rounds."""
     max_recovery_update_count: int = 16
-    """In one round that is not late, after LOCAL has been lost with the disk, or while it is urgent."""
+    """In one round that is not late, after LOCAL has been lost with the disk, or while it is urgent or retrains."""
     min_recovered_fraction: float = 0.9
     """Of the samples that a lost LOCAL had. It trains at the faster rate until it has learned this many again."""
 
@@ -222,7 +222,8 @@ class LocalModel:
         for _ in range(LOCAL.max_recovery_update_count):
             self._wait_round_count = -LOCAL.max_postponed_round_count if is_urgent else self._wait_round_count
             result = self._train_once(shared, is_chosen, is_scored)
-            if not ((self.is_recovering or is_urgent) and result and result.updates) or shared.is_late():
+            has_due_update = (self.is_recovering or is_urgent) and result and result.updates
+            if not (has_due_update or self.is_retraining) or shared.is_late():
                 break
         has_all_rows = len(shared.buffer.samples) >= LOCAL.min_recovered_fraction * self.lost_row_count
         if has_all_rows and (not self.is_recovering or self.update_count >= count_earned_updates(self.lost_row_count)):

@@ -1,11 +1,14 @@
 """Deletions and relabellings stay in force after a restore of the data directory."""
 
+import errno
 import json
 import shutil
-from contextlib import suppress
+import sqlite3
+from contextlib import nullcontext, suppress
 from dataclasses import replace
+from itertools import chain, repeat
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import DEFAULT, Mock
 
 import numpy as np
 import pytest
@@ -20,9 +23,9 @@ from sheafmesh.runtime.backup import write_backup
 from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.samples.batches import validate_samples
-from sheafmesh.storage import disk
+from sheafmesh.storage import correction_file, disk
 from sheafmesh.storage.correction_file import CorrectionFile
-from sheafmesh.storage.errors import AmbiguousSampleError, StorageFullError
+from sheafmesh.storage.errors import AmbiguousSampleError, StorageError, StorageFullError
 from sheafmesh.storage.fingerprints import hash_values
 from sheafmesh.storage.reader import open_reader, write_manifest
 from sheafmesh.storage.sources import Source
@@ -853,3 +856,19 @@ def test_restored_sample_keeps_the_arrays_of_a_second_file_over_a_restore(tmp_pa
     restore_backup(config)
     with open_node(config), open_reader(config.data_directory) as reader:
         assert set(reader.load_samples().array_names) == {"position", "speed", "beam", "zone"}
+
+
+@pytest.mark.parametrize("is_lasting", [False, True])
+def test_failed_read_of_the_corrections_file_loses_no_record(config, monkeypatch, is_lasting):
+    """SQLite reports EIO as a malformed database."""
+    expected = correct_samples(config, range(4))
+    restore_backup(config)
+    error = sqlite3.DatabaseError("database disk image is malformed")
+    connect = Mock(wraps=correction_file.connect_database, side_effect=chain([error], repeat(DEFAULT)))
+    with monkeypatch.context() as patch:
+        patch.setattr(correction_file, "connect_database", connect)
+        if is_lasting:
+            patch.setattr(correction_file.hashlib, "file_digest", Mock(side_effect=OSError(errno.EIO, "I/O error")))
+        with pytest.raises(StorageError, match="I/O error") if is_lasting else nullcontext():
+            assert list(load_beams(config).values()) == expected
+    assert list(load_beams(config).values()) == expected

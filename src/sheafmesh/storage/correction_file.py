@@ -7,11 +7,12 @@ that time. A lineage is one opening of a store, so no restore of the store or of
 lacks exactly the records above its `lineage_versions`.
 """
 
+import hashlib
 import logging
 import os
 import sqlite3
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -83,20 +84,29 @@ class CorrectionFile:
         self.version, self.parameters = 0, schema.Manifest(owner)
         if not path.exists():
             return
+        with suppress(CorruptStorageError):
+            self._read_header(verifies_records)
+            return
+        # SQLite reports a failed read as corruption, so the file is read without it, and then verified again.
+        with schema.translate_errors(str(self._path)), self._path.open("rb") as file:
+            hashlib.file_digest(file, "blake2b")
         try:
-            with self._connect() as connection:
-                if verifies_records and (problem := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
-                    raise CorruptStorageError(" ".join(problem.split()))
-                if connection.execute("SELECT 1 FROM sqlite_master").fetchone():
-                    query = "SELECT rowid, checksum, value FROM corrections"
-                    for row in connection.execute(query) if verifies_records else ():
-                        schema.verify_row("corrections", *row)
-                    query = "SELECT version, checksum, value FROM header WHERE owner = ?"
-                    for row in connection.execute(query, (owner,)):
-                        value = schema.verify_row("header", *row)
-                        self.version, self.parameters = row[0], msgspec.msgpack.decode(value, type=schema.Manifest)
+            self._read_header(verifies_records)
         except CorruptStorageError as error:
             logger.error("%s; the store's own corrections replace it", error)
+
+    def _read_header(self, verifies_records: bool) -> None:
+        with self._connect() as connection:
+            if verifies_records and (problem := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
+                raise CorruptStorageError(" ".join(problem.split()))
+            if connection.execute("SELECT 1 FROM sqlite_master").fetchone():
+                query = "SELECT rowid, checksum, value FROM corrections"
+                for row in connection.execute(query) if verifies_records else ():
+                    schema.verify_row("corrections", *row)
+                query = "SELECT version, checksum, value FROM header WHERE owner = ?"
+                for row in connection.execute(query, (self._owner,)):
+                    value = schema.verify_row("header", *row)
+                    self.version, self.parameters = row[0], msgspec.msgpack.decode(value, type=schema.Manifest)
 
     @property
     def is_deleted(self) -> bool:

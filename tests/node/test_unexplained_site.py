@@ -7,6 +7,7 @@ import pytest
 
 from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.selection import Source
+from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import candidates, local_trial
 from sheafmesh.node.local_model import LocalModel
 from tests.sync.log.radar_fleet import create_star, measure_accuracy, store_site_samples
@@ -81,6 +82,19 @@ def test_trial_neither_delays_a_node_with_an_explained_site_nor_repeats_after_a_
 
     assert host.node.served.sources == (Source.SHARED,)
     assert local_models[-1].update_count == 0
+
+
+def test_trial_waits_for_a_job_that_has_not_exceeded_its_round(local_models, monkeypatch):
+    simulation, host = start_new_node(neighbor_row_count=3000, row_count=200, latent_index=0)
+    with monkeypatch.context() as patch:
+        patch.setattr(Trainer, "has_exceeded_round", lambda _: True)
+        run_round(simulation, READY_ROUND)
+    assert host.node.served.is_in_sync
+    assert local_models[-1].update_count == 0
+
+    run_round(simulation, READY_ROUND + 2)
+
+    assert local_models[-1].update_count >= local_trial.MIN_UPDATE_COUNT
 
 
 def test_early_trial_leaves_nodes_with_a_small_loss_as_they_would_be_without_it(local_models, monkeypatch):

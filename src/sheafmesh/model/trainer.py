@@ -89,6 +89,10 @@ class Trainer:
         """Return whether the job has passed `optional_fit_deadline_rounds`."""
         return self._scheduler.get_time() > LIMITS.optional_fit_deadline_rounds
 
+    def has_exceeded_round(self) -> bool:
+        """Return whether the job has taken longer than a round."""
+        return self._scheduler.get_time() > 1
+
     def train_round(
         self,
         encoders: Mapping[str, FloatArray],

@@ -131,6 +131,7 @@ class Learner:
             job.is_serving,
             job.is_in_sync,
             self._trainer.is_late,
+            self._trainer.has_exceeded_round,
         )
         fitted = job.train_candidates(shared) if job.train_candidates else None
         if fitted:

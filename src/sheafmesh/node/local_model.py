@@ -95,7 +95,7 @@ class LabelCoupler:
 class SharedRound(NamedTuple):
     """A round of the SHARED candidate. `encoders` are the logs' weights, including those of retired logs.
 
-    Once the job `is_late`, a fit that can wait moves to a later round.
+    Once the job `is_late`, a fit that can wait moves to a later round. Once it `has_exceeded_round`, so does a trial.
     """
 
     round: int
@@ -109,6 +109,7 @@ class SharedRound(NamedTuple):
     is_serving: bool = True
     is_in_sync: bool = False
     is_late: Callable[[], bool] = bool
+    has_exceeded_round: Callable[[], bool] = bool
 
 
 class _OuterOptimizer:

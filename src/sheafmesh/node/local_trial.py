@@ -52,7 +52,8 @@ class LocalTrial:
         if is_comparable and not self._update_count:
             scores = (score.metrics[SCORE_METRIC] for score in result.task_scores.values())
             self.is_early &= any(points < 100 - LARGE_LOSS_POINTS for points in scores)
-        return is_comparable and (has_doubled or self.is_early)
+        # An update of LOCAL has no deadline, and could keep the node from ever committing the log's latest entries.
+        return is_comparable and (has_doubled or self.is_early) and not shared.has_exceeded_round()
 
     def record_round(self, row_count: int, update_count: int, gain: Comparison) -> bool:
         """Count a round of the trial, after which SHARED has `gain` over LOCAL. Return whether the trial has ended.

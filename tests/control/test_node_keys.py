@@ -431,6 +431,38 @@ def test_keys_of_12000_nodes_with_long_ids_and_different_uplinks_fit(offline_fle
     assert all(table.items() <= keys[node_id].items() for node_id, table in tables.items())
 
 
+def enroll_line(fleet, rng, port=7400, sensors="position"):
+    """Enroll 120 further nodes, whose ids and addresses do not compress."""
+    previous_id = "c"
+    for _ in range(120):
+        node_id, host = f"{rng.getrandbits(128):x}", ".".join(str(rng.randrange(1, 255)) for _ in range(3))
+        fleet.rows[node_id] = f"{node_id},127.{host}:{port},{sensors},beam,{previous_id},,,"
+        previous_id = node_id
+    fleet.enroll_nodes()
+    return node_id
+
+
+@pytest.mark.parametrize("change", ["corrected port", "sensor", "port"])
+def test_manifest_at_its_limit_omits_only_the_keys_that_the_nodes_have_without_it(offline_fleet, change, monkeypatch):
+    monkeypatch.setattr("sheafmesh.runtime.fleet.node_keys.MAX_LINK_BYTES", 0)
+    fleet, last_id = offline_fleet, enroll_line(offline_fleet, random.Random(0))
+    fleet.install_nodes(["b", last_id])
+    fleet.edit_node("b", settings=LARGE)
+    fleet.publish_fleet()
+    monkeypatch.setattr("sheafmesh.control.manifest.MAX_CONTENT_BYTES", len(fleet.get_manifest().content) + 1000)
+    if change != "sensor":
+        enroll_line(fleet, random.Random(0), port=7401)
+    if change == "port":
+        assert "exceed the limit" in fleet.publish_fleet(expected_status=2)
+    enroll_line(fleet, random.Random(0), sensors="radar" if change == "sensor" else "position")
+
+    for _ in range(2):
+        fleet.publish_fleet()
+        expected, config = load_node_config(f"fleet/nodes/{last_id}/node.toml"), fleet.get_config(last_id)
+        assert all(getattr(config, key) == getattr(expected, key) for key in PUBLISHED_NODE_KEYS)
+        assert fleet.get_manifest().decode_content().nodes["b"] == {"settings": LARGE}
+
+
 def test_new_node_on_a_retired_nodes_machine_ignores_that_overlay(offline_fleet):
     fleet = offline_fleet
     fleet.install_nodes()

@@ -29,6 +29,7 @@ MAX_FILE_BYTES = 2**30
 MAX_FILE_COUNT = 32
 # Two of 12,000 ids have the same tag in one fleet of 4 million.
 _NODE_TAG_BYTES = 6
+_COMPRESSION_LEVEL = 9
 
 _CLAIM = struct.Struct(f"!I{HASH_BYTES}sI")
 HEADER_BYTES = _CLAIM.size + SIGNATURE_BYTES
@@ -153,6 +154,10 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
             return self.promoted_digests
         return tuple(log.digest for log in self.stable.logs.values())
 
+    def is_oversized(self) -> bool:
+        """Return whether the compressed content exceeds `MAX_CONTENT_BYTES`."""
+        return len(zlib.compress(msgspec.msgpack.encode(self), _COMPRESSION_LEVEL)) > MAX_CONTENT_BYTES
+
     def list_revisions(self) -> list[FleetRevision]:
         return [self.stable] if self.canary is None else [self.stable, self.canary]
 
@@ -223,7 +228,7 @@ class SignedManifest(NamedTuple):
 def sign_manifest(manifest: FleetManifest, version: int, authority: Authority) -> SignedManifest:
     """Raise `InputError` if the manifest exceeds a limit."""
     data = msgspec.msgpack.encode(manifest)
-    content = zlib.compress(data, 9)
+    content = zlib.compress(data, _COMPRESSION_LEVEL)
     for name, value, limit in (
         ("bytes of the compressed manifest", len(content), MAX_CONTENT_BYTES),
         ("bytes of the manifest", len(data), MAX_DECOMPRESSED_BYTES),

@@ -28,6 +28,7 @@ from sheafmesh.runtime.fleet.node_keys import (
     verify_connected,
 )
 from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS, describe_revision
+from sheafmesh.runtime.fleet.size_limit import shrink_manifest
 from sheafmesh.storage.files import replace_file, sync_path
 
 # A signed manifest whose arrival no node has confirmed.
@@ -78,6 +79,7 @@ def publish_fleet(
         manifest = replace(manifest, link_removals=list_link_removals(previous.link_removals, old_tables, tables))
         gaining_ids = [i for i, table in tables.items() if not set(table["sensors"]) <= set(old_tables[i]["sensors"])]
         manifest = _add_stable_keys(transitions.expire_promotions(manifest, gaining_ids), previous, nodes)
+        manifest = shrink_manifest(manifest, previous, nodes.baselines)
         for node_id in restored_ids:  # Before the manifest, after which a repeated command could not tell them.
             nodes.write_restored_adapters(node_id)
         (directory / BASE_FILENAME).unlink(missing_ok=True)

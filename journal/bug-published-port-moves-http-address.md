@@ -17,7 +17,7 @@ After a published change of a node's port, its file in the fleet directory had a
 ## Fix
 
 Once the directory has a manifest, `enroll` leaves an enrolled node's `http_address` as it is. Before that, it cannot know whether the change will be copied or published, so it records the replaced defaults.
-`publish` asks the node at the present and the earlier ones, and writes the one that answers to its file.
+`publish` asks at each of those once, and writes one at which the node answers back to its file.
 
 ## Cost
 

@@ -60,7 +60,7 @@ class OfflineFleet(RunningFleet):
     def __init__(self, monkeypatch, capsys):
         super().__init__(monkeypatch, capsys)
         monkeypatch.setattr("sheafmesh.cli.publish._connect_node", lambda *_: self.client)
-        monkeypatch.setattr("sheafmesh.runtime.fleet.http_addresses._find_http_address", lambda *_: None)
+        monkeypatch.setattr("sheafmesh.runtime.fleet.http_addresses._request_node_id", lambda *_: None)
         self.set_row("a")
         self.set_row("b", neighbours="a", group="test")
         self.set_row("c", neighbours="b")

@@ -155,6 +155,21 @@ def test_directory_has_the_http_address_of_a_node_whose_port_is_published(offlin
     assert load_node_config("fleet/nodes/c/node.toml").http_address == fleet.get_config("c").http_address
 
 
+def test_publish_asks_each_replaced_default_once_and_no_address_of_the_operator(offline_fleet, monkeypatch):
+    fleet, addresses = offline_fleet, []
+    monkeypatch.setattr(
+        "sheafmesh.runtime.fleet.http_addresses._request_node_id", lambda config: addresses.append(config.http_address)
+    )
+    fleet.edit_node("c", http_address="127.0.0.1:8000")
+    for port in (7400, 7401):
+        fleet.rows = {i: f"{i},127.0.0.{ord(i)}:{port},{row.split(',', 2)[2]}" for i, row in fleet.rows.items()}
+        fleet.enroll_nodes()
+
+    fleet.publish_fleet()
+
+    assert sorted(addresses) == ["127.0.0.1:7397", "127.0.0.1:7398", "127.0.0.1:7400"]
+
+
 @pytest.mark.parametrize(("reached_ids", "expected_ids"), [("ac", ("a", "c")), ("a", ()), ("", ())])
 def test_trial_requires_the_readdressed_peers_that_the_node_reaches(offline_fleet, reached_ids, expected_ids):
     """The node reaches both peers before its first trial, and `reached_ids` after the revert."""

@@ -239,8 +239,9 @@ def _enroll_nodes(
     write_class_histories((directory / "nodes" / node_id for node_id in node_ids), class_histories)
     _issue_certificates(directory, CertificateAuthority(fleet.name, authority.seed), inventory, configs, issued_ids)
     for node_id, table in tables_by_id.items():
-        earlier_addresses = _list_earlier_http_addresses(cells.get(node_id), table["http_address"])
-        cells[node_id] = msgspec.convert(inventory.nodes[node_id], EnrolledCells, from_attributes=True)
+        node = inventory.nodes[node_id]
+        earlier_addresses = _list_earlier_http_addresses(cells.get(node_id), node.address, table["http_address"])
+        cells[node_id] = msgspec.convert(node, EnrolledCells, from_attributes=True)
         cells[node_id].public_key = registry.issued_keys[node_id]
         cells[node_id].earlier_http_addresses = earlier_addresses or None
     _write_toml(directory / CELLS_FILENAME, cells)
@@ -388,12 +389,12 @@ def _get_default_http_address(address: str) -> str:
     return f"127.0.0.1:{configuration.parse_address(address)[1]}"
 
 
-def _list_earlier_http_addresses(cells: EnrolledCells | None, http_address: str) -> list[str]:
-    """Return `earlier_http_addresses` for a node that was enrolled with `cells`, and now gets `http_address`."""
-    if cells is None or cells.http_address:
+def _list_earlier_http_addresses(cells: EnrolledCells | None, address: str, http_address: str) -> list[str]:
+    """Return `earlier_http_addresses` for a node that was enrolled with `cells`, and now gets the two addresses."""
+    if cells is None or cells.http_address or http_address != _get_default_http_address(address):
         return []
     addresses = [*(cells.earlier_http_addresses or ()), _get_default_http_address(cells.address)]
-    return [address for address in dict.fromkeys(addresses) if address != http_address]
+    return [item for item in dict.fromkeys(addresses) if item != http_address]
 
 
 def _keep_restored_values(

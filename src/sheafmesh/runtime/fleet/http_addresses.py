@@ -11,9 +11,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from sheafmesh.config import InputError, NodeConfig, format_toml, load_node_config, read_toml
-from sheafmesh.runtime.client import NodeRequestError
+from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.fleet import enrollment
-from sheafmesh.runtime.node_location import connect_verified
 from sheafmesh.storage.files import replace_file
 
 _logger = logging.getLogger(__name__)
@@ -22,25 +21,32 @@ _logger = logging.getLogger(__name__)
 def restore_http_addresses(directory: Path) -> None:
     """Give each such node's file the address at which the node answers. One that is silent is asked again next time."""
     with enrollment.lock_fleet_directory(directory):
-        cells = enrollment.read_enrolled_cells(directory)
+        cells, found_ids = enrollment.read_enrolled_cells(directory), []
+        ids_by_address: dict[str, str | None] = {}  # The nodes of many machines have one default.
         for node_id, item in cells.items():
             path = directory / "nodes" / node_id / enrollment.NODE_FILENAME
-            if not item.earlier_http_addresses or item.http_address:
+            addresses = [
+                key for key in item.earlier_http_addresses or () if ids_by_address.get(key, node_id) == node_id
+            ]
+            if not addresses or item.http_address:
                 continue
             with suppress(InputError):  # `publish` reports a file that is invalid, and needs none that is missing.
                 config = load_node_config(path)
-                if (address := _find_http_address(config, item.earlier_http_addresses)) is None:
-                    continue
-                if address != config.http_address:
-                    replace_file(path, format_toml(read_toml(path) | {"http_address": address}).encode())
-                    _logger.warning("%s gets the http_address %s, at which the node runs", path, address)
-                item.earlier_http_addresses = None
-                replace_file(directory / enrollment.CELLS_FILENAME, format_toml(cells).encode())
+                for address in addresses:
+                    answering_id = _request_node_id(replace(config, http_address=address))
+                    if answering_id or config.tls is None:  # Only its own certificate lets a node answer.
+                        ids_by_address[address] = answering_id
+                    if answering_id == node_id:
+                        replace_file(path, format_toml(read_toml(path) | {"http_address": address}).encode())
+                        _logger.warning("%s gets the http_address %s, at which the node runs", path, address)
+                        found_ids.append(node_id)
+        if found_ids:
+            cells |= {node_id: replace(cells[node_id], earlier_http_addresses=None) for node_id in found_ids}
+            replace_file(directory / enrollment.CELLS_FILENAME, format_toml(cells).encode())
 
 
-def _find_http_address(config: NodeConfig, earlier_addresses: list[str]) -> str | None:
-    for address in (config.http_address, *earlier_addresses):
-        with suppress(NodeRequestError):
-            connect_verified(replace(config, http_address=address))
-            return address
-    return None
+def _request_node_id(config: NodeConfig) -> str | None:
+    try:
+        return str(create_client(config).get_status().get("id"))
+    except NodeRequestError:
+        return None

@@ -5,7 +5,7 @@
 - Promises: P138, P150
 - Scripts: none
 - Found by: an independent model that tested upgrades
-- Tests: `tests/storage/test_class_changes.py::test_labels_of_an_earlier_release_have_the_classes_of_its_last_model`
+- Tests: `tests/storage/test_class_changes.py::test_labels_of_an_earlier_release_have_the_classes_of_its_last_model`, `tests/storage/test_restored_classes.py::test_earlier_copy_without_a_commit_follows_an_unpublished_reordering`, `tests/storage/test_restored_classes.py::test_backup_without_names_follows_the_reordering_of_a_replaced_machine`
 
 ## How it showed
 
@@ -20,7 +20,11 @@ The migration took the configured order as that of the stored labels.
 
 The migration, and a reader of an unmigrated store, take the order from the last commit's model definition.
 
+A directory of 0.2.0 or 0.3.0 that never ran a node has no commit, so a restore after a reordering still mislabelled it in a fleet without a manifest
+(a lead of an independent model that tested the operator's tools). Restored labels without any class list now take the first order in `identity.key.corrections`,
+whatever the store's `class_key_id`.
+
 ## Cost
 
 Labels that an earlier release ingested after a reordering, with no commit since, are taken to have the order before
-it.
+it. If the corrections file is lost too, nothing records the order of a directory without a commit.

@@ -29,5 +29,6 @@ A node with named classes has `identity.key.corrections` from its first start. A
 
 ## Limit
 
-If the machine is replaced as well, or the backup is from 0.5.0, nothing links an unpublished naming or reuse to the backup: its store and configuration equal those of a plain naming or reordering.
+If the machine is replaced as well, or the backup is from 0.5.0, nothing links an unpublished reuse to the backup: its store and configuration equal those of a plain reordering.
+Labels without names take the first order in the corrections file ([details](bug-migration-ignores-class-order.md)), so a replaced machine misses only a naming and a reordering that both preceded it.
 After a replaced machine, hashes of soft labels keep the other keys, so a file with such a corrected row that the backup lacks can be refused.

@@ -60,6 +60,7 @@ def downgrade_database(store, version, tombstone_ids=(), array_names=None):
     connection.executemany("INSERT INTO tombstones VALUES (?, 0, NULL)", hashes)
     layouts = [(array_names, False)] if array_names else []
     manifest |= {"class_lists": {}, "sensor_sets": [], "last_sequence": 0, "sample_layouts": layouts}
+    del manifest["class_key_id"]
     value = msgspec.msgpack.encode(manifest | {"has_rounded_ids": manifest["has_rounded_readings"]})
     connection.execute("UPDATE manifest SET checksum = ?, value = ?", (schema.compute_checksum("", value), value))
     connection.commit()

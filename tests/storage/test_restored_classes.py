@@ -1,5 +1,7 @@
 """Labels keep their classes if a store misses changes of the published lists, as a backup does."""
 
+import shutil
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -10,9 +12,11 @@ from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.fleet.class_histories import add_class_version
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.samples.batches import validate_samples
+from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import SampleSelection
+from tests.storage.old_formats import downgrade_database
 from tests.storage.test_corrections import restore_backup, wipe_store
 from tests.storage.test_repeated_ingest import build_class_config
 
@@ -115,6 +119,28 @@ def test_backup_without_names_follows_an_unpublished_naming_and_reordering(confi
     add_labels(config, list(FIRST_NAMES))
     restore_backup(config)
     add_labels(config, list(FIRST_NAMES))
+    assert load_class_indices(config) == [1, 2, 0]
+
+
+@pytest.mark.parametrize("last_names", [REORDERED_NAMES, (*REORDERED_NAMES, "tram")])
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_earlier_copy_without_a_commit_follows_an_unpublished_reordering(config, tmp_path, format_version, last_names):
+    with DiskStore(config) as store:
+        store.add_samples(*validate_samples(config, {"position": np.c_[:3, :3], "kind": np.array(FIRST_NAMES)}))
+        downgrade_database(store, format_version, (), ["kind", "position"])
+    shutil.copytree(config.data_directory, tmp_path / "backup")
+    config = change_classes(config, FIRST_NAMES, REORDERED_NAMES, last_names)
+    restore_backup(config)
+    assert [load_class_indices(config) for _ in range(2)] == [[1, 2, 0]] * 2
+
+
+def test_backup_without_names_follows_the_reordering_of_a_replaced_machine(config, tmp_path):
+    add_labels(unnamed := remove_class_names(config), [0, 1, 2])
+    write_backup(unnamed, tmp_path / "backup")
+    wipe_store(config)
+    get_external_path(config, "corrections").unlink(missing_ok=True)
+    config = change_classes(config, FIRST_NAMES, REORDERED_NAMES)
+    restore_backup(config)
     assert load_class_indices(config) == [1, 2, 0]
 
 

@@ -280,6 +280,10 @@ class DiskStore(Store):
                 self._write_with_reserve(partial(self._update_manifest, class_key_id=self._lineage))
             elif initial.class_key_id == file.parameters.class_key_id:
                 self._take_class_lists(class_lists)
+            else:  # Labels without a list have the first order that the node has recorded since.
+                self._take_class_lists(
+                    {task: lists for task, lists in class_lists.items() if not self._initial_class_lists.get(task)}
+                )
         self._unadopted_config = self._config
         self._adopt_classes()
         keys, file_keys = (list_class_keys(item.class_lists) for item in (self.manifest, file.parameters))

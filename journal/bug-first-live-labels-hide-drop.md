@@ -18,8 +18,9 @@ The drop compares the live score with the held-out score and with the earlier li
 
 ## Fix
 
-A node without a reference takes the held-out score from before its first live label, if that has 32 rows. Twelve cases, of three faults and batches of 8 to 400, now have a drop of 81 or more throughout.
+A node without a reference takes the held-out score from before its first live label. Twelve cases, of three faults and batches of 8 to 400, now have a drop of 81 or more throughout.
 
 ## Cost
 
 If the live stream is lastingly far harder than the archive, the alert lasts until the reference expires, as after any other drop. It ended sooner when the held-out score fell.
+On 12 streams of DeepSense 6G drives after an archive, 11 have no drop above 20, as before. The other has it in 4 of 20 rounds, against 1.

@@ -181,9 +181,7 @@ class LiveScorer:
 def _start_reference(window: _Window, estimate: TaskScore | None, round_number: int) -> _Window:
     """Return `window` with `estimate` in place of a missing or expired reference."""
     has_reference = window.reference and abs(round_number - window.reference_round) < REFERENCE_LIFETIME_ROUNDS
-    if has_reference or estimate is None or estimate.row_count < DROP_ROW_COUNT:
-        return window
-    return replace(window, reference=estimate, reference_round=round_number)
+    return window if has_reference else replace(window, reference=estimate, reference_round=round_number)
 
 
 def decode_live_scores(config: NodeConfig, record: bytes | None) -> LiveScores:

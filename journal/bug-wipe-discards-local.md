@@ -16,7 +16,7 @@ Nothing outside the data directory recorded the choice, and an idle `local` wait
 
 ## Fix
 
-The external record has the number of samples of a `local` that its score has selected. After a wipe or a restore, the node retrains it with up to 16 updates in a round,
+The external record has the number of samples of a `local` that its score has selected. After a wipe or a restore, the node retrains it in up to half of each round,
 and answers 503 until it has had the updates of the samples that are back. A crash meanwhile keeps that state. If the rest of the samples come later, they train at the same rate.
 The weights are not copied to the backup, which holds only what the mesh has shared, and which no deletion of samples would reach.
 
@@ -25,7 +25,8 @@ and such a disk serves while it trains on. The wait also ends once the lower bou
 
 ## Cost
 
-The node answers later: 1,000 samples earn 82 updates, which take at least 6 rounds, and 82 if every job is late.
+The node answers later if those updates outlast its catch-up. 1,000 samples earn 82, which take 82 rounds if every job is late.
+A first version also allowed only 16 in a round, so that 8,192 samples took 34 rounds on any hardware. That limit now applies only while the node serves.
 
 ## A new or reinstalled node
 

@@ -3,6 +3,7 @@
 import pytest
 
 from sheafmesh.mixture.selection import Source
+from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import local_model
 from sheafmesh.testbed.scoring import score_model
 from tests.node.test_candidates import create_line, render_samples, untrained_log  # noqa: F401
@@ -11,7 +12,7 @@ from tests.sync.log.support import run_round
 
 @pytest.mark.usefixtures("untrained_log")
 @pytest.mark.parametrize("fault", ["wipe", "old_disk", "wipe_and_crash"])
-def test_node_that_loses_its_local_model_retrains_it_before_it_answers(fault):
+def test_node_that_loses_its_local_model_retrains_it_before_it_answers(fault, monkeypatch):
     simulation = create_line(2000)
     host, samples = simulation.hosts[0], render_samples(simulation, 1000)
     run_round(simulation, 25)
@@ -24,6 +25,8 @@ def test_node_that_loses_its_local_model_retrains_it_before_it_answers(fault):
     host.replace_disk(image if fault == "old_disk" else None)
     host.start_process()
     served_models = []
+    if fault == "wipe_and_crash":  # Late jobs leave the recovery unfinished until the crash.
+        monkeypatch.setattr(Trainer, "is_late", lambda _: simulation.time < 74)
     for round_number in range(71, 100):
         run_round(simulation, round_number)
         served_models += [host.node.served] if host.node.served else []
@@ -65,3 +68,18 @@ def test_recovery_does_not_wait_for_the_updates_of_new_samples(fault, monkeypatc
         run_round(simulation, 65 + index)
 
     assert host.node.served
+
+
+@pytest.mark.usefixtures("untrained_log")
+def test_timely_jobs_retrain_a_lost_local_model_within_the_catch_up():
+    """Its 145 updates would take 10 rounds at the rate of a node that serves."""
+    simulation = create_line(2000)
+    host = simulation.hosts[0]
+    run_round(simulation, 70)
+    assert host.node.served.sources == (Source.LOCAL,)
+
+    host.replace_disk()
+    host.start_process()
+    run_round(simulation, 76)
+
+    assert host.node.served and Source.LOCAL in host.node.served.sources

@@ -218,9 +218,11 @@ class LocalModel:
         """Fit the heads and take an update that is due. Return None in a round in which an idle LOCAL does neither.
 
         A LOCAL that `is_urgent` does not wait for its interval, and takes several updates like a recovering one.
+        While the node serves nothing, only a late job limits the updates of a recovery.
         """
         self._round_count += 1
-        for _ in range(LOCAL.max_recovery_update_count):
+        is_awaited = self.is_recovering and not shared.is_serving
+        for _ in range(count_earned_updates(self.lost_row_count) if is_awaited else LOCAL.max_recovery_update_count):
             self._wait_round_count = -LOCAL.max_postponed_round_count if is_urgent else self._wait_round_count
             result = self._train_once(shared, is_chosen, is_scored)
             has_due_update = (self.is_recovering or is_urgent) and result and result.updates

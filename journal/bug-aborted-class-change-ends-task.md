@@ -2,13 +2,14 @@
 
 - State: fixed
 - Rank: 2
-- Scripts: `abort_of_added_class_ends_task`
+- Scripts: `abort_of_added_class_ends_task`, `rejected_manifest_ends_task`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/control/test_class_histories.py::test_labels_train_during_and_after_an_aborted_canary_with_another_number_of_classes`
+- Tests: `tests/control/test_class_histories.py::test_labels_train_during_and_after_an_aborted_canary_with_another_number_of_classes`, `tests/control/test_class_histories.py::test_labels_train_after_the_reverted_trials_of_a_removed_and_an_added_class`
 
 ## How it showed
 
 A canary added a class, and its node's files were ingested again. After the abort the task answered 503 until another `ingest`. In a test where the canary removed a class, only that class's labels trained after the abort.
+A node that had reverted the trials of a removed and an added class answered 503 too.
 
 ## Cause
 

@@ -124,6 +124,20 @@ def test_labels_train_during_and_after_an_aborted_canary_with_another_number_of_
     assert canary_labels == {index: name for index, name in enumerate(FIRST_CLASSES) if name in classes}
 
 
+def test_labels_train_after_the_reverted_trials_of_a_removed_and_an_added_class(fleet):
+    path = Path("b/node.toml").absolute()
+    trials = OverlayTrials(load_node_config(path), path)
+    for classes in (["car", "bus"], ["car", "bus", "tram"]):
+        set_classes(fleet, classes)
+        fleet.publish_fleet()
+        trials.begin_trial(fleet.get_overlay("b"), True)
+        list_label_names(load_node_config(path))
+
+        trials.revert_trial("the node failed")
+
+        assert list_label_names(load_node_config(path)) == dict(enumerate(FIRST_CLASSES))
+
+
 def test_class_of_a_canary_after_a_missed_abort_gets_no_labels(fleet):
     set_classes(fleet, ["car", "bus"])
     fleet.publish_fleet()

@@ -39,14 +39,14 @@ def enroll_fleet(run_command, radar, **fields):
 def store_earlier_model(node_path, state, reading_scale=1000, converted_scaling=None, version=5):
     """Write the records from which an upgrade reads the scaling, and return the logs' digests.
 
-    The definition is that of release 0.4.0, or that which 0.5.0 stored with `converted_scaling`.
+    The definition has the fleet's format, or is that which 0.5.0 stored with `converted_scaling`.
     """
     config = load_node_config(node_path)
     converted = replace(config, fleet=upgrade_fleet(config.fleet, {"radar": converted_scaling or {}}))
     definition = describe_model(converted, digests := compute_encoder_digests(converted.fleet))
     if not converted_scaling:
         encoders = {sensor: config.fleet.encoders[sensor] for sensor in config.sensors}
-        definition = replace(definition, encoders=encoders, format_version=4)
+        definition = replace(definition, encoders=encoders, format_version=config.fleet.format_version)
     private = {"beam": np.zeros(1, np.float32)} | ({} if state is None else {"input/radar": state})
     records = {"definition": encode(definition), "private": safetensors.numpy.save(private)}
     readings = reading_scale * np.random.default_rng(0).normal(size=(64, 2, 3))
@@ -142,6 +142,15 @@ def test_raw_readings_that_release_0_5_0_gave_a_plain_encoder_are_normalised_aga
     store_earlier_model(node_path, None, 1000, {"normalization": "none"})
 
     assert get_scaling(node_path) == ("auto", None)
+
+
+@pytest.mark.parametrize("converted_scaling", [None, {"normalization": "none"}])
+def test_raw_readings_stay_if_the_hooks_of_an_earlier_release_missed_the_first_layer(run_command, converted_scaling):
+    radar = {"factory": "tests.migrations.test_encoders:UnhookedEncoder", "arguments": {"kind": "functional"}}
+    node_path = enroll_fleet(run_command, radar, format_version=3)
+    store_earlier_model(node_path, None, 1000, converted_scaling)
+
+    assert get_scaling(node_path) == ("none", None)
 
 
 def test_options_correct_a_converted_fleet_and_replace_a_stored_choice_only_on_request(run_command):

@@ -95,6 +95,33 @@ def test_node_without_a_stored_model_guesses_no_scaling(encoder, kind, version):
         build_config(encoder, version=version, normalization=None, arguments={"kind": kind})
 
 
+class UnhookedEncoder(nn.Module):
+    """The first layer is called in a way that runs no forward hook with the readings."""
+
+    def __init__(self, input_shape, embedding_size, kind):
+        super().__init__()
+        first = nn.Linear(input_shape[-1], 8)
+        self.first = torch.jit.script(first) if kind == "script" else first
+        self.last, self.kind = nn.Linear(8, embedding_size), kind
+
+    def forward(self, readings):
+        if self.kind == "functional":
+            hidden = nn.functional.linear(readings, self.first.weight, self.first.bias)
+        else:
+            hidden = self.first(input=readings) if self.kind == "keyword" else self.first(readings)
+        return self.last(hidden.tanh().mean(dim=1))
+
+
+@pytest.mark.filterwarnings("ignore:`torch.jit.script` is deprecated")
+@pytest.mark.parametrize("kind", ["script", "functional", "keyword"])
+def test_scaling_is_not_evident_if_the_hooks_of_an_earlier_release_missed_the_first_layer(kind):
+    fields = {"normalization": None, "arguments": {"kind": kind}}
+    for version in (2, 3):
+        with pytest.raises(InputError, match="upgrade --normalization sensor="):
+            build_config(UnhookedEncoder, version=version, **fields)
+    assert build_config(UnhookedEncoder, version=4, **fields).fleet.encoders["sensor"].normalization == "auto"
+
+
 class TokenEncoder(nn.Embedding):
     def __init__(self, input_shape, embedding_size):
         super().__init__(8, embedding_size)

@@ -112,10 +112,11 @@ def _find_changing_parameters(module: nn.Module, frozen_layers: tuple[str, ...],
 
 
 @torch.no_grad()
-def find_evident_normalization(module: nn.Module, example: Tensor) -> Literal["auto", "none"] | None:
+def find_evident_normalization(module: nn.Module, example: Tensor, uses_hooks: bool) -> Literal["auto", "none"] | None:
     """Return the choice of the earlier releases if it follows from the module, and None if it took the readings too.
 
     They normalised the readings for a first layer that gets all of them unchanged, and never for one that gets tokens.
+    Before `format_version = 4` the probe `uses_hooks`, and took the first layer that runs one for the first layer.
     """
     generator = torch.Generator().manual_seed(0)
     for magnitude in _PROBE_MAGNITUDES:
@@ -128,9 +129,26 @@ def find_evident_normalization(module: nn.Module, example: Tensor) -> Literal["a
             return "none"
         if operand is None or operand.is_complex() or (magnitude == 1 and (outputs is None or outputs.isnan().any())):
             return None
-        if set(operand.flatten().tolist()) - {0} != set(inputs.flatten().tolist()) - {0}:
+        operands = operand, *(_find_hooked_input(module, inputs) if uses_hooks else ())
+        if any(set(item.flatten().tolist()) - {0} != set(inputs.flatten().tolist()) - {0} for item in operands):
             return None
     return "auto"
+
+
+def _find_hooked_input(module: nn.Module, inputs: Tensor) -> list[Tensor]:
+    """Return the first positional input that a forward hook of a layer with parameters gets, if there is one."""
+    copy, layer_inputs = copy_module(module), list[Tensor]()
+
+    def record_input(_: nn.Module, arguments: tuple[object, ...]) -> None:
+        if not layer_inputs and arguments and isinstance(arguments[0], Tensor):
+            layer_inputs.append(arguments[0].detach().clone())
+
+    for layer in copy.modules():
+        if list(layer.parameters(recurse=False)) and not isinstance(layer, torch.jit.ScriptModule):
+            layer.register_forward_pre_hook(record_input)
+    with torch.random.fork_rng(devices=[]), suppress(*USER_ERRORS):
+        copy(inputs.clone())
+    return layer_inputs
 
 
 class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]

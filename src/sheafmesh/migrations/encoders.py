@@ -60,25 +60,24 @@ def describe_state(state: FloatArray | None) -> dict[str, object]:
     return {"normalization": "auto" if is_normalized else "none", "input_scale": None if scale == 1 else scale}
 
 
-def has_unchanged_input(source: EncoderSource) -> bool:
+def has_unchanged_input(source: EncoderSource, is_before_version_4: bool) -> bool:
     """Return whether the encoder's first layer gets its readings unchanged. Raise `ValueError` on failure."""
     with source.guard_build():
         module, _, example = prototypes.create_module(source)
-        return encoder_probes.find_evident_normalization(module, example) == "auto"
+        return encoder_probes.find_evident_normalization(module, example, is_before_version_4) == "auto"
 
 
 def find_guessed_normalization(source: EncoderSource, prototype: Prototype) -> str | None:
     """Return what release 0.5.0 guessed for an inherited encoder, or None if it refused or the module is evident."""
-    module = prototype.module
+    module, is_version_4 = prototype.module, not prototype.manifest.rules.uses_import_seed
     with source.guard_build():
-        if encoder_probes.find_evident_normalization(module, example := source.create_example()):
+        if encoder_probes.find_evident_normalization(module, example := source.create_example(), not is_version_4):
             return None
         dependences = find_unit_dependences(module, example, max_layer_count=1).keys() - {Dependence.THRESHOLD}
     keeps_unit = prototype.is_fine_tuned or any(
         item.ndim > 1 and not item.requires_grad for item in module.parameters()
     )
     has_factor = not keeps_unit if Dependence.LOGARITHM in dependences else Dependence.GAIN in dependences
-    is_version_4 = not prototype.manifest.rules.uses_import_seed
     return None if is_version_4 and has_factor else "none" if dependences else "auto"
 
 
@@ -135,7 +134,9 @@ def _upgrade_encoder(cache_key: bytes, version: int, has_empty_slots: bool, _: s
         # State that the probes missed was never stored.
         buffers |= dict.fromkeys(prototypes.list_undeclared_state(definition, prototype, example), "reset")
         has_choice = is_user_code and is_normalized
-        normalization = encoder_probes.find_evident_normalization(prototype.module, example) if has_choice else None
+        normalization = (
+            encoder_probes.find_evident_normalization(prototype.module, example, version < 4) if has_choice else None
+        )
         has_logarithm = (
             has_choice
             and not normalization

@@ -61,9 +61,9 @@ def _upgrade_fleet_encoder(
     is_unknown = scaling is None or (is_for_all_nodes and not scaling and not upgraded.has_logarithm)
     if upgraded.has_chosen_scaling and is_unknown and upgraded.evident_normalization is None:
         raise ValueError(
-            f"encoders.{sensor}: the encoder changes its readings before its first layer, and only a trained node "
-            "with readings outside unit range records which it needs; run `sheafmesh upgrade` on the directory of one "
-            "and copy its fleet.toml, or run "
+            f"encoders.{sensor}: the encoder changes its readings before its first layer, or hides that layer from "
+            "forward hooks, and only a trained node with readings outside unit range records which it needs; run "
+            "`sheafmesh upgrade` on the directory of one and copy its fleet.toml, or run "
             f"`sheafmesh upgrade --normalization {sensor}=auto|none --input-scale {sensor}=FACTOR`"
         )
     scaling = (scaling or upgraded.describe_neutral_scaling()) if upgraded.has_chosen_scaling else {}

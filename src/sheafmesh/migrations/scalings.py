@@ -163,7 +163,10 @@ def _equals_guess(config: NodeConfig, definition: ModelDefinition, sensor: str, 
 
 def _has_unchanged_input(config: NodeConfig, definition: ModelDefinition, sensor: str) -> bool:
     encoder = locate_weights(config, definition, sensor)
+    logs = [log for log in encoder.list_inherited_logs() if log.log_digest == definition.digests[sensor]]
+    is_before_version_4 = logs[0].rules.uses_import_seed if logs else definition.format_version < 4
+    source = EncoderSource(sensor, encoder, definition.embedding_size, definition.seed)
     try:
-        return has_unchanged_input(EncoderSource(sensor, encoder, definition.embedding_size, definition.seed))
+        return has_unchanged_input(source, is_before_version_4)
     except ValueError:  # The factory is gone, so no model with this encoder runs.
         return False

@@ -1,4 +1,4 @@
-"""The client scores no node that runs with another order of classes."""
+"""The client takes no scores from a node that runs with another order of classes."""
 
 import pytest
 from msgspec.structs import replace
@@ -29,3 +29,34 @@ def test_evaluate_refuses_a_node_with_an_appended_class(tmp_path):
 
         with pytest.raises(NodeRequestError, match="more classes"):
             client.evaluate(ARRAYS)
+
+
+@pytest.fixture(scope="module")
+def reordered_node(tmp_path_factory):
+    """A node, and a client that was created before its classes were reordered."""
+    directory = tmp_path_factory.mktemp("node")
+    config = build_config(directory, fleet=build_class_config(directory, REORDERED_CLASSES).fleet, tasks=("kind",))
+    with NodeProcess(config) as node:
+        node.client.ingest(ARRAYS)
+        node.wait_until_ready()
+        yield node, create_client(replace(config, fleet=build_class_config(directory, CLASSES).fleet))
+
+
+@pytest.mark.parametrize("request_id", [None, "a"])
+def test_predict_refuses_another_class_order(reordered_node, request_id):
+    (node, client), inputs = reordered_node, {"position": [[0.5, 0.8]]}
+    for _ in range(30):  # The server caches the format of a repeated request.
+        create_client(node.config).predict("kind", inputs, request_id)
+        with pytest.raises(NodeRequestError, match="the node runs with the classes"):
+            client.predict("kind", inputs, request_id)
+
+
+def test_feedback_with_class_names_needs_no_class_order(reordered_node):
+    node, client = reordered_node
+    node.client.predict("kind", {"position": [[7, 8], [9, 10]]}, "b")
+
+    with pytest.raises(NodeRequestError, match="the node runs with the classes"):
+        client.send_feedback("b", {"kind": ["bus", 0]})
+    (sample_id,) = client.send_feedback("b", {"kind": ["bus", None]})["sample_ids"]
+    (sample,) = (item for item in client.list_samples() if item["id"] == sample_id)
+    assert sample["labels"]["kind"] == [float(name == "bus") for name in REORDERED_CLASSES]

@@ -159,6 +159,10 @@ def _convert_label(value: Any) -> Any:
     return value if value is None or type(value) in (bool, int, float, str) else _convert_numpy_value(value)
 
 
+def _has_only_names(rows: Any) -> bool:
+    return isinstance(rows, list) and all(isinstance(row, str | None) for row in rows)
+
+
 class NodeClient:
     """A blocking client of the node at `url`. Its methods raise `NodeRequestError`.
 
@@ -338,8 +342,10 @@ class NodeClient:
         An expired `request_id` raises `NodeRequestError` with the status 404.
         """
         body = {"id": request_id, "labels": _convert_label(labels), "includes_best_beam": bool(includes_best_beam)}
-        query = urlencode(encode_class_order(self.config, dict.fromkeys(labels, np.empty(0))))
-        return self.request_json("POST", f"/v1/feedback?{query}".removesuffix("?"), json.dumps(body).encode())
+        indexed_tasks = [task for task, rows in labels.items() if not _has_only_names(_convert_label(rows))]
+        return self.request_json(
+            "POST", self._add_class_order("/v1/feedback", indexed_tasks), json.dumps(body).encode()
+        )
 
     def evaluate(self, arrays: Mapping[str, ArrayLike]) -> dict[str, Metrics]:
         """Return each labelled task's metrics on `arrays`, which are as for `ingest`. They are not stored.
@@ -404,11 +410,19 @@ class NodeClient:
         arrays = {name: self._convert_readings(task, name, values) for name, values in inputs.items()}
         _count_rows(arrays)
         dense_arrays = {name: split_complex_values(pad_readings(rows)) for name, rows in arrays.items()}
-        return self._send_request("POST", f"/v2/models/{task}/infer", *encode_inference_request(dense_arrays, *options))
+        return self._send_inference_request(task, *encode_inference_request(dense_arrays, *options))
 
     def _send_prediction(self, task: str, start: int, inputs: Mapping[str, Readings]) -> tuple[int, FloatArray]:
         request = encode_inference_request({name: split_complex_values(rows) for name, rows in inputs.items()})
-        return decode_inference_response(*self._send_request("POST", f"/v2/models/{task}/infer", *request))
+        return decode_inference_response(*self._send_inference_request(task, *request))
+
+    def _send_inference_request(self, task: str, body: bytes, headers: dict[str, str]) -> tuple[bytes, dict[str, str]]:
+        return self._send_request("POST", self._add_class_order(f"/v2/models/{task}/infer", [task]), body, headers)
+
+    def _add_class_order(self, path: str, tasks: Sequence[str]) -> str:
+        """Return `path` with the query that makes a node with another order of the classes of `tasks` refuse it."""
+        query = urlencode(encode_class_order(self.config, dict.fromkeys(tasks, np.empty(0))))
+        return f"{path}?{query}" if query else path
 
     def _post_samples(
         self, arrays: Mapping[str, NDArray[Any]], source: Source, restore_deleted: bool, is_converted: bool = False

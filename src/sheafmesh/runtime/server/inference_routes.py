@@ -91,8 +91,9 @@ class InferenceRoutes:
         body, path = await read_body(request), request.match_info
         json_length = request.headers.get(tensors.JSON_LENGTH_HEADER)
         results: asyncio.Queue[Reply | BaseException] = asyncio.Queue(1)
+        class_order = request.query.get("class_order", "")
         self._service.submit_request(
-            Submission(path["task"], body, json_length, results.put_nowait, path.get("version"))
+            Submission(path["task"], body, json_length, results.put_nowait, path.get("version"), class_order)
         )
         request[BODY_SLOT].close()
         if not isinstance(result := await results.get(), Reply):

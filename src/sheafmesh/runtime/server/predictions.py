@@ -17,6 +17,7 @@ from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.http import tensors
 from sheafmesh.runtime.http.middleware import Reply
+from sheafmesh.runtime.samples.class_order import check_class_order
 from sheafmesh.runtime.server import batching
 from sheafmesh.runtime.server.demand import DemandTracker
 from sheafmesh.runtime.server.link import TRAINER_TIMEOUT_SECONDS, ModelUnavailableError, RequestSample, TrainerLink
@@ -35,13 +36,14 @@ ReplyCallback = Callable[[Reply | BaseException], None]
 
 
 class Submission(Struct, frozen=True):
-    """A request as it arrived. `version` is that of its path, if any."""
+    """A request as it arrived. `version` is that of its path, and `class_order` that of its query, if any."""
 
     task: str
     body: bytes
     json_length: str | None
     callback: ReplyCallback
     version: str | None = None
+    class_order: str = ""
     retry_deadline: float | None = None
     decoded: tuple[ServedSchema, tensors.InferenceRequest] | None = None  # A retry under the same schema reuses it.
 
@@ -67,6 +69,7 @@ class PredictionService:
             if (
                 may_use_row_format
                 and submission.version is None
+                and not submission.class_order
                 and (
                     row_format := self._row_formats.get((submission.task, submission.json_length, len(submission.body)))
                 )
@@ -106,6 +109,8 @@ class PredictionService:
 
     def _start_prediction(self, submission: Submission) -> None:
         schema, now = self._models.get_schema(task := submission.task), read_node_seconds()
+        if submission.class_order:
+            check_class_order(schema.config, submission.class_order)
         if submission.decoded and submission.decoded[0] is schema:
             request = submission.decoded[1]
         else:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from sheafmesh.config import Settings, StorageSettings
 from sheafmesh.runtime.client import NodeRequestError, SampleSelection, encode_inference_request
 from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER, RequestDecoder, encode_inference_response
+from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
 from sheafmesh.serving.advice import describe_tasks
 from tests.runtime.support import NodeProcess, build_config, wait_until
 from tests.support import CONFIG
@@ -215,3 +216,15 @@ def test_feedback_that_a_full_store_refuses_still_calibrates(tmp_path):
         assert (status, "sample_limit_bytes" in message) == (507, True)
         assert len(client.list_samples()) == 60
         assert not client.advise_beams("beam", {"position": POSITIONS[:1]}).beam_set.all()
+
+
+def test_feedback_for_a_request_of_the_largest_size_is_stored(tmp_path):
+    row_count = 1024
+    size = MAX_BODY_BYTES // (4 * row_count) - 1
+    encoders = CONFIG.fleet.encoders | {"position": replace(CONFIG.fleet.encoders["position"], input_shape=(size,))}
+    config = replace(build_beam_config(tmp_path), fleet=replace(CONFIG.fleet, encoders=encoders))
+    with NodeProcess(config) as node:
+        inputs = {"position": np.random.default_rng(0).random((row_count, size), np.float32)}
+        assert get_error(node.client.predict, "beam", inputs, "large")[0] == 503
+
+        assert node.client.send_feedback("large", {"beam": [3] * row_count})["added_count"] == row_count

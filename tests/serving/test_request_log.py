@@ -50,3 +50,12 @@ def test_sample_ids_recur_neither_after_an_expiry_nor_after_a_restart():
         for now in (0, 2 * MAX_AGE_SECONDS):
             sample_ids += log.list_sample_ids(log.add_request("a", {"position": np.ones((3, 2))}, now))
     assert len(set(sample_ids)) == 12
+
+
+def test_retry_renews_the_expiry_time():
+    log = RequestLog(4)
+    entry = log.add_request("a", create_inputs(1), 0)
+    log.add_request("b", create_inputs(2), 1)
+    log.add_request("a", create_inputs(1), MAX_AGE_SECONDS - 1)
+
+    assert [log.get_request(name, MAX_AGE_SECONDS + 2) for name in "ab"] == [entry, None]

@@ -43,12 +43,12 @@ class RequestLog:
         self.size_bytes = 0
 
     def add_request(self, request_id: str, inputs: Mapping[str, Readings], now: float) -> LoggedRequest:
-        """Return the request's entry. A retry, or a request for another task, shares that of its first request."""
+        """Return the request's entry. A retry, or a request for another task, shares and renews an earlier one."""
         self.remove_expired_requests(now)
         if (entry := self._entries.get(request_id)) is not None:
-            if not _are_equal(entry.inputs, inputs):  # The id stays unusable until it has not been sent for long.
-                entry.is_ambiguous, entry.arrival_seconds = True, now
-                self._entries.move_to_end(request_id)
+            entry.is_ambiguous |= not _are_equal(entry.inputs, inputs)
+            entry.arrival_seconds = now
+            self._entries.move_to_end(request_id)
             return entry
         size_bytes = ENTRY_OVERHEAD_BYTES + 4 * len(request_id)
         for readings in inputs.values():

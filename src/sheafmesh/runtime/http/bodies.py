@@ -22,13 +22,13 @@ MAX_LARGE_BODIES = 8  # For predictions, and separately for the other routes, wh
 class BodySlot:
     """One request's claim on `large_slots`, the requests with over `SMALL_BODY_BYTES`, over HTTP or gRPC."""
 
-    def __init__(self, large_slots: "set[BodySlot]") -> None:
-        self._large_slots = large_slots
+    def __init__(self, large_slots: "set[BodySlot]", max_bytes: float = MAX_BODY_BYTES) -> None:
+        self._large_slots, self._max_bytes = large_slots, max_bytes
 
     def reserve_bytes(self, size_bytes: int) -> None:
         """Raise unless the node can hold a body of at least `size_bytes` now."""
-        if size_bytes > MAX_BODY_BYTES:
-            raise SizeLimitError(f"a body of {size_bytes} bytes or more exceeds the limit of {MAX_BODY_BYTES} bytes")
+        if size_bytes > self._max_bytes:
+            raise SizeLimitError(f"a body of {size_bytes} bytes or more exceeds the limit of {self._max_bytes} bytes")
         if size_bytes > SMALL_BODY_BYTES:
             if len(self._large_slots - {self}) >= MAX_LARGE_BODIES:
                 raise OverloadError(f"{MAX_LARGE_BODIES} requests with large bodies are in progress")
@@ -55,7 +55,7 @@ async def guard_body_read() -> AsyncIterator[None]:
 
 
 async def read_body(request: web.Request) -> bytes:
-    """Return the complete, decompressed body, of at most `MAX_BODY_BYTES`."""
+    """Return the complete, decompressed body, within the limit of its `BODY_SLOT`."""
     encoding, data = request.headers.get("Content-Encoding", "").lower(), bytearray()
     async with guard_body_read():
         async for chunk in request.content.iter_any():

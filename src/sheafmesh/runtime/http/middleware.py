@@ -23,6 +23,7 @@ from sheafmesh.runtime.errors import (
 from sheafmesh.runtime.http.bodies import BODY_SLOT, BodySlot
 from sheafmesh.runtime.http.local_users import check_client_user
 from sheafmesh.runtime.http.tensors import JSON_HEADERS, NODE_HEADER, Headers
+from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
 from sheafmesh.storage.errors import (
     AmbiguousSampleError,
     SampleConflictError,
@@ -96,8 +97,14 @@ def _is_loopback_origin(origin: str) -> bool:
 class RequestGuard:
     """Admits requests, and counts and logs their outcomes. `node_header` is this node's value of `NODE_HEADER`."""
 
-    def __init__(self, token: str | None, record_request: RequestRecorder, node_header: str = "") -> None:
-        self._node_header = node_header
+    def __init__(
+        self,
+        token: str | None,
+        record_request: RequestRecorder,
+        node_header: str = "",
+        max_body_bytes: float = MAX_BODY_BYTES,
+    ) -> None:
+        self._node_header, self._max_body_bytes = node_header, max_body_bytes
         self._token = None if token is None else token.encode()
         self._record_request = record_request
         # Of the admitted requests that await their response, by `id`.
@@ -153,7 +160,8 @@ class RequestGuard:
 
     def create_body_slot(self, route: str) -> BodySlot:
         """Return the slot for the body of an admitted request. The caller must close it."""
-        return BodySlot(self._large_prediction_slots if route == "infer" else self._other_large_slots)
+        large_slots = self._large_prediction_slots if route == "infer" else self._other_large_slots
+        return BodySlot(large_slots, self._max_body_bytes)
 
     def record_outcome(self, route: str, status: int, start_time: float, has_client: bool) -> None:
         """Count a request that began at the `perf_counter` `start_time`. An answer without a client counts as 408."""

@@ -1,6 +1,7 @@
 """The trainer's side of the API: it answers the server's management requests, and publishes the models."""
 
 import asyncio
+import math
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager, closing
 from typing import cast
@@ -64,7 +65,9 @@ class TrainerApi:
 
     async def start_serving(self, driver: NodeDriver, agent: ManifestAgent | None) -> None:
         """Accept requests, and answer them from the first `driver`."""
-        application = web.Application(middlewares=[RequestGuard(None, lambda *_: None).build_middleware()])
+        # The server has applied the size limit, and has then added the request's readings to any feedback.
+        guard = RequestGuard(None, lambda *_: None, max_body_bytes=math.inf)
+        application = web.Application(middlewares=[guard.build_middleware()])
         for route in self._replace_handlers(driver, agent):
             application.add_routes([web.route(route.method, route.path, self._handle_request, **route.kwargs)])
         await (runner := web.AppRunner(application, access_log=None)).setup()  # `close` ends its connections.

@@ -6,13 +6,14 @@ import os
 from contextlib import closing, nullcontext
 from unittest.mock import AsyncMock, Mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.runtime.daemon.publisher import publish_with_previous_model
 from sheafmesh.runtime.server import models
 from sheafmesh.runtime.server.channels import Mailbox
-from sheafmesh.runtime.server.publication import ModelDescription, Publication
+from sheafmesh.runtime.server.publication import ModelDescription, Publication, finish_model_file
 from sheafmesh.runtime.server.status import get_status
 from sheafmesh.serving.advice import describe_tasks
 from tests.support import CONFIG
@@ -249,3 +250,70 @@ def test_server_that_resumes_after_the_deadline_answers_from_the_unread_refit(pu
             return (model := repository.get_model()) and model.description.round
 
     assert asyncio.run(get_round()) == 8
+
+
+@pytest.mark.parametrize("is_reloading", [False, True])
+@pytest.mark.parametrize("restart_round", [1, 3])
+def test_restart_of_the_server_does_not_extend_a_model_with_withdrawn_samples(
+    mailbox, monkeypatch, restart_round, is_reloading
+):
+    async def restart_server():
+        with closing((repository := TimedRepository(mailbox, monkeypatch)).models):
+            repository.publish(0, DELETED)
+            if is_reloading:
+                repository.publish(0, STARTING._replace(withdrawn_count=1))
+            assert repository.has_model(restart_round) == (restart_round < 2)
+        repository.models = models.ModelRepository(mailbox)
+        repository.publish(restart_round, DELETED)
+        repository.models.handle_trainer_exit()
+        assert not repository.has_model(3 + (is_reloading and restart_round < 2))
+        repository.publish(4, REFITTED)
+        assert repository.has_model(9)
+
+    asyncio.run(restart_server())
+
+
+def test_new_server_applies_no_deadline_of_another_store(mailbox, monkeypatch):
+    async def restart_server():
+        with closing((repository := TimedRepository(mailbox, monkeypatch)).models):
+            repository.publish(0, REFITTED._replace(withdrawn_count=2))
+        mailbox.replace_message(READY._replace(config=repository.CONFIG).encode_message(), [])
+        repository.models = models.ModelRepository(mailbox)
+        repository.models.handle_trainer_exit()
+        assert repository.has_model(9)
+
+    asyncio.run(restart_server())
+
+
+RESHAPED_FLEET = replace(
+    CONFIG.fleet,
+    encoders=CONFIG.fleet.encoders | {"position": replace(CONFIG.fleet.encoders["position"], input_shape=(3,))},
+)
+
+
+@pytest.mark.parametrize(
+    ("publications", "has_references"),
+    [
+        pytest.param([STARTING, READY], True, id="reload"),
+        pytest.param([READY._replace(config=replace(CONFIG, fleet=RESHAPED_FLEET))], False, id="other input_shape"),
+        pytest.param([STARTING._replace(stored_round=6), READY], False, id="restored disk"),
+    ],
+)
+def test_stored_model_keeps_the_outlier_references_only_for_the_same_readings(
+    mailbox, monkeypatch, publications, has_references
+):
+    async def get_references():
+        with closing(models.ModelRepository(mailbox)) as repository:
+            with os.fdopen(os.memfd_create("test"), "r+b") as file:
+                finish_model_file(file.fileno(), {}, {"position": np.random.default_rng(0).random((20, 2))})
+                mailbox.replace_message(READY.encode_message(), [file.fileno()])
+            repository.load_publication()
+            assert repository.get_references()
+            for publication in publications:
+                mailbox.replace_message(publication.encode_message(), [])
+                repository.load_publication()
+            await asyncio.get_running_loop().shutdown_default_executor()
+            return repository.get_references()
+
+    monkeypatch.setattr(models, "read_node_seconds", lambda: 0)
+    assert bool(asyncio.run(get_references())) == has_references

@@ -3,6 +3,7 @@
 import asyncio
 import io
 import os
+import threading
 from unittest.mock import Mock
 
 import numpy as np
@@ -11,6 +12,7 @@ import pytest
 from sheafmesh.model.state import Member, ModelState
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon import publisher
+from sheafmesh.runtime.server.publication import LoadedModel
 from sheafmesh.storage.schema import Manifest
 from tests.support import CONFIG
 
@@ -121,3 +123,24 @@ def test_first_model_is_published_before_its_programs_are_compiled(driver):
 
     assert [len(call.args[2]) for call in publisher.create_model_file.call_args_list] == [0, 1]
     assert [call.args[-1] for call in publisher.describe_served_model.call_args_list] == [True, False]
+
+
+def test_model_that_is_published_before_its_programs_has_its_outlier_references(driver, monkeypatch):
+    async def publish_model():
+        model_publisher = publisher.ModelPublisher(channels := Mock(), driver, True)
+        driver.node.served = ServedModel(1, create_model(), True)
+        driver.on_serving_change()
+        try:
+            await asyncio.wait_for(model_publisher.wait_until_published(), 30)
+            descriptors = channels.mailbox.replace_message.call_args.args[1]
+            return LoadedModel(Mock(), next(iter(descriptors), None)).load_sketches()
+        finally:
+            is_released.set()
+            model_publisher.close()
+
+    is_released, sketches = threading.Event(), np.random.default_rng(0).random((20, 2))
+    driver.reading_sketches = {"radar": sketches}
+    publisher.create_model_file.side_effect = lambda *_: is_released.wait() and None
+    monkeypatch.setattr(publisher, "COMPILATION_TIMEOUT_SECONDS", 0.01)
+
+    np.testing.assert_array_equal(asyncio.run(publish_model()).get("radar"), sketches)

@@ -12,6 +12,7 @@ import os
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -35,6 +36,7 @@ from sheafmesh.runtime.server.channels import Channels, Mailbox
 from sheafmesh.runtime.server.link import ProgramDemand, RequestSample
 from sheafmesh.runtime.server.publication import (
     ModelDescription,
+    ProgramCodes,
     Publication,
     decode_publication,
     finish_model_file,
@@ -215,6 +217,8 @@ class ModelPublisher:
         if served and self._description and self._is_published(served):
             withdrawn_count = self._description.withdrawn_count
         if file or served is None or not self._is_published(served):
+            if served and not file:  # The outlier references must not wait for the programs.
+                file = _write_model_file(served.model, self._driver.reading_sketches, lambda _: {})
             self._replace_file(file)
         self._compiling = None
         self._served: ServedModel | None = served
@@ -314,9 +318,15 @@ def create_model_file(
     sketches: Mapping[str, Matrix],
 ) -> io.FileIO | None:
     """Return a file in memory for `LoadedModel`, or None if the process's limits allow none."""
+    return _write_model_file(model, sketches, partial(compiler.compile_model, model, signatures, examples))
+
+
+def _write_model_file(
+    model: ModelState, sketches: Mapping[str, Matrix], write_programs: Callable[[int], ProgramCodes]
+) -> io.FileIO | None:
     try:
         with io.FileIO(os.memfd_create("sheafmesh-model"), "r+") as file:
-            codes = compiler.compile_model(model, signatures, examples, file.fileno())
+            codes = write_programs(file.fileno())
             references = {}
             for name, rows in sketches.items():
                 translations = list_translations(model.private.get(get_state_key(name)))

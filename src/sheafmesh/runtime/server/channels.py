@@ -4,6 +4,7 @@ They have no address, so only the node's own processes can use them. They outliv
 """
 
 import errno
+import mmap
 import os
 import pickle
 import secrets
@@ -14,6 +15,7 @@ from typing import Any
 
 FRAME_HEADER = struct.Struct("<Q")
 MESSAGE_ID_BYTES = 8
+_WITHDRAWAL_RECORD = struct.Struct("<qd")
 # Two datagrams of this size fit Linux's default send buffer. Larger data goes in a file in memory.
 MAX_INLINE_BYTES = 2**16
 
@@ -67,6 +69,16 @@ class Mailbox(_MessageQueue):
     def __init__(self) -> None:
         super().__init__()
         self.event_descriptor = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        self._withdrawal_record = mmap.mmap(-1, _WITHDRAWAL_RECORD.size)
+        self.write_withdrawal_deadline(-1, 0.0)
+
+    def write_withdrawal_deadline(self, withdrawn_count: int, deadline: float) -> None:
+        """Leave for the next server the time at which the model with `withdrawn_count` ends."""
+        self._withdrawal_record[:] = _WITHDRAWAL_RECORD.pack(withdrawn_count, deadline)
+
+    def read_withdrawal_deadline(self) -> tuple[int, float]:
+        """Return the arguments of the last `write_withdrawal_deadline` in any of the node's processes."""
+        return _WITHDRAWAL_RECORD.unpack(self._withdrawal_record)
 
     def replace_message(self, data: bytes, descriptors: Sequence[int]) -> None:
         """The mailbox is never empty in between, even if the caller is killed."""
@@ -104,6 +116,7 @@ class Mailbox(_MessageQueue):
     def close(self) -> None:
         super().close()
         os.close(self.event_descriptor)
+        self._withdrawal_record.close()
 
 
 class Channels:

@@ -14,6 +14,7 @@ from typing import Any
 
 from aiohttp import web
 
+from sheafmesh.config import NodeConfig
 from sheafmesh.executor.program import Signature
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.http.tensors import RequestDecoder
@@ -51,9 +52,14 @@ class ModelRepository:
         self.has_withdrawal = asyncio.Event()
         self._silence_deadline = -math.inf
         self._ended_withdrawn_count = -1  # Of the last model that ended after its withdrawal deadline.
+        fitted_count, deadline = mailbox.read_withdrawal_deadline()  # The previous server's.
+        if read_node_seconds() >= deadline:
+            self._ended_withdrawn_count = fitted_count
+        elif deadline < math.inf:
+            self._withdrawal_deadlines[fitted_count + 1] = deadline
         self.schema: ServedSchema | None = None
         self.feedback = FeedbackState()
-        self._references = ReferenceCache(lambda: model.load_sketches() if (model := self._model) else {})
+        self._clear_references()
         self.batch_interval_seconds = 0.0
         self.on_model_change: Callable[[], None] = lambda: None
         asyncio.get_running_loop().add_reader(mailbox.event_descriptor, self._handle_event)
@@ -140,7 +146,7 @@ class ModelRepository:
     def build_metadata(self, task: str) -> dict[str, Any]:
         """Return the protocol's metadata of a model."""
         schema, model = self.get_schema(task), self.get_model()
-        shapes = {sensor: schema.config.get_input_shape(sensor) for sensor in schema.config.sensors}
+        shapes = _get_input_shapes(schema.config)
         inputs, outputs = (
             [{"name": name, "datatype": "FP32", "shape": [-1, *shape]} for name, shape in items.items()]
             for items in (shapes, {schema.tasks[task].output_name: (schema.tasks[task].output_size,)})
@@ -194,8 +200,16 @@ class ModelRepository:
         fitted_count = self._model.description.withdrawn_count if self._model else math.inf
         timeout_seconds = WITHDRAWAL_TIMEOUT_ROUNDS * publication.config.fleet.round_seconds
         deadlines = {publication.withdrawn_count: now + timeout_seconds} | self._withdrawal_deadlines
-        self._withdrawal_deadlines = {count: deadline for count, deadline in deadlines.items() if count > fitted_count}
+        self._withdrawal_deadlines = {
+            count: deadline
+            for count, deadline in deadlines.items()
+            if fitted_count < count <= publication.withdrawn_count
+        }
         self._withdrawal_deadline = min(self._withdrawal_deadlines.values(), default=math.inf)
+        if self._model:
+            self._mailbox.write_withdrawal_deadline(self._model.description.withdrawn_count, self._withdrawal_deadline)
+        else:
+            self._mailbox.write_withdrawal_deadline(self._ended_withdrawn_count, 0.0)
         if self._withdrawal_deadlines:
             self.has_withdrawal.set()
         else:
@@ -208,6 +222,16 @@ class ModelRepository:
             self._ended_withdrawn_count = self._model.description.withdrawn_count
         self._model, self._expiry_time = model, math.inf
         self.on_model_change()
+        if not (model and self.schema and _get_input_shapes(self.schema.config) == _get_input_shapes(latest.config)):
+            self._clear_references()
         if not self.schema or (self.schema.config, self.schema.tasks) != (latest.config, latest.tasks):
             self.schema = ServedSchema(latest)
             self.feedback.apply_tasks(latest.tasks)
+
+    def _clear_references(self) -> None:
+        """A stored model has no sketches, so it otherwise keeps the references of the model before it."""
+        self._references = ReferenceCache(lambda: model.load_sketches() if (model := self._model) else {})
+
+
+def _get_input_shapes(config: NodeConfig) -> dict[str, tuple[int, ...]]:
+    return {sensor: config.get_input_shape(sensor) for sensor in config.sensors}

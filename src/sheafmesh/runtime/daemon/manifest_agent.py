@@ -102,6 +102,7 @@ class ManifestAgent:
         self._progress: str | None = None
         self._store_lock = asyncio.Lock()
         self._needs_restart = False
+        self._reverted_overlay: Overlay | None = None  # The driver runs it until its stop.
         self._fallback_links = FallbackLinks(driver.config.id, self._control, trials.files)
         self._fallback_peers: tuple[Peer, ...] = ()
         self._fallback_ids: list[str] = []
@@ -296,6 +297,7 @@ class ManifestAgent:
             addresses = ", ".join(f"{peer.id} at {peer.address}" for peer in silent_peers)
             failure = "no link was up" if is_cut_off else f"no answer came from {addresses}"
             reason = f"{failure} for {AGENT.trial_timeout_rounds:g} rounds under it"
+            self._reverted_overlay = applied
             await self._run_blocking(self._trials.revert_trial, reason, is_cut_off)
             self._needs_restart = True
 
@@ -353,12 +355,14 @@ class ManifestAgent:
     def _update_status(self) -> None:
         state, manifest = self._trials.state, self._distributor.manifest
         version = manifest.header.version if manifest else 0
-        running = state.trial.previous if state.trial and self._needs_restart else state.applied
+        running = self._reverted_overlay or (
+            state.trial.previous if state.trial and self._needs_restart else state.applied
+        )
         versions = {"version": version, "applied_version": running.version if running else 0}
         rejection, reason = state.rejection, self._failure if manifest is self._seen_manifest else None
         if manifest and rejection and rejection.manifest_id == manifest.header.encode_id():
             reason = reason or rejection.reason
-        if state.trial and not self._needs_restart:
+        if self._reverted_overlay or (state.trial and not self._needs_restart):
             status = ManifestStatus(state="trial", detail=None, **versions)
         elif manifest is None or not (self._needs_restart or self._is_unapplied(manifest)):
             detail = f"keeps its removed link to {', '.join(self._fallback_ids)} until the replacing links have been up"

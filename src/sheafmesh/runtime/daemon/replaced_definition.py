@@ -138,7 +138,8 @@ def _write_definition(config: NodeConfig, fleet: FleetDefinition) -> None:
         if encoder.pretrained_weights and Path(encoder.pretrained_weights).parent == directory:
             encoders[sensor] = replace(encoder, pretrained_weights=Path(encoder.pretrained_weights).name)
     try:
-        replace_file(directory / create_earlier_filename(), format_toml(replace(fleet, encoders=encoders)).encode())
+        path = directory / create_earlier_filename(directory)
+        replace_file(path, format_toml(replace(fleet, encoders=encoders)).encode())
         sync_path(directory)
     except OSError as error:
         logger.warning("cannot keep the replaced fleet definition in %s: %s", directory, error.strerror)

@@ -1,6 +1,7 @@
 """Keeps replaced fleet definitions in the node directories, for nodes that start with an empty disk in a rollout."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -9,15 +10,21 @@ from sheafmesh.config.loading import EARLIER_FLEET_FILENAME, list_earlier_fleet_
 from sheafmesh.runtime.fleet.changes import find_replaced_sensors
 from sheafmesh.storage.files import replace_file
 
+_FILENAME_FORMAT = EARLIER_FLEET_FILENAME.format("%Y%m%dT%H%M%S.%f")
 
-def create_earlier_filename() -> str:
-    """Return the name for a definition that is replaced now."""
-    return EARLIER_FLEET_FILENAME.format(f"{datetime.now(UTC):%Y%m%dT%H%M%S.%f}")
+
+def create_earlier_filename(*directories: Path) -> str:
+    """Return the name for a definition that is replaced now. It follows those in `directories` under any wall clock."""
+    times = [datetime.now(UTC)]
+    for path in list_earlier_fleet_paths(*directories):
+        with suppress(ValueError):  # An operator has named the file.
+            times.append(datetime.strptime(path.name, _FILENAME_FORMAT).replace(tzinfo=UTC) + datetime.resolution)
+    return max(times).strftime(_FILENAME_FORMAT)
 
 
 def keep_earlier_fleets(fleet_paths: Sequence[Path], fleet: FleetDefinition) -> None:
     """Copy each of the nodes' `fleet_paths` in which `fleet` replaces an encoder. New nodes get another's copies."""
-    filename = create_earlier_filename()
+    filename = create_earlier_filename(*(path.parent for path in fleet_paths))
     existing_paths, is_replaced = [path for path in fleet_paths if path.exists()], {}
     for path in existing_paths:
         if (content := path.read_bytes()) not in is_replaced:

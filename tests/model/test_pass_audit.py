@@ -19,6 +19,7 @@ from torch.nn import functional
 
 from sheafmesh.model.recording import WeightStore, record_pass
 from sheafmesh.runtime.server.publication import get_general_signature
+from sheafmesh.tasks.guard import GuardedTask
 from tests.model import idioms
 from tests.model.compiled import Compilation, run_recording
 from tests.model.support import create_encoders, create_trainer, run_rounds
@@ -51,6 +52,7 @@ def add_alarms(outputs: torch.Tensor) -> torch.Tensor:
 
 POLICY, READ_ONLY_GENERATORS = Policy(np.random.default_rng(0)), MappingProxyType(GENERATORS)
 RANDOM_NUMBERS = iter(partial(random.Random(0).uniform, 0, 1), None)
+NUMPY_NUMBERS = iter(np.random.default_rng(0).random, None)
 with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
     SCRIPT_ALARMS, SCRIPT_COUNT, SCRIPT_METHOD = map(torch.jit.script, (compute_alarms, count_alarms, add_alarms))
 
@@ -70,6 +72,24 @@ def draw_with_local_import(_):
     from random import random as draw
 
     return draw() < 0
+
+
+class PassTracker:
+    def __init__(self):
+        self.pass_count = 0
+
+    def count_pass(self):
+        self.pass_count += 1
+        return self.pass_count < 0
+
+
+HISTORY, COUNTS, TRACKER, pass_count = [], np.zeros(1), PassTracker(), 0
+
+
+def count_passes(_):
+    global pass_count
+    pass_count += 1
+    return pass_count < 0
 
 
 # Each gives zeros, so no comparison of results reveals it.
@@ -98,6 +118,11 @@ VARYING_TERMS = {
     "generator in a slot": lambda _: POLICY.generator.uniform() < 0,
     "generator in a read-only mapping": lambda _: READ_ONLY_GENERATORS["exploration"].uniform() < 0,
     "generator in an iterator": lambda _: next(RANDOM_NUMBERS) < 0,
+    "NumPy generator in an iterator": lambda _: next(NUMPY_NUMBERS) < 0,
+    "global variable": count_passes,
+    "item of a global list": lambda _: HISTORY.append(0) or 0,
+    "element of a global array": lambda _: np.add(COUNTS, 1, out=COUNTS)[0] < 0,
+    "attribute of a global object": lambda _: TRACKER.count_pass(),
     "static method": lambda _: Policy.draw_number() < 0,
     "TorchScript": lambda x: SCRIPT_ALARMS(x),
     "TorchScript with only a view": lambda x: SCRIPT_COUNT(x),
@@ -252,18 +277,7 @@ class GeluOfLogarithms(idioms.Plain):
         return super().forward(functional.gelu(-readings.abs().log10()))
 
 
-@pytest.mark.parametrize(
-    "encoder",
-    [
-        AttentionOverScaledFrames,
-        pytest.param(
-            GeluOfLogarithms,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-missing-reading-costs-general-program.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("encoder", [AttentionOverScaledFrames, GeluOfLogarithms])
 def test_encoder_that_is_not_finite_for_the_zeros_of_a_missing_reading_gets_a_general_program(encoder):
     config = idioms.build_config(encoder)
     samples, signature = idioms.draw_samples(config, 40), get_general_signature(config)
@@ -298,3 +312,21 @@ def test_program_refuses_a_negative_index(select_values):
     assert run_recording(recording, {"x": np.float32([[3]])}) == 3
     with pytest.raises(IndexError):
         run_recording(recording, {"x": np.float32([[-1]])})
+
+
+def test_task_that_keeps_state_within_another_object_gets_no_program():
+    def convert_outputs(task, outputs):
+        return outputs + task.tracker.count_pass()
+
+    with (
+        mock.patch.object(GuardedTask, "get_attributes", return_value={"tracker": (tracker := PassTracker())}),
+        mock.patch.object(HookTask, "tracker", tracker, create=True),
+    ):
+        assert not has_program(HookTask, convert_outputs)
+
+
+def test_program_raises_if_its_result_depends_on_the_gelu_of_infinity():
+    recording = record_function(lambda x: functional.gelu(1 / x).nan_to_num(0, 1), np.ones((1, 3), np.float32))
+
+    with pytest.raises(FloatingPointError, match="GELU"):
+        run_recording(recording, {"x": np.zeros((1, 3), np.float32)})

@@ -7,6 +7,7 @@ the arrays' values. Its program then fails the check. It also raises for values 
 
 import math
 from collections.abc import Callable, Iterator, Sequence
+from contextvars import ContextVar
 from functools import partial, reduce
 from typing import Any
 
@@ -18,6 +19,15 @@ from sheafmesh.executor.native import Array
 
 # Abramowitz and Stegun, formula 7.1.26. Its absolute error is below 1.5e-7.
 _ERF_SCALE, _ERF_COEFFICIENTS = 0.3275911, (1.061405429, -1.453152027, 1.421413741, -0.284496736, 0.254829592)
+
+
+# PyTorch gives either for the GELU of inf, depending on its backend. Unless one is set, that value raises.
+INFINITE_GELU_RESULTS = (math.inf, math.nan)
+infinite_gelu_result: ContextVar[float | None] = ContextVar("infinite_gelu_result", default=None)
+
+
+class InfiniteGeluError(FloatingPointError):
+    """A GELU got inf."""
 
 
 class Operation(Struct, frozen=True):
@@ -114,8 +124,10 @@ def _compute_erf(values: Array) -> Any:
 
 
 def _compute_gelu(x: Array, approximate: str = "none") -> Any:
-    if np.isposinf(x).any():
-        raise FloatingPointError("PyTorch's GELU of inf is inf or NaN, depending on its backend")
+    if (is_infinite := np.isposinf(x)).any():
+        if (result := infinite_gelu_result.get()) is None:
+            raise InfiniteGeluError("PyTorch's GELU of inf is inf or NaN, depending on its backend")
+        return np.where(is_infinite, result, _compute_gelu(np.where(is_infinite, 0, x), approximate))
     if approximate == "tanh":
         return x / 2 * (1 + np.tanh(math.sqrt(2 / math.pi) * (x + 0.044715 * x * x * x)))
     return x / 2 * (1 + _compute_erf(x / math.sqrt(2)))

@@ -11,6 +11,7 @@ import pickle
 from bisect import bisect_right
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from contextvars import copy_context
 from itertools import chain, groupby
 from typing import Any, NamedTuple
 
@@ -18,7 +19,7 @@ import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
 from sheafmesh.executor.native import ADDRESS_FIELDS, FIELD_COUNT, Array, Call, Instruction, bind_table
-from sheafmesh.executor.operators import Operation
+from sheafmesh.executor.operators import INFINITE_GELU_RESULTS, InfiniteGeluError, Operation, infinite_gelu_result
 
 ALIGNMENT_BYTES = 64  # A cache line.
 _MAX_ITEM_BYTES = 16
@@ -206,6 +207,17 @@ class Program:
 
     def run_steps(self, inputs: Mapping[str, Array]) -> list[Array]:
         """Return the outputs for any number of rows, as new arrays. An input that is left out is NaN."""
+        try:
+            return self._run_chunks(inputs)
+        except InfiniteGeluError:  # The outputs may not depend on it, as for the zeros of a missing reading.
+            first, second = (copy_context().run(self._run_chunks, inputs, value) for value in INFINITE_GELU_RESULTS)
+            if all(np.array_equal(*pair, equal_nan=True) for pair in zip(first, second, strict=True)):
+                return first
+            raise
+
+    def _run_chunks(self, inputs: Mapping[str, Array], gelu_result: float | None = None) -> list[Array]:
+        if gelu_result is not None:
+            infinite_gelu_result.set(gelu_result)
         row_count, capacity = len(next(iter(inputs.values()))), self.capacity
         results = [np.empty((row_count, *values.shape[1:]), values.dtype) for values in self._outputs]
         for start in range(0, row_count, capacity):

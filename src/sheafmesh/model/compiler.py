@@ -26,7 +26,7 @@ from sheafmesh.executor.native import LIBRARY, Array
 from sheafmesh.executor.program import MemoryLayout, Program, ProgramCode, Recording, Signature
 from sheafmesh.model.kernel_head import KernelHead, set_kernel_dtype
 from sheafmesh.model.network import NodeModel
-from sheafmesh.model.pass_audit import PassAudit, is_trusted_module, list_container_items
+from sheafmesh.model.pass_audit import PassAudit, is_same_state, is_trusted_module, list_state
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.recording import WeightStore, record_pass
 from sheafmesh.model.state import ModelState
@@ -70,7 +70,7 @@ class _RecordedTask:
             with torch._C.DisableTorchFunction():
                 if get_address(predictions) not in self._audit.input_dependent:
                     refusals.append("no operator derives the result of convert_outputs from its argument")
-            if list(map(id, state)) != list(map(id, self._list_state())):
+            if not is_same_state(state, self._list_state()):
                 refusals.append("convert_outputs changes an attribute of the task")
         except USER_ERRORS as error:
             refusals.append(describe_error(error))
@@ -81,9 +81,7 @@ class _RecordedTask:
         return outputs
 
     def _list_state(self) -> list[object]:
-        return [
-            item for value in self._task.get_attributes().values() for item in (value, *list_container_items(value))
-        ]
+        return list_state(list(self._task.get_attributes().values()))
 
 
 @dataclass

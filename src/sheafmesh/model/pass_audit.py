@@ -1,9 +1,10 @@
 """Finds what a recording would store as a constant, although it differs between passes.
 
-Such a value has left PyTorch's operators, as it may in TorchScript, or comes from a random generator or a clock
-outside PyTorch.
+Such a value has left PyTorch's operators, as it may in TorchScript, or comes from a random generator, a clock or
+state outside PyTorch.
 """
 
+import gc
 import os
 import random
 import sys
@@ -12,7 +13,15 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cache, partial
 from inspect import getattr_static
-from types import BuiltinFunctionType, FrameType, MappingProxyType, MemberDescriptorType, MethodType, ModuleType
+from types import (
+    BuiltinFunctionType,
+    FrameType,
+    MappingProxyType,
+    MemberDescriptorType,
+    MethodType,
+    ModuleType,
+    SimpleNamespace,
+)
 from typing import Any, NoReturn
 
 import numpy as np
@@ -54,6 +63,7 @@ class PassAudit(TorchFunctionMode):
         self.weight_dependent: dict[int, Tensor] = {}
         self.weights_by_id: dict[int, Tensor] = {}
         self._import_depth = 0
+        self._global_states: dict[FrameType, list[object]] = {}  # At the start of each running function of a user.
 
     def refuse_pass(self, reason: str) -> NoReturn:
         """Note `reason`, and raise it as a `ValueError`."""
@@ -102,14 +112,20 @@ class PassAudit(TorchFunctionMode):
             return
         elif event == "c_call" and isinstance(getattr(callee, "__self__", None), random.Random):
             self.refusals.append(f"{frame.f_code.co_qualname} calls a random generator")
-        elif event == "return" and not is_trusted_module(frame.f_globals.get("__name__", "")):
+        elif event in ("call", "return") and not is_trusted_module(frame.f_globals.get("__name__", "")):
             names = frame.f_code.co_names
+            state = list_state(list(map(frame.f_globals.get, names)), names)
+            if event == "call":
+                self._global_states[frame] = state
+                return
             roots = [*frame.f_locals.values(), *map(frame.f_globals.get, names)]
             objects, name = _list_reachable_objects(roots, names), frame.f_code.co_qualname
             if any(map(_is_nondeterministic, objects)):
                 self.refusals.append(f"{name} refers to a random generator or a clock")
             if any(isinstance(value, _SCRIPT_TYPES) for value in objects):
                 self.refusals.append(f"{name} refers to TorchScript, which may read values without an operator")
+            if not is_same_state(self._global_states.pop(frame, state), state):
+                self.refusals.append(f"{name} changes a global variable, which outlives the pass")
 
 
 @cache
@@ -118,7 +134,34 @@ def is_trusted_module(module_name: str) -> bool:
     return module_name.partition(".")[0] in _TRUSTED_PACKAGES
 
 
-def list_container_items(value: object) -> list[Any]:
+def list_state(roots: list[Any], names: Sequence[str] = ()) -> list[object]:
+    """Return what `roots` hold through containers and a user's objects. Of a module or a class, only `names` count."""
+    state: list[object] = []
+    visited_ids: set[int] = set()
+    while roots:
+        value = roots.pop()
+        state.append(value.tobytes() if isinstance(value, np.ndarray) else value)
+        if id(value) in visited_ids:
+            continue
+        visited_ids.add(id(value))
+        roots += _list_container_items(value)
+        if isinstance(value, ModuleType | type):
+            if not is_trusted_module(value.__module__ if isinstance(value, type) else value.__name__):
+                roots += map(vars(value).get, names)
+        elif isinstance(value, SimpleNamespace) or not is_trusted_module(type(value).__module__):
+            roots += getattr(value, "__dict__", {}).values()
+    return state
+
+
+def is_same_state(first: list[object], second: list[object]) -> bool:
+    """Compare two results of `list_state`."""
+    return len(first) == len(second) and all(
+        old is new or (isinstance(old, bytes) and isinstance(new, bytes) and old == new)
+        for old, new in zip(first, second, strict=True)
+    )
+
+
+def _list_container_items(value: object) -> list[Any]:
     """Return the values in a built-in container, or an empty list for any other object."""
     if isinstance(value, dict | MappingProxyType):
         return list(value.values())
@@ -141,13 +184,15 @@ def _list_reachable_objects(roots: list[Any], names: Sequence[str]) -> list[Any]
         if id(value := roots.pop()) in objects or isinstance(value, Tensor | int | float | str | None):
             continue
         objects[id(value)] = value
-        roots += [_get_attribute(value, name) for name in names] + list_container_items(value)
+        roots += [_get_attribute(value, name) for name in names] + _list_container_items(value)
         if isinstance(value, MethodType | BuiltinFunctionType):
             roots.append(value.__self__)
         elif isinstance(value, nn.Module):
             roots += value.children()
         elif isinstance(value, partial):
             roots += [value.func, value.args, value.keywords]
+        elif isinstance(value, Iterator):
+            roots += gc.get_referents(value)
     return list(objects.values())
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import math
 import os
 import threading
 from unittest.mock import Mock
@@ -24,6 +25,10 @@ def create_model(weights=WEIGHTS, head=HEAD, member_head=HEAD, member_weight=0.5
     return ModelState({"radar": weights}, {"beam": head}, members=(member,))
 
 
+def create_channels(withdrawal_deadline=math.inf, **attributes):
+    return Mock(mailbox=Mock(read_withdrawal_deadline=lambda: (0, withdrawal_deadline), **attributes))
+
+
 @pytest.fixture
 def driver(monkeypatch):
     create_file = Mock(side_effect=lambda *_: io.FileIO(os.memfd_create("test")))
@@ -40,7 +45,7 @@ def test_model_is_compiled_again_only_if_a_part_has_changed(driver):
     changes = {"weights": WEIGHTS + 1, "head": HEAD + 1, "member_head": HEAD + 1, "member_weight": 0.4}
 
     async def publish_models():
-        model_publisher, fields, round_number = publisher.ModelPublisher(Mock(), driver, True), {}, 0
+        model_publisher, fields, round_number = publisher.ModelPublisher(create_channels(), driver, True), {}, 0
         for expected_count, (name, value) in enumerate([("head", HEAD), *changes.items()], start=1):
             fields[name] = value
             for _ in range(3):
@@ -57,7 +62,7 @@ def test_model_is_compiled_again_only_if_a_part_has_changed(driver):
 def test_pin_of_a_driver_that_does_not_serve_is_published_before_its_answer(driver):
     async def pin_model():
         driver.node.get_status.return_value.pinned_round = None
-        model_publisher = publisher.ModelPublisher(Mock(), driver, True)
+        model_publisher = publisher.ModelPublisher(create_channels(), driver, True)
         driver.node.get_status.return_value.pinned_round = 3
         await model_publisher.wait_until_published()
         model_publisher.close()
@@ -70,7 +75,7 @@ def test_pin_of_a_driver_that_does_not_serve_is_published_before_its_answer(driv
 def test_stop_of_the_driver_is_published_at_once(driver):
     async def stop_driver():
         driver.stopped = asyncio.Future()
-        model_publisher = publisher.ModelPublisher(Mock(), driver, True)
+        model_publisher = publisher.ModelPublisher(create_channels(), driver, True)
         assert not publisher.Publication.call_args.kwargs["is_stopping"]
         driver.stopped.set_result(None)
         await asyncio.sleep(0)
@@ -82,7 +87,7 @@ def test_stop_of_the_driver_is_published_at_once(driver):
 
 def test_trainer_answers_from_the_previous_model_during_a_reload(driver):
     async def reload_driver():
-        model_publisher = publisher.ModelPublisher(Mock(), driver, True)
+        model_publisher = publisher.ModelPublisher(create_channels(), driver, True)
         driver.node.served = served = ServedModel(1, create_model(), True)
         driver.on_serving_change()
         await model_publisher.wait_until_published()
@@ -96,7 +101,7 @@ def test_trainer_answers_from_the_previous_model_during_a_reload(driver):
 
 def test_overlap_of_a_restarted_trainer_lasts_until_it_serves_or_ends_it(driver):
     async def wait_for_overlaps():
-        model_publisher = publisher.ModelPublisher(Mock(), driver, True)
+        model_publisher = publisher.ModelPublisher(create_channels(), driver, True)
         overlap = asyncio.create_task(model_publisher.wait_for_overlap())
         await asyncio.sleep(0)
         assert not overlap.done()
@@ -111,7 +116,7 @@ def test_overlap_of_a_restarted_trainer_lasts_until_it_serves_or_ends_it(driver)
 
 def test_first_model_is_published_before_its_programs_are_compiled(driver):
     async def publish_model():
-        model_publisher = publisher.ModelPublisher(Mock(mailbox=Mock(read_message_id=bytes)), driver, True)
+        model_publisher = publisher.ModelPublisher(create_channels(read_message_id=bytes), driver, True)
         driver.node.served = ServedModel(1, create_model(), True)
         driver.on_serving_change()
         async with asyncio.timeout(30):
@@ -127,7 +132,7 @@ def test_first_model_is_published_before_its_programs_are_compiled(driver):
 
 def test_model_that_is_published_before_its_programs_has_its_outlier_references(driver, monkeypatch):
     async def publish_model():
-        model_publisher = publisher.ModelPublisher(channels := Mock(), driver, True)
+        model_publisher = publisher.ModelPublisher(channels := create_channels(), driver, True)
         driver.node.served = ServedModel(1, create_model(), True)
         driver.on_serving_change()
         try:
@@ -144,3 +149,26 @@ def test_model_that_is_published_before_its_programs_has_its_outlier_references(
     monkeypatch.setattr(publisher, "COMPILATION_TIMEOUT_SECONDS", 0.01)
 
     np.testing.assert_array_equal(asyncio.run(publish_model()).get("radar"), sketches)
+
+
+@pytest.mark.parametrize(("overlap_rounds", "withdrawal_deadline"), [(2, math.inf), (10_000, 0.0)])
+def test_restarted_trainer_does_not_wait_for_programs_beyond_the_previous_models_end(
+    driver, monkeypatch, overlap_rounds, withdrawal_deadline
+):
+    async def publish_model():
+        model_publisher = publisher.ModelPublisher(create_channels(withdrawal_deadline), driver, True)
+        driver.node.served = ServedModel(1, create_model(), True)
+        driver.on_serving_change()
+        try:
+            await asyncio.wait_for(model_publisher.wait_until_published(), 30)
+        finally:
+            is_released.set()
+            model_publisher.close()
+
+    is_released = threading.Event()
+    publisher.create_model_file.side_effect = lambda *_: is_released.wait() and None
+    monkeypatch.setattr(publisher, "COMPILATION_TIMEOUT_SECONDS", 10_000)
+    monkeypatch.setattr(publisher, "MAX_OVERLAP_ROUNDS", overlap_rounds)
+    asyncio.run(publish_model())
+
+    assert publisher.describe_served_model.call_args.args[2] is driver.node.served

@@ -159,6 +159,13 @@ class ModelPublisher:
     def _may_server_answer(self) -> bool:
         return self._served is not None or read_node_seconds() < self._overlap_deadline
 
+    def _is_previous_model_ending(self) -> bool:
+        """Return whether the server has no model within a round, unless it gets the current driver's first."""
+        if self._served or not self._driver.node.served:
+            return False
+        end_time = min(self._overlap_deadline, self._mailbox.read_withdrawal_deadline()[1])
+        return read_node_seconds() + self._driver.config.fleet.round_seconds >= end_time
+
     def _handle_message(self, message: ProgramDemand | RequestSample) -> None:
         if isinstance(message, RequestSample):
             self._driver.node.add_request_readings(message.inputs)
@@ -200,8 +207,11 @@ class ModelPublisher:
             future = self._loop.run_in_executor(self._executor, create_model_file, *arguments)
             is_urgent = self._description is not None and self._description.withdrawn_count < withdrawn_count
             timeout_seconds = SHORT_TIMEOUT_SECONDS if is_urgent else COMPILATION_TIMEOUT_SECONDS
-            while not (await asyncio.wait([future], timeout=timeout_seconds))[0]:
-                self._publish_model(self._driver.node.served)
+            deadline = read_node_seconds() + timeout_seconds
+            while not (await asyncio.wait([future], timeout=POLL_INTERVAL_SECONDS))[0]:
+                if read_node_seconds() >= deadline or (signatures and self._is_previous_model_ending()):
+                    self._publish_model(self._driver.node.served)
+                    deadline = read_node_seconds() + timeout_seconds
             file, latest = future.result(), driver.node.served
             compiled = (file, inputs) if file else None
             if latest and (self._compiling is served or self._is_published(served)):

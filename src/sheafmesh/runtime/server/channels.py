@@ -73,7 +73,7 @@ class Mailbox(_MessageQueue):
         self.write_withdrawal_deadline(-1, 0.0)
 
     def write_withdrawal_deadline(self, withdrawn_count: int, deadline: float) -> None:
-        """Leave for the next server the time at which the model with `withdrawn_count` ends."""
+        """Tell the trainer and the next server when the model with `withdrawn_count` ends. It is 0 for no model."""
         self._withdrawal_record[:] = _WITHDRAWAL_RECORD.pack(withdrawn_count, deadline)
 
     def read_withdrawal_deadline(self) -> tuple[int, float]:

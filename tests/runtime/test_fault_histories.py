@@ -1,20 +1,31 @@
-"""A reload, or a kill of either child, at each step of a random request history changes no result."""
+"""A reload, or a kill of either child, at each step of a random request history changes no result.
+
+Memory stays level: the owners of samples and models, the threads and the descriptors do not accumulate.
+"""
 
 import asyncio
 import json
 import random
 import signal
+import weakref
 from functools import partial
 from pathlib import Path
 from threading import Timer
 
 import numpy as np
+import psutil
 import pytest
 
 from sheafmesh.config import Peer
 from sheafmesh.mesh.revocation import Revocation
+from sheafmesh.model.compiler import ModelCompiler
+from sheafmesh.node.core import Node
+from sheafmesh.node.learner import Learner
+from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.lifecycle import NodeLifecycle
+from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
 from sheafmesh.runtime.fleet.revocations import encode_revocations
+from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.types import SampleSelection
 from tests.runtime import test_supervisor
 from tests.runtime.support import wait_until
@@ -22,11 +33,39 @@ from tests.runtime.test_supervisor import INPUTS, SupervisedNode, has_ended
 from tests.support import AUTHORITY, BEAM_COUNT, create_samples
 
 STEP_COUNT = 14
+OWNER_TYPES = (Node, NodeDriver, DiskStore, Learner, ModelCompiler, ManifestAgent)
+
+
+def track_instances(owner_type):
+    """Return a set of the live instances. `gc.get_objects` would omit the frozen ones."""
+    instances, initialize = weakref.WeakSet(), owner_type.__init__
+
+    def initialize_and_track(instance, *arguments, **options):
+        instances.add(instance)
+        initialize(instance, *arguments, **options)
+
+    owner_type.__init__ = initialize_and_track
+    return instances
+
+
+def count_resources(processes):
+    """Return each process's threads, descriptors and mapped model files."""
+    return np.array(
+        [
+            (item.num_threads(), item.num_fds(), Path(f"/proc/{item.pid}/maps").read_text().count("sheafmesh-model"))
+            for item in processes
+        ]
+    )
+
+
+def verify_resources(processes, initial_counts):
+    """Thread pools start their threads on demand, but a leak adds at least one item for each step."""
+    wait_until(lambda: (count_resources(processes) - initial_counts).max() < STEP_COUNT // 2)
 
 
 def install_hooks():
-    """In a trainer, SIGUSR2 requests a reload, and a file has the numbers of its reloads and of its live nodes."""
-    start_serving = NodeLifecycle._start_serving
+    """In a trainer, SIGUSR2 requests a reload, and a file has the numbers of its reloads and of live `OWNER_TYPES`."""
+    start_serving, instance_sets = NodeLifecycle._start_serving, list(map(track_instances, OWNER_TYPES))
 
     async def start_with_hooks(lifecycle, driver, agent):
         loop, path = asyncio.get_running_loop(), Path(driver.config.identity_file).with_name("counts")
@@ -39,7 +78,7 @@ def install_hooks():
 
         def write_counts():
             if not lifecycle._driver.stopped.done():
-                path.with_suffix(".new").write_text(json.dumps([reload_count, len(lifecycle._nodes)]))
+                path.with_suffix(".new").write_text(json.dumps([reload_count, *map(len, instance_sets)]))
                 path.with_suffix(".new").replace(path)
             loop.call_later(0.02, write_counts)
 
@@ -129,12 +168,14 @@ def test_reload_during_each_request_changes_no_result_and_frees_the_previous_nod
 
     history, trainer, delays = History(node, seed), node.find_child("trainer"), random.Random(seed)
     history.verify_state()
+    initial_counts = count_resources(processes := [trainer, node.find_child("server")])
     for reload_count, step in enumerate(history.list_steps(), start=1):
         Timer(delays.choice([0, 0.002, 0.005, 0.02]), trainer.send_signal, [signal.SIGUSR2]).start()
         step()
         wait_until(lambda reload_count=reload_count: read_counts()[0] == reload_count)
         history.verify_state()
-    wait_until(lambda: read_counts() == [STEP_COUNT, 1])
+    wait_until(lambda: read_counts() == [STEP_COUNT, *[1] * len(OWNER_TYPES)])
+    verify_resources(processes, initial_counts)
     assert node.find_child("trainer") == trainer
 
 
@@ -142,8 +183,11 @@ def test_reload_during_each_request_changes_no_result_and_frees_the_previous_nod
 def test_kill_before_each_request_changes_no_result(node, role):
     history = History(node, seed=3)
     history.verify_state()
+    survivors = [psutil.Process(node.process.pid), node.find_child("server" if role == "trainer" else "trainer")]
+    initial_counts = count_resources(survivors)
     for step in history.list_steps():
         (child := node.find_child(role)).kill()
         wait_until(partial(has_ended, child))
         step()
         history.verify_state()
+    verify_resources(survivors, initial_counts)

@@ -75,7 +75,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps refusing input ({{ $labels.reason }}). Its log names the peer."
       - alert: SheafmeshSamplesRefused
-        expr: increase(sheafmesh_http_requests_total{route="samples", status=~"503|507"}[5m]) > 0
+        expr: increase(sheafmesh_http_requests_total{route=~"samples|feedback", status=~"503|507"}[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} could not store new samples (HTTP {{ $labels.status }})."

@@ -28,3 +28,8 @@ Waiting for a report before the first update was rejected without a trial: a new
 
 After training alone from its start, a holder with a budget joins its neighbours up to one hello later. One that has lost records loses that log's steps, and their
 charges stay in its account. The first report decides, so a neighbour that never had the total still gets the branch, as when no earlier neighbour is left.
+
+## What stays open
+
+In the expected failure, every machine loses its disk and its `identity.key.state`. No record of the charges is left, so the fleet is in the state of a new one, and no rule can tell them apart.
+If another neighbour has the total, a holder would have to wait for all its neighbours. One that is down for good would then keep it from ever contributing.

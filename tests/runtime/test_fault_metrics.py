@@ -31,3 +31,13 @@ def test_one_alert_stays_pending_while_a_trainer_alternates_between_down_and_unr
     expressions = re.findall(r"expr: (.*)", (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text())
 
     assert any({"sheafmesh_ready == 0", "sheafmesh_trainer_up == 0"} <= set(item.split(" or ")) for item in expressions)
+
+
+def test_alert_for_refused_samples_covers_both_routes_that_store_samples():
+    rules = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
+    pattern = re.search(r'SheafmeshSamplesRefused\s+expr: .*?route=~?"([^"]+)"', rules)[1]
+
+    assert [route for route in ("samples", "feedback", "samples_read") if re.fullmatch(pattern, route)] == [
+        "samples",
+        "feedback",
+    ]

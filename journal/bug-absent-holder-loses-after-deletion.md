@@ -21,6 +21,7 @@ While such a model is significantly better than the retrained log, `local` takes
 the earlier model leaves. In the test's fleet the holder now goes from 92.3 to 91.5, and ends at 90.7.
 
 Selecting `local` at once displaced the better snapshot, and gave 90.3 while the earlier models could still serve. Keeping those until the log is as good would serve the deleted labels without a time limit.
+Only a holder that [has used its privacy budget](bug-deletion-erases-spent-holders.md) does that.
 
 ## Cost
 

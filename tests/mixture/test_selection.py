@@ -176,6 +176,24 @@ def test_lost_branch_keeps_its_weight_unless_the_winner_is_clearly_better(row_co
     assert Source.RETAINED in selection.sources
 
 
+@pytest.mark.parametrize(("row_count", "ratio", "expected"), [(6, 1.05, True), (6, 0.95, False), (0, 1, False)])
+def test_overdue_slot_stays_only_while_it_has_the_lower_error(row_count, ratio, expected):
+    observation = observe(row_count, ratio, NEW_RADAR, origin=Origin.DISCONTINUITY)
+    observation = replace(observation, slots={1: replace(observation.slots[1], is_overdue=True)})
+
+    assert bool(run_rounds(observation)[-1].slots) == expected
+
+
+def test_protected_slot_stays_without_weight_and_serves_once_it_is_better():
+    observation = observe(50, 0.7, NEW_RADAR, origin=Origin.DISCONTINUITY)
+    observation = replace(observation, slots={1: replace(observation.slots[1], is_overdue=True, is_protected=True)})
+    selection = run_rounds(observation)[-1]
+    assert selection.slots and selection.sources == (Source.SHARED,)
+
+    observation = replace(observation, errors={("beam", ""): create_errors(50, 1.5)})
+    assert select_mixture(selection, observation, MESH).slots[1].weights["beam"][""] > 0.9
+
+
 def test_lost_branch_stops_serving_at_once_and_leaves_later_if_the_winner_is_clearly_better():
     selections = run_rounds(observe(50, 0.7, NEW_RADAR, origin=Origin.DISCONTINUITY))
 

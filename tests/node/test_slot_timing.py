@@ -58,6 +58,14 @@ def test_models_that_have_learned_deleted_labels_leave_once_the_log_has_relearne
     assert list_slot_rounds(logs + [RELEARNED] * 20) == [26, 32]
 
 
+def test_model_from_before_a_retraining_stays_while_the_relearning_is_incomplete():
+    logs = [TRAINED] * 14 + [RELEARNING] * 5 + [RELEARNED._replace(is_relearning_incomplete=True)] * 9
+
+    assert 14 in list_slot_rounds(logs)
+    assert list_slot_rounds([*logs, RELEARNED]) == []
+    assert 14 not in list_slot_rounds(logs, deletion_round=25)
+
+
 def test_node_keeps_no_model_that_has_learned_its_own_deleted_labels():
     assert list_slot_rounds([TRAINED] * 16 + [RELEARNING], deletion_round=14) == []
 

@@ -99,6 +99,8 @@ class Slot(Struct, frozen=True, kw_only=True):
     `due_update_count` further rounds. One from the backup has stepped weights from `restored_label_count` labels.
     `row_blocks` describes the rows that the node had then, and is empty if those are unknown.
     `order_rounds` has, by sensor, the round of the latest revert order that has not undone the model.
+    A slot `is_overdue` if it precedes a retraining, and stays only because the node's privacy budget is used.
+    It `is_protected` from removal while the logs' steps may still overwrite what the node cannot teach them again.
     """
 
     round: int
@@ -117,6 +119,8 @@ class Slot(Struct, frozen=True, kw_only=True):
     idle_round_count: int = 0
     stored_weight: int = 0  # The sum of the logs' `LogEvidence.stored_weight`, or 0 if it is unknown.
     order_rounds: dict[str, int] = {}
+    is_overdue: bool = False
+    is_protected: bool = False
 
     @property
     def is_shared(self) -> bool:
@@ -273,7 +277,7 @@ def select_mixture(previous: Selection, observation: Observation, mesh: MeshStat
     slots = {}
     for key, slot in selection.slots.items():
         has_weight = any(item[ALL_SENSORS] for item in weights[key].values())
-        is_idle = not is_open and (not has_weight or _is_superseded(key, observation))
+        is_idle = not (is_open or slot.is_protected) and (not has_weight or _is_superseded(key, observation))
         idle_round_count = previous.slots.get(key, slot).idle_round_count + 1 if is_idle else 0
         slots[key] = replace(slot, weights=weights[key], idle_round_count=idle_round_count)
     slots = {key: slot for key, slot in slots.items() if slot.idle_round_count < SETTLING_ROUND_COUNT}
@@ -430,17 +434,20 @@ def _is_superseded(slot_id: int, observation: Observation) -> bool:
     """Return whether the own rows show a gain over a retained slot, and no task or subset of sensors has a loss.
 
     An earlier LOCAL was chosen on those rows, which flatters it. It is superseded if they reject the fully trained one,
-    unless it is significantly better itself.
+    unless it is significantly better itself. An overdue slot has learned deleted labels, so it needs a lower error.
     """
+    error_gains = [
+        (errors.get_gain(observation.task_slot_ids[task].index(slot_id)).error_gain, subset)
+        for (task, subset), errors in observation.errors.items()
+        if slot_id in observation.task_slot_ids[task]
+    ]
+    if observation.slots[slot_id].is_overdue and all(gain >= 0 for gain, _ in error_gains):
+        return True
     is_local = observation.trained_source is Source.SHARED and not observation.slots[slot_id].unlearning_ids
     baseline, comparison = observation.baseline_gain, observation.comparisons.get(slot_id, Comparison())
     if is_local and baseline.row_count >= MIN_BASELINE_ROW_COUNT and baseline.is_as_good and comparison.row_count:
         return not any(item.is_negative for item in comparison.list_tasks())
-    return comparison.is_superior and all(
-        errors.get_gain(observation.task_slot_ids[task].index(slot_id)).error_gain >= (MIN_ERROR_GAIN if subset else 0)
-        for (task, subset), errors in observation.errors.items()
-        if slot_id in observation.task_slot_ids[task]
-    )
+    return comparison.is_superior and all(gain >= (MIN_ERROR_GAIN if subset else 0) for gain, subset in error_gains)
 
 
 def _reset_rollout(selection: Selection) -> Selection:

@@ -132,6 +132,8 @@ class LogEvidence(NamedTuple):
     unlearning_id: int = 0
     is_relearning: bool = False
     stored_weight: int = 0  # The sum over the holders of the root of their label count.
+    is_relearning_incomplete: bool = False  # Outlasts `is_relearning` if the node's privacy budget limits its updates.
+    is_budget_spent: bool = False
 
 
 class LogPosition(NamedTuple):

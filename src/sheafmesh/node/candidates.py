@@ -289,6 +289,7 @@ def _list_expiring_comparisons(observation: Observation, shared: SharedRound) ->
         return slot.origin is not Origin.ROLLOUT and any(
             slot.unlearning_ids.get(sensor, log.unlearning_id) != log.unlearning_id
             and slot.round >= log.unlearning_id + _MIN_MISSED_ROUND_COUNT
+            and log.is_relearning
             for sensor, log in shared.plan.evidence.items()
         )
 

@@ -28,8 +28,11 @@ class SavedSlot(NamedTuple):
 
 def describe_backup(selection: Selection) -> dict[int, Slot]:
     """Return the slots that belong in the backup, without the fields that depend on the round or the store."""
-    slots = selection.slots.items()
-    return {key: replace(slot, weights={}, idle_round_count=0, row_blocks=()) for key, slot in slots if slot.entry_ids}
+    return {
+        key: replace(slot, weights={}, idle_round_count=0, row_blocks=(), is_overdue=False, is_protected=False)
+        for key, slot in selection.slots.items()
+        if slot.entry_ids
+    }
 
 
 def encode_backup(slots: Mapping[int, Slot], records: Mapping[str, bytes]) -> bytes:

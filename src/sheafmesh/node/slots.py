@@ -6,7 +6,8 @@
     before a log retrains after a deletion      once that log has relearned this node's labels
 
 Each also leaves once it has learned many of this node's labels that were since deleted, and once a log has relearned
-after another holder's deletion, or has undone its weights on an operator's order.
+after another holder's deletion, or has undone its weights on an operator's order. A node that has used its privacy
+budget cannot teach the log again, so it keeps such a model while that has the lower error.
 `mixture/selection.py` removes the slots that have no weight, and those that the current model has superseded.
 """
 
@@ -23,7 +24,7 @@ from sheafmesh.data.buffer import SampleBuffer, TrainingRows
 from sheafmesh.data.sketches import compute_row_digests
 from sheafmesh.mixture.records import decode_selection, get_slot_keys
 from sheafmesh.mixture.selection import Origin, RowBlock, Selection, Slot, Source
-from sheafmesh.model.state import ModelState
+from sheafmesh.model.state import LogEvidence, ModelState
 from sheafmesh.model.stepped import has_stepped_weights
 from sheafmesh.node.checkpoint import ServingState, decode_serving_state
 from sheafmesh.node.definition import ModelDefinition
@@ -33,6 +34,7 @@ from sheafmesh.node.local_model import LOCAL, SharedRound
 from sheafmesh.node.saved_model import SavedModel, decode_whole_slot_model
 from sheafmesh.node.slot_backup import SavedSlot, relocate_weights
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.progress import PARAMETERS as PROGRESS
 from sheafmesh.tasks import find_labelled_rows
 
 SLOT_COUNT = 2
@@ -226,19 +228,25 @@ class SlotTable:
             model.slot = replace(slot, entry_ids={})
         if order_rounds := self._get_order_rounds(slot.digests, shared):  # `_is_outdated` judges a new order.
             model.slot = replace(model.slot, order_rounds=slot.order_rounds | order_rounds)
+        logs = self._list_retrained_logs(slot, shared)
+        is_overdue = bool(logs) and not any(log.is_relearning for log in logs)
+        model.slot = replace(model.slot, is_overdue=is_overdue, is_protected=_is_protected(slot, bool(logs), shared))
         if slot.withdrawn_count is None:
             model.slot = replace(model.slot, withdrawn_count=shared.buffer.withdrawn_row_count)
         if slot.restored_label_count:
             model.restart_steps(min(_count_labels(shared.buffer), slot.label_count))
 
-    def _is_outdated(self, slot: Slot, shared: SharedRound) -> bool:
-        """The model that a rollout replaces stays, since the node may have no other trained one."""
-        retrained_logs = [
+    def _list_retrained_logs(self, slot: Slot, shared: SharedRound) -> list[LogEvidence]:
+        return [
             log
             for name, log in shared.plan.evidence.items()
             if slot.digests.get(name) == self._definition.digests[name]
             if slot.unlearning_ids.get(name, log.unlearning_id) != log.unlearning_id
         ]
+
+    def _is_outdated(self, slot: Slot, shared: SharedRound) -> bool:
+        """The model that a rollout replaces stays, since the node may have no other trained one."""
+        logs = self._list_retrained_logs(slot, shared)
         is_undone = any(
             name not in slot.entry_ids or slot.entry_ids[name][2] > position.restored_index
             for name, position in shared.plan.positions.items()
@@ -248,13 +256,24 @@ class SlotTable:
         return slot.origin is not Origin.ROLLOUT and (
             is_undone
             or _has_learned_withdrawn_rows(slot, shared.buffer)
-            or (bool(retrained_logs) and not any(log.is_relearning for log in retrained_logs))
+            or (bool(logs) and not any(log.is_relearning or log.is_relearning_incomplete for log in logs))
             or (slot.origin.is_snapshot and _count_labels(shared.buffer) > MAX_LABEL_GROWTH * slot.label_count)
         )
 
 
 def is_distant(old: FloatArray, new: FloatArray) -> bool:
     return bool(np.linalg.norm(new - old) > MIN_JUMP_DISTANCE * np.linalg.norm(old))
+
+
+def _is_protected(slot: Slot, precedes_retraining: bool, shared: SharedRound) -> bool:
+    """Return whether a deletion or other holders' new labels may still overwrite what the spent budget has taught."""
+    logs = shared.plan.evidence.values()
+    if shared.plan.is_converged or not any(log.is_budget_spent for log in logs):
+        return False
+    if precedes_retraining:
+        return slot.origin is Origin.DISCONTINUITY
+    restart_weight = (1 + PROGRESS.restart_weight_fraction) * slot.stored_weight
+    return slot.is_shared and 0 < restart_weight < sum(log.stored_weight for log in logs)
 
 
 def _has_jumped(previous: _Round, current: _Round) -> bool:

@@ -76,6 +76,11 @@ class PrivacyAccount:
         """Whether the samples of the last `compute_snr` have a finite budget."""
         return self._budget < math.inf
 
+    @property
+    def is_spent(self) -> bool:
+        """Whether earlier charges left too little of the budget for a contribution at the last `compute_snr`."""
+        return self.has_budget and self.exposure > 0 and not self._next_charge
+
     def reserve_exposure(self) -> float:
         """Return the exposure for a commit to store. Call `confirm_reservation` if that commit succeeds."""
         # A new node contributes twice before its second commit, since it trains before the log's first entry.

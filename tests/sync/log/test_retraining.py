@@ -92,6 +92,20 @@ def test_relearning_ends_after_24_entries_also_on_a_holder_that_contributes_noth
     assert states == [True] * 52 + [False] * 7
 
 
+@pytest.mark.parametrize(("erased_percentage", "expected_count"), [(0, 64), (60, 64), (80, 0)])
+def test_entries_with_a_used_budget_do_not_complete_the_relearning(erased_percentage, expected_count):
+    """The holder restarts at each entry, and has no budget from the 41st on."""
+    update, records, states = EncoderUpdate(np.zeros(1, np.float32), 200), {}, []
+    progress = Progress(retraining_round=10, erased_percentage=erased_percentage)
+    for entry_round in range(10, 80):
+        tracker = DeletionTracker("radar", "a", records, DeletionSet())
+        tip = EntryFields(round=entry_round, progress=progress)
+        states.append(tracker.is_relearning_incomplete(tip))
+        tracker.record_update(update, LabelSummary.from_update(update), tip, False, entry_round, entry_round < 50)
+        records |= tracker.take_records()
+    assert states == [True] * expected_count + [False] * (70 - expected_count)
+
+
 def get_shared_weights(host):
     return host.node._engine._holders["radar"]._weights.trained.replica.served_weights
 

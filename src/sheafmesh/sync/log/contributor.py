@@ -104,7 +104,10 @@ class Contributor:
             masked_weight=min(masked_weight, summary.holder_weight),
             spent_weight=0 if snr else int(sqrt(fraction * update.label_count)),
         )
-        return self.deletion_tracker.record_update(update, summary, chain.tip.fields, has_lost_fork, int(time))
+        is_budget_used = snr < inf and self.ledger.account.has_budget and self.ledger.account.exposure > 0
+        return self.deletion_tracker.record_update(
+            update, summary, chain.tip.fields, has_lost_fork, int(time), is_budget_used
+        )
 
     def is_idle(self, tip: Entry) -> bool:
         """Return whether the log at `tip` has no use for this holder's steps. Any thread may call it."""

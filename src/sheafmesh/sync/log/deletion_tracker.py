@@ -23,6 +23,8 @@ from sheafmesh.sync.log.ledger import NAMED_FRACTION, Credit, Ledger, compute_ho
 from sheafmesh.sync.progress import PARAMETERS
 
 SAMPLED_SCENE_COUNT = 128
+# After a retraining that erases more, the earlier models consist mostly of deleted labels, and no holder keeps one.
+MAX_RETAINED_ERASED_PERCENTAGE = 66
 
 
 class TrackerRecord(msgspec.Struct):
@@ -39,10 +41,11 @@ class TrackerRecord(msgspec.Struct):
     peak_count: float = 0.0
     peak_weight: float = 0.0
     deletions: list[Deletion] = []  # Also those of other holders.
-    trained_round: int = 0  # Of the last entry in `trained_entry_count`.
+    trained_round: int = 0  # Of the last entry in `trained_entry_count` or `unlimited_entry_count`.
     is_idle_since_deletion: bool = False  # Whether the holder could not contribute since its latest record.
     backdated: Deletion | None = None  # The latest record, if a branch may have a later one from before a restore.
     scene_keys: list[int] = []  # A sample of `ReadingSet.scene_keys`, if some rows repeat a scene.
+    unlimited_entry_count: int = 0  # Like `trained_entry_count`, but only of entries without a limiting privacy budget.
 
 
 def get_tracker_key(sensor: str) -> str:
@@ -71,22 +74,35 @@ class DeletionTracker:
 
     def is_relearning(self, tip: EntryFields) -> bool:
         """Return whether the branch of `tip` has retrained, and this holder has trained from too few later entries."""
-        retraining_round = tip.progress.retraining_round
-        entry_count = self._record.trained_entry_count * (retraining_round == self._record.retraining_round)
-        return retraining_round > 0 and entry_count < PARAMETERS.settling_step_count
+        return self._has_too_few_entries(tip, self._record.trained_entry_count)
+
+    def is_relearning_incomplete(self, tip: EntryFields) -> bool:
+        """Return `is_relearning` without the entries for which the holder had already used its privacy budget."""
+        may_retain_models = tip.progress.erased_percentage <= MAX_RETAINED_ERASED_PERCENTAGE
+        return may_retain_models and self._has_too_few_entries(tip, self._record.unlimited_entry_count)
 
     def is_retraining_new(self, tip: EntryFields) -> bool:
         """Return whether `tip` follows another retraining than the latest update did."""
         return tip.progress.retraining_round != self._record.retraining_round
 
     def record_update(
-        self, update: EncoderUpdate, summary: LabelSummary, tip: EntryFields, has_lost_fork: bool, round_number: int
+        self,
+        update: EncoderUpdate,
+        summary: LabelSummary,
+        tip: EntryFields,
+        has_lost_fork: bool,
+        round_number: int,
+        is_budget_used: bool = False,
     ) -> LabelSummary:
-        """Return the holder's `summary` of `update`, which trained from `tip`, with its deletions."""
+        """Return the holder's `summary` of `update`, which trained from `tip`, with its deletions.
+
+        `is_budget_used` if the holder has a finite privacy budget, and has spent some of it.
+        """
         record, ledger = self._record, tip.ledger
         credit = ledger.get_credit(self._holder_id)
         if self.is_retraining_new(tip):
-            record.retraining_round, record.trained_entry_count = tip.progress.retraining_round, 0
+            record.retraining_round = tip.progress.retraining_round
+            record.trained_entry_count = record.unlimited_entry_count = 0
             self._limit_deleted_count(0)
         elif has_lost_fork:
             self._limit_deleted_count(credit.label_count)
@@ -106,8 +122,11 @@ class DeletionTracker:
         if readings and len(readings.scene_keys) < len(readings.label_keys):
             record.scene_keys = readings.scene_keys[:SAMPLED_SCENE_COUNT].tolist()
         record.withdrawn_count = max(record.withdrawn_count, update.withdrawn_count)
-        if self.is_relearning(tip) and tip.round != record.trained_round:
-            record.trained_entry_count, record.trained_round = record.trained_entry_count + 1, tip.round
+        is_relearning, is_unlimited = self.is_relearning(tip), self.is_relearning_incomplete(tip) and not is_budget_used
+        if (is_relearning or is_unlimited) and tip.round != record.trained_round:
+            record.trained_entry_count += is_relearning
+            record.unlimited_entry_count += is_unlimited
+            record.trained_round = tip.round
         count, weight = round(record.deleted_count), round(record.deleted_weight)
         pooled_count = count if credit is ledger.pool else 0
         part = HolderDeletion(weight, count, pooled_count, self._holder_id)
@@ -119,6 +138,10 @@ class DeletionTracker:
         self._record.deletions = self._deletions.list_records()
         stored, self._stored = self._stored, msgspec.msgpack.encode(self._record)
         return {} if stored == self._stored else {self._key: self._stored}
+
+    def _has_too_few_entries(self, tip: EntryFields, entry_count: int) -> bool:
+        entry_count *= not self.is_retraining_new(tip)
+        return tip.progress.retraining_round > 0 and entry_count < PARAMETERS.settling_step_count
 
     def _count_withdrawn_labels(self, update: EncoderUpdate) -> int:
         """The store counts rows, but `label_count` has the repeats of a scene once. So the lost scenes limit those."""

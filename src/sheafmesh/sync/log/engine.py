@@ -148,6 +148,8 @@ class LogEngine:
                     progress.retraining_round,
                     holder.is_relearning(item),
                     progress.known_stored_weight,
+                    holder.is_relearning_incomplete(item),
+                    holder.ledger.account.is_spent,
                 )
                 restored_index, order_round = holder.find_restored_index(item), tip.fields.checks.order_round
                 positions[sensor] = LogPosition(tip.id, item.chain.has_ancestor, restored_index, order_round)

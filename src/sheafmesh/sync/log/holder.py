@@ -156,6 +156,10 @@ class Holder(Participant):
         """Return whether `weights` are retraining and lack this holder's labels. Runs on the worker thread."""
         return self._contributor.deletion_tracker.is_relearning(weights.chain.tip.fields)
 
+    def is_relearning_incomplete(self, weights: Replay) -> bool:
+        """Return whether `weights` may lack this holder's labels since a retraining. Runs on the worker thread."""
+        return self._contributor.deletion_tracker.is_relearning_incomplete(weights.chain.tip.fields)
+
     def is_retraining_new(self, weights: Replay) -> bool:
         """Return whether `weights` follow another retraining than the last round's. Runs on the worker thread."""
         old, new = self._weights.served_chain.tip, weights.chain.tip

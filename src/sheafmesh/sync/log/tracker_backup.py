@@ -45,7 +45,12 @@ def restore_trackers(backups: Mapping[str, bytes], records: Mapping[str, bytes])
         stored = msgspec.msgpack.decode(records[key], type=TrackerRecord) if key in records else TrackerRecord()
         if key not in records or stored.withdrawn_count < backup.withdrawn_count:
             # The disk's models have trained only from the entries that its own record counts.
-            entry_count = stored.trained_entry_count * (stored.retraining_round == backup.retraining_round)
-            backup = replace(backup, deletions=stored.deletions + backup.deletions, trained_entry_count=entry_count)
+            counts = stored if stored.retraining_round == backup.retraining_round else TrackerRecord()
+            backup = replace(
+                backup,
+                deletions=stored.deletions + backup.deletions,
+                trained_entry_count=counts.trained_entry_count,
+                unlimited_entry_count=counts.unlimited_entry_count,
+            )
             restored[key] = msgspec.msgpack.encode(backup)
     return restored

@@ -1,0 +1,44 @@
+# One holder's deletion erases what holders with spent privacy budgets had taught
+
+- State: fixed for those holders; open for the cases under Cost
+- Rank: 1
+- Promises: C3, C41, C66, C67
+- Scripts: `deletion_erases_holders_with_spent_budgets`
+- Found by: an independent model that tested the core
+- Tests: `tests/node/test_spent_holders.py`, `tests/sync/log/test_retraining.py::test_entries_with_a_used_budget_do_not_complete_the_relearning`, `tests/node/test_slot_timing.py::test_model_from_before_a_retraining_stays_while_the_relearning_is_incomplete`, `tests/mixture/test_selection.py::test_overdue_slot_stays_only_while_it_has_the_lower_error`, `::test_protected_slot_stays_without_weight_and_serves_once_it_is_better`
+
+## How it showed
+
+Five poles had 200 labels each and spent budgets. A roof replaced its 1,500 samples by 2,500 others. The poles fell from 72 to 31 for good, where one alone scored 40.
+In the test's fleet they fell from 82 to 65. The new labels alone, without a deletion, took two poles from 83 to 74.
+
+## Cause
+
+The roof's steps and their decay overwrite the poles' site, and the poles cannot send updates any more. Their earlier model left after 24 entries, as if the log had relearned it.
+Without a deletion, the new labels lowered the snapshots' priors at once. So those left for lack of weight, before the log had lost the site.
+
+## Fix
+
+- Entries for which a holder has used a finite budget do not count as relearning. After the first 24, its earlier models stay only while they have a lower error than the current one.
+- On a holder with a spent budget, a slot does not leave for lack of weight until the logs have converged, if it is the last model before a retraining or precedes a growth of the fleet's weight by a quarter.
+  With only the first rule, one pole of five lost its slots on real processes, and ended at 41 after 64.
+- If the retraining erases over two thirds of the weights, the earlier models consist mostly of deleted labels, and leave as before.
+
+On real processes the poles' mean now stays at 62 (seed 0). In a simulation, a deleter is killed 3 rounds after deleting a wrong batch: its neighbour with 40 labels
+fell from 85 to 63, and now goes from 89 to 87.5.
+
+## What failed
+
+| attempt | result |
+| --- | --- |
+| Continue a private log from the earlier encoder, on the pole's own labels | The deleted site's probe fell from 84 to 17, but the pole from 82 to 67. From the initial weights it reached 61. |
+| The same from half of the earlier weights | 65 |
+
+The anchor holds the deleted labels and the poles' in the same weights, so a firmer one would keep both, on every node. It was not tried.
+
+## Cost
+
+- Such a holder keeps serving a frozen model that has learned the deleted labels, without a time limit, if that is better on its rows. The shared encoder unlearns as before.
+- A protected slot is refitted and stored even without weight.
+- These still end on the retrained log or on `local`: holders after a deletion that erases over two thirds, nodes that never contributed, holders without a budget beside spent ones, and a holder that has itself withdrawn a fifth of its rows since the last retraining.
+  The model from just before the retraining is not in the backup, so a wipe loses it.

@@ -1,0 +1,64 @@
+"""Holders with spent privacy budgets cannot teach a log again what other holders' steps overwrite."""
+
+import numpy as np
+
+from sheafmesh.storage.types import SampleBatch, SampleSelection
+from tests.sync.log.radar_fleet import BEAM_COUNT, MIXING_MATRIX, create_star, measure_accuracy, probe_encoder
+from tests.sync.log.support import run_round
+
+ROOF_SITE, POLE_SITE, NEW_SITE = 0, 2, 4
+SPENT_ROUND = 70
+
+
+def create_sweeps(row_count, seed, latent_index):
+    """Return samples with the powers of all beams. Indices of so few rows would not teach the log a site."""
+    latent = np.random.default_rng(seed).normal(size=(row_count, 32))
+    angles = np.arctan2(*latent.T[latent_index : latent_index + 2]) + np.pi
+    powers = 10 ** (np.cos(angles[:, None] - (np.arange(BEAM_COUNT) + 0.5) * 2 * np.pi / BEAM_COUNT) - 1)
+    return SampleBatch({"radar": (latent @ MIXING_MATRIX).astype(np.float32)}, {"beam": powers.astype(np.float32)})
+
+
+def create_spent_fleet():
+    """Return a simulation, its five poles with spent budgets, and its roof, which has no budget."""
+    simulation = create_star(6, seed=1)
+    *poles, roof = simulation.hosts.values()
+    for host in poles:
+        host.store_samples(range(200), create_sweeps(200, 100 + host.index, POLE_SITE))
+    roof.store_samples(range(1000), create_sweeps(1000, 109, ROOF_SITE))
+    run_round(simulation, SPENT_ROUND)
+    return simulation, poles, roof
+
+
+def measure_mean_accuracy(poles):
+    return np.mean([measure_accuracy(host, POLE_SITE) for host in poles])
+
+
+def test_spent_holders_keep_their_accuracy_after_another_holders_deletion():
+    """They score about 82, on the retrained log 65, and alone 61."""
+    simulation, poles, roof = create_spent_fleet()
+    accuracy = measure_mean_accuracy(poles)
+    assert accuracy > 75
+
+    roof.edit_samples(lambda store: store.delete_samples(SampleSelection()))
+    roof.store_samples(range(3000, 5500), create_sweeps(2500, 7, NEW_SITE))
+    run_round(simulation, SPENT_ROUND + 30)
+    poles[1].restart_process()
+    run_round(simulation, SPENT_ROUND + 45)
+
+    assert min(measure_accuracy(host, POLE_SITE) for host in poles) > accuracy - 7
+    assert measure_mean_accuracy(poles) > accuracy - 4
+    model = roof.node.served.model
+    for item in (model, *(member.model for member in model.members)):
+        assert probe_encoder(roof, item.encoders["radar"], ROOF_SITE) < 60  # It was 85.
+
+
+def test_spent_holders_keep_their_snapshots_while_another_holders_new_labels_train():
+    """The new labels take the snapshots' priors at once, and the poles' site from the log only later."""
+    simulation, poles, roof = create_spent_fleet()
+    accuracy = measure_mean_accuracy(poles)
+
+    roof.store_samples(range(3000, 5500), create_sweeps(2500, 7, NEW_SITE))
+    run_round(simulation, SPENT_ROUND + 45)
+
+    assert all(host.node.served.earlier_models for host in poles)
+    assert min(measure_accuracy(host, POLE_SITE) for host in poles) > accuracy - 7

@@ -8,6 +8,7 @@ from contextlib import ExitStack, asynccontextmanager
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.mesh.clock import ClockState
 from sheafmesh.mesh.revocation import Revocation
@@ -19,7 +20,7 @@ from sheafmesh.storage.errors import DirectoryLockedError
 from sheafmesh.storage.files import lock_data_directory
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import SampleSelection
-from tests.runtime.support import TIMEOUT_SECONDS, build_config
+from tests.runtime.support import TIMEOUT_SECONDS, build_config, wait_until
 from tests.support import AUTHORITY, create_samples
 
 
@@ -183,3 +184,18 @@ def test_revocation_that_the_disk_refused_is_kept_and_stored_later(run_node, tmp
             await wait_for_condition(lambda: count_copies(node.config) == 2)
 
     asyncio.run(reload_after_refusal())
+
+
+def test_feedback_for_a_request_under_another_beam_count_is_refused(run_node):
+    async def change_beam_count():
+        async with run_node() as node:
+            await wait_for_condition(lambda: node.driver.node.served)
+            await asyncio.to_thread(wait_until, lambda: node.client.predict("beam", {"position": [[0, 1]]}, "early"))
+            node.lifecycle._config = replace(node.config, beam_count=2 * node.config.beam_count)
+            await node.reload_driver()
+
+            with pytest.raises(NodeRequestError, match=r"409.*beam_count"):
+                await asyncio.to_thread(node.client.send_feedback, "early", {"beam": [1]})
+            assert node.driver.manifest.sample_count == 50
+
+    asyncio.run(change_beam_count())

@@ -18,16 +18,15 @@ class FeedbackState:
     def __init__(self) -> None:
         self.request_log = RequestLog(0)
         self.calibrators: dict[str, BeamSetCalibrator] = {}
-        self._beam_counts: dict[str, int] = {}
 
     def apply_tasks(self, tasks: Mapping[str, TaskSchema]) -> None:
         """Keep the calibrator of each task whose beam count stays."""
         counts = {name: task.output_size for name, task in tasks.items() if task.has_beams}
         self.calibrators = {
-            name: self.calibrators[name] if self._beam_counts.get(name) == count else BeamSetCalibrator()
+            name: self.calibrators[name] if self.request_log.beam_counts.get(name) == count else BeamSetCalibrator()
             for name, count in counts.items()
         }
-        self._beam_counts, self.request_log.prediction_size = counts, sum(counts.values())
+        self.request_log.beam_counts, self.request_log.prediction_size = counts, sum(counts.values())
 
     def record_prediction(self, entry: LoggedRequest, task: str, scores: FloatArray) -> None:
         """Keep the first `scores` that `entry` gets for a beam task, and the thresholds with which they are served."""

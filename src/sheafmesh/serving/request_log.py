@@ -19,7 +19,7 @@ _FLOAT32_BYTES = 4
 
 @dataclass(slots=True)
 class LoggedRequest:
-    """`predictions` and `snapshots` are by task.
+    """`beam_counts`, `predictions` and `snapshots` are by task.
 
     It `is_ambiguous` once a request with other readings has used its id.
     """
@@ -28,6 +28,7 @@ class LoggedRequest:
     arrival_seconds: float
     inputs: Mapping[str, Readings]
     size_bytes: int
+    beam_counts: Mapping[str, int]
     predictions: dict[str, FloatArray] = field(default_factory=dict)
     snapshots: dict[str, CalibrationSnapshot] = field(default_factory=dict)
     is_ambiguous: bool = False
@@ -39,6 +40,7 @@ class RequestLog:
     def __init__(self, prediction_size: int) -> None:
         self._entries: OrderedDict[str, LoggedRequest] = OrderedDict()
         self.prediction_size = prediction_size
+        self.beam_counts: Mapping[str, int] = {}  # Those of the served models, which each new entry records.
         self._numbers, self._boot_id = count(), secrets.token_hex(8)
         self.size_bytes = 0
 
@@ -53,7 +55,8 @@ class RequestLog:
         size_bytes = ENTRY_OVERHEAD_BYTES + 4 * len(request_id)
         for readings in inputs.values():
             size_bytes += readings.nbytes + len(readings) * self.prediction_size * _FLOAT32_BYTES
-        entry = self._entries[request_id] = LoggedRequest(next(self._numbers), now, inputs, size_bytes)
+        entry = LoggedRequest(next(self._numbers), now, inputs, size_bytes, self.beam_counts)
+        self._entries[request_id] = entry
         self.size_bytes += size_bytes
         while self.size_bytes > MAX_LOG_BYTES:
             self.size_bytes -= self._entries.popitem(last=False)[1].size_bytes

@@ -37,6 +37,12 @@ class FeedbackRoutes:
         check_class_order(self._config, request.query.get("class_order", ""))
         table, inputs = decode_arrays(await read_body(request))
         labels, all_sample_ids = table["labels"], table["sample_ids"]
+        for name, task in list_beam_tasks(self._config).items():
+            if name in labels and (beam_count := table["beam_counts"].get(name)) not in (None, task.output_size):
+                raise web.HTTPConflict(
+                    text=f"labels.{name}: the request was for beam_count = {beam_count}, "
+                    f"but the node now runs with {task.output_size}"
+                )
         converted_labels: dict[str, FloatArray] = {}
 
         def store_samples(store: Store) -> tuple[dict[str, Any], SampleBatch | None]:

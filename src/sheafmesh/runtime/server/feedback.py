@@ -43,6 +43,7 @@ class FeedbackRoutes:
         entry = self._get_logged_request(feedback.id)
         sample_ids = self._state.request_log.list_sample_ids(entry)
         table = {"labels": feedback.labels, "sample_ids": sample_ids, "includes_best_beam": feedback.includes_best_beam}
+        table["beam_counts"] = entry.beam_counts
         async with self._proxy.send_request(request, encode_arrays(table, entry.inputs)) as response:
             if response.status not in (HTTPStatus.OK, HTTPStatus.INSUFFICIENT_STORAGE):
                 return await response.relay_to_client(request)

@@ -1,3 +1,5 @@
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
@@ -59,6 +61,19 @@ def test_copies_that_have_agreed_stay_within_the_threshold_during_and_after_an_o
     assert max(values) < simulation.deployment.fleet.disagreement_threshold
     assert is_agreed(simulation)
     assert not np.array_equal(old_weights, get_log_weights(simulation.hosts[0]))
+
+
+def test_copies_stay_within_the_threshold_while_one_holders_jobs_take_three_rounds():
+    simulation, values = create_healed_stream(), []
+    slow_rng = simulation.hosts[1 - find_sequencer_index(simulation)]._rng
+    simulation.timing = Mock(
+        draw_job_times=lambda time, rng: (time, time + (3 if rng is slow_rng else 0.05)),
+        draw_commit_time=lambda time, _: time,
+    )
+    for offset in range(1, 13):
+        run_round(simulation, BOUND_ROUND + offset)
+        values.append(measure_disagreement(simulation))
+    assert 0 < max(values) < simulation.deployment.fleet.disagreement_threshold
 
 
 def create_young_log():

@@ -188,6 +188,14 @@ def test_requested_snapshot_waits_only_if_all_reporting_holders_agree():
     assert not fleet.defer_snapshot(stalled_ids={"n-0", "wiped"}, needs_snapshot=True)
 
 
+def test_requested_snapshot_waits_for_a_holder_whose_survey_has_not_arrived_yet():
+    fleet = ScriptedFleet(3)
+    fleet.append_entries(9, {"n-0"})
+    assert fleet.defer_snapshot(silent_ids={"n-0"}, needs_snapshot=True)
+    fleet.served["wiped"] = GENESIS
+    assert not fleet.defer_snapshot(silent_ids={"n-0"}, stalled_ids={"wiped"}, needs_snapshot=True)
+
+
 @pytest.mark.parametrize(("old_holder_count", "is_fine_expected"), [(0, True), (1, False)])
 def test_snapshot_is_fine_unless_a_recent_survey_had_a_holder_without_a_report(old_holder_count, is_fine_expected):
     fleet = ScriptedFleet(3)

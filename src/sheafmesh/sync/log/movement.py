@@ -110,6 +110,12 @@ class MovementLimiter:
             max_distance = self._budget * math.sqrt(self._get_group_size()) * (1 + 1e-9)
             agreeing = [item for item in reporters if item and self._total - item.confirmed_total <= max_distance]
             is_replaying = any(head.index - item.confirmed_index > SUMS.max_sync_lag for item in agreeing)
+            # A request can overtake its holder's survey.
+            is_replaying |= any(
+                head.index - item.confirmed_index > CATCH_UP.always_replayed_count
+                and self._total - item.confirmed_total <= max_distance
+                for item in self._list_records()
+            )
             return is_replaying and len(agreeing) == len(reporters)
         # Training restarts from the served weights, and only fresh labels would teach the withheld movement again.
         is_withheld = self._withheld_rate and not head.fields.progress.freshness

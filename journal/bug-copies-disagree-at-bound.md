@@ -5,7 +5,7 @@
 - Promises: P18, P59
 - Scripts: none
 - Found by: the journal
-- Tests: `tests/sync/log/test_agreement_under_loss.py::test_copies_that_have_agreed_stay_within_the_threshold_during_and_after_an_outage`, `tests/sync/log/test_movement_limit.py`, `tests/simulator/test_fault_search.py::test_fault_schedule_of_an_open_bug_breaks_no_promise`
+- Tests: `tests/sync/log/test_agreement_under_loss.py::test_copies_that_have_agreed_stay_within_the_threshold_during_and_after_an_outage`, `tests/sync/log/test_agreement_under_loss.py::test_copies_stay_within_the_threshold_while_one_holders_jobs_take_three_rounds`, `tests/sync/log/test_movement_limit.py`, `tests/simulator/test_fault_search.py::test_fault_schedule_of_an_open_bug_breaks_no_promise`
 - Expected to fail: `tests/sync/log/test_agreement_under_loss.py::test_copies_that_have_agreed_stay_within_the_threshold_if_a_holder_misses_unlimited_entries`
 
 ## How it showed
@@ -62,6 +62,11 @@ The seeds from 201 on are fresh. Most ran before the last change, which lets a c
 
 With churn, each node restarts 5 times an hour, and 1.2% of the roadside nodes die for good every 5 rounds. One round over the threshold followed a requested snapshot. In the other five, a rooftop node
 had been cut off for over 12 rounds. `city-1000` with that churn ran for 41 rounds with random updates and a fixed gap of 0.6. Its four logs still moved by 0.007 to 0.013 per entry. It was not run with training.
+
+A recorded fleet with a late node had disagreed by 0.34. Two simulated holders, of which one has jobs of three rounds, reach 0.50 without the limit and stay under 0.05 with it.
+
+`stream-valley` with seed 302 was at 0.058 in one round. A holder's request for a snapshot had overtaken its survey, so the sequencer saw no reason to wait. It now also waits while a silent holder
+is within the budget and over 8 entries behind, and that run's worst is 0.026.
 
 Entries that are not limited: a log's first 16, a retraining's first 16, 8 after a large restart, a revert, and the rounding of a snapshot that a returning holder needs. A holder that misses one differs until it has it.
 A fleet in which no holder has 16 labelled readings measures no gap, and is not limited.

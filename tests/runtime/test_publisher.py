@@ -9,6 +9,7 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.model.state import Member, ModelState
 from sheafmesh.node.status import ServedModel
@@ -172,3 +173,32 @@ def test_restarted_trainer_does_not_wait_for_programs_beyond_the_previous_models
     asyncio.run(publish_model())
 
     assert publisher.describe_served_model.call_args.args[2] is driver.node.served
+
+
+def test_refit_after_a_deletion_does_not_wait_for_an_earlier_compilation(driver, monkeypatch):
+    async def publish_models():
+        model_publisher = publisher.ModelPublisher(create_channels(), driver, True)
+        try:
+            for round_number in (1, 2, 3):
+                driver.node.served = ServedModel(round_number, create_model(WEIGHTS + round_number), True)
+                driver.on_serving_change()
+                if round_number == 2:
+                    await asyncio.to_thread(is_compiling.wait)
+                    driver.manifest = replace(driver.manifest, withdrawn_sample_count=1, fitted_withdrawn_count=1)
+                else:
+                    await asyncio.wait_for(model_publisher.wait_until_published(), 30)
+                    publisher.create_model_file.side_effect = block_compilation
+        finally:
+            is_released.set()
+            model_publisher.close()
+
+    def block_compilation(*_):
+        is_compiling.set()
+        is_released.wait()
+
+    is_compiling, is_released = threading.Event(), threading.Event()
+    monkeypatch.setattr(publisher, "SHORT_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(publisher, "COMPILATION_TIMEOUT_SECONDS", 10_000)
+    asyncio.run(publish_models())
+
+    assert publisher.describe_served_model.call_args.args[2:4] == (driver.node.served, 1)

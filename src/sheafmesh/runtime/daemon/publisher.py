@@ -159,6 +159,12 @@ class ModelPublisher:
     def _may_server_answer(self) -> bool:
         return self._served is not None or read_node_seconds() < self._overlap_deadline
 
+    def _get_compilation_timeout(self) -> float:
+        """The node may commit a correction during the compilation of an earlier model."""
+        fitted_count = self._driver.manifest.fitted_withdrawn_count
+        is_urgent = self._description is not None and self._description.withdrawn_count < fitted_count
+        return SHORT_TIMEOUT_SECONDS if is_urgent else COMPILATION_TIMEOUT_SECONDS
+
     def _is_previous_model_ending(self) -> bool:
         """Return whether the server has no model within a round, unless it gets the current driver's first."""
         if self._served or not self._driver.node.served:
@@ -205,13 +211,12 @@ class ModelPublisher:
                 self._publish_model(served, self._file, withdrawn_count)
                 continue
             future = self._loop.run_in_executor(self._executor, create_model_file, *arguments)
-            is_urgent = self._description is not None and self._description.withdrawn_count < withdrawn_count
-            timeout_seconds = SHORT_TIMEOUT_SECONDS if is_urgent else COMPILATION_TIMEOUT_SECONDS
-            deadline = read_node_seconds() + timeout_seconds
+            start_time = read_node_seconds()
             while not (await asyncio.wait([future], timeout=POLL_INTERVAL_SECONDS))[0]:
-                if read_node_seconds() >= deadline or (signatures and self._is_previous_model_ending()):
+                is_late = read_node_seconds() >= start_time + self._get_compilation_timeout()
+                if is_late or (signatures and self._is_previous_model_ending()):
                     self._publish_model(self._driver.node.served)
-                    deadline = read_node_seconds() + timeout_seconds
+                    start_time = read_node_seconds()
             file, latest = future.result(), driver.node.served
             compiled = (file, inputs) if file else None
             if latest and (self._compiling is served or self._is_published(served)):

@@ -5,7 +5,7 @@
 - Promises: C3, C41, C66, C67
 - Scripts: `deletion_erases_holders_with_spent_budgets`
 - Found by: an independent model that tested the core
-- Tests: `tests/node/test_spent_holders.py`, `tests/sync/log/test_retraining.py::test_entries_with_a_used_budget_do_not_complete_the_relearning`, `tests/node/test_slot_timing.py::test_model_from_before_a_retraining_stays_while_the_relearning_is_incomplete`, `tests/mixture/test_selection.py::test_overdue_slot_stays_only_while_it_has_the_lower_error`, `::test_protected_slot_stays_without_weight_and_serves_once_it_is_better`
+- Tests: `tests/node/test_spent_holders.py`, `tests/sync/log/test_retraining.py::test_entries_with_a_used_budget_do_not_complete_the_relearning`, `tests/node/test_slot_timing.py::test_model_from_before_a_retraining_stays_while_the_relearning_is_incomplete`, `tests/mixture/test_selection.py::test_overdue_slot_stays_only_while_it_has_the_lower_error`, `::test_protected_slot_stays_without_weight_and_serves_once_it_is_better`, `tests/sync/log/test_privacy_budget.py::test_wiped_holder_still_reports_the_weight_on_which_it_has_spent_its_budget`; expected to fail: `tests/node/test_spent_holders.py::test_shared_encoder_keeps_the_spent_holders_site_for_the_other_nodes`
 
 ## How it showed
 
@@ -23,6 +23,8 @@ Without a deletion, the new labels lowered the snapshots' priors at once. So tho
 - On a holder with a spent budget, a slot does not leave for lack of weight until the logs have converged, if it is the last model before a retraining or precedes a growth of the fleet's weight by a quarter.
   With only the first rule, one pole of five lost its slots on real processes, and ended at 41 after 64.
 - If the retraining erases over two thirds of the weights, the earlier models consist mostly of deleted labels, and leave as before.
+- A wipe loses the record of a holder's contributions, so it reported no spent weight. With four of the five poles wiped, the deletion erased 50% of the weights in place of 30%.
+  Such a holder now reports all its weight, also if it had spent its budget on a lost branch. Its labels still count as no evidence.
 
 On real processes the poles' mean now stays at 62 (seed 0). In a simulation, a deleter is killed 3 rounds after deleting a wrong batch: its neighbour with 40 labels
 fell from 85 to 63, and now goes from 89 to 87.5.

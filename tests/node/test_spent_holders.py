@@ -1,6 +1,7 @@
 """Holders with spent privacy budgets cannot teach a log again what other holders' steps overwrite."""
 
 import numpy as np
+import pytest
 
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.sync.log.radar_fleet import BEAM_COUNT, MIXING_MATRIX, create_star, measure_accuracy, probe_encoder
@@ -33,18 +34,33 @@ def measure_mean_accuracy(poles):
     return np.mean([measure_accuracy(host, POLE_SITE) for host in poles])
 
 
-def test_spent_holders_keep_their_accuracy_after_another_holders_deletion():
-    """They score about 82, on the retrained log 65, and alone 61."""
+@pytest.fixture(scope="module")
+def retrained_fleet():
+    """Return the poles, the roof that has replaced its samples, and the poles' earlier accuracy."""
     simulation, poles, roof = create_spent_fleet()
     accuracy = measure_mean_accuracy(poles)
-    assert accuracy > 75
-
     roof.edit_samples(lambda store: store.delete_samples(SampleSelection()))
     roof.store_samples(range(3000, 5500), create_sweeps(2500, 7, NEW_SITE))
     run_round(simulation, SPENT_ROUND + 30)
     poles[1].restart_process()
     run_round(simulation, SPENT_ROUND + 45)
+    return poles, roof, accuracy
 
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-deletion-erases-spent-holders.md")
+def test_shared_encoder_keeps_the_spent_holders_site_for_the_other_nodes(retrained_fleet):
+    """Its probe falls from about 80 to 36."""
+    _, roof, _ = retrained_fleet
+    weights = roof.node.log_engine._holders["radar"]._weights.trained.replica.served_weights
+
+    assert probe_encoder(roof, weights, POLE_SITE) > 70
+
+
+def test_spent_holders_keep_their_accuracy_after_another_holders_deletion(retrained_fleet):
+    """They score about 82, on the retrained log 65, and alone 61."""
+    poles, roof, accuracy = retrained_fleet
+
+    assert accuracy > 75
     assert min(measure_accuracy(host, POLE_SITE) for host in poles) > accuracy - 7
     assert measure_mean_accuracy(poles) > accuracy - 4
     model = roof.node.served.model

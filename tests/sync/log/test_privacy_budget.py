@@ -29,6 +29,17 @@ def test_holders_with_few_samples_agree_and_serve_without_changing_the_encoder()
     assert is_agreed(simulation)
 
 
+def test_wiped_holder_still_reports_the_weight_on_which_it_has_spent_its_budget():
+    simulation = create_fleet(400, 34)
+    host, spent_weights = simulation.hosts[1], []
+    for round_number in (24, 40):
+        run_round(simulation, round_number)
+        spent_weights.append(host.node.log_engine._holders["camera"]._labels.spent_weight)
+        host.replace_disk()
+        host.start_process()
+    assert spent_weights == [5, 5]
+
+
 def test_a_holder_with_few_samples_relays_and_follows_the_log():
     simulation = create_fleet(100, 5, 100)
     assert measure_movement(simulation, 1, 12, index=1) > 0.1

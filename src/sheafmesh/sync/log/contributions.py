@@ -32,6 +32,11 @@ class ContributionHistory:
         if record is None and exposure and stored_tip is not GENESIS:
             self.add_contribution(stored_tip, exposure)
 
+    @property
+    def is_empty(self) -> bool:
+        """Whether no contribution is known. A wipe loses them, although the privacy account remains."""
+        return not self._contributions
+
     def add_contribution(self, base: Entry, exposure: float) -> None:
         """Note that an update from `base` has cost `exposure`."""
         contribution = _Contribution(exposure, base.id)

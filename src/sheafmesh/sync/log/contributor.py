@@ -99,10 +99,11 @@ class Contributor:
         remaining_budget = self.ledger.account.compute_remaining_budget() if 0 < snr < inf else snr
         fraction = self._contributions.compute_label_fraction(chain, remaining_budget)
         summary = LabelSummary.from_update(update, snr, fraction > 0, freshness, fraction)
+        spent_fraction = 1.0 if self._contributions.is_empty and self.ledger.account.is_spent else fraction
         summary = replace(
             summary,
             masked_weight=min(masked_weight, summary.holder_weight),
-            spent_weight=0 if snr else int(sqrt(fraction * update.label_count)),
+            spent_weight=0 if snr else int(sqrt(spent_fraction * update.label_count)),
         )
         is_budget_used = snr < inf and self.ledger.account.has_budget and self.ledger.account.exposure > 0
         return self.deletion_tracker.record_update(

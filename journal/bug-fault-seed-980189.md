@@ -1,6 +1,6 @@
 # Fault seed 980189 has a node that does not answer
 
-- State: no longer shows; its cause is not diagnosed
+- State: no fault of the node; the `availability` checker gives a false alarm in this rare case
 - Rank: 2
 - Scripts: none
 - Found by: [the fault search of release 0.5.0](release-0.5.0.md)
@@ -11,13 +11,15 @@
 The schedule has six nodes, a partition, three restores, a faulty node, and a published canary that is aborted. The last restore returns all six disks in round 22.
 At 48160976 the `availability` checker fails in rounds 25 to 28: `n4-0` "answered a request with an error or a NaN, or not at all".
 
-## Runs
+    python benchmarks/fault_seeds.py --first-seed 980189 --seed-count 1 --workers 1 --publications
 
-Each is one run of `python benchmarks/fault_seeds.py --first-seed 980189 --seed-count 1 --workers 1`.
+## Cause
 
-| commit | with `--publications` | without |
-| --- | --- | --- |
-| 48160976 | 4 failures | passes |
-| c0a0f3f9 | passes | passes |
+The restored image of `n4-0` is from round 20, in which it was still catching up after an earlier restore. The checkpoint says so, and the node rightly refuses until it has caught up.
+`list_outdated_boots` judges a disk only by its age, which is 3.8 rounds, and so expects answers at once.
 
-The change that ended the failure was not identified. The two runs with publications differ elsewhere too, with 19 and 23 elections, so the later one may only take another course.
+At cf876e97 the same node ends its catch-up one round earlier, in round 20. So the seed passes only because its run takes another course.
+
+## What remains
+
+The checker is unchanged. It can fail again where an image from the last rounds of a catch-up is restored within 4 rounds.

@@ -1,6 +1,6 @@
 # A node with few labels falls below its best score
 
-- State: open: in 3 of 183 small fleets, a node still falls 2.1 to 2.5 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits.
+- State: open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits.
 - Rank: 2
 - Promises: P63, P65
 - Scripts: none
@@ -109,3 +109,19 @@ Two more attempts failed, on the 118 nodes of 23 unused fault-free fleets from s
 | unchanged | 3.05 | 1 | 0.23 | 76.43 | 3 |
 | A reported gain never decays, which keeps the largest pool | 3.05 | 1 | 0.23 | 76.43 | it has no neighbour |
 | The readings' head has at least 0.15 of the kernels' weight | 2.66 | 1 | 0.24 | 76.40 | 4 |
+
+## The present size, and three more attempts
+
+At 2bb62d82, 2 of 11 fleets that had failed before still do: 62073 by 3.6 points and 210114 by 2.9. Fleets 34, 62033, 62108, 71011, 71026, 170065, 190098, 190111 and 190164 pass, without a fix.
+At 10e72ec9, 2 of 40 fresh fleets from 3100000 fail: 3100010 by 5.0 and 3100022 by 2.3.
+
+Three of these four nodes have 10 to 85 blockage labels. Their best F1 that we sampled is in round 5, before the first snapshot, and their current model then loses 3 to 16 points.
+
+| change | 3100010 | 3100022 | 210114 | 62073 | the narrow node's seeds over 2, of 16 |
+| --- | --- | --- | --- | --- | --- |
+| None | 5.0 | 2.3 | 2.9 | 3.6 | 4 |
+| The weights' prior counts as 30 rows | 5.6 | passes | passes | 4.0 | 2 |
+| The first snapshot in round 3 | 4.4 | 2.4 | passes | 3.5 | not run |
+| Index targets spread over beams with similar features | not run | not run | not run | not run | 0 |
+
+None was kept. The first two leave the largest losses. [The third](bug-score-dips-in-label-stream.md#spreading-the-targets) concerns only beam indices, so it would pass the expected failure without helping the blockage nodes.

@@ -30,3 +30,6 @@ A manifest is larger by those revisions, and each node keeps their files. A hold
 
 Nobody has signed a holder's definition, so a node accepts only a built-in factory with at most 2^24 parameters. Anything else would let one stolen node key import code or read files on other nodes.
 A deadline would make the node serve the rejected encoder (bug-wiped-node-in-rollout.md). Installing all of `nodes/ID/`, or publishing changes, avoids the wait.
+
+Two further options were rejected without a build. A holder's `arguments` for a factory that the node already has would still reach user code unsigned.
+A built-in encoder that trains alone would answer, but may score far below the custom one that the node had served.

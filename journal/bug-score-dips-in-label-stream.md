@@ -1,6 +1,6 @@
 # A node's score dips while labels keep arriving
 
-- State: open: late nodes with only a linear head dip by up to 3.4 points. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md).
+- State: open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md).
 - Rank: 2
 - Promises: P63
 - Found by: [the audit](audit.md), check `node_regression`
@@ -97,3 +97,28 @@ Their largest drops are 2.7, 6.7, 4.2 and 6.0 points on seed 2. Under other roun
 With jobs of 2.2 rounds the largest is 3.3 on seed 1 and 4.1 on seed 2. With timely jobs it is 1.8 in 99 rounds of seed 1, which is within the limit.
 With [the movement limit](bug-copies-disagree-at-bound.md), 6 of the seeds 1 to 20 exceed 2 points, by at most 1.4.
 Seeds 1 to 3 pass with the default kernels, so we first took the bug for fixed. With AVX2, seed 2 loses 3.4.
+
+## Unmodified nodes
+
+The expected failure disables the kernel heads, which no setting does. These are the largest drops of its four late nodes at 2bb62d82 or 10e72ec9, without that patch:
+
+| beams; initial labels | runs | rounds with only a linear head | largest drop |
+| --- | --- | --- | --- |
+| 32; 300, as in the test | 12 | not counted | 1.5 |
+| 32; 1,500 | 2 | 0 to 9% | 1.6 |
+| 4 to 16; 500 to 1,500 | 13 | 46 to 92% | 0.8 |
+
+A node drops its kernel heads only where the linear head explains most of the variance, and did not dip there. So the bug shows only in the patched build.
+
+## Spreading the targets
+
+These have the patch, and seeds 1 to 12.
+
+| targets | seeds over 2 points | largest drop | mean score from round 20 |
+| --- | --- | --- | --- |
+| The index | 3 | 2.8 | 82.9 |
+| A Gaussian of 1.5 beams | 0 | 1.7 | 86.4 |
+| A Gaussian of the Mahalanobis distance between the beams' mean features | 0 | 1.5 | 85.8 |
+
+The last needs no order of the beams. Its width is 1.5 times the median distance to the nearest beam.
+It was not kept: the targets would depend on each model's encoders, so their residuals could no longer be stacked, and it was not tried on real data.

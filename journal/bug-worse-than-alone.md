@@ -1,6 +1,6 @@
 # A node can score less in the mesh than alone
 
-- State: open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points.
+- State: open: A node with few labels can score less than it would alone: by up to 3 points in 30 simulated cases with the default encoder, and 22 with four hidden units. In 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points.
 - Rank: 2
 - Promises: P4, P30
 - Scripts: none
@@ -57,3 +57,23 @@ until it had evidence would never score less than alone, at a cost on average.
 
 The test's node scores 25.9 at a5e00e82 and 36.6 in the release candidate, against 37.7 alone. Its expected failure has passed since b5650b2b, which only reordered the kernels' arithmetic.
 So that one case depends on rounding, and does not show a fix. The other figures were not measured again.
+
+## Choosing on more rows
+
+A small node and one with 1,000 labels of another task were simulated for 40 rounds at 2bb62d82, in the mesh and alone, on seeds 11 to 20.
+Each choice takes the model with the lower squared error on fresh rows, and is averaged over 500 draws of those. Cells are the mean score, and the largest loss against training alone.
+
+| rule | 4 hidden units, 60 beam labels | default encoder, 60 | 18 | 30 blockage labels |
+| --- | --- | --- | --- | --- |
+| alone | 49.8 | 35.6 | 26.7 | 51.2 |
+| **`shared`, as today** | 43.6; 21.6 | 39.1; 0.5 | 27.5; 3.2 | 53.0; 2.2 |
+| A tenth of the rows chooses | 48.1; 3.6 | 38.2; 0.3 | 27.3; 1.7 | 52.4; 1.4 |
+| A third chooses, before both models train on it | 47.4; 7.1 | 38.0; 0.3 | 27.3; 2.5 | 52.4; 1.5 |
+| As many rows as the node has choose, which bounds scoring each label on arrival | 49.1; 2.2 | 39.0; 0.5 | 27.6; 2.4 | 52.7; 2.0 |
+| The mean of both models | 53.7; 1.3 | 38.9; none | 29.1; none | 53.6; 2.0 |
+
+Today, 8 of the 10 narrow cases lose over 2 points, and 4 of the 30 others. With a third of the rows, the narrow ones mostly still do, and the others lose up to 1.1 points on average.
+Those figures are means over the draws: a single wrong choice keeps the whole loss. None of the choices was built.
+
+The mean of both is the best rule here, but cost 3.9 points in the ordinary fleets above. These differ in that no other holder has the node's task, which a node could learn without any label.
+A slot for `local` on only such nodes is the most promising next step. It needs the holders' tasks in the surveys, and was not built.

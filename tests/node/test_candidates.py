@@ -110,7 +110,9 @@ def test_expensive_encoder_has_no_idle_local_candidate(monkeypatch):
 
 
 @pytest.mark.parametrize(("first_round", "is_blended"), [(0, True), (TRAINED_ROUND, False)], ids=["apart", "anchored"])
-def test_loser_blends_with_its_branch_only_if_the_winner_trained_apart(first_round, is_blended, tmp_path):
+def test_loser_blends_with_its_branch_only_if_the_winner_trained_apart(first_round, is_blended, tmp_path, monkeypatch):
+    # LOCAL leads the winner by about its margin, so rounding would decide whether it becomes the current model.
+    monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(max_forward_round_fraction=0))
     simulation = create_fleet(2, 300, ("partition", "away", first_round, 70))
     host, blends = simulation.hosts[0], []
     inputs, predictor = render_samples(simulation, 50).inputs, Predictor(host.config)

@@ -1,6 +1,7 @@
 """The fit of the heads has no deadline, unlike the encoders' steps."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -30,8 +31,8 @@ class SlowFitTask(BeamTask):
         return super().calibrate_outputs(held_out_outputs, labels)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-busy-node-is-late.md")
-def test_node_commits_during_a_long_refit_after_a_deletion(tmp_path):
+@pytest.fixture
+def refitting_node(tmp_path):
     path = tmp_path / "slow"
     tasks = {"beam": TaskDefinition(factory=f"{__name__}:SlowFitTask", arguments={"path": str(path)})}
     with NodeProcess(build_config(tmp_path, fleet=replace(CONFIG.fleet, tasks=CONFIG.fleet.tasks | tasks))) as node:
@@ -39,8 +40,22 @@ def test_node_commits_during_a_long_refit_after_a_deletion(tmp_path):
         path.touch()
         node.client.delete_samples(SampleSelection(ids=create_samples(50)[0]))
         wait_until(path.read_text)
+        yield node
 
-        commit_count = node.client.get_status()["counters"]["commits"]
-        time.sleep(WAITED_ROUND_COUNT * CONFIG.fleet.round_seconds)
 
-        assert node.client.get_status()["counters"]["commits"] > commit_count
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-busy-node-is-late.md")
+def test_node_commits_during_a_long_refit_after_a_deletion(refitting_node):
+    commit_count = refitting_node.client.get_status()["counters"]["commits"]
+    time.sleep(WAITED_ROUND_COUNT * CONFIG.fleet.round_seconds)
+
+    assert refitting_node.client.get_status()["counters"]["commits"] > commit_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-busy-node-is-late.md")
+def test_pin_is_answered_during_a_long_refit(refitting_node):
+    with ThreadPoolExecutor(1) as thread:
+        pin = thread.submit(refitting_node.client.pin_model)
+        finished = wait([pin], WAITED_ROUND_COUNT * CONFIG.fleet.round_seconds).done
+        refitting_node.kill_process()
+
+    assert finished

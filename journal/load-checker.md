@@ -1,0 +1,35 @@
+# Verdicts of the independent load checker
+
+An independent model wrote a load script for five real nodes under faults, and a checker of its record. The checker has exited with 1 on most seeds since. This page traces those failures.
+
+## Three fresh seeds
+
+Each run had 200 s of the default faults, rounds of 2.5 s, and four cores that tests shared at times. Only the load script's ports were changed. They ran before the fixes of
+[the first model's wait](bug-first-model-waits-for-programs.md), except for 60413, and of [a correction's wait](bug-correction-waits-for-earlier-compilation.md). Every sample was linearizable, and no model version decreased.
+
+| seed | exit status | failed rule (violations) | cause |
+| --- | --- | --- | --- |
+| 60411 | 1 | A serving node keeps serving (9) | Checker, 1 |
+| | | A ready status means answers (1) | Checker, 2 |
+| 60412 | 1 | A serving node keeps serving (6) | Checker, 1 |
+| | | A prediction takes under 2 s (3) | Product, 3 |
+| 60413 | 1 | A serving node keeps serving (5) | Checker, 1, for three. Checker and product, 4, for two. |
+| | | Ready only once caught up (2) | Checker, 5 |
+
+1. A model that lacks a correction ends two rounds after it, once its trainer stops. The checker allows that around a reload, but dates the reload by the log's line for its end.
+   These 503s came between its beginning and its end. With the line for the beginning added, and no other change to the rule, they pass.
+2. The rule takes two ready statuses of one round for one ready period. The node was stopped and started between them, and a restarted node may report its stored round again. With such pairs left out, it passes.
+   No run had a 503 between two consecutive ready statuses that were under 2 s apart.
+3. The trainer hung for 5 s and was killed, a few rounds after a reload and several deletions. Predictions waited 13 s for the next trainer, so the model had no programs, and the log names no refusal.
+   A refit after a deletion waits only 2 s for its programs, as the manual says. The earlier model may not answer any more, so nothing else can. Compiling the general program before the others would shorten that time; we did not try it.
+4. The whole node was paused for 6 rounds, while its model lacked a relabelling from 4 rounds earlier. The server resumed before it heard from the trainer, and refused the waiting requests, as the manual says.
+   The checker allows that only near a reload or a kill. The model should have been replaced before the pause, which is [fixed](bug-correction-waits-for-earlier-compilation.md).
+5. A restored node was paused for 14 rounds at the end of its catch-up. It then became ready with the entries 59 and 54, which two of the holders had when the pause began. The checker compares it with their entries at the pause's end.
+   A node that is paused just after it gets ready gives the same answers, and both report that they are not in sync.
+
+Two earlier seeds, 60401 and 60402, are void: their copy of the source lacked the compiled executor, so no model had programs. The first exited with 1 for two slow predictions, and the second was stopped.
+
+## Seed 9101
+
+- **No large regression (1 of 519): product.** During an unpin, a status had the pinned model's round and sources with `pinned_round` null. The checker so took the score of the pinned model of round 12 for a regression. [That status is fixed](bug-status-mixes-two-pins.md).
+- **Under a tenth of ordinary rows are flagged (13 of 120): product.** [A model without programs had no references](bug-model-without-programs-has-no-references.md).

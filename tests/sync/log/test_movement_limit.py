@@ -132,6 +132,17 @@ def test_schedule_repeats_the_steps_that_a_snapshot_discards():
     assert not fleet.head.fields.withheld_rate
 
 
+def test_withheld_rate_does_not_rely_on_the_zero_gap_after_a_snapshot(monkeypatch):
+    fleet = ScriptedFleet(4)
+    fleet.append_entries(10)
+    fleet.append_entries(1, snapshot_index=fleet.head.index + 1)
+    monkeypatch.setitem(globals(), "GAP", 0.0)
+    progress = replace(STREAM_PROGRESS, scaled_freshness=FRESHNESS_UNITS // 10)
+    fleet.append_entries(1, progress=progress)
+    assert fleet.head.fields.withheld_rate > 0.5
+    assert compute_step_plan(fleet.head.fields.progress).averaging_rate <= compute_step_plan(progress).averaging_rate
+
+
 def test_holder_that_reports_but_never_catches_up_stops_the_average_once():
     fleet = ScriptedFleet(3)
     fleet.append_entries(MOVEMENT.max_unconfirmed_entry_count, stalled_ids={"n-0"})

@@ -170,7 +170,8 @@ class MovementLimiter:
         plan = compute_step_plan(fields.progress, entry_capacity=entry_capacity)
         planned_rate = plan.averaging_rate if fields.factor else 0.0
         due_rate = planned_rate + self._withheld_rate * (1 - planned_rate)
-        rate = min(due_rate, max_rate)
+        is_gap_growing = fields.index - fields.snapshot_index <= MOVEMENT.gap_growth_entry_count
+        rate = min(planned_rate if is_gap_growing else due_rate, max_rate)
         if not fields.factor and (rate < MOVEMENT.min_withheld_rate or fields.term_start_index == fields.index):
             return replace(fields, withheld_rate=self._withheld_rate), 0.0
         if rate != planned_rate:

@@ -300,6 +300,8 @@ class MovementParameters:
     # The range of a nonzero `withheld_rate`. At 1, the served weights would end as one entry's training weights.
     min_withheld_rate: float = 1 / 128
     max_withheld_rate: float = 0.75
+    # It is not applied in this many entries after a snapshot, in which the gap outgrows its measurements.
+    gap_growth_entry_count: int = 4
 
     max_tracked_count: int = 32
     # With that many, the budget applies to the root mean square over this fraction, and otherwise to the slowest one.

@@ -68,6 +68,21 @@ A recorded fleet with a late node had disagreed by 0.34. Two simulated holders, 
 `stream-valley` with seed 302 was at 0.058 in one round. A holder's request for a snapshot had overtaken its survey, so the sequencer saw no reason to wait. It now also waits while a silent holder
 is within the budget and over 8 entries behind, and that run's worst is 0.026.
 
+These runs on fresh seeds have [the withheld rate](bug-dead-holder-costs-accuracy.md). They precede the rule that the 4 entries after a snapshot apply none of it.
+
+| scenario | seeds | over 0.05 | worst | points at round 30 | 50 | 70 | 90 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `stream-valley` | 401 to 405 | **2 of 175** | 0.068 | 72.2 | 78.6 | 81.6 | 83.7 |
+| on real processes | 411 | 0 of 35 | 0.026 | 75.6 | 79.0 | 80.7 | 82.4 |
+| `stream-partition` | 401 to 405 | 0 of 149 | 0.037 | 74.9 | 79.3 | 82.0 | |
+| `valley` | 401 to 405 | **26 of 217** | 0.082 | 82.9 | 83.8 | 83.7 | 83.6 |
+| `district`, before the wait for a silent holder's snapshot | 301 | 0 of 31 | 0.042 | 84.4 | 85.5 | | |
+
+All 16 heals met their bounds. The two rounds of `stream-valley` followed a snapshot with seed 405, where the withheld rate met a measured gap of zero. With that rule, the run's worst is 0.041.
+
+The 26 rounds of `valley` are open and not traced. With seed 405, eight lidar holders stayed at entries 108 and 109 for over 20 rounds, and four of them until the run ended 32 rounds after round 118.
+The others passed the threshold after 7 entries, long before the timeout of 24. That seed was not run again.
+
 Entries that are not limited: a log's first 16, a retraining's first 16, 8 after a large restart, a revert, and the rounding of a snapshot that a returning holder needs. A holder that misses one differs until it has it.
 A fleet in which no holder has 16 labelled readings measures no gap, and is not limited.
 

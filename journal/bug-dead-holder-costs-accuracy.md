@@ -1,6 +1,6 @@
 # The movement limit costs a fleet accuracy for good
 
-- State: fixed
+- State: fixed, but one of four runs of the stream still ended 9 points under the run without the limit
 - Rank: 2
 - Promises: C3, C4, C17, C88
 - Scripts: `dead_holder_freezes_learning`, `movement_limit_loses_streamed_labels`
@@ -38,7 +38,8 @@ Linear probes of the served encoder in the simulator. The first four rows are me
 
 The first three rows were measured before snapshots moved the schedule back.
 
-On real nodes, the stream's small node now ends at 90 and 91, from 75 and 87. With a holder that is absent for 12 of every 20 rounds it ends at 80, from 51; without the limit it has 58.
+On real nodes, the stream's small node ended at 90 and 91, from 75 and 87. Since the 4 entries after a snapshot apply no withheld rate, it has ended at 84 and 92, in one run each.
+The first is under the script's limit of 90, and is not traced; the large node had 93 in both runs of that seed. With a holder that is absent for 12 of every 20 rounds it ends at 80, from 51; without the limit it has 58.
 That loss is from [the limit on steps while holders lag](lagging-holders.md), which release 0.5.0 has too.
 
 A holder that is mostly absent still has no timeout. One behind four links that each fail a fifth of the time in each direction has a path for a sixth of the time, and must agree too.

@@ -15,6 +15,7 @@ from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage import schema
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.reader import connect_database
 from sheafmesh.storage.types import SampleSelection
 from tests.compatibility import samples
 
@@ -86,6 +87,16 @@ def test_migration_without_room_for_a_copy_leaves_the_samples_in_place(nodes, mo
     with DiskStore(config) as store:
         store.check_contents()
         assert store.list_labelled_sequences("blockage") == [*range(2, 22), *range(41, 131)]
+
+
+def test_reader_without_room_for_its_temporary_copy_names_the_remedies(nodes, monkeypatch):
+    def connect_limited(uri, first_statement=""):
+        return connect_database(uri, first_statement if uri else "PRAGMA max_page_count = 2")
+
+    monkeypatch.setattr("sheafmesh.storage.reader.connect_database", connect_limited)
+
+    with pytest.raises(StorageError, match=r"temporary copy.*TMPDIR.*start the node.*is full"):
+        open_store_reader(nodes["roof"][0])
 
 
 def test_only_the_owner_migrates(nodes):

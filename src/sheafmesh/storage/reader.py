@@ -404,12 +404,12 @@ def open_reader(
         cleanup.callback(connection.close)
         with read_guard(), schema.translate_errors(str(path)):
             if read_format_version(connection, str(path)) != schema.FORMAT_VERSION:
-                with closing(connection) as original:
+                with closing(connection) as original, _explain_copy_errors(path):
                     original.backup(connection := cleanup.enter_context(closing(connect_database(""))))
-                connection.execute("BEGIN")
-                migrate(connection, manifest := read_manifest(connection))
-                write_manifest(connection, manifest)
-                connection.commit()
+                    connection.execute("BEGIN")
+                    migrate(connection, manifest := read_manifest(connection))
+                    write_manifest(connection, manifest)
+                    connection.commit()
                 read_guard = nullcontext
         reader = StoreReader(connection, str(path), read_guard)
         reader.check_manifest(watermark, config)
@@ -417,6 +417,20 @@ def open_reader(
             reader.set_class_order(config)
         cleanup.pop_all()
     return reader
+
+
+@contextmanager
+def _explain_copy_errors(path: Path) -> Iterator[None]:
+    """A reader writes only its temporary copy, so a refused write is no fault of the database at `path`."""
+    try:
+        yield
+    except sqlite3.OperationalError as error:
+        if error.sqlite_errorcode not in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE):
+            raise
+        raise StorageError(
+            f"{path} has an earlier format, and is read through a temporary copy; set TMPDIR to a directory with room "
+            f"for it, or start the node once, which migrates it: {error}"
+        ) from error
 
 
 def connect_reader(path: Path) -> tuple[sqlite3.Connection, ReadGuard]:

@@ -9,17 +9,27 @@ model's outputs, grows and repeats the files, and compares the rows. All 20 case
 
 ## Running fleets
 
-`benchmarks.fleet_upgrade.stored_state`, seed 101, to commit 51c4ee09. There was one run of each, on three cores that other jobs shared.
+`benchmarks.fleet_upgrade.stored_state`, to commit 1ef085e0, on cores that other jobs shared.
 
-| from | largest drop, against a limit of 2 | samples, deletions, pins and rounds |
-| --- | --- | --- |
-| 0.5.0 | 0.2 | kept |
-| 0.4.0 with user code | 0.1 | kept |
-| 0.3.0 | 0.6 | kept |
-| 0.2.0 with user code | 0.1 | kept |
-| 0.1.0 | 1.7 | kept |
+| from | seed | largest drop, against a limit of 2 | samples, deletions, pins and rounds |
+| --- | --- | --- | --- |
+| 0.5.0 | 206 | 0.7 | kept |
+| 0.4.0 | 204 | 1.1 | kept |
+| 0.3.0 with user code | 203 | 1.0 | kept |
+| 0.2.0 | 202 | 0.0 | kept |
+| 0.1.0 | 201 | 1.3 | kept |
+| 0.1.0 | 203 | **2.6**, [before that node's upgrade](bug-score-dips-in-upgrade-from-first-release.md) | kept |
 
-The upgrade from 0.1.0 exceeded the limit in three of four earlier runs (release-0.5.0.md). Nothing has changed its cause, so this run does not show a fix.
+`--user-code` follows the manual of 0.4.0, so 0.1.0 and 0.5.0 refuse its fleet at `enroll`. With seed 101, to commit 51c4ee09, the drops were 0.1 to 1.7, also with user code from 0.2.0 and 0.4.0.
+
+## Unpinned answers
+
+The directory of a real node of 0.4.0 was started alone, under 0.4.0 and then under this release. The outputs reach about 1.
+
+| node | accuracy before, and after either start | largest change after a restart of 0.4.0 | after the upgrade |
+| --- | --- | --- | --- |
+| 60 labels, `shared` and two earlier models | 85.8 | 0.006 | 0.041 |
+| 18 labels, `local` | 27.0 to 27.2 | 0.033 | 0.026 |
 
 ## A pin with a moving average
 
@@ -28,5 +38,4 @@ which never stored that parameter, so the upgrade loses nothing.
 
 ## Not run
 
-An upgrade during a fork's blend on real processes, with a fetched substitute or with a `local` source; `cluster --resume` of an earlier run; and a comparison of a small
-node's unpinned answers after the upgrade with those after a restart of 0.4.0.
+An upgrade during a fork's blend on real processes or with a fetched substitute, and `cluster --resume` of an earlier run.

@@ -14,7 +14,9 @@ from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.migrations.database import open_store, open_store_reader
 from sheafmesh.migrations.models import upgrade_checkpoint
+from sheafmesh.model.kernel_head import has_kernel_head
 from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.trainer import Trainer
 from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.storage.types import SampleSelection
 from tests.compatibility import samples
@@ -42,6 +44,22 @@ def test_samples_and_model_are_unchanged(nodes, node_id, open_database):
     for sensor, expected_scores in expected["first_scores"].items():
         scores = Predictor(config).predict(model, "beam", {sensor: TEST_INPUTS[sensor][:4]})
         np.testing.assert_allclose(scores, expected_scores, atol=1e-4)
+
+
+@pytest.mark.parametrize("node_id", samples.NODE_IDS)
+def test_first_fits_with_kernel_heads_keep_the_accuracy_of_the_stored_model(nodes, node_id):
+    config, expected = nodes[node_id]
+    with open_store_reader(config) as reader:
+        checkpoint, batch = reader.load_checkpoint(), load_training_samples(config, reader)
+    model, trainer = restore_model(config, upgrade_checkpoint(config, checkpoint, batch)), Trainer(config, 0)
+    trainer.add_samples(batch)
+
+    for _ in range(5):
+        model = trainer.train_round(model.encoders, model.private, None).model
+        scores = Predictor(config).predict(model, "beam", TEST_INPUTS)
+
+        assert has_kernel_head(model.private)
+        assert samples.compute_accuracy(scores, TEST_ARRAYS) >= expected["accuracy"] - 2
 
 
 def test_only_samples_that_never_trained_stay_held_out(nodes, release):

@@ -16,6 +16,7 @@ from sheafmesh.data.held_out import Sequences
 from sheafmesh.model import validation
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext, KernelFit
+from sheafmesh.model.mixing import compute_readings_lead
 from sheafmesh.model.novelty import NoveltyTracker
 from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress
 from sheafmesh.model.sensor_choice import (
@@ -41,6 +42,9 @@ MIN_GROUPED_ROW_COUNT = 256
 # or if the served heads have this skill. They can predict labels whose features the shared encoder has discarded.
 RELIABLE_EXPLAINED_VARIANCE = 0.4
 MIN_RELIABILITY = 0.05
+# A few scored rows cannot show that skill. So a task also counts as reliable, from not at all to fully over this range
+# of standard errors, if the head on the readings has a lower error on all rows than that on the shared encoders.
+READINGS_LEAD_RANGE = (1.0, 3.0)
 ARRIVALS_KEY = "drift/arrivals"  # In `ModelState.private`: the result of `tracking.encode_arrivals`.
 SEQUENCES_KEY = "drift/sequences"  # The result of `_encode_sequences`.
 _SEQUENCE_BASE = 2**24  # float32 holds each digit exactly.
@@ -163,7 +167,7 @@ class HeadTrainer:
         heads: dict[str, FloatArray] = {}
         errors, scores, scored_rows, residuals = np.zeros(2), {}, {}, {}
         last_repeats = np.full(len(samples), -1)
-        row_errors = np.zeros(len(samples))
+        row_errors, readings_leads = np.zeros(len(samples)), []
         np.maximum.at(last_repeats, self._scenes, np.arange(len(samples)))
         last_repeats[self._stops] = len(samples)  # Their omitted repeats lie outside every block.
         for name, features in task_features.items():
@@ -189,6 +193,8 @@ class HeadTrainer:
             context = context._replace(readings_fit=readings_fit if is_unchanged else None)
             head = fit_served_head(self._config, name, sources, samples, coupler, context, is_unfused)
             self._readings_fits[name] = problem, head.kernels.get(READINGS)
+            if READINGS in head.kernels:
+                readings_leads.append(compute_readings_lead(head.fit, head.kernels[READINGS]))
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
             arrays, subsets = self._fit_subset_heads(
                 name, head, rows, labels[name][rows], subset_features[name], fusion, is_unfused
@@ -210,12 +216,16 @@ class HeadTrainer:
         if scores and context.encoder_label_count and explained_fraction < RELIABLE_EXPLAINED_VARIANCE:
             skills = [validation.estimate_skill(self._tasks[name], scored_rows[name], scores[name]) for name in scores]
             explained_fraction = max(explained_fraction, sum(skills) / len(residuals))
+        reliability = explained_fraction / RELIABLE_EXPLAINED_VARIANCE
+        if readings_leads and context.encoder_label_count:
+            lead_fractions = np.interp(readings_leads, READINGS_LEAD_RANGE, (0, 1))
+            reliability = max(reliability, float(lead_fractions.sum()) / len(residuals))
         progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()
         arrivals = tracking.encode_arrivals(self._drift)
         history = {ARRIVALS_KEY: arrivals, SEQUENCES_KEY: _encode_sequences(arrivals, self._sequences)}
         return HeadResult(
             heads | history | {PROGRESS_KEY: progress} if heads else heads,
-            min(max(explained_fraction / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),
+            min(max(reliability, MIN_RELIABILITY), 1.0),
             scores,
             validation.compute_mean_score(scores.values()),
             compute_report(self._drift.reports),

@@ -80,6 +80,19 @@ def compute_min_readings_weight(task: Task, kernels: Mapping[str, KernelFit], la
     return float(np.interp(lead_standard_errors, (2, 4), (0, BETTER_READINGS_WEIGHT)))
 
 
+def compute_readings_lead(linear: HeadFit, readings: KernelFit) -> float:
+    """Return by how many standard errors `readings` has a lower leave-one-out error than `linear` and the mean target.
+
+    A significant lead shows that the labels are not random, and that the encoders lack what they depend on.
+    """
+    fit = readings.fit
+    rivals = linear.held_out_outputs[readings.is_complete], fit.targets.mean(axis=0)
+    rival_errors = min((np.square(fit.targets - outputs).sum(axis=1) for outputs in rivals), key=np.sum)
+    gains = rival_errors - np.square(fit.targets - fit.held_out_outputs).sum(axis=1)
+    row_count = len(gains) * fit.estimate_independence() * readings.unbiased_fraction
+    return float(gains.mean() * np.sqrt(row_count) / (gains.std() + 1e-30))
+
+
 def _compute_readings_prior(kernels: Mapping[str, KernelFit]) -> tuple[float, float]:
     """Return the mean and the precision. Leave-one-out error flatters the encoders, so it gives a lower bound."""
     fit, shared = kernels[READINGS].fit, kernels[SHARED]

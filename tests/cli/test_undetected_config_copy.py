@@ -4,12 +4,13 @@ import os
 import shutil
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
-from sheafmesh.config import load_node_config
+from sheafmesh.config import format_toml, load_node_config
 from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime.daemon.record_file import RecordFile
 from sheafmesh.runtime.daemon.start_record import record_start
@@ -152,3 +153,41 @@ def test_latest_start_of_any_user_decides(run_command, monkeypatch, tmp_path):
 
     assert "last started from" in run_command(f"ingest {COPY_PATH} 1.npz", expected_status=2)
     assert "Stored 10" in run_command(f"ingest {INSTALLED_PATH} 1.npz")
+
+
+def test_copy_that_shares_an_absolute_identity_file_takes_no_command(run_command):
+    enroll_node(run_command, find_free_address())
+    keys = tomllib.loads((path := Path(INSTALLED_PATH)).read_text())
+    path.write_text(format_toml(keys | {"identity_file": load_node_config(path).identity_file}))
+    run_command(f"ingest {INSTALLED_PATH} 1.npz")
+    record_start(load_node_config(path))
+    shutil.copytree("host", "copy")
+
+    for command in ("ingest {} 2.npz", "samples delete {} --all", "backup {} --output backup"):
+        assert "data_directory" in run_command(command.format("copy/node.toml"), expected_status=2)
+    assert "Stored 30" in run_command(f"ingest {INSTALLED_PATH} 2.npz")
+
+
+def test_moved_data_directory_needs_no_declaration(run_command):
+    enroll_node(run_command, find_free_address())
+    run_command(f"ingest {INSTALLED_PATH} 1.npz")
+    record_start(config := load_node_config(path := Path(INSTALLED_PATH)))
+    Path(config.data_directory).rename("volume")
+    Path(config.data_directory).symlink_to(Path("volume").absolute())
+    assert "Stored 30" in run_command(f"ingest {INSTALLED_PATH} 2.npz")
+
+    Path(config.data_directory).unlink()
+    path.write_text(format_toml(tomllib.loads(path.read_text()) | {"data_directory": "../volume"}))
+    assert "Deleted 40" in run_command(f"samples delete {INSTALLED_PATH} --all")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-copied-config-hides-node.md")
+def test_directory_that_the_node_has_left_for_another_machine_takes_no_command(run_command, monkeypatch):
+    enroll_node(run_command, find_free_address())
+    record_start(load_node_config(INSTALLED_PATH))
+    shutil.copytree("host", "copy")
+    with monkeypatch.context() as other_machine:
+        forget_starts(other_machine)
+        record_start(load_node_config("copy/node.toml"))
+
+    run_command(f"ingest {INSTALLED_PATH} 1.npz", expected_status=2)

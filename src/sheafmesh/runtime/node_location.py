@@ -20,7 +20,12 @@ from sheafmesh.runtime.client import (
     get_api_address,
 )
 from sheafmesh.runtime.daemon.record_file import get_external_path, get_identity_path
-from sheafmesh.runtime.daemon.start_record import find_original_location, find_other_directory, has_loopback_address
+from sheafmesh.runtime.daemon.start_record import (
+    find_original_location,
+    find_other_data_directory,
+    find_other_directory,
+    has_loopback_address,
+)
 from sheafmesh.runtime.fleet.enrollment import read_enrolled_cells
 from sheafmesh.storage.files import lock_directory
 from sheafmesh.storage.schema import DATABASE_FILENAME
@@ -69,7 +74,8 @@ def check_installed_config(config: NodeConfig) -> None:
     node_directory = get_identity_path(config).absolute().parent
     other_directory, original = find_other_directory(config), find_original_location(config)
     has_state_file = get_external_path(config, "state").exists()
-    if (other_directory or original) and has_state_file and is_directory_locked(config):
+    other_data_directory = find_other_data_directory(config)
+    if (other_directory or original or other_data_directory) and has_state_file and is_directory_locked(config):
         return
     if other_directory:
         raise InputError(f"node {config.id!r} last started from {other_directory}, not from {node_directory}; {remedy}")
@@ -77,6 +83,11 @@ def check_installed_config(config: NodeConfig) -> None:
         raise InputError(
             f"{node_directory} is a copy of {original.path} on {original.host}, from which node {config.id!r} "
             f"started; {remedy}"
+        )
+    if other_data_directory:
+        raise InputError(
+            f"node {config.id!r} last started with data_directory {other_data_directory}, not "
+            f"{config.data_directory}; {remedy}"
         )
     if has_state_file:
         return

@@ -18,6 +18,7 @@ from sheafmesh.config import NodeConfig, is_loopback_host, parse_address
 from sheafmesh.runtime.daemon.record_file import get_external_path, get_identity_path
 from sheafmesh.storage.files import read_file_id, replace_file
 from sheafmesh.storage.fingerprints import hash_values
+from sheafmesh.storage.schema import DATABASE_FILENAME
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +34,7 @@ class Location(NamedTuple):
     host: str
     path: str
     file_id: int
+    data_directory: str  # Relative to `path`.
 
 
 def has_loopback_address(config: NodeConfig) -> bool:
@@ -42,7 +44,11 @@ def has_loopback_address(config: NodeConfig) -> bool:
 
 def _get_location(config: NodeConfig) -> Location:
     directory = get_identity_path(config).parent.resolve()
-    return Location(socket.gethostname(), os.fsencode(directory).decode(errors="replace"), read_file_id(directory))
+    path, data_directory = (
+        os.fsencode(item).decode(errors="replace")
+        for item in (directory, os.path.relpath(Path(config.data_directory).resolve(), directory))
+    )
+    return Location(socket.gethostname(), path, read_file_id(directory), data_directory)
 
 
 def _read_location(config: NodeConfig) -> Location | None:
@@ -111,6 +117,23 @@ def find_other_directory(config: NodeConfig) -> Path | None:
         return identity_path.parent
     except OSError:
         return None
+
+
+def find_other_data_directory(config: NodeConfig) -> Path | None:
+    """Return the data directory of the last start with this `identity_file`, if it has a store and is another one."""
+    if (recorded := _read_location(config)) is None:
+        return None
+    path = (get_identity_path(config).parent / recorded.data_directory).resolve()
+    try:
+        (path / DATABASE_FILENAME).stat()
+    except PermissionError:  # Another user's directory.
+        pass
+    except OSError:
+        return None
+    with suppress(OSError):
+        if path.samefile(config.data_directory):
+            return None
+    return path
 
 
 def find_original_location(config: NodeConfig) -> Location | None:

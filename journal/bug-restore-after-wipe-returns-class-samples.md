@@ -1,10 +1,10 @@
 # After reordered classes and a wipe, a restore undoes the corrections of rows without ids
 
-- State: fixed
+- State: fixed, except for the cases under Limit
 - Rank: 2
-- Scripts: `restore_after_wipe_returns_deleted_class_samples`
+- Scripts: `restore_after_wipe_returns_deleted_class_samples`, `restore_loses_renamed_class`
 - Found by: an independent model that tested the clients
-- Tests: `tests/storage/test_corrections.py::test_backup_gets_the_corrections_of_a_store_that_began_after_a_reordering`, `tests/storage/test_restored_classes.py::test_replaced_machine_keeps_the_relabelling_of_a_row_that_the_backup_lacks`, `tests/storage/test_restored_classes.py::test_replaced_machine_keeps_the_deletion_of_a_row_that_the_backup_lacks`, `tests/storage/test_restored_classes.py::test_backup_without_names_follows_an_unpublished_naming_and_reordering`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_reuse_of_a_class_name`, `tests/storage/test_restored_classes.py::test_relabelling_keeps_its_class_over_an_unpublished_reuse_of_its_name`
+- Tests: `tests/storage/test_corrections.py::test_backup_gets_the_corrections_of_a_store_that_began_after_a_reordering`, `tests/storage/test_restored_classes.py::test_replaced_machine_keeps_the_relabelling_of_a_row_that_the_backup_lacks`, `tests/storage/test_restored_classes.py::test_replaced_machine_keeps_the_deletion_of_a_row_that_the_backup_lacks`, `tests/storage/test_restored_classes.py::test_backup_without_names_follows_an_unpublished_naming_and_reordering`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_reuse_of_a_class_name`, `tests/storage/test_restored_classes.py::test_relabelling_keeps_its_class_over_an_unpublished_reuse_of_its_name`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_renaming_and_an_inserted_class`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_replacement_of_a_class`; expected to fail: `tests/storage/test_restored_classes.py::test_backup_of_a_replaced_machine_follows_an_unpublished_reuse_of_a_class_name`
 
 ## How it showed
 
@@ -23,6 +23,10 @@ Without a manifest, a restore also mislabelled samples if classes had been named
 - A store has a random `class_key_id`, which its backups and its successor after a wipe share. With an equal id, keys identify the classes, so the restored store takes the header's lists.
 - With another id, names identify them, and the import converts the records' hashes of single classes to the store's keys.
 
+A first version kept the lists that the store had inferred at its opening whenever they had other keys than the header's. After a renaming and an inserted class, a restored node then answered none of the renamed class's
+rows correctly, and refused their file. After an added and a removed class, the removed one's labels became the added one's. An independent model that tested the storage fixes found both.
+The header's lists now replace the inferred ones, and labels of a removed class move to a larger list, as in the store that saw each change.
+
 ## Cost
 
 A node with named classes has `identity.key.corrections` from its first start. A restore with another `class_key_id`, which includes each backup of 0.5.0, writes all records once.
@@ -30,5 +34,6 @@ A node with named classes has `identity.key.corrections` from its first start. A
 ## Limit
 
 If the machine is replaced as well, or the backup is from 0.5.0, nothing links an unpublished reuse to the backup: its store and configuration equal those of a plain reordering.
+Such a backup also takes all unpublished changes since for one, so a renamed class that has also moved can get another's labels, or lose its own. Random sequences with replaced machines showed that in 6 of 130 seeds, and in none with published lists.
 Labels without names take the first order in the corrections file ([details](bug-migration-ignores-class-order.md)), so a replaced machine misses only a naming and a reordering that both preceded it.
 After a replaced machine, hashes of soft labels keep the other keys, so a file with such a corrected row that the backup lacks can be refused.

@@ -28,6 +28,7 @@ from sheafmesh.storage.correction_file import CorrectionFile
 from sheafmesh.storage.errors import AmbiguousSampleError, StorageError, StorageFullError
 from sheafmesh.storage.fingerprints import hash_values
 from sheafmesh.storage.reader import open_reader, write_manifest
+from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
 from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.runtime.support import NodeProcess, build_config
@@ -872,3 +873,60 @@ def test_failed_read_of_the_corrections_file_loses_no_record(config, monkeypatch
         with pytest.raises(StorageError, match="I/O error") if is_lasting else nullcontext():
             assert list(load_beams(config).values()) == expected
     assert list(load_beams(config).values()) == expected
+
+
+def replace_backup(config):
+    shutil.rmtree(path := Path(config.data_directory).with_name("backup"))
+    write_backup(config, path)
+
+
+@pytest.mark.parametrize("has_own_correction", [False, True])
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_later_backup_keeps_its_corrections_after_a_restore_of_an_earlier_one(
+    config, tmp_path, is_upgraded, has_own_correction
+):
+    correct_samples(config, [1], [0, 2])
+    if is_upgraded:
+        remove_correction_versions(config)
+        load_beams(config)
+    write_backup(config, tmp_path / "earlier")
+    with open_node(config) as node:
+        node.relabel_samples(SAMPLE_IDS[:1], {"beam": BEAMS[11:12]})
+        node.delete_samples(SampleSelection(ids=SAMPLE_IDS[2:3]))
+    add_rows(config, SAMPLE_IDS[1:2], slice(1, 2), restore_deleted=True)
+    expected = load_beams(config)
+    replace_backup(config)
+    wipe_store(config)
+    get_external_path(config, "corrections").unlink()
+    if has_own_correction:
+        add_rows(config, ["new"], slice(19, 20))
+        correct_samples(config, [0])
+        wipe_store(config)
+    shutil.copytree(tmp_path / "earlier", config.data_directory)
+    correct_samples(config, [-1])
+    restore_backup(config)
+    add_rows(config, SAMPLE_IDS[:10], slice(10))
+    del expected[SAMPLE_IDS[9]]
+    assert load_beams(config) == expected
+
+
+def remove_correction_versions(config):
+    """Leave the store as release 0.5.0 writes it, which has no corrections file."""
+    get_external_path(config, "corrections").unlink()
+    with disk.DiskStore(config) as store, store._begin_transaction("IMMEDIATE") as manifest:
+        table = HistoryTable(store._connection)
+        for history in list(table.iterate_originals(0, manifest.last_sequence)):
+            table.save_history(SampleHistory(*structs.astuple(history)[:15]))
+        write_manifest(store._connection, structs.replace(manifest, lineage_versions={}, correction_version=0))
+        store._connection.commit()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-export-after-moved-file-duplicates.md")
+def test_export_from_before_a_wipe_repeats_no_row_of_the_moved_file(tmp_path):
+    add_rows(config := build_config(tmp_path), Source("drive"))
+    exported_ids = list(load_beams(config))
+    wipe_store(config)
+    add_rows(config, Source("moved"))
+    with suppress(AmbiguousSampleError):
+        add_rows(config, exported_ids)
+    assert len(load_beams(config)) == len(SAMPLES)

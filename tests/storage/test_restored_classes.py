@@ -176,3 +176,31 @@ def test_replaced_machine_keeps_the_deletion_of_a_row_that_the_backup_lacks(conf
         lose_store(config)
         add_labels(config, labels)
         assert load_class_indices(config) == [1, 2]
+
+
+def test_backup_follows_an_unpublished_renaming_and_an_inserted_class(config, tmp_path):
+    add_labels(config, list(FIRST_NAMES))
+    write_backup(config, tmp_path / "backup")
+    config = change_classes(config, ("car", "bus", "truck"), ("tram", "car", "bus", "truck"))
+    restore_backup(config)
+    add_labels(config, ["car", "bus", "truck"])
+    assert load_class_indices(config) == [1, 2, 3]
+
+
+def test_backup_follows_an_unpublished_replacement_of_a_class(config, tmp_path):
+    add_labels(config, list(FIRST_NAMES))
+    write_backup(config, tmp_path / "backup")
+    config = change_classes(config, ("tram", *FIRST_NAMES), ("car", "bus", "tram"), ("car", "coach", "tram"))
+    expected = load_class_indices(config)
+    restore_backup(config)
+    assert [load_class_indices(config) for _ in range(2)] == [expected] * 2 == [[1, 2, 3]] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-after-wipe-returns-class-samples.md")
+def test_backup_of_a_replaced_machine_follows_an_unpublished_reuse_of_a_class_name(config, tmp_path):
+    add_labels(config, list(FIRST_NAMES))
+    write_backup(config, tmp_path / "backup")
+    config = change_classes(config, ("car", "coach", "van"), ("bus", "coach", "van"))
+    get_external_path(config, "corrections").unlink()
+    restore_backup(config)
+    assert load_class_indices(config) == [0, 1, 2]

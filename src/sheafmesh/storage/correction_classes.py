@@ -18,21 +18,32 @@ from sheafmesh.storage.types import ClassList
 
 
 def list_class_replacements(
-    own_lists: Sequence[ClassList], later_lists: Sequence[ClassList]
-) -> list[tuple[ClassList, list[int]]]:
-    """Return each of a descendant's `later_lists`, and the permutation that gives the stored labels its order.
+    initial_lists: Sequence[ClassList], own_lists: Sequence[ClassList], later_lists: Sequence[ClassList]
+) -> list[tuple[list[ClassList], list[int]]]:
+    """Return the steps from `own_lists` to a descendant's `later_lists`: each has the lists and a label permutation.
 
-    Return none if `own_lists` already agree with them, or if a label size has other classes in the two.
+    The store has inferred `own_lists` from `initial_lists` at its opening. Return no step if they agree with
+    `later_lists`, or if none of those has all classes of a stored label size.
     """
-    own_keys = {len(item.keys): item.keys for item in own_lists}
-    if list_class_keys({"": later_lists}) <= list_class_keys({"": own_lists}) and all(
-        len(item.keys) in own_keys for item in later_lists
-    ):
+    own, later = ({len(item.keys): item for item in lists} for lists in (own_lists, later_lists))
+    if list_class_keys({"": later_lists}) <= list_class_keys({"": own_lists}) and later.keys() <= own.keys():
         return []
-    pairs = [(item, own_keys.get(len(item.keys), item.first_keys)) for item in later_lists]
-    if any(set(item.keys) != set(keys) for item, keys in pairs):
-        return []
-    return [(item, compute_permutation(keys, item.keys)) for item, keys in pairs]
+    if initial_lists and all(set(item.keys) == set(own[len(item.keys)].keys) for item in initial_lists):
+        own = {size: own[size] for size in (len(item.keys) for item in initial_lists)}  # No label has another size.
+    steps = []
+    for size in sorted(later, reverse=True):  # A larger size needs its final order before labels move to it.
+        keys = own[size].keys if size in own else later[size].first_keys
+        target = next((later[n] for n in sorted(later) if n >= size and set(keys) <= set(later[n].keys)), None)
+        if target is None and size in own:
+            return []
+        if target is None or target is later[size]:
+            permutation = compute_permutation(keys, later[size].keys) if target else []
+        else:
+            permutation = [keys.index(key) if key in keys else -1 for key in target.keys]
+        own[size] = later[size]
+        others = [item for item in own.values() if item not in later_lists]
+        steps.append(([*others, *(item for item in later_lists if item in own.values())], permutation))
+    return steps
 
 
 def _hash_class(key: str) -> int:

@@ -2,9 +2,9 @@
 
 It is an SQLite database with the latest state of each corrected sample. Of a deleted sample it has only hashes.
 
-Invariant: a record is written after the store's transaction, and has the store's lineage and `correction_version` of
-that time. A lineage is one opening of a store, so no restore of the store or of the file can continue it. A store thus
-lacks exactly the records above its `lineage_versions`.
+Invariant: a record is written after the store's transaction, and has the lineage and the `correction_version` of its
+correction, also if another store copies it. A lineage is one opening of a store, so no restore of the store or of the
+file can continue it. A store thus lacks exactly the records above its `lineage_versions`.
 """
 
 import hashlib
@@ -53,7 +53,7 @@ class Correction(msgspec.Struct, array_like=True):
 
     `name_hash` is the name of the sample's source, if that was the latest source of its name. With
     `has_unique_readings`, it is a source's row, and its store had no other sample with its readings.
-    One record of each source has its `reference_readings`. `write_corrections` sets `lineage` and `class_key_id`.
+    One record of each source has its `reference_readings`. `write_corrections` sets `class_key_id`.
     """
 
     id_hash: int
@@ -64,7 +64,6 @@ class Correction(msgspec.Struct, array_like=True):
     classes: dict[str, ClassList] = {}
     reference_readings: list[ReferenceReading] = []
     removed_sensors: list[str] = []  # The sample was restored without their readings.
-    lineage: int = 0
     class_key_id: int = 0
 
     def list_id_hashes(self) -> list[int]:
@@ -117,11 +116,9 @@ class CorrectionFile:
     def iterate_corrections(self, lineage_versions: Mapping[int, int]) -> Iterator[Correction]:
         """Yield the records that a store of `lineage_versions` lacks, oldest first."""
         with self._connect() as connection:
-            for record_id, version in connection.execute(
-                "SELECT rowid, version FROM corrections ORDER BY version, sequence"
-            ):
-                item = _decode_row(connection.execute(_SELECT_RECORD, (record_id,)).fetchone())
-                if version > lineage_versions.get(item.lineage, 0):
+            for row in connection.execute("SELECT rowid FROM corrections ORDER BY version, sequence"):
+                item = _decode_row(connection.execute(_SELECT_RECORD, row).fetchone())
+                if item.history.correction_version > lineage_versions.get(item.history.lineage, 0):
                     yield item
 
     def load_corrections(self, record_ids: Iterable[int]) -> dict[int, Correction]:
@@ -133,7 +130,10 @@ class CorrectionFile:
             return {key: _decode_row(row) for key in record_ids for row in connection.execute(_SELECT_RECORD, (key,))}
 
     def write_corrections(self, corrections: Iterable[Correction], manifest: schema.Manifest) -> None:
-        """Replace the records of their samples, in one durable transaction. `manifest` is that of their store."""
+        """Replace the records of their samples, in one durable transaction. `manifest` is that of their store.
+
+        A record without a lineage gets the store's latest.
+        """
         version = manifest.correction_version
         if not self.version:
             with schema.translate_errors(str(self._path)):
@@ -145,7 +145,9 @@ class CorrectionFile:
             for statement in _CREATE_TABLES:
                 connection.execute(statement)
             for item in corrections:
-                item.lineage, item.class_key_id = manifest.get_latest_lineage(), manifest.class_key_id
+                item.class_key_id = manifest.class_key_id
+                if not item.history.lineage:
+                    item.history.lineage, item.history.correction_version = manifest.get_latest_lineage(), version
                 record_id, value = item.history.get_record_id(), msgspec.msgpack.encode(item)
                 row = record_id, version, item.history.sequence, schema.compute_checksum(str(record_id), value), value
                 connection.execute("REPLACE INTO corrections VALUES (?, ?, ?, ?, ?)", row)

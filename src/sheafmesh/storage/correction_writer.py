@@ -74,6 +74,13 @@ class CorrectionWriter(SampleWriter):
                 id_hash, readings = hash_bytes(sample_id.encode()), references.pop(history.source_id, [])
                 yield Correction(id_hash, history, name_hash, is_unique, labels, classes, readings, removed_sensors)
 
+    def save_lineages(self, records: Iterable[SampleHistory]) -> None:
+        """Give the histories the lineage and the version that `write_corrections` has assigned to their `records`."""
+        for record in records:
+            history = self._histories.load_history(record.sequence)
+            history.lineage, history.correction_version = record.lineage, record.correction_version
+            self._histories.save_history(history)
+
     def map_id_hashes(self) -> dict[int, int]:
         """Return the sequences of the rows of `samples`, by the hashes of their ids."""
         rows = self._execute("SELECT rowid, id FROM samples")
@@ -223,6 +230,7 @@ class CorrectionWriter(SampleWriter):
             history = self._histories.load_history(history.sequence)
             for task in set(tasks) - correction.labels.keys() - record.corrections.keys():
                 history.corrections.pop(task, None)  # It was restored without that label, which a row may add again.
+        history.lineage, history.correction_version = record.lineage, record.correction_version
         self._histories.save_history(history)
 
     def _remove_readings(self, history: SampleHistory, sensors: Collection[str]) -> None:

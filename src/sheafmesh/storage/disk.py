@@ -333,15 +333,15 @@ class DiskStore(Store):
     def _take_class_lists(self, class_lists: Mapping[str, list[ClassList]]) -> None:
         """Follow the changes of classes that the store's successor has seen, in place of the inferred ones."""
 
-        def replace_list(task: str, class_list: ClassList, permutation: list[int]) -> None:
+        def replace_lists(task: str, lists: list[ClassList], permutation: list[int]) -> None:
             with self._begin_write() as manifest:
-                others = [item for item in manifest.class_lists.get(task, ()) if len(item.keys) != len(class_list.keys)]
-                manifest.class_lists[task] = [*others, class_list]
+                manifest.class_lists[task] = lists
                 manifest.pending_permutations = {task: permutation} if permutation else {}
 
-        for task, lists in class_lists.items():
-            for replacement in list_class_replacements(self.manifest.class_lists.get(task, ()), lists):
-                self._write_with_reserve(partial(replace_list, task, *replacement))
+        for task, later_lists in class_lists.items():
+            initial_lists, own_lists = self._initial_class_lists.get(task, ()), self.manifest.class_lists.get(task, ())
+            for replacement in list_class_replacements(initial_lists, own_lists, later_lists):
+                self._write_with_reserve(partial(replace_lists, task, *replacement))
                 self._finish_permutations()
 
     def _take_class_keys(self, class_lists: Mapping[str, list[ClassList]]) -> None:
@@ -379,6 +379,7 @@ class DiskStore(Store):
         stop = min(first + CORRECTION_STEP_ROW_COUNT, last + 1)
         with self._begin_transaction() as manifest:
             corrections = list(CorrectionWriter(self._connection, manifest).iterate_corrections(first, stop - 1))
+        unversioned = [item.history for item in corrections if not item.history.lineage]
         write = partial(self._corrections.write_corrections, corrections, manifest)
         try:  # The file keeps the space that it takes, and a start needs the reserve.
             self._reserve.retry_write(write, kept_bytes=self._reserve.size_bytes * 3 // 4)
@@ -387,6 +388,9 @@ class DiskStore(Store):
             return False
         finally:
             self._reserve.allocate_space()
+        if unversioned:  # On a full disk, their next records get the store's latest lineage again.
+            with suppress(StorageFullError), self._begin_write() as manifest:
+                CorrectionWriter(self._connection, manifest).save_lineages(unversioned)
         ranges = [(stop, last), *ranges] if stop <= last else ranges
         self._write_with_reserve(partial(self._update_manifest, unsaved_corrections=ranges))
         return True
@@ -629,7 +633,7 @@ class DiskStore(Store):
     def _begin_write(self) -> Iterator[schema.Manifest]:
         """Assign the block's corrections to this opening's lineage."""
         with super()._begin_write() as manifest:
-            initial_versions = manifest.lineage_versions
+            initial_versions, manifest.writer_lineage = manifest.lineage_versions, self._lineage
             yield manifest
             manifest.class_key_id = manifest.class_key_id or self._lineage
             if manifest.correction_version > max(manifest.lineage_versions.values(), default=0):

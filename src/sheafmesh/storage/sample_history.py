@@ -51,6 +51,9 @@ class SampleHistory(msgspec.Struct, array_like=True):
     has_recurring_readings: bool = False  # Another sample had its readings, or that is unknown.
     equal_source_ids: list[int] = []  # The other sources that had its readings. None of their rows is this sample.
     has_uncorrected_copy: bool = False  # Another sample had its content, and was neither deleted nor relabelled.
+    # The lineage and the version of its latest correction. They are 0 if release 0.5.0 wrote the history last.
+    lineage: int = 0
+    correction_version: int = 0
 
     @property
     def is_deleted(self) -> bool:

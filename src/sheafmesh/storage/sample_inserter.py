@@ -292,12 +292,11 @@ class SampleInserter(SampleWriter):
         history.has_uncorrected_copy = missing.has_uncorrected_copy
         history.equal_source_ids, history.paired_source_id = missing.equal_source_ids, missing.paired_source_id
         history.add_id_hashes([missing.id_hash, *missing.other_id_hashes])
-        self._histories.save_history(history)
+        self._record_correction(history)
         self._histories.unindex_readings(missing, missing.inputs)
         missing.is_missing = False
         self._mark_alias(missing, history.sequence)
         self._histories.save_history(missing)
-        self._manifest.record_correction(history.sequence, history.sequence)
         self.recovered_sequences.append(history.sequence)
         return outcome
 
@@ -323,10 +322,9 @@ class SampleInserter(SampleWriter):
             return Outcome.DELETED_BEFORE if other_labels else Outcome.DUPLICATE
         for task in labels.keys() & history.corrections.keys():
             history.corrections[task].append(row.labels[task])
-            self._histories.save_history(history)
-            self._manifest.record_correction(history.sequence, history.sequence)
+            self._record_correction(history)
         if history.is_restored:  # Its record removes the arrays that it lacked.
-            self._manifest.record_correction(history.sequence, history.sequence)
+            self._record_correction(history)
         self._replace_row(
             history.sequence,
             sample_id,
@@ -354,7 +352,7 @@ class SampleInserter(SampleWriter):
         self._remember_row(history, row)
         history.is_restored, history.is_imported = True, False
         self._insert_row(history, sample_id, value)
-        self._manifest.record_correction(history.sequence, history.sequence)
+        self._record_correction(history)
         self.inserted_sequences.append(history.sequence)
         return Outcome.RESTORED
 

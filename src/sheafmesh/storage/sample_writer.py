@@ -26,6 +26,11 @@ DELETION_STEP_ROW_COUNT = 4096
 DELETION_STEP_BYTES = 4 * 2**20
 
 
+def replace_labels(sample: StoredSample, labels: Mapping[str, StoredArray | None]) -> StoredSample:
+    """Return `sample` with `labels`, where None removes a task's label."""
+    return sample._replace(labels={name: array for name, array in sorted({**sample.labels, **labels}.items()) if array})
+
+
 class SampleWriter:
     """Keeps the totals in `manifest` equal to the tables."""
 
@@ -71,14 +76,12 @@ class SampleWriter:
             return False
         for task in changed_tasks:
             history.corrections.setdefault(task, []).append(hash_label(labels[task], class_names.get(task)))
-        self._histories.save_history(history)
-        new_labels = {name: array for name, array in sorted({**sample.labels, **labels}.items()) if array}
-        self._replace_row(history.sequence, sample_id, old_value, sample._replace(labels=new_labels))
+        self._record_correction(history)
+        self._replace_row(history.sequence, sample_id, old_value, replace_labels(sample, labels))
         # Without `is_withdrawal`, nothing has used the replaced labels.
         if is_withdrawal and not sample.labels.keys().isdisjoint(changed_tasks):
             self._manifest.count_withdrawals(1, history.sequence)
             self._manifest.attribute_withdrawals(1, sample.inputs)
-        self._manifest.record_correction(history.sequence, history.sequence)
         return True
 
     def permute_stored_labels(self, step_fraction: float) -> None:
@@ -129,6 +132,13 @@ class SampleWriter:
             manifest.eviction_checkpoint = float(unix_time), manifest.evicted_sample_count
         self._histories.delete_evicted(manifest.settled_eviction_count - MAX_EVICTION_TOMBSTONES, max_count)
 
+    def _record_correction(self, history: SampleHistory) -> None:
+        """Save `history` with a new `correction_version`, and schedule its record for the corrections file."""
+        manifest = self._manifest
+        manifest.record_correction(history.sequence, history.sequence)
+        history.lineage, history.correction_version = manifest.writer_lineage, manifest.correction_version
+        self._histories.save_history(history)
+
     def _insert_row(self, history: SampleHistory, sample_id: str, value: bytes) -> None:
         names, checksum = schema.encode_array_names(decode_sample(value)), schema.compute_checksum(sample_id, value)
         self._execute(schema.INSERT_SAMPLE, (history.sequence, sample_id, history.arrival_time, names, checksum, value))
@@ -155,7 +165,7 @@ class SampleWriter:
         is_pending = self._execute("DELETE FROM pending_deletions WHERE rowid = ?", (history.sequence,)).rowcount
         if not is_pending:
             return 0
-        self._manifest.record_correction(history.sequence, history.sequence)
+        self._record_correction(history)
         return self._remove_row(history)
 
     def _remove_row(self, history: SampleHistory, eviction_index: int | None = None) -> int:

@@ -344,7 +344,7 @@ class SourceInserter(SampleInserter):
         """Move a sample into a source, as its row `sample_id`, so that further rows of it may have its readings."""
         history.add_id_hashes([hash_bytes(sample_id.encode())])
         if history.is_deleted or history.corrections or history.is_restored:
-            self._manifest.record_correction(history.sequence, history.sequence)
+            self._record_correction(history)
         is_indexed = bool(history.inputs) and not history.is_alias
         if is_indexed:
             self._histories.unindex_readings(history, history.inputs)

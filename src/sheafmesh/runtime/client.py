@@ -233,9 +233,22 @@ class NodeClient:
             # A refusal of a later request would leave the earlier ones applied.
             with _convert_input_errors():
                 check_unique("id", arrays["id"].tolist())
-            self._send_rows("PATCH", "/v1/samples?dry_run=true", arrays)
+            self._check_relabelling(arrays)
         path = f"/v1/samples?{urlencode(encode_class_order(self.config, arrays, is_converted))}".removesuffix("?")
         return self._send_rows("PATCH", path, arrays)["changed_count"]
+
+    def _check_relabelling(self, arrays: Mapping[str, NDArray[Any]]) -> None:
+        """Raise if the node would refuse any request of a relabelling. One of 0.5.0 reports no sizes."""
+        send_part = partial(self._send_part, "PATCH", "/v1/samples?dry_run=true", is_stored=False)
+        total_bytes = 0
+        for counts in _send_in_parts(send_part, arrays, MAX_SAMPLE_ROWS):
+            total_bytes += (added_bytes := counts.get("added_bytes", 0))
+            if added_bytes > 0 and total_bytes > counts.get("available_bytes", total_bytes):
+                raise NodeRequestError(
+                    f"{self.url}: the labels would add at least {total_bytes} bytes, and storage.sample_limit_bytes "
+                    f"leaves {counts['available_bytes']}; no label has changed",
+                    http.client.INSUFFICIENT_STORAGE,
+                )
 
     def delete_samples(self, selection: SampleSelection) -> int:
         """Delete the selected samples, and return their number."""
@@ -491,7 +504,7 @@ class NodeClient:
 
         def send_part(start: int, part: Mapping[str, NDArray[Any]]) -> Any:
             query = _encode_source(source, start) if source else ""
-            return self._send_part(method, path + query, start, part, is_stored="dry_run" not in path, source=source)
+            return self._send_part(method, path + query, start, part, is_stored=True, source=source)
 
         totals: Counter[str] = Counter()
         for counts in _send_in_parts(send_part, arrays, max_row_count or MAX_SAMPLE_ROWS, is_addition=method == "POST"):

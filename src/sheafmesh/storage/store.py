@@ -23,10 +23,10 @@ from sheafmesh.storage.errors import CorruptStorageError, StorageError
 from sheafmesh.storage.fingerprints import ClassNames
 from sheafmesh.storage.reader import StoreReader, write_manifest
 from sheafmesh.storage.reserve import ResultT
-from sheafmesh.storage.sample_encoding import encode_labels
+from sheafmesh.storage.sample_encoding import StoredArray, decode_sample, encode_labels
 from sheafmesh.storage.sample_history import HistoryTable
 from sheafmesh.storage.sample_inserter import Outcome
-from sheafmesh.storage.sample_writer import SampleWriter
+from sheafmesh.storage.sample_writer import SampleWriter, replace_labels
 from sheafmesh.storage.source_inserter import SourceInserter
 from sheafmesh.storage.sources import RowComparison, SampleKeys, Source, resolve_source
 from sheafmesh.storage.types import Commit, FloatArray, SampleBatch, SampleSelection
@@ -235,11 +235,15 @@ class Store(StoreReader):
             SampleWriter(self._connection, manifest).remove_pending_samples(step_fraction)
         return True
 
-    def check_sample_ids(self, sample_ids: Sequence[str]) -> None:
-        """Raise `UnknownSampleError` if `relabel_samples` would."""
+    def measure_relabelling(self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray]) -> int:
+        """Return the bytes that `relabel_samples` would add to the samples, or raise its `UnknownSampleError`."""
+        added_bytes = 0
         with self._begin_transaction():
-            for sample_id in map(HistoryTable(self._connection).resolve_id, sample_ids):
-                self._find_rowid(sample_id)
+            resolved_ids = map(HistoryTable(self._connection).resolve_id, sample_ids)
+            for sample_id, row in zip(resolved_ids, _iterate_label_rows(labels), strict=True):
+                value = schema.load_sample_row(self._connection, self._find_rowid(sample_id))[1]
+                added_bytes += len(msgspec.msgpack.encode(replace_labels(decode_sample(value), row))) - len(value)
+        return added_bytes
 
     def relabel_samples(
         self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray], settings: StorageSettings | None = None
@@ -247,12 +251,9 @@ class Store(StoreReader):
         """Replace the labels of the tasks in `labels`, and return the number of samples that changed."""
         with self._begin_write() as manifest:
             writer, initial_bytes = SampleWriter(self._connection, manifest), manifest.sample_bytes
-            rows = (
-                dict(zip(labels, row, strict=True)) for row in zip(*map(encode_labels, labels.values()), strict=True)
-            )
             changed_count = sum(
                 writer.relabel_sample(sample_id, row, self._class_names)
-                for sample_id, row in zip(sample_ids, rows, strict=True)
+                for sample_id, row in zip(sample_ids, _iterate_label_rows(labels), strict=True)
             )
             if manifest.sample_bytes > initial_bytes:
                 writer.enforce_limit(settings or StorageSettings(), min_sample_count=1)
@@ -335,3 +336,7 @@ class Store(StoreReader):
                 execute("UPDATE records SET value = x'' WHERE rowid = ?", (rowid,))
             execute("UPDATE records SET checksum = ?, value = ? WHERE rowid = ?", (checksum, value, rowid))
         return checksum - int(previous_checksum)
+
+
+def _iterate_label_rows(labels: Mapping[str, FloatArray]) -> Iterator[dict[str, StoredArray | None]]:
+    return (dict(zip(labels, row, strict=True)) for row in zip(*map(encode_labels, labels.values()), strict=True))

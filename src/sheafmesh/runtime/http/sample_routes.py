@@ -141,10 +141,16 @@ class SampleRoutes:
     async def relabel_samples(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _RelabellingQuery, has_json_body=False), await read_body(request)
         check_class_order(self._config, query.class_order)
-        if query.dry_run:
-            await self._read_store(lambda store: store.check_sample_ids(batches.decode_labels(self._config, body)[0]))
-            return build_json_response({"changed_count": 0, "sample_count": self._driver.manifest.sample_count})
         settings = self._config.settings.storage
+        if query.dry_run:
+            added_bytes = await self._read_store(
+                lambda store: store.measure_relabelling(*batches.decode_labels(self._config, body))
+            )
+            manifest = self._driver.manifest
+            counts = {"changed_count": 0, "sample_count": manifest.sample_count, "added_bytes": added_bytes}
+            if settings.sample_overflow == "refuse":
+                counts["available_bytes"] = settings.sample_limit_bytes - manifest.sample_bytes
+            return build_json_response(counts)
 
         async def relabel_and_erase() -> dict[str, object]:
             await self._driver.wait_for_readers()

@@ -34,3 +34,9 @@ So each rule gives both one outcome. Storing 140 rows again duplicates every gro
 A logger that truncates its file keeps the inode, so its new recording has the path, the identity and the bytes of a grown log. The right totals are 180 and 140, and a refusal would stop each log that begins with a stop.
 A new recording that repeats an earlier file of differing rows, such as an exact lap, cannot be told from a log that `rsync` has delivered. A source of 0.5.0 has no `file_id` until it grows.
 In these cases the skipped rows equal stored ones in every array. Ids, or a `--source` for each recording, avoid them.
+
+## Check of the argument
+
+Another model, which wrote none of this code, checked the argument and agrees. It ran both histories on one path: inode, generation, birth time and bytes were equal in each, before and after the second write,
+and only the times of the last write remained. The same holds for an exact lap and a log that `rsync` delivers, which both have a new inode.
+One rule would lose no row: to refuse a file that grows while all its ingested rows are equal. It affects only a log that was ingested during its first stop, but the manual accepts that log, so it is no fix.

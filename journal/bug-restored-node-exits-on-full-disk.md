@@ -1,10 +1,10 @@
 # A restored node exits on a full disk if samples were deleted after its backup
 
-- State: fixed
+- State: fixed, except for the case under Limit
 - Rank: 3
 - Scripts: `restored_node_exits_on_full_disk`
 - Found by: an independent model that tested the clients
-- Tests: `tests/runtime/test_backup.py::test_backup_fills_a_mount_point_and_reads_a_full_disk`
+- Tests: `tests/runtime/test_backup.py::test_backup_fills_a_mount_point_and_reads_a_full_disk`; expected to fail: its case `restore_many_relabelled_samples_on_a_full_disk`
 
 ## How it showed
 
@@ -25,4 +25,4 @@ Each backup is 512 KiB larger. After such a start, the first ingest imports the 
 
 ## Limit
 
-Each relabelled sample of the backup grows by its new hashes. A node that has no space for those does not start, since it would train on the replaced labels.
+Each relabelled sample of the backup grows by its new hashes, and by the labels that it lacked. A node that has no space for those does not start, since it would train on the replaced labels.

@@ -38,6 +38,10 @@ def list_label_names(config):
 def fleet(offline_fleet):
     """Each node has one sample of each of `FIRST_CLASSES`."""
     set_classes(offline_fleet, FIRST_CLASSES)
+    return install_labelled_nodes(offline_fleet)
+
+
+def install_labelled_nodes(offline_fleet):
     for node_id, neighbours in zip("abc", ["", "a", "b"], strict=True):
         offline_fleet.set_row(node_id, neighbours=neighbours, group="test" * (node_id != "c"), tasks="vehicle")
     offline_fleet.enroll_nodes()
@@ -136,6 +140,24 @@ def test_labels_train_after_the_reverted_trials_of_a_removed_and_an_added_class(
         trials.revert_trial("the node failed")
 
         assert list_label_names(load_node_config(path)) == dict(enumerate(FIRST_CLASSES))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-reverted-trial-permutes-unnamed-labels.md")
+def test_labels_without_names_keep_their_indices_after_a_reverted_trial_of_reordered_names(offline_fleet):
+    offline_fleet.edit_fleet(tasks={"vehicle": {"factory": "classification", "arguments": {"class_count": 3}}})
+    install_labelled_nodes(offline_fleet)
+    path = Path("b/node.toml").absolute()
+    trials = OverlayTrials(load_node_config(path), path)
+    for classes in (FIRST_CLASSES, FIRST_CLASSES[::-1]):
+        set_classes(offline_fleet, classes)
+        offline_fleet.publish_fleet()
+    trials.begin_trial(offline_fleet.get_overlay("b"), True)
+    list_label_names(load_node_config(path))
+
+    trials.revert_trial("the node failed")
+
+    with open_store(load_node_config(path)) as store:
+        assert store.load_samples().labels["vehicle"].argmax(axis=1).tolist() == [0, 1, 2]
 
 
 def test_class_of_a_canary_after_a_missed_abort_gets_no_labels(fleet):

@@ -5,6 +5,7 @@ import sys
 import threading
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -19,7 +20,7 @@ from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import ConcurrentWriteError, CorruptStorageError, StorageError
 from sheafmesh.storage.files import lock_directory
 from sheafmesh.storage.reader import StoreReader, open_reader
-from sheafmesh.storage.types import SampleSelection
+from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.runtime.support import NodeProcess, build_config, wait_until
 from tests.storage.full_disk import fill_disk
 from tests.storage.test_reserve import run_on_small_file_system
@@ -198,6 +199,19 @@ def restore_many_corrections_on_a_full_disk(directory):
     restore_on_a_full_disk(directory, deleted_count=6000)
 
 
+def restore_many_relabelled_samples_on_a_full_disk(directory):
+    sample_ids, batch = create_samples(6000)
+    with open_node(config := build_config(directory)) as node:
+        node.add_samples(sample_ids, SampleBatch(batch.inputs, {"beam": batch.labels["beam"] * np.nan}))
+        write_backup(config, directory.parent / "copy")
+        node.relabel_samples(sample_ids, batch.labels)
+    shutil.rmtree(config.data_directory)
+    shutil.copytree(directory.parent / "copy", config.data_directory)
+    fill_disk(directory)
+    with DiskStore(config) as store:
+        store.attach_corrections(get_external_path(config, "corrections"))
+
+
 @pytest.mark.parametrize(
     "function",
     [
@@ -205,6 +219,12 @@ def restore_many_corrections_on_a_full_disk(directory):
         restore_on_a_full_disk,
         restore_many_corrections_on_a_full_disk,
         restore_many_deleted_samples_on_a_full_disk,
+        pytest.param(
+            restore_many_relabelled_samples_on_a_full_disk,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-restored-node-exits-on-full-disk.md"
+            ),
+        ),
     ],
 )
 def test_backup_fills_a_mount_point_and_reads_a_full_disk(tmp_path, function):

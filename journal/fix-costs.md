@@ -1,4 +1,4 @@
-# What the fixes since 0.3.0 cost together
+# What the fixes cost together
 
 Each [bug's file](bugs.md) has its own cost. The timed runs alternated between two commits on an idle 32-core AMD EPYC machine.
 [Performance](../docs/performance.md) has the release's own figures.
@@ -63,3 +63,25 @@ encoders. The changelog has the higher costs of small nodes and of user code.
 | `images`, 40 / 100 | [the attack fails](bug-image-attack-raises.md) | 0.037 / 0.008 |
 
 With 40 camera samples the gain is about 0.01 higher on both sets of seeds. One run varies by about 0.02, so this may be real; we found no cause.
+
+## Since 0.5.0
+
+The commits alternated three times on an idle 32-core AMD EPYC machine. The simulations are deterministic, and ran side by side: `district` for 30 rounds with 7 workers for each seed, and `label-stream` with 3.
+That is a new fleet of 20 nodes with 10 to 30 labels and 0.2 to 5 more a round, for 120 rounds. The commands are those above.
+
+| seeds 201 to 203 | 48160976 | 1ef085e0 |
+| --- | --- | --- |
+| `district`, points | 84.4, 84.8, 86.1 | 84.6, 84.5, 85.5 |
+| `district`, rounds to the target | 12, 12, 11 | 12, 12, 12 |
+| `label-stream`, points | 85.7, 85.8, 86.4 | 85.5, 85.6, 86.5 |
+| `label-stream`, rounds to the target | 35, 26, 35 | **60, 75, 75** |
+| CPU seconds of the two runs with cached references | 3,319 and 3,464 | 3,749 and 3,846 |
+| p99 in ms at 500 requests per second, three runs | 4.2, 4.3, 4.6 | 3.9, 4.1, 4.8 |
+| p99 in ms at 5,000 | 5.6, 5.9, 7.6 | 8.0, 23.1, 9.3 |
+
+No request failed, and no answer was wrong. [The movement limit](bug-copies-disagree-at-bound.md) is the likely cause of the slower stream; we isolated neither that nor the p99 at 5,000.
+
+## The reproductions of earlier releases
+
+At 2bb62d82, on busy cores, 175 of the 185 reproductions of 0.3.0's bugs and 40 of the 44 earlier ones passed. Twelve of the others are [those that did not pass at 0.5.0](release-0.5.0.md#the-outside-reproductions), and their changed copies were not run.
+`slow_empty_node_never_ready` showed [a regression](bug-trial-keeps-slow-node-unready.md), which is fixed. `old_disk_skips_catch_up_in_rollout` gave no verdict on those cores, at either commit, and passed later.

@@ -29,6 +29,12 @@ Each run had 200 s of the default faults, rounds of 2.5 s, and four cores that t
 
 Two earlier seeds, 60401 and 60402, are void: their copy of the source lacked the compiled executor, so no model had programs. The first exited with 1 for two slow predictions, and the second was stopped.
 
+## A fourth seed
+
+Seed 60414 ran with both fixes, and no tests on its cores. It exited with 1 for one rule: two of 23,840 predictions took over 2 s. The one that we examined took 10 s, so its model had no programs.
+That model was the first after a reload that followed a deletion. A second reload came about half a round later, and then a SIGTERM of the trainer.
+Probably it was [published early](bug-first-model-waits-for-programs.md), and the reload dropped its compilation: `finish_publishing` waits for a model's publication, not for its programs. That is open, and has no test.
+
 ## Seed 9101
 
 - **No large regression (1 of 519): product.** During an unpin, a status had the pinned model's round and sources with `pinned_round` null. The checker so took the score of the pinned model of round 12 for a regression. [That status is fixed](bug-status-mixes-two-pins.md).

@@ -20,55 +20,58 @@ These tests pass close to their limits, so a change to early training can fail t
 
 ## After the fixes of 0.5.0's bugs
 
-Independent testers left these. None has been reproduced on real processes, unless it says so.
+Independent testers left these. None has been reproduced on real processes, unless it says so. A lead that was a bug has its own file.
 
 Labels and models:
 
-- With feedback in bursts of 100 to 500 frames and a shift, beam sets had all 64 beams in 16 to 50% of the requests, in-process. At 48160976 they never did.
-- A rotation among two interleaved real users was corrected after 350 labels, and not after 200 (real processes).
-- 5,000 rows from one spot took a site from 100 to 22 at 48160976. Today, 15,000 rows within 1, 3 or 10% of the road left it at 100 (real processes). An unlabelled regression output is answered with 200.
-- A change of unit together with a rotation was not adopted for one seed of two. Templates may harm tracking windows of three beams; that predates the limit on their peak.
+- A rotation among two interleaved real users was corrected after 350 labels, and not after 200 (real processes). With two translated roads, one took 80 labels against 20.
+- In-process, `tasks/beam/extent.py` missed a rotation on 1 or 2 of 4 seeds, across the ends of the beam axis and at a site with one stop. A very noisy second sensor can hide a rotation.
+- After a local change, rows outside the head's history train the encoders with their old labels.
 - Two drives of a stuck receiver cost up to 24 points more than unlabelled ones ([figures](drift-filter.md#abstaining)).
-- 150 to 1,500 independent array snapshots count as 1 to 6 scenes; one set fell from 384 to 51 with the rule for few frames. 512 noisy requests of one scene form a training generation.
+- 150 to 1,500 independent array snapshots count as 1 to 6 scenes; one set fell from 384 to 51 with the rule for few frames. `rare-events` gained 0.11 in one run of the privacy review.
 - A site with 1% of blockages kept a rollout open once. A site without any may never leave `local` for an equally good `shared`.
-- If under 90% of a wiped node's samples return, each restart may retrain `local`. A sensor without readings may keep its node from going idle.
+- If under 90% of a wiped node's samples return, each restart may retrain `local`. `LocalTrial` counts empty entries as a log's age.
+- `F.dropout` without `self.training` passes `enroll`, and one model version then gives different answers.
 
 Samples:
 
-- An evicted sample's corrected label stays in `identity.key.corrections`.
-- `matches_readings` accepts a sample without readings. A sample that is restored without one sensor gets it back from an older backup.
-- After a restore, a moved file and an earlier export together stored rows twice (real processes, three times).
-- A route that repeats 24 values to within float32 is refused as a rounded copy. A new file may evade a refusal of `--first-row-index` under another `.npy` name.
-- Feedback that gets 507 stops the calibration of beam sets. A large relabelling's dry run ignores the sample limit. Saved models keep the normalisation offset of deleted positions.
-- `evaluate` as root may leave an `identity.key.scalings.json` that the node cannot read. `_read_scaling` may discard a choice of 0.3.0 for a `ScriptModule`.
+- A route that repeats 24 values to within float32 is refused as a rounded copy.
+- A timestamp id in Parquet depends on its unit, so a rewritten file would be stored twice. pandas' row with the index name, below two header rows, becomes an empty sample.
+- From reading: a wipe may lose the class versions of a task that was named, unnamed and named again.
 
 Changes and the log:
 
-- A node without earlier files may take a return to an upgraded fleet's first encoder for a rollback. An encoder that is worse only in combination passes with another sensor's rollback.
-- `enroll` with an older copy's inventory may undo published sensors and links. `publish` ignores `is_durable` of a revocation.
+- An encoder that is worse only in combination passes with another sensor's rollback.
+- A reinstalled holder behind a relay of 0.5.0 once answered 503 for 50 rounds of a weights rollout. Release 0.5.0 takes a limited averaging rate for convergence.
+- From reading: holders that have applied a new encoder fork if only rejecting holders connect them. A new node on the same machine that takes a moved node's old port gets its `http_address`.
+- Links that really change accumulate toward a manifest's limit of 256 KiB. `status --mesh` can miss a quarter of the nodes.
 - A night shift at one large holder harms the small ones, so the log reverts repeatedly and the alert fires. At a freshness of 1, errors must double before a vote reverts.
 - An ordered point that only a deep or lossy holder has may need more than six surveys. The readiness bound ignores `uplink_kbps`, and files and training together can reach 1.5 times it.
+- A late survey can count a small holder's labels twice for one entry. A wiped holder with under a fifth of the labels can lose its unreported deletions.
 
 Serving:
 
-- A program does not notice a generator inside a C extension, or state in a global variable. A restarted server does not know which model the previous one had ended.
-- A local user can reach grpcio's own socket, outside the descriptor limit. Feedback bypasses the limit on pending samples.
-- The load checker's rule "a ready status means answers" fails when a restart lies between two statuses of one round. Two models traced that to the checker.
-- `audit operate` failed `progress` and `reconvergence` on three shared cores. It has not run on idle ones.
+- A program does not notice a generator inside a C extension. A restart of the whole node forgets which model had ended.
+- A local user can reach grpcio's own socket, outside the descriptor limit.
+- The check on constant frames may refuse a sound encoder whose readings are tiny. After a slow reload, a node was once not ready for 3 rounds.
+- `audit operate` failed `progress` and `reconvergence` on three shared cores. It has not run on idle ones. [The load checker](load-checker.md) has its own page.
 
-From the next testers:
+Not tried: an upgrade during a fork's blend or with a fetched substitute, `cluster --resume` of an old run, wrong blocks from a peer with a valid key, publishing in an earlier `format_version`, and a real power loss.
 
-- A late survey can count a holder's labels twice for one entry. A wiped holder with under a fifth of the labels can lose its unreported deletions.
-- After a wipe, a file's second recording and an export of it are both stored. A label that `relabel` gave to an unlabelled sample loses to the file's. A restore can lose a relabelling if one store got the row from an export, and the other from a moved file. All three are from in-process runs.
-- Deleting the corrections file under a running node may block erasures until a restart.
-- Blocks are verified on the event loop at each start, which took 1.5 s for 100 MB. After a slow reload, a node was once not ready for 3 rounds.
-- The load checker exited with 1 on seeds 9101 to 9103. Four of its six failed checks were its own faults; C41 and I26 on seed 9101 are not traced. With jobs of 6 to 9 rounds on shared cores, seed 7104 failed C19.
-- From reading: a holder that is absent for 20 of every 25 rounds never times out, and keeps slowing the served weights. Release 0.5.0 takes a limited averaging rate for convergence. `LocalTrial` counts empty entries as a log's age.
-- In a new fleet, a node whose site the shared encoders explain up to 20 points worse than its own still waits for the idle training of `local`.
-- In-process, `tasks/beam/extent.py` missed a rotation on 1 or 2 of 4 seeds, across the ends of the beam axis and at a site with one stop. A very noisy second sensor can hide a rotation.
-- From reading: a wipe may lose the class versions of a task that was named, unnamed and named again. `change_lineage(0)` forgets a store. Two published class lists with equal names and different keys collide. `backup` into an empty directory replaces its mode and owner.
-- A reinstalled holder behind a relay of 0.5.0 once answered 503 for 50 rounds of a weights rollout. A holder with other constants may still send updates. A second canary that drops the first one's `input_shape` may leave its adapters.
-- The audit of a program misses a NumPy generator inside an iterator. The check on constant frames may refuse a sound encoder whose readings are tiny.
+## Tried, and no bug
+
+| lead | how | result |
+| --- | --- | --- |
+| A change of an adapter's `scale` or `offset` costs a regression 10 points | real processes | 99.6 before, and 99.4 to 99.5 after |
+| Two sensors that share 10 or 25 samples answer worse together | real processes | 100 together, as from the better one |
+| A change of unit together with a rotation is not adopted | in-process, factors of 0.001 to 1,000 | 97 after 20 labels |
+| Templates harm windows of three beams | three DeepSense sites | no loss |
+| A replaced `token_file`; `samples delete` and `evaluate` as root; `--single-process` | real processes | as documented; files keep their owner |
+| Flipped, truncated, duplicated and replayed datagrams | two real nodes behind a proxy | both stay ready and in sync |
+| An interrupted `enroll` | an interrupt at each of 22 file replacements | a repeat ends with the right keys |
+| Voted reverts with a kill and a cut | 13 real nodes, one run | in sync, without a quarantine |
+| An evicted sample's corrected label stays in `identity.key.corrections` | reading | it is the current label, which a backup needs |
+| An upgrade changes a small node's answers | real processes of 0.4.0 | equal accuracy after a restart and an upgrade |
 
 At 0f94cc6d, none of the fault seeds 2710000 to 2710299 failed.
 At 4eeaa4c6, all 138 reproductions of the bugs of 48160976 passed in one run, without their variants.

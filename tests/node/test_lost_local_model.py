@@ -83,3 +83,25 @@ def test_timely_jobs_retrain_a_lost_local_model_within_the_catch_up():
     run_round(simulation, 76)
 
     assert host.node.served and Source.LOCAL in host.node.served.sources
+
+
+@pytest.mark.usefixtures("untrained_log")
+def test_rounds_before_the_samples_return_take_no_updates_of_the_recovery(monkeypatch):
+    simulation = create_line(2000)
+    host, samples = simulation.hosts[0], render_samples(simulation, 1000)
+    run_round(simulation, 25)
+    shared_points = score_model(host.config, host.node.served.model, samples).points
+    run_round(simulation, 70)
+    local_points = score_model(host.config, host.node.served.model, samples).points
+    assert local_points > shared_points + 5
+
+    with monkeypatch.context() as patch:
+        patch.setattr(type(host), "_ingest_samples", lambda *_: None)
+        host.replace_disk()
+        host.start_process()
+        run_round(simulation, 74)
+        assert not host.node.served
+    run_round(simulation, 82)
+
+    assert Source.LOCAL in host.node.served.sources
+    assert score_model(host.config, host.node.served.model, samples).points > (local_points + shared_points) / 2

@@ -226,7 +226,7 @@ class LocalModel:
             self._wait_round_count = -LOCAL.max_postponed_round_count if is_urgent else self._wait_round_count
             result = self._train_once(shared, is_chosen, is_scored)
             has_due_update = (self.is_recovering or is_urgent) and result and result.updates
-            if not (has_due_update or self.is_retraining) or shared.is_late():
+            if not (has_due_update or self.is_retraining) or not len(shared.buffer.samples) or shared.is_late():
                 break
         has_all_rows = len(shared.buffer.samples) >= LOCAL.min_recovered_fraction * self.lost_row_count
         if has_all_rows and (not self.is_recovering or self.update_count >= count_earned_updates(self.lost_row_count)):
@@ -272,7 +272,7 @@ class LocalModel:
             shared.neighbor_reports,
         )
         self._private = result.model.private
-        if result.updates:
+        if result.updates and len(buffer.samples):  # Without samples, they only report that to a log.
             self._due_update_count -= 1
             self._missing_update_count -= 1
             self.update_count += 1

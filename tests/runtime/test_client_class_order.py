@@ -60,3 +60,17 @@ def test_feedback_with_class_names_needs_no_class_order(reordered_node):
     (sample_id,) = client.send_feedback("b", {"kind": ["bus", None]})["sample_ids"]
     (sample,) = (item for item in client.list_samples() if item["id"] == sample_id)
     assert sample["labels"]["kind"] == [float(name == "bus") for name in REORDERED_CLASSES]
+
+
+def test_client_with_appended_classes_predicts_only_if_the_others_are_in_order(reordered_node, tmp_path):
+    node, inputs = reordered_node[0], {"position": [[0.5, 0.8]]}
+    fleets = (build_class_config(tmp_path, [*classes, "appended"]).fleet for classes in (REORDERED_CLASSES, CLASSES))
+    ordered, reordered = (
+        create_client(replace(node.config, fleet=replace(node.config.fleet, tasks=fleet.tasks))) for fleet in fleets
+    )
+
+    assert ordered.predict("kind", inputs)[1].shape == (1, len(CLASSES))
+    with pytest.raises(NodeRequestError, match="the node runs with the classes"):
+        reordered.predict("kind", inputs)
+    with pytest.raises(NodeRequestError, match="the node runs with the classes"):
+        ordered.evaluate(ARRAYS)

@@ -430,11 +430,22 @@ class NodeClient:
         return decode_inference_response(*self._send_inference_request(task, *request))
 
     def _send_inference_request(self, task: str, body: bytes, headers: dict[str, str]) -> tuple[bytes, dict[str, str]]:
-        return self._send_request("POST", self._add_class_order(f"/v2/models/{task}/infer", [task]), body, headers)
+        ordered_path = self._add_class_order(path := f"/v2/models/{task}/infer", [task])
+        try:
+            return self._send_request("POST", ordered_path, body, headers)
+        except NodeRequestError as error:
+            if error.status != http.client.BAD_REQUEST or ordered_path == path:
+                raise
+            # The node may lack the last classes, as outside a canary that appends them. It then checks the others.
+            class_count = self.request_json("GET", f"/v2/models/{task}")["outputs"][0]["shape"][-1]
+            if (shorter_path := self._add_class_order(path, [task], class_count)) == ordered_path:
+                raise
+        return self._send_request("POST", shorter_path, body, headers)
 
-    def _add_class_order(self, path: str, tasks: Sequence[str]) -> str:
+    def _add_class_order(self, path: str, tasks: Sequence[str], max_class_count: int | None = None) -> str:
         """Return `path` with the query that makes a node with another order of the classes of `tasks` refuse it."""
-        query = urlencode(encode_class_order(self.config, dict.fromkeys(tasks, np.empty(0))))
+        arrays = dict.fromkeys(tasks, np.empty(0))
+        query = urlencode(encode_class_order(self.config, arrays, max_class_count=max_class_count))
         return f"{path}?{query}" if query else path
 
     def _post_samples(

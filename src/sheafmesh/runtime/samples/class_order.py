@@ -24,14 +24,18 @@ _CONVERSION_SUFFIX = "/conversion"
 
 
 def encode_class_order(
-    config: NodeConfig | None, arrays: Mapping[str, NDArray[Any]], is_converted: bool = False
+    config: NodeConfig | None,
+    arrays: Mapping[str, NDArray[Any]],
+    is_converted: bool = False,
+    max_class_count: int | None = None,
 ) -> dict[str, str]:
     """Return the query parameter `class_order`, if `arrays` has numeric labels of a task with class names.
 
     With `is_converted`, the tasks of `config` have converted the labels, and the parameter also identifies how.
+    It describes only the first `max_class_count` classes of each task.
     """
     items = [
-        _describe_classes(task, names)
+        _describe_classes(task, names[:max_class_count])
         for task, names in (get_class_names(config) if config else {}).items()
         if names and task in arrays and arrays[task].dtype.kind not in "US"
     ]

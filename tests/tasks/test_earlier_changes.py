@@ -14,10 +14,13 @@ from tests.tasks.test_drift_filter import build_history, compute_accuracy, corre
 OLD_ROW_COUNT = 1000
 
 
-def measure_old_labels(change, later_range, later_count, seed, has_ended=False):
-    """Return the fraction of the old labels in the changed area that the node has corrected to today's beams."""
+def measure_old_labels(change, later_range, later_count, seed, has_ended=False, whole_road_count=0):
+    """Return the fraction of the old labels in the changed area that the node has corrected to today's beams.
+
+    The change has 150 labels. `whole_road_count` labels precede the `later_count` ones from `later_range`.
+    """
     rng = np.random.default_rng(seed)
-    positions = np.r_[rng.random(OLD_ROW_COUNT + 150), rng.uniform(*later_range, later_count)]
+    positions = np.r_[rng.random(OLD_ROW_COUNT + 150 + whole_road_count), rng.uniform(*later_range, later_count)]
     shifts = np.full(len(positions), 4) if change == "rotation" else -10 * ((positions > 0.56) & (positions < 0.81))
     rows, beams = np.arange(len(positions)), 6 + 16 * positions
     is_changed = (rows >= OLD_ROW_COUNT) & ~(has_ended & (rows >= OLD_ROW_COUNT + 150))
@@ -60,3 +63,21 @@ def test_rows_between_those_of_the_head_lose_their_labels_if_they_precede_a_rota
 
     is_labelled = ~np.isnan(correction.labels["beam"]).any(axis=1)
     assert is_labelled[rows].all() and is_labelled[430:].all() and not is_labelled[1:370:2].any()
+
+
+@pytest.mark.parametrize("later_range", [(0, 0.38), (0, 0.56)])
+def test_ended_obstacle_does_not_return_with_labels_from_another_area(later_range):
+    accuracies = [measure_old_labels("obstacle", later_range, 2500, seed, True, 100) for seed in range(5)]
+
+    assert min(accuracies) > 0.8
+
+
+def test_labels_of_the_whole_road_end_a_rotation_that_far_more_labels_of_one_area_show():
+    for seed in range(3):
+        rng = np.random.default_rng(seed)
+        positions = np.r_[rng.random(OLD_ROW_COUNT), rng.random(100), rng.uniform(0.5, 0.6, 1500), rng.random(60)]
+        beams, shifts = 6 + 16 * positions, np.repeat([0, 4, 0], [OLD_ROW_COUNT, 1600, 60])
+
+        result = correct_labels(rng.normal(positions, 0.005), create_powers(rng.normal(beams + shifts, 0.2)))
+
+        assert compute_accuracy(result.labels[:OLD_ROW_COUNT], beams[:OLD_ROW_COUNT]) > 0.8

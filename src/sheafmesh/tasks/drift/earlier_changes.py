@@ -5,7 +5,7 @@ the end of each burst of contradicting labels, as it did when those were the new
 later labels contradict it. No state is kept.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -32,6 +32,7 @@ BURST_ERRORS = (1, 2, 4)  # The candidates for the least distance of a far outco
 MAX_BURST_RATE = 0.9
 BURST_RATE_COUNT = 4
 MIN_AFFECTED_LOG_RATIO = 0.1
+MIN_MOVED_WEIGHT_FRACTION = 0.1  # Of a later row's kernel weights. The kernel's tails reach every row.
 
 
 def filter_history(create_model: Callable[[int], OutcomeModel], history: LabelHistory) -> FilteredLabels:
@@ -42,9 +43,9 @@ def filter_history(create_model: Callable[[int], OutcomeModel], history: LabelHi
         return result
     is_valid = np.ones(len(labels), np.bool_)
     neighbors = fit_neighbor_model(history, model.find_outcomes(labels), model.confusions, is_valid)
-    for stop in _list_burst_ends(neighbors):
+    for stop in (stops := _list_burst_ends(neighbors)):
         earlier = filter_labels(create_model(stop), history._replace(labels=labels).select_rows(np.arange(stop)))
-        corrected = _apply_uncontradicted_labels(model, neighbors, labels, earlier, result.is_invalid[stop - 1])
+        corrected = _apply_uncontradicted_labels(model, neighbors, labels, earlier, stops, result.is_invalid[stop - 1])
         labels, is_rotated = corrected, is_rotated or (earlier.is_rotated and corrected is not labels)
     if labels is not history.labels:
         result = filter_labels(model, history._replace(labels=labels))
@@ -76,7 +77,12 @@ def _list_burst_ends(model: NeighborModel) -> list[int]:
 
 
 def _apply_uncontradicted_labels(
-    model: OutcomeModel, neighbors: NeighborModel, labels: FloatArray, earlier: FilteredLabels, has_ended: bool
+    model: OutcomeModel,
+    neighbors: NeighborModel,
+    labels: FloatArray,
+    earlier: FilteredLabels,
+    burst_ends: Sequence[int],
+    has_ended: bool,
 ) -> FloatArray:
     """Return `labels` with the corrections of the `earlier` rows, or the same array if the later ones refute them.
 
@@ -88,18 +94,21 @@ def _apply_uncontradicted_labels(
         return labels
     result[rows] = earlier.labels[rows]
     before, after = model.find_outcomes(labels), model.find_outcomes(result)
-    earlier_rows, later_rows = _select_sources(np.arange(stop)), _select_sources(np.arange(stop, len(labels)))
-    weights, indices = neighbors.kernel.compute_weights(later_rows, earlier_rows), np.arange(len(later_rows))
-    old, new = (_predict_outcomes(neighbors, weights, outcomes[earlier_rows]) for outcomes in (before, after))
-    log_ratios = np.log(new / old)[indices, before[later_rows]]
-    log_ratios = log_ratios[np.abs(log_ratios) > MIN_AFFECTED_LOG_RATIO]
+    # A local correction also replaces some labels outside its area, by nearly equal ones.
+    distances = np.abs(after[rows] - before[rows])
+    moved_rows = rows[2 * distances >= np.median(distances)]
+    # The filter may have missed the change's end, so the rows from its own burst on vote, also those before `stop`.
+    first_voting_row = min(end for end in burst_ends if end > moved_rows[-1])
+    log_ratios, vote_weights = _compute_later_votes(neighbors, before, after, moved_rows, first_voting_row)
     if has_ended and np.count_nonzero(log_ratios < -np.log(CONTRADICTION_RATIO)) >= MIN_BLOCK_COUNT:
         return labels
     # Rows beside an obstacle fit its correction slightly worse. A rotation has no such edge.
-    if len(log_ratios) and np.median(log_ratios) < (0 if earlier.is_rotated else -np.log(CONTRADICTION_RATIO)):
+    is_opposed = log_ratios < (0 if earlier.is_rotated else -np.log(CONTRADICTION_RATIO))
+    if is_opposed.sum() >= MIN_BLOCK_COUNT and 2 * vote_weights[is_opposed].sum() > vote_weights.sum():
         return labels
     if earlier.is_rotated:
         return result
+    later_rows = _select_sources(np.arange(stop, len(labels)))
     weights, own_weights = (neighbors.kernel.compute_weights(indices, later_rows) for indices in (rows, later_rows))
     own_masses = np.vecdot(own_weights, neighbors.blocks[later_rows, None] != neighbors.blocks[later_rows])
     min_mass = COVERAGE_FRACTION * np.quantile(own_masses, COVERAGE_QUANTILE) + neighbors.kernel.prior_mass
@@ -108,6 +117,25 @@ def _apply_uncontradicted_labels(
     refuted_rows = rows[is_worse & (weights.sum(axis=1) >= min_mass)]
     result[refuted_rows] = labels[refuted_rows]
     return result if 2 * len(refuted_rows) < len(rows) else labels
+
+
+def _compute_later_votes(
+    model: NeighborModel, before: Indices, after: Indices, moved_rows: Indices, first_row: int
+) -> tuple[FloatArray, FloatArray]:
+    """Return the log likelihood ratio of `after` to `before`, and a weight, for affected rows from `first_row` on.
+
+    Only rows near the `moved_rows` vote. An area's weights sum to at most about 1, however many rows it has.
+    """
+    sources, rows = _select_sources(np.arange(first_row)), np.arange(first_row, len(before))
+    weights = model.kernel.compute_weights(rows, sources)
+    old, new = (_predict_outcomes(model, weights, outcomes[sources]) for outcomes in (before, after))
+    log_ratios = np.log(new / old)[np.arange(len(rows)), before[rows]]
+    is_near = weights @ np.isin(sources, moved_rows) > MIN_MOVED_WEIGHT_FRACTION * weights.sum(axis=1)
+    indices = np.flatnonzero(is_near & (np.abs(log_ratios) > MIN_AFFECTED_LOG_RATIO))
+    if not len(voting_rows := rows[indices]):
+        return log_ratios[:0], log_ratios[:0]
+    densities = len(voting_rows) * model.kernel.compute_weights(voting_rows, _select_sources(voting_rows)).mean(axis=1)
+    return log_ratios[indices], 1 / (densities + MIN_BLOCK_COUNT)
 
 
 def _select_sources(rows: Indices) -> Indices:

@@ -107,6 +107,32 @@ def test_large_first_batch_after_a_fault_is_a_drop():
         assert node.get_status().live_score_drop > 50
 
 
+@pytest.mark.parametrize("batch_size", [2, 32])
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_partial_sweeps_after_an_archive_are_a_drop_only_if_they_measure_the_picks(is_rotated, batch_size):
+    """An unmeasured pick is a miss, so random sweeps lower the live score of a correct model."""
+    node = VirtualNode({"position": EncoderDefinition(input_shape=(2,))}, {"beam": TaskDefinition()}, 0, 8)
+    rng = np.random.default_rng(0)
+
+    def draw_sweeps(row_count, shift=0):
+        points = rng.random((row_count, 2))
+        return {"position": points, "beam": -60 - 3.0 * np.abs(np.arange(8) - (7 * points[:, :1] + shift) % 8)}
+
+    node.add_samples(draw_sweeps(1000))
+    node.run_rounds(12)
+
+    for row_count in (batch_size, 400):
+        samples = draw_sweeps(row_count, 4 * is_rotated)
+        priorities = rng.random((row_count, 8))
+        if is_rotated:  # As in `sweep_beams`.
+            priorities -= node.predict_rows(samples).argsort(axis=1).argsort(axis=1) >= 5
+        samples["beam"][priorities.argsort(axis=1).argsort(axis=1) >= 3 + 2 * is_rotated] = np.nan
+        node.add_samples(samples)
+        node.run_rounds(2)
+
+    assert (node.get_status().live_score_drop > 20) == is_rotated
+
+
 def draw_drives(rng, drive_count, row_count):
     """Return predictions and powers of drives, on each third of which the model is right with probability 0.8."""
     beams = np.tile(np.linspace(4, 27, row_count), drive_count)

@@ -13,7 +13,7 @@ drives. So the live score can miss an input shift such as nightfall, which the r
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -30,7 +30,7 @@ from sheafmesh.model.state import ModelState, RowIndices
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import SCORE_METRIC, Task, find_labelled_rows, get_tasks
-from sheafmesh.tasks.beam.task import POWER_FRACTION_METRIC, get_power_fraction
+from sheafmesh.tasks.beam.task import POWER_FRACTION_METRIC, BeamTask, get_power_fraction
 
 LIVE_SCORE_RECORD = "live_score"
 MAX_WINDOW_ROW_COUNT = 256
@@ -91,7 +91,10 @@ class _Prediction(msgspec.Struct, array_like=True, frozen=True):
 
 
 class _Window(msgspec.Struct, frozen=True):
-    """`definition` is the task's, since predictions for other classes or beams cannot be scored."""
+    """`definition` is the task's, since predictions for other classes or beams cannot be scored.
+
+    The next `unchecked_row_count` predictions can discard a `reference` that has started at a held-out score.
+    """
 
     definition: bytes
     first_round: int | None = None
@@ -100,6 +103,7 @@ class _Window(msgspec.Struct, frozen=True):
     reference_round: int = 0
     score: TaskScore | None = None
     has_input_shift: bool = False
+    unchecked_row_count: int = 0
 
 
 class LiveScorer:
@@ -126,6 +130,8 @@ class LiveScorer:
             new_predictions = self._predict_new_rows(name, rows, model, round_number + lifetime, outputs_by_rows)
             if new_predictions and not window.predictions:
                 window = _start_reference(window, estimates.get(name), round_number)
+            if window.unchecked_row_count and new_predictions:
+                window = _check_reference(self._tasks[name], window, new_predictions, rows.buffered, name)
             labelled_keys = set(rows.buffered.keys[find_labelled_rows(rows.buffered.samples.labels[name])].tolist())
             predictions = {
                 item.key: item
@@ -180,8 +186,23 @@ class LiveScorer:
 
 def _start_reference(window: _Window, estimate: TaskScore | None, round_number: int) -> _Window:
     """Return `window` with `estimate` in place of a missing or expired reference."""
-    has_reference = window.reference and abs(round_number - window.reference_round) < REFERENCE_LIFETIME_ROUNDS
-    return window if has_reference else replace(window, reference=estimate, reference_round=round_number)
+    if window.reference and abs(round_number - window.reference_round) < REFERENCE_LIFETIME_ROUNDS:
+        return window
+    unchecked_row_count = DROP_ROW_COUNT if estimate else 0
+    return replace(window, reference=estimate, reference_round=round_number, unchecked_row_count=unchecked_row_count)
+
+
+def _check_reference(
+    task: Task, window: _Window, predictions: Sequence[_Prediction], rows: BufferedRows, name: str
+) -> _Window:
+    """Discard the held-out reference if a partial sweep lacks its predicted beam, which is a miss for any model."""
+    labels = rows.samples.labels[name]
+    if isinstance(task, BeamTask) and any(
+        np.isnan(labels[rows.keys == item.key, np.frombuffer(item.values, "<f4").argmax()]).all()
+        for item in predictions
+    ):
+        return replace(window, reference=None, unchecked_row_count=0)
+    return replace(window, unchecked_row_count=max(window.unchecked_row_count - len(predictions), 0))
 
 
 def decode_live_scores(config: NodeConfig, record: bytes | None) -> LiveScores:

@@ -21,3 +21,8 @@ The manifest's histories withdraw it ([the undone rollout](bug-undo-forces-unpro
 ## Cost
 
 Such a node answers 503 until it has fetched or trained the retained model. The manifest keeps one digest for each withdrawn encoder.
+
+## The script can fail without the bug
+
+It takes an accuracy above 90 for the aborted encoder, and once measured 93.7 with `shared` and `retained` serving. Another model ran its fleet without any canary, and published only encoders with one hidden unit.
+Alone they scored 54 to 67, and a mixture of two scored 91.7. In three runs of the script that read the checkpoint, no slot had the aborted digest, since a superseded model ends all slots.

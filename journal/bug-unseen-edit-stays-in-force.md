@@ -29,6 +29,10 @@ No command has seen the edit, so the directory is the same with and without it, 
 For a node of release 0.5.0 no fix is possible. The directory lacks the key and the machine's file has it in two cases: it was installed and then deleted in the directory, or it was added only on the machine.
 The first must end the key, and the second must keep it (bug-upgrade-drops-installed-settings.md). Every file is the same in both.
 
+Another model checked this argument, and agrees for any fix that infers the operator's intent. It ran both cases with release 0.5.0, the first even with an `enroll` before the deletion, and `diff -r` found
+no difference in the fleet directories or on the machines. "No fix is possible" holds only in that sense: the operator knows which case it is, so a command that declares the directory's file complete would do, and was not built.
+For one key the present commands suffice: add it to the directory's file, `enroll`, delete it and `publish`. That removed `max_guest_links` from a running node that 0.5.0 had enrolled.
+
 For a large fleet's links a fix is possible, and was not built. All links of 12,000 nodes take about 600 kB, above the manifest's limit. They could spread as a file, like weights, but every node would then
 transfer that after each change of a link. A filter of 16 bits per link would fit, but could only remove a link, and restore neither a link nor an address.
 Links that are edited in the inventory, as the manual says, are not affected, since `enroll` sees each change.

@@ -29,7 +29,7 @@ While a node hears that, it links to its removed peers too. Each end stores that
 A node reverts once if a readdressed peer stops, or applies its new port more than 12 rounds later. It also reverts an address that works in only one direction, until the peer has moved or the address is corrected.
 
 The two parts are apart until the notice. One notice covers all removals of a manifest, so a node on one path that is down keeps them all, also where another path works. A notice takes up to 20 bytes of each hello.
-A manifest has its last 8 removals. Nodes of release 0.5.0 pass on no notice. Links to a retired node, and those that only candidates replace, are not kept.
+A manifest has its last 8 removals and [the pending ones](bug-kept-link-ends-too-early.md). Nodes of release 0.5.0 pass on no notice. Links to a retired node, and those that only candidates replace, are not kept.
 
 ## Designs that were rejected
 

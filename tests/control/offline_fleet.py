@@ -22,7 +22,7 @@ class MemoryControlClient:
 
     def __init__(self, config):
         self.config, self.document, self.failure, self.revoked_keys = config, None, None, set()
-        self.public_key, self.files = None, set()
+        self.public_key, self.files, self.pending_removal_keys = None, set(), []
 
     def is_cut_off(self):
         return False
@@ -32,6 +32,9 @@ class MemoryControlClient:
 
     def get_public_key(self):
         return self.public_key
+
+    def list_pending_removal_keys(self):
+        return self.pending_removal_keys
 
     def put_file(self, content):
         self.files.add(encode_blocks(content)[0])

@@ -478,6 +478,19 @@ def test_manifest_at_its_limit_omits_only_the_keys_that_the_nodes_have_without_i
         assert fleet.get_manifest().decode_content().nodes["b"] == {"settings": LARGE}
 
 
+def test_change_of_links_that_fits_only_without_its_removed_links_is_published(offline_fleet, monkeypatch, caplog):
+    fleet = offline_fleet
+    fleet.publish_fleet()
+    fleet.set_row("c", neighbours="a")
+    fleet.enroll_nodes()
+    monkeypatch.setattr(FleetManifest, "is_oversized", lambda manifest: bool(manifest.link_removals))
+
+    fleet.publish_fleet()
+
+    assert not fleet.get_manifest().decode_content().link_removals
+    assert "no room for the links that it removes" in caplog.text
+
+
 def test_new_node_on_a_retired_nodes_machine_ignores_that_overlay(offline_fleet):
     fleet = offline_fleet
     fleet.install_nodes()

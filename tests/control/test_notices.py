@@ -10,6 +10,7 @@ from sheafmesh.control.manifest import FleetManifest, FleetRevision, LinkRemoval
 from sheafmesh.control.notices import LIFETIME_ROUNDS, MAX_ORIGIN_COUNT, NoticeTable
 from sheafmesh.runtime.daemon.fallback_links import FallbackLinks
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
+from sheafmesh.runtime.fleet.link_removals import MAX_REMOVAL_COUNT
 from tests.mesh.network import Network
 from tests.mesh.support import AUTHORITY
 
@@ -118,3 +119,52 @@ def test_outage_of_a_link_that_has_been_up_raises_no_notice_after_a_restart(offl
     for live_ids[:] in ([], ["a"], []):
         FallbackLinks("c", control, PublishedFiles(load_node_config("c/node.toml"))).check_required_links(True, 0)
         assert raised_keys == [control.link_removals[0].key]
+
+
+def get_removals(fleet):
+    return fleet.get_manifest().decode_content().link_removals
+
+
+def test_repeated_removal_needs_its_replacing_link_to_be_up_again(offline_fleet):
+    fleet, raised_keys, live_ids = offline_fleet, [], []
+    fleet.install_nodes()
+    control = SimpleNamespace(
+        list_live_peer_ids=lambda _: live_ids, raise_notice=lambda key, _: raised_keys.append(key)
+    )
+    links = FallbackLinks("c", control, PublishedFiles(load_node_config("c/node.toml")))
+
+    for live_ids[:] in (["a"], []):
+        publish_neighbours(fleet, c="a+b")
+        publish_neighbours(fleet, c="a")
+        control.link_removals = get_removals(fleet)
+        links.check_required_links(True, 0)
+
+    assert raised_keys == [control.link_removals[0].key]
+
+
+@pytest.mark.parametrize("is_pending", [False, True])
+def test_only_a_pending_removal_outlasts_the_limit_of_later_ones(offline_fleet, is_pending):
+    fleet, other_ids = offline_fleet, [chr(ord("e") + index) for index in range(MAX_REMOVAL_COUNT)]
+    publish_neighbours(fleet, c="a", **dict.fromkeys(other_ids, "a+b"))
+    (first,) = get_removals(fleet)
+    fleet.client.pending_removal_keys = [first.key] if is_pending else []
+
+    for node_id in other_ids:
+        publish_neighbours(fleet, **{node_id: "a"})
+
+    assert get_removals(fleet)[:-MAX_REMOVAL_COUNT] == ((first,) if is_pending else ())
+
+
+@pytest.mark.parametrize("is_later", [False, True])
+def test_removed_link_has_the_published_ports_of_its_ends(offline_fleet, is_later):
+    fleet = offline_fleet
+    if is_later:
+        publish_neighbours(fleet, c="a")
+    fleet.set_row("c", neighbours="a")
+    fleet.rows = {node_id: row.replace(":73", ":83") for node_id, row in fleet.rows.items()}
+
+    publish_neighbours(fleet)
+
+    assert [item.peers for item in get_removals(fleet)] == [
+        {"b": {"c": "127.0.0.1:8399"}, "c": {"b": "127.0.0.1:8398"}}
+    ]

@@ -244,6 +244,11 @@ def test_only_link_between_two_parts_stays_until_the_one_that_replaces_it_works(
     wait_until(lambda: "keeps its removed link to c" in (fleet.get_status("b")["manifest"]["detail"] or ""))
     wait_until(lambda: fleet.get_mesh_status("a")["node_count"] == 4)
     assert [peer.id for peer in load_node_config("c/node.toml").peers] == ["d"]
+    client = ControlClient(fleet.connect("a"))
+    (removal,) = (
+        verify_document(client.get_document(), client.config.fleet.authority_key).decode_content().link_removals
+    )
+    wait_until(lambda: client.list_pending_removal_keys() == [removal.key])
 
     set_links(fleet, ["ab", "cd", new_link])
     fleet.run_command("publish fleet --via a/node.toml")

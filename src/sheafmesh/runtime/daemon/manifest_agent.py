@@ -94,7 +94,7 @@ class ManifestAgent:
         self._control = driver.node.control
         self._distributor = self._control.distributor
         self._start_seconds = self._read_seconds()
-        self._first_link_rounds = inf
+        self._first_link_rounds, self._last_cut_off_rounds = inf, 0.0
         self._stored_manifest = trials.files.read_manifest()
         self._seen_manifest: SignedManifest | None = None
         self._handover_deadline = self._apply_rounds = 0.0
@@ -191,8 +191,10 @@ class ManifestAgent:
 
     async def _follow_manifest(self) -> None:
         state, manifest = self._trials.state, self._distributor.manifest
-        if self._first_link_rounds == inf and self._control.has_live_peers(self._read_seconds()):
-            self._first_link_rounds = self._get_age_rounds()
+        if self._control.has_live_peers(self._read_seconds()):
+            self._first_link_rounds = min(self._first_link_rounds, self._get_age_rounds())
+        else:
+            self._last_cut_off_rounds = self._get_age_rounds()
         if manifest and manifest is not self._seen_manifest:
             await self._prepare_manifest(manifest)
         if state.trial is None and state.applied and manifest and not self._is_unapplied(manifest):
@@ -217,12 +219,15 @@ class ManifestAgent:
         return unpromoted != set(rollout.sensors) and unpromoted.issubset(rollout.added_sensors)
 
     def _is_unapplied(self, manifest: SignedManifest) -> bool:
-        """The overlay can be ahead if the stored manifest was lost. It changes with the logs that must be relayed."""
+        """The overlay can be ahead if the stored manifest was lost.
+
+        It changes with the logs that must be relayed, which only a node with a live link can know.
+        """
         applied = self._trials.state.applied
         if applied and applied.manifest_id == manifest.header.encode_id():
             spreading_ids = {info.id.hex() for info in self._list_spreading_files()}
             is_changed = applied.lagging_digests != self._list_lagging_digests()
-            is_settled = self._get_age_rounds() > AGENT.demand_timeout_rounds
+            is_settled = self._get_age_rounds() - self._last_cut_off_rounds > AGENT.demand_timeout_rounds
             return is_settled and (is_changed or not spreading_ids.issuperset(applied.awaited_file_ids))
         return not applied or applied.version <= manifest.header.version
 

@@ -5,11 +5,12 @@ The fleet directory cannot show whether a link works, so the nodes keep a remove
 
 import hashlib
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from itertools import pairwise
 
 import msgspec
 import networkx as nx
+from msgspec.structs import replace
 
 from sheafmesh.control.manifest import LinkRemoval
 from sheafmesh.control.notices import NOTICE_KEY_BYTES
@@ -18,8 +19,10 @@ from sheafmesh.runtime.fleet.baselines import NodeTables
 MAX_REMOVAL_COUNT = 8
 
 
-def list_link_removals(earlier: Sequence[LinkRemoval], old: NodeTables, new: NodeTables) -> tuple[LinkRemoval, ...]:
-    """Return `link_removals` for the manifest that changes the nodes' tables from `old` to `new`.
+def list_link_removals(
+    earlier: Sequence[LinkRemoval], old: NodeTables, new: NodeTables, version: int
+) -> list[LinkRemoval]:
+    """Return the link removals of the manifest `version`, which changes the nodes' tables from `old` to `new`.
 
     A link of an `earlier` removal whose required links have changed counts as removed again. One whose ends no peers
     connect is left out: it belongs to a retired node, to one with candidates, or to an intended split.
@@ -49,6 +52,29 @@ def list_link_removals(earlier: Sequence[LinkRemoval], old: NodeTables, new: Nod
                 required_links.update((min(link), max(link)) for link in pairwise(path))
     if removed:
         content = dict(removed), tuple(sorted(required_links))
-        key = hashlib.blake2b(msgspec.msgpack.encode((earlier, content)), digest_size=NOTICE_KEY_BYTES).digest()
+        # The nodes record by key that a link has been up, so a repeated removal needs a new one.
+        key = hashlib.blake2b(msgspec.msgpack.encode((version, content)), digest_size=NOTICE_KEY_BYTES).digest()
         kept.append(LinkRemoval(key, *content))
-    return tuple(kept[-MAX_REMOVAL_COUNT:])
+    moved_addresses = _index_moved_addresses(old, new)
+    return [_replace_addresses(removal, moved_addresses) for removal in kept]
+
+
+def limit_link_removals(removals: Sequence[LinkRemoval], pending_keys: Collection[bytes]) -> tuple[LinkRemoval, ...]:
+    """Return the last `MAX_REMOVAL_COUNT` removals, and those of `pending_keys`, whose links the nodes keep."""
+    pending = (removal for removal in removals[:-MAX_REMOVAL_COUNT] if removal.key in pending_keys)
+    return *pending, *removals[-MAX_REMOVAL_COUNT:]
+
+
+def _index_moved_addresses(old: NodeTables, new: NodeTables) -> dict[str, str]:
+    """Return the address in `new` of each peer whose `listen_address` changes, which ends its earlier address."""
+    moved_ids = {i for i in old.keys() & new.keys() if old[i].get("listen_address") != new[i].get("listen_address")}
+    peers = (peer for table in new.values() for peer in table.get("peers", ()))
+    return {peer["id"]: peer["address"] for peer in peers if peer["id"] in moved_ids}
+
+
+def _replace_addresses(removal: LinkRemoval, addresses: dict[str, str]) -> LinkRemoval:
+    peers = {
+        node_id: {peer_id: addresses.get(peer_id, address) for peer_id, address in items.items()}
+        for node_id, items in removal.peers.items()
+    }
+    return replace(removal, peers=peers)

@@ -18,7 +18,7 @@ from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.control_client import ControlClient
 from sheafmesh.runtime.fleet import enrollment, transitions
 from sheafmesh.runtime.fleet.class_histories import write_class_histories
-from sheafmesh.runtime.fleet.link_removals import list_link_removals
+from sheafmesh.runtime.fleet.link_removals import limit_link_removals, list_link_removals
 from sheafmesh.runtime.fleet.merging import list_undone_keys
 from sheafmesh.runtime.fleet.node_keys import (
     EnrolledNodes,
@@ -76,7 +76,8 @@ def publish_fleet(
         validate_nodes(manifest, tables | nodes.tables, client.config.settings.encoder.sync, loaded_ids)
         if not allows_split:
             verify_connected(old_tables, tables, publication.list_removed_ids())
-        manifest = replace(manifest, link_removals=list_link_removals(previous.link_removals, old_tables, tables))
+        removals = list_link_removals(previous.link_removals, old_tables, tables, publication.get_next_version())
+        manifest = replace(manifest, link_removals=limit_link_removals(removals, client.list_pending_removal_keys()))
         gaining_ids = [i for i, table in tables.items() if not set(table["sensors"]) <= set(old_tables[i]["sensors"])]
         manifest = _add_stable_keys(transitions.expire_promotions(manifest, gaining_ids), previous, nodes)
         manifest = shrink_manifest(manifest, previous, nodes.baselines)
@@ -140,6 +141,9 @@ class _Publication:
         """Return the last manifest that was built from this directory, and that has reached a node."""
         return _decode_manifest(self._get_own_document())
 
+    def get_next_version(self) -> int:
+        return max((item.header.version for item in (self.latest, self._unconfirmed) if item), default=0) + 1
+
     def keep_base_manifest(self) -> None:
         """Record that `fleet.toml` is older than the latest manifest, if it is."""
         own, path = self._get_own_document(), self._directory / BASE_FILENAME
@@ -186,8 +190,7 @@ class _Publication:
         """Sign and deliver `manifest`, which follows `previous`."""
         if self._unconfirmed and (self.latest is None or self._unconfirmed > self.latest):
             manifest = transitions.withdraw_undelivered(manifest, previous, self._unconfirmed.decode_content())
-        version = max((item.header.version for item in (self.latest, self._unconfirmed) if item), default=0) + 1
-        signed = sign_manifest(manifest, version, self._authority)
+        signed = sign_manifest(manifest, self.get_next_version(), self._authority)
         if self._is_unconfirmed_delivered():
             self._confirm_manifest()
         return self._deliver_manifest(signed)

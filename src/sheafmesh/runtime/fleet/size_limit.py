@@ -16,7 +16,7 @@ _logger = logging.getLogger(__name__)
 def shrink_manifest(manifest: FleetManifest, previous: FleetManifest, baselines: NodeTables) -> FleetManifest:
     """Return `manifest`, which follows `previous`, within the size limit if that is possible.
 
-    The most frequent redundant keys go first, and then the link removals of earlier manifests.
+    The most frequent redundant keys go first, then the link removals of earlier manifests, and then its own.
     """
     if not manifest.is_oversized():
         return manifest
@@ -32,10 +32,14 @@ def shrink_manifest(manifest: FleetManifest, previous: FleetManifest, baselines:
         if not manifest.is_oversized():
             break
     else:
-        removals = tuple(item for item in manifest.link_removals if item not in previous.link_removals)
+        earlier_keys = {item.key for item in previous.link_removals}
+        removals = tuple(item for item in manifest.link_removals if item.key not in earlier_keys)
         if removals != manifest.link_removals:
             warnings.append("the manifest has no room for the links that earlier ones removed, so no node keeps those")
         manifest = replace(manifest, link_removals=removals)
+        if manifest.is_oversized():
+            warnings.append("the manifest has no room for the links that it removes, so those end at once")
+            manifest = replace(manifest, link_removals=())
     for warning in () if manifest.is_oversized() else warnings:
         _logger.warning(warning)
     return manifest

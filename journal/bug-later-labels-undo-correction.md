@@ -1,10 +1,10 @@
 # Later labels from another area undo the correction of an obstacle or a rotation
 
-- State: fixed
+- State: fixed for rotations and most obstacles; open for the rest
 - Rank: 1
 - Scripts: `labels_elsewhere_undo_obstacle`, `labels_of_one_area_undo_rotation`
 - Found by: an independent model that tested the core
-- Tests: `tests/tasks/test_earlier_changes.py`
+- Tests: `tests/tasks/test_earlier_changes.py`; expected to fail: `::test_labels_up_to_the_edge_of_an_obstacle_undo_no_correction`
 
 ## How it showed
 
@@ -32,7 +32,14 @@ Each set of the table has 600 shuffled rows of one of four DeepSense sites, 150 
 
 ## Cost
 
-An estimate takes two to three times as long. Two of the 30 obstacles that 150 labels show are still missed, since a burst's end is not the last of those labels.
+An estimate takes two to three times as long. Some obstacles are still forgotten:
+
+| sets | forgotten | cause |
+| --- | --- | --- |
+| The table's 30 obstacles that 150 labels show | 2 | Of the table's 4 misses, the filter takes the burst for invalid labels in 3, and later rows oppose the correction in 1. |
+| 25 synthetic obstacles, with 2,500 later labels that reach their edge | 3 | The correction extends beyond that edge. The later rows there contradict it, and no others vote. |
+
+A few stray later rows [no longer undo a correction](bug-ended-obstacle-returns.md).
 
 ## Attempts that failed
 

@@ -34,7 +34,8 @@ On 500 frames of 5 to 30 static positions, the worst gain of an attack in 36 run
 
 ## Cost
 
-Eight or more static users that stand evenly along one line count as a road. A road still counts by scene if its labels are only flags, or indices with under about 16 rows for each beam,
+Eight or more static users that stand evenly along one line count as a road. On 10 and 16 such users with a noise of 0.15, an attack gains 0.48 and 0.27 against readings of the whole site, as at 48160976,
+and at most 0.01 against other points of that line. A road still counts by scene if its labels are only flags, or indices with under about 16 rows for each beam,
 since static users would give the same rows.
 
 ## Attempts that failed

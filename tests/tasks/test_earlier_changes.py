@@ -81,3 +81,14 @@ def test_labels_of_the_whole_road_end_a_rotation_that_far_more_labels_of_one_are
         result = correct_labels(rng.normal(positions, 0.005), create_powers(rng.normal(beams + shifts, 0.2)))
 
         assert compute_accuracy(result.labels[:OLD_ROW_COUNT], beams[:OLD_ROW_COUNT]) > 0.8
+
+
+@pytest.mark.parametrize("seed", [34, 97, 110])
+def test_stray_later_rows_undo_no_correction(seed):
+    """In these sets, under four later rows fit the correction worse, and few others are affected by it."""
+    assert measure_old_labels("obstacle", (0, 0.38), 2500, seed) > 0.8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-later-labels-undo-correction.md")
+def test_labels_up_to_the_edge_of_an_obstacle_undo_no_correction():
+    assert min(measure_old_labels("obstacle", (0, 0.56), 2500, seed) for seed in (4, 19, 20)) > 0.8

@@ -19,8 +19,13 @@ from tests.data.test_units import (
     BLOCKAGE_CONFIG,
     CONFIG,
     SCALE_CHANGES,
+    TWO_TASK_CONFIG,
     draw_blockages,
+    draw_first_blockages,
+    draw_metres_and_degrees,
+    draw_powers_and_indices,
     draw_samples,
+    draw_wide_beams,
     list_training_sequences,
 )
 
@@ -115,6 +120,25 @@ def test_unit_of_another_task_does_not_prevent_a_magnification():
         road.labels["rate"] = rng.normal(5e6, 1e6, (len(road), 1))
 
     assert_resolved(roads, config=replace(CONFIG, fleet=replace(CONFIG.fleet, tasks=tasks), tasks=("beam", "rate")))
+
+
+@pytest.mark.parametrize(
+    ("draw_roads", "config"),
+    [(draw_powers_and_indices, CONFIG), (draw_wide_beams, CONFIG), (draw_first_blockages, TWO_TASK_CONFIG)],
+    ids=["powers_and_indices", "wide_beams", "first_blockages"],
+)
+def test_new_unit_is_resolved_with_uninformative_or_changed_labels(draw_roads, config):
+    assert_resolved(draw_roads(), config=config)
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_metres_and_degrees_are_both_answered_with_two_classes(is_reversed):
+    roads = draw_metres_and_degrees(is_reversed)
+
+    model = train_batches(*(road.select_rows(slice(-200)) for road in roads), config=BLOCKAGE_CONFIG)
+
+    for road in roads:
+        assert score_model(BLOCKAGE_CONFIG, model, road.select_rows(slice(-200, None))).points > 85
 
 
 @pytest.mark.parametrize("factor", [0.02, 50])

@@ -19,14 +19,18 @@ from tests.data.support import build_config
 
 CONFIG = replace(build_config((2,)), beam_count=32)
 BLOCKAGE_CONFIG = replace(CONFIG, tasks=("blockage",))
+TWO_TASK_CONFIG = replace(CONFIG, tasks=("beam", "blockage"))
 SCALE_CHANGES = [(0.02, 0), (1e-6, 0), (1000, 0), (1e-4, 48)]
 UNIT_CHANGES = [*SCALE_CHANGES, (1, 30)]
+# With a magnification, the earlier rows of these tests keep training. `test_magnification.py` has their cases with it.
+WITHOUT_MAGNIFICATION = pytest.mark.parametrize("is_magnified", [False], indirect=True)
 
 
-@pytest.fixture(autouse=True)
-def disable_magnification(monkeypatch):
-    """The positions here stand for any sensor. `test_magnification.py` covers what only small readings get."""
-    monkeypatch.setattr(magnification, "MAX_FEATURE_COUNT", 0)
+@pytest.fixture(autouse=True, params=[True, False], ids=["magnified", "unmagnified"])
+def is_magnified(request, monkeypatch):
+    """Without a magnification, the positions here stand for a sensor with over `MAX_FEATURE_COUNT` features."""
+    if not request.param:
+        monkeypatch.setattr(magnification, "MAX_FEATURE_COUNT", 0)
 
 
 def draw_samples(row_count, seed, factor=1, offset=0):
@@ -43,11 +47,8 @@ def list_training_sequences(*batches, config=CONFIG):
     return buffer.get_rows().sequences
 
 
-@pytest.mark.parametrize("is_magnified", [False, True])
 @pytest.mark.parametrize(("factor", "offset"), UNIT_CHANGES)
-def test_node_scores_as_well_as_one_that_only_knows_the_new_unit(factor, offset, is_magnified, monkeypatch):
-    if is_magnified:
-        monkeypatch.undo()
+def test_node_scores_as_well_as_one_that_only_knows_the_new_unit(factor, offset):
     encoders, scores = {"sensor": create_initial_weights(CONFIG.fleet, "sensor")}, []
     for earlier_batches in ([draw_samples(1000, 0)], []):
         trainer, private = Trainer(CONFIG, 0), {}
@@ -59,6 +60,7 @@ def test_node_scores_as_well_as_one_that_only_knows_the_new_unit(factor, offset,
     assert scores[0] > scores[1] - 5 > 65
 
 
+@WITHOUT_MAGNIFICATION
 @pytest.mark.parametrize(("factor", "offset"), SCALE_CHANGES)
 def test_readings_train_again_when_their_unit_returns(factor, offset):
     batches = draw_samples(600, 0), draw_samples(200, 1, factor, offset), draw_samples(10, 2)
@@ -86,6 +88,7 @@ def test_shift_that_one_frame_resolves_displaces_no_reading(factor, offset):
     assert len(list_training_sequences(draw_samples(600, 0), draw_samples(200, 1, factor, offset))) == 800
 
 
+@WITHOUT_MAGNIFICATION
 def test_other_sensor_keeps_its_readings_and_its_sample_count():
     encoders = {**CONFIG.fleet.encoders, "other": EncoderDefinition(input_shape=(2,))}
     buffer = SampleBuffer(replace(CONFIG, fleet=replace(CONFIG.fleet, encoders=encoders), sensors=tuple(encoders)))
@@ -170,13 +173,18 @@ def test_dark_8_bit_frames_displace_no_reading():
     assert np.mean(list_training_sequences(*batches) < 600) > 0.7
 
 
-def test_new_unit_is_adopted_if_the_labels_change_from_powers_to_indices():
+def draw_powers_and_indices():
     earlier = draw_samples(600, 0)
     earlier.labels["beam"][:] = np.exp(-np.square(np.arange(32) - earlier.labels["beam"].argmax(axis=1)[:, None]) / 12)
+    return earlier, draw_samples(200, 1, 0.02)
 
-    assert list_training_sequences(earlier, draw_samples(200, 1, 0.02)).min() >= 595
+
+@WITHOUT_MAGNIFICATION
+def test_new_unit_is_adopted_if_the_labels_change_from_powers_to_indices():
+    assert list_training_sequences(*draw_powers_and_indices()).min() >= 595
 
 
+@WITHOUT_MAGNIFICATION
 @pytest.mark.parametrize("rate_factor", [1e-6, 1, 1e6])
 def test_unit_of_another_task_does_not_prevent_a_new_unit(rate_factor):
     tasks = {**CONFIG.fleet.tasks, "rate": TaskDefinition(factory="regression")}
@@ -188,6 +196,7 @@ def test_unit_of_another_task_does_not_prevent_a_new_unit(rate_factor):
     assert list_training_sequences(*batches, config=config).min() >= 595
 
 
+@WITHOUT_MAGNIFICATION
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-alternating-units.md")
 def test_sensor_that_alternates_between_two_units_trains_on_the_newest():
     row_counts = (300, 300, 300, 300)
@@ -199,14 +208,18 @@ def test_sensor_that_alternates_between_two_units_trains_on_the_newest():
     assert np.mean(is_training == is_current) > 0.97
 
 
-def test_larger_unit_is_adopted_if_the_ends_of_the_earlier_road_explain_wide_beams():
+def draw_wide_beams():
     batches = []
     for row_count, factor in ((600, 1), (150, 100)):
         positions = np.random.default_rng(row_count).uniform((-1, -0.1), (1, 0.1), (row_count, 2))
         powers = np.exp(-np.square(np.arange(32) - 16 - 8 * positions[:, :1]) / 100)
         batches.append(SampleBatch({"sensor": factor * positions}, {"beam": powers / powers.max(axis=1)[:, None]}))
+    return batches
 
-    assert list_training_sequences(*batches).min() >= 590
+
+@WITHOUT_MAGNIFICATION
+def test_larger_unit_is_adopted_if_the_ends_of_the_earlier_road_explain_wide_beams():
+    assert list_training_sequences(*draw_wide_beams()).min() >= 590
 
 
 def test_mask_of_0_and_1_replaces_one_of_0_and_255():
@@ -220,13 +233,16 @@ def test_mask_of_0_and_1_replaces_one_of_0_and_255():
     assert list_training_sequences(draw_masks(600, 0, 255), draw_masks(200, 1, 1), config=config).min() >= 595
 
 
-def test_task_whose_earlier_labels_are_constant_does_not_prevent_a_new_unit():
-    config = replace(CONFIG, tasks=("beam", "blockage"))
+def draw_first_blockages():
     batches = draw_samples(600, 0), draw_samples(200, 1, 30)
     for batch in batches:
         batch.labels["blockage"] = np.float32(batch.inputs["sensor"][:, :1] > 1).repeat(8, axis=1)
+    return batches
 
-    assert list_training_sequences(*batches, config=config).min() >= 595
+
+@WITHOUT_MAGNIFICATION
+def test_task_whose_earlier_labels_are_constant_does_not_prevent_a_new_unit():
+    assert list_training_sequences(*draw_first_blockages(), config=TWO_TASK_CONFIG).min() >= 595
 
 
 @pytest.mark.parametrize(("factor", "offset"), [(0.05, 0), (1, 30)])
@@ -257,6 +273,7 @@ def test_small_area_at_the_edge_of_an_obstacle_is_no_smaller_unit(site_intervals
         assert np.bincount((sequences < (400 if is_area_first else 1000)).astype(int), minlength=2).min() > 200
 
 
+@WITHOUT_MAGNIFICATION
 @pytest.mark.parametrize("factor", [1e-3, 1e3])
 def test_new_unit_stays_while_no_blockage_occurs(factor):
     rng = np.random.default_rng(0)
@@ -267,6 +284,7 @@ def test_new_unit_stays_while_no_blockage_occurs(factor):
         assert list_training_sequences(*batches[:count], config=BLOCKAGE_CONFIG).min() >= 990
 
 
+@WITHOUT_MAGNIFICATION
 @pytest.mark.parametrize("parked_count", [1500, 4500])
 @pytest.mark.parametrize("factor", [1e-3, 1e3])
 def test_new_unit_stays_while_a_vehicle_parks_unless_that_has_the_earlier_unit(factor, parked_count):
@@ -280,12 +298,16 @@ def test_new_unit_stays_while_a_vehicle_parks_unless_that_has_the_earlier_unit(f
     assert np.sum(list_training_sequences(*batches, SampleBatch({"sensor": positions}, {"beam": labels})) < 1000) > 200
 
 
-@pytest.mark.parametrize("is_reversed", [False, True])
-def test_change_between_metres_and_degrees_is_adopted_with_two_classes(is_reversed):
+def draw_metres_and_degrees(is_reversed):
     """The latitude comes first, so the axes are swapped too."""
     positions = np.random.default_rng(0).uniform((-50, 10), (50, 30), (1400, 2))
     earlier, later = draw_blockages(positions[:1000]), draw_blockages(positions[1000:])
     readings = (earlier if is_reversed else later).inputs["sensor"]
     readings[:] = readings[:, ::-1] / (111_000, 92_700) + (33.42, -111.93)
+    return earlier, later
 
-    assert list_training_sequences(earlier, later, config=BLOCKAGE_CONFIG).min() >= 990
+
+@WITHOUT_MAGNIFICATION
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_change_between_metres_and_degrees_is_adopted_with_two_classes(is_reversed):
+    assert list_training_sequences(*draw_metres_and_degrees(is_reversed), config=BLOCKAGE_CONFIG).min() >= 990

@@ -1,6 +1,6 @@
 # Promises whose text the fixes after 0.5.0 have narrowed
 
-A model that wrote none of the code compared the manual with that of 48160976, by reading. The ids are those of the list of that commit's promises.
+Models that wrote none of the code compared the manual with that of 48160976, by reading. The ids are those of the list of that commit's promises.
 Most rows are a refusal or a wait in place of a wrong answer, or a limit that 48160976 had without stating it. No promise may become weaker,
 so each row needs either a fix or the finding that it is a fix's recorded cost.
 
@@ -9,7 +9,7 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | C92, I116 | A reported rotation needs 4 labels (was 2 to 4), indices 4 to 6 (3 to 6); "many reflections" is a new exception. drift-filter.md measures only 57 points at 4 labels. |
 | C93 | One constant beam is never an obstacle (was: from 56 observations). A rotation under 1.25 times the labels' scatter, or in fewer than 2 or 3 areas, is not corrected. |
 | I103, I9 | The status `round` can be null again after a commit, "while a first model is being published". |
-| I13 | New exception: everything needs the trainer while a compilation lasts over 20 s, or over 2 s after a deletion. |
+| I13 | New exception: everything needs the trainer while a compilation lasts over 20 s, over 2 s after a deletion, or into the earlier model's last round after a reload or a restart. |
 | I49 | "Live predictions" now remain after a deletion too; `identity.key.corrections` holds relabelled samples' current labels. |
 | I1, I28, I31 | Without a token, another local user can no longer send feedback or samples (403). Needs an upgrade step. |
 | I113, I38 | A 0.4.0 client's rows without ids get 410. A grown earlier file needs `resume`, not `skip`. |
@@ -21,7 +21,7 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | I53 | Exact copies no longer always train once. |
 | I43 | A unit change is adopted only if its labels "cover the earlier labels". |
 | C2, I11 | A task may not fuse a small or constant sensor; with over five sensors only some subsets have a head. |
-| C27, C28 | A wiped node that served `local` also waits until it has retrained it. |
+| C27, C28 | A wiped node that served `local` also waits until it has retrained it. That outlasts the catch-up if its jobs are slow. |
 | C34, I95 | On Btrfs with older files or snapshots, or an old Linux, a full disk can end the trainer with SIGBUS. |
 | C36 | The write-ahead log exceeds 32 MiB while another process reads. |
 | C76 | No holder counts as worse while freshness is 0.1 above the approved point's. |
@@ -29,25 +29,50 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | I54 | A node with other constants after a PyTorch upgrade does not start. PyTorch 2.10 is now the minimum (was 2.6). |
 | I59 | Pooling over a variable length needs PyTorch 2.13. |
 | I97 | The watchdog does not limit the first start. |
-| I13 | Also need the trainer: user code that makes Python numbers, draws random numbers, reads a clock, or a task that changes its attributes. |
+| I13 | Also need the trainer: user code that makes Python numbers, draws random numbers, reads a clock or changes a global variable, or a task that changes its attributes. |
 | I5, I68 | New 429 at 128 `/v1` requests and 64 model changes; a pin can wait for a new trainer. |
 | I66 | A rollback also waits for 10 held-out rows of another sensor, and keeps comparing while another sensor's rollout is open. |
-| I75, I76 | A node enrolled by 0.5.0 keeps its own copy's keys until they change in the fleet directory. |
-| I117 | After a wipe, a moved file with a corrected row needs `--equal-rows skip`. |
+| I75, I76 | A node enrolled by 0.5.0 keeps its own copy's keys until they change in the fleet directory. For an older one without `upgrade`, an edit from before the first command replaces no value of its own copy. |
+| I117 | After a wipe, a moved file with a corrected row needs `--equal-rows skip`, or `resume` if it has more of a row whose copies were all corrected. A new recording that repeats a corrected row under the old path is refused. |
 | I43 | A new origin takes 50 to 200 labels (was 50 to 100). |
-| I66 | Without a manifest, a node that never served the restored encoder switches only once another holder serves it. |
+| I66 | Without a manifest, a node that never served the restored encoder switches only once another holder attests the rollback, which nodes of 0.5.0 neither do nor relay. |
 | I81 | A node needs free space of 2 to 2.5 times a weights file. |
 | I100 | With `max_guest_links = 0`, a node accepts one guest that a manifest links to it. |
 | I112 | A scaling that 0.5.0 converted, and that equals its guess, yields to another declaration. |
-| C19 | Among 16 or more holders, fewer than an eighth may differ by twice the threshold in an outage. The exemptions for label streams and for an entry in flight are gone. |
+| C19 | Among 32 or more holders, fewer than an eighth may exceed the threshold in an outage, by no stated bound. In any fleet, so may a holder that misses a retraining, a revert, a large join or a snapshot. The exemptions for label streams and for an entry in flight are gone. |
 | C34 | After its wall clock was set back between two runs on one boot, a node must commit before it answers. |
-| I85 | A mount point, the working directory and a directory in a read-only parent get `node.sqlite` last, in place of appearing complete. |
-| I43 | A new origin of one later feature is not adopted, nor swapped axes with a factor of 8 to 500 under few classes. |
+| I85 | A mount point, the working directory and a directory in a read-only parent get `node.sqlite` last, in place of appearing complete. `backup` refuses an `identity_file` inside the data directory. |
+| I43 | Swapped axes with a factor of 8 to 500 under few classes are not adopted. After a change of scale, earlier readings of up to 8 features keep training, which costs the new unit up to 16 points at 200 labels. |
 | I13 | Ill-conditioned encoders and attention on values that are not finite need the trainer. |
-| C4 | Noisy readings of 6 to 31 values can lose their privacy budget. |
+| C4 | Noisy readings of 6 to 31 values can lose their privacy budget, unless they follow their labels along a road. |
+| C48 | The snapshots' file has up to 19 MiB for encoders of over 115,000 parameters (was about 4). [The cost](bug-wipe-loses-stepped-weights.md#cost) of keeping their score through a wipe. |
+| C67 | A holder that has used some of a finite privacy budget keeps a model from before the retraining, without a time limit, while that has the lower error. The model has learned the deleted labels. [The cost](bug-deletion-erases-spent-holders.md#cost) of keeping its score. |
+| C44 | On a node with a spent budget, two kinds of slot stay without weight until the logs converge (was 10 rounds). The same fix's cost. |
+| C4 | Holders whose frozen weights differ send no updates, so one such holder can stop its log's training. [The cost](bug-constants-change-under-one-digest.md#cost) of not training one log on two models. |
+| I23 | A ninth pair of `coverage` and `tolerance_db` is rounded to a stricter one, so its sets are larger. [The cost](bug-ninth-target-loses-coverage.md#cost) of keeping I22. |
+| I29, I5 | Feedback gets 409 after a change of `beam_count`, and 429 beyond the limit on waiting samples. |
+| I33 | A client of `connect_node` gets 400 for predictions after classes were reordered, renamed or removed, until it connects again. [The cost](bug-predict-returns-other-class-order.md) of not returning scores in another order. |
+| I34 | A node's directory that is restored to another host or path needs `--installed` until the node has started from it. [The cost](bug-copied-config-hides-node.md#cost) of refusing copies. |
+| I46 | An exported id that is deleted and has other readings is refused, not skipped. It stays deleted. [The cost](bug-exports-of-two-nodes-collide.md#cost) of not skipping another recording. |
+| I62 | An edit of `classes` that may replace a class, or rename and move it, is refused, and takes two changes. [The cost](bug-replaced-class-takes-labels.md#cost) of not giving labels to another class. |
+| I75, I79 | A link that a manifest removes stays while one that replaces it has never been up. [The cost](bug-wrong-address-splits-mesh.md#cost) of keeping the mesh connected. |
+| I112 | Under formats 2 and 3, the module does not decide if its first layer is TorchScript or functional. [The cost](bug-unhooked-first-layer-loses-scaling.md) of not guessing. |
 
-The fixers have found these rows to be a fix's cost, which its journal file records: C2, C4, C92, C93, I11, I38, I43, I45, I52 to I54, I66, I75, I76, I81, I84, I100, I111 to I113 and I116.
+Besides those with a link, the fixers have found these rows to be a fix's cost, which its journal file records: C2, C4, C92, C93, I11, I38, I43, I45, I52 to I54, I66, I75, I76, I81, I84, I100, I111 to I113, I116 and I117.
 By their reading, I49, I59, C36 and the Btrfs row state limits that 48160976 had too. Nobody has ruled on the others.
+
+## Where the manual has followed the code, without a fix
+
+These are no fix's cost. Each promise still stands, and is not kept.
+
+| promise | the manual now says | expected failure |
+| --- | --- | --- |
+| I27 | After a reload that changes no `input_shape`, or a trainer's restart, `is_out_of_distribution` may follow the previous commit's samples (was: true until the first commit). [The code never did that](bug-model-without-programs-has-no-references.md#fix). | None. A test requires the present behaviour. |
+| C41 | After the deletion of a wrong ingest that outnumbers its other samples, a node can stay [up to 7 points lower](bug-deleted-ingest-leaves-lower-score.md). | `test_deleted_ingest.py` |
+| C66 | Other holders' steps can [overwrite](bug-deletion-erases-spent-holders.md) the part of the shared encoder that holders with spent budgets have taught (was: it stays). | `test_spent_holders.py` |
+| I49 | A saved model keeps its normalisation mean, which is [a parked vehicle's deleted position](bug-saved-model-keeps-position.md). | `test_saved_offsets.py` |
+| C102 | A regression output without any label is [answered with 0](bug-unlabelled-output-is-zero.md). | `test_unlabelled_output.py` |
+| I99 | A peer whose name has only an IPv6 address needs `listen_address = "[::]:PORT"`. | None |
 
 ## Where a page promises more than the code does
 

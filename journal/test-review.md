@@ -747,3 +747,57 @@ Expected failures that only lost their marks are not listed. Nobody has checked 
 | --- | --- |
 | [The dip in an upgrade from 0.1.0](bug-score-dips-in-upgrade-from-first-release.md) | It needs running nodes of 0.1.0. That release's stored fleet does not show it. |
 | `compute.device = "cuda"` | It is a path that has not been run, and no known failure. |
+
+## Changes since 2bb62d82
+
+Another model that wrote none of the fixes read every changed or removed line of `tests/`, `audit/`, `benchmarks/` and the testbed. No checker changed.
+It ran the originals of the replaced tests on the current code. Expected failures that only lost their marks are not listed. Nobody has checked the tests that it added.
+
+### Weaker
+
+| check | change | verdict |
+| --- | --- | --- |
+| `test_loser_blends_with_its_branch_only_if_...` | `local` is switched off. | The original depends on rounding: `[apart]` fails, and `[anchored]` fails under one of two perturbations. In both, the node has selected `local`, in the second before the heal. The assertions are unchanged, but no longer cover the default settings. |
+| `test_wiped_node_rebuilds_the_stepped_weights_...[too_large]`, an expected failure | Its successor has a large encoder, but checks the first of three models. | The original patched the limit to 0, which no fix could pass. The other two ratios were 0.37 and 0.34 in one run, within the original's limits. Its author found that they depend on rounding. |
+| Two expected failures of colliding exports, now `test_export_with_the_ids_of_...` | A refusal and its remedy, in place of 24 stored rows and distinct ids. | Both originals still fail. An edited export is the same input, so [the refusal](bug-exports-of-two-nodes-collide.md) is a fix: no row is skipped silently, and the remedy must store all of them. |
+| Ten tests of `test_units.py`, among them the expected failure of alternating units | The magnification is off. | With it the earlier rows keep training, which is [the fix](bug-new-classes-count-as-new-unit.md), so their originals fail. They now stand for a larger reading. `test_magnification.py` has their cases with it, except the return of a unit and the second sensor, where no row stops. |
+
+### Restored by the review
+
+| check | what had changed |
+| --- | --- |
+| The other tests of `test_units.py` | A fixture had turned the magnification off for the whole file. They now run with and without it. |
+| Powers that become indices, wide beams, first blockages, and metres and degrees | They had no test with the default settings. `test_magnification.py` now requires that both units are resolved or answered. |
+
+### As strict, or stricter
+
+| check | was the original wrong? | verdict |
+| --- | --- | --- |
+| `test_early_blocks_train_once_the_node_is_large` | It required [the bug](bug-wrong-ingest-removes-held-out-rows.md), and fails. | Two successors compare every row: after growth and a deletion, and under eviction. |
+| `test_node_that_loses_its_local_model_...[wipe_and_crash]`: late jobs until the crash | Its precondition fails, since the faster recovery ends before the crash. | The same assertions, rounds and seed. |
+| `test_dead_link_that_replaces_the_only_one_...`, an expected failure | It required one design, a revert, and still fails. | Stricter: all four nodes must be in the mesh, and the old link must end after the correction. |
+| `test_relay_passes_on_the_log_of_holders_...` waits for its last condition | It had a race, which it won in the one run. | The same condition, with the log's name. |
+| `test_directory_has_the_http_address_...` without a manifest | The fix asks the running node. | The case moved to real processes in `test_publish.py`. |
+| `test_old_disk_on_a_new_machine_follows_...` expects two classes' labels, not none | It required [the bug](bug-aborted-class-change-ends-task.md), and fails. | An exact comparison, as before. |
+| `test_draft_that_one_holder_has_promoted_...` | No. It passes. | The same 35 rounds, with a restart and two checks. |
+| `test_both_ends_serve_a_common_entry_...`: seeds 22 and 46 must pass | No | Stricter. Seed 46 heals in 22 rounds, exactly its bound, with each of five unrelated streams of updates. So it does not depend on rounding, but any slower heal fails it. |
+| `test_new_target_has_the_threshold_...` loses its count of 8 trackers | It required [the bug](bug-ninth-target-loses-coverage.md). | A new test bounds them at 24 for 1,000 pairs. |
+| `ScriptedFleet` counts no movement for an entry without a step | No | Such an entry moves nothing. The limits are unchanged, and two cases were added. |
+| `test_fault_histories.py`, `restore_on_a_full_disk`, `downgrade_database`, `test_fleet_constants.py` | No | Stricter. |
+
+### New tests
+
+About 70 of the new tests were run on the source of 2bb62d82. Each fails there, except controls. Three fail on a name that it lacks, which shows nothing:
+`test_backup_that_precedes_every_remembered_lineage_...`, `test_store_that_release_0_5_0_has_corrected_since_...` and `test_earlier_copy_without_a_commit_...`.
+Each new expected failure was run with `--runxfail`, and fails on its bug's symptom. The new tests that train were run under two seeds of `--perturb-weights`.
+
+### Earlier changes that had no row
+
+These landed between the previous review and 2bb62d82. The other changes to `tests/sync/log` since 69bdb979 have a row above, or only add tests.
+
+| check | verdict |
+| --- | --- |
+| `test_only_a_new_log_a_retraining_and_a_large_restart_...` gives its entries steps | Entries without steps no longer use up the unlimited ones. The same assertions. |
+| `test_no_update_of_a_lower_round_is_admitted_...` | Stricter: it refuses every lower round, not only a repeated one. |
+| The expected failure `test_late_nodes_with_a_linear_head_...`: 20 seeds, from 3 | Stricter, since all must pass. |
+| Two unsupported cases with `ceil_mode`: a window of 4, from 2 | A window of 2 divides the input, and now gets a program. |

@@ -368,3 +368,13 @@ def test_edit_that_may_replace_a_class_or_rename_and_move_it_is_refused(fleet, i
         fleet.publish_fleet()
     fleet.enroll_nodes()
     assert list_label_names(fleet.get_config("b")) == {0: "car", 2: "bicycle"}
+
+
+@pytest.mark.parametrize("classes", [["day", "night"], ["day", "night", "dusk", "dawn"]])
+@pytest.mark.parametrize("is_published", [False, True])
+def test_list_of_another_size_without_any_earlier_name_is_refused(fleet, is_published, classes):
+    if is_published:
+        fleet.publish_fleet()
+    set_classes(fleet, classes)
+    for command in ("publish fleet --via a/node.toml", "enroll fleet inventory.csv")[: 2 - is_published]:
+        assert "'day' may be a new class, or the new name of 'car'" in fleet.run_command(command, 2)

@@ -55,9 +55,21 @@ def add_class_version(
 def check_renamings(earlier_lists: Sequence[tuple[str, ...]], names: tuple[str, ...], history: ClassHistory) -> None:
     """Raise `InputError` if, as an edit of each of `earlier_lists`, a new name would rename a class at another index.
 
-    That edit may as well remove one class and add another. A name of `history` is not new.
+    That edit may as well remove one class and add another. So may a list of another size that has only new names. A
+    name of `history` is not new.
     """
     known_names = {name for item in (*earlier_lists, *(version.names for version in history)) for name in item}
+    if (
+        names
+        and earlier_lists
+        and all(earlier_lists)
+        and known_names.isdisjoint(names)
+        and all(len(item) != len(names) for item in earlier_lists)
+    ):
+        raise InputError(
+            f"{names[0]!r} may be a new class, or the new name of {earlier_lists[0][0]!r}; give unrelated classes a "
+            "new task name, or else first rename the classes at their indices, and then change their number"
+        )
     renamings = []
     for earlier in earlier_lists:
         class_lists: list[ClassList] = []

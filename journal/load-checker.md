@@ -33,7 +33,7 @@ Two earlier seeds, 60401 and 60402, are void: their copy of the source lacked th
 
 Seed 60414 ran with both fixes, and no tests on its cores. It exited with 1 for one rule: two of 23,840 predictions took over 2 s. The one that we examined took 10 s, so its model had no programs.
 That model was the first after a reload that followed a deletion. A second reload came about half a round later, and then a SIGTERM of the trainer.
-Probably it was [published early](bug-first-model-waits-for-programs.md), and the reload dropped its compilation: `finish_publishing` waits for a model's publication, not for its programs. That is open, and has no test.
+Probably it was [published early](bug-first-model-waits-for-programs.md), and the reload dropped its compilation: `finish_publishing` waited for a model's publication, not for its programs. [That is fixed, but for a trainer that is killed](bug-trainer-stops-before-programs.md). The seed was not run again.
 
 ## Seed 9101
 

@@ -202,3 +202,29 @@ def test_refit_after_a_deletion_does_not_wait_for_an_earlier_compilation(driver,
     asyncio.run(publish_models())
 
     assert publisher.describe_served_model.call_args.args[2:4] == (driver.node.served, 1)
+
+
+@pytest.mark.parametrize("is_first_start", [True, False])
+@pytest.mark.parametrize("needs_successor", [True, False])
+def test_stopped_driver_waits_for_the_programs_of_a_published_model(
+    driver, monkeypatch, is_first_start, needs_successor
+):
+    async def stop_driver():
+        channels = create_channels(0.0, read_message_id=bytes if is_first_start else lambda: b"1")
+        model_publisher = publisher.ModelPublisher(channels, driver, True)
+        driver.node.served = ServedModel(1, create_model(), True)
+        driver.on_serving_change()
+        try:
+            await asyncio.wait_for(model_publisher.wait_until_published(), 30)
+            asyncio.get_running_loop().call_later(0.2, is_released.set)
+            await asyncio.wait_for(model_publisher.finish_publishing(), 30)
+            assert channels.mailbox.replace_message.call_args.args[1] == [program_file.fileno()]
+        finally:
+            is_released.set()
+            model_publisher.close()
+
+    is_released, program_file = threading.Event(), io.FileIO(os.memfd_create("test"))
+    driver.needs_successor = needs_successor
+    publisher.create_model_file.side_effect = lambda *items: (items[2] and is_released.wait() and program_file) or None
+    monkeypatch.setattr(publisher, "RELOAD_TIMEOUT_SECONDS", 0.01)
+    asyncio.run(stop_driver())

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import threading
 import time
 import weakref
 from contextlib import ExitStack, asynccontextmanager
@@ -10,11 +11,14 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.control.manifest import FleetManifest, FleetRevision, sign_manifest
+from sheafmesh.mesh.blobs import Blob, store_content
 from sheafmesh.mesh.clock import ClockState
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.daemon import erasure, lifecycle, publisher
+from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.fleet.revocations import read_revocations
 from sheafmesh.storage.errors import DirectoryLockedError
 from sheafmesh.storage.files import lock_data_directory
@@ -95,6 +99,27 @@ def test_deletion_is_not_repeated(run_node, monkeypatch, does_erasure_fail):
             assert node.driver.manifest.sample_count == 7
 
     asyncio.run(reload_during_erasure())
+
+
+def test_stored_blocks_are_not_verified_on_the_event_loop(run_node, monkeypatch):
+    def record_thread(blob):
+        threads.append((blob.info, threading.current_thread()))
+        verify_blocks(blob)
+
+    async def reload_with_published_file():
+        async with run_node() as node:
+            info = store_content(bytes(10_000), files := PublishedFiles(node.config))
+            revision = FleetRevision(table={}, logs={}, files={"radar": info})
+            files.write_manifest(sign_manifest(FleetManifest(stable=revision), 1, AUTHORITY))
+            await node.reload_driver()
+            await wait_for_condition(lambda: node.lifecycle._api.driver is node.driver)
+            return info
+
+    threads, verify_blocks = [], Blob.verify_blocks
+    monkeypatch.setattr(Blob, "verify_blocks", record_thread)
+    info = asyncio.run(reload_with_published_file())
+
+    assert {thread is threading.main_thread() for item, thread in threads if item == info} == {False}
 
 
 def test_earlier_drivers_are_freed(run_node):

@@ -9,6 +9,7 @@ import logging
 import os
 import signal
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, ExitStack, closing
 from functools import partial
 from pathlib import Path
@@ -91,7 +92,11 @@ class NodeLifecycle:
             driver = NodeDriver(config, self._identity, store, udp_socket, self._driver.node if self._driver else None)
             self._driver = resources.enter_context(closing(driver))
             self._nodes.add(driver.node)
-            agent = ManifestAgent(driver, self._trials, on_trial_accepted=driver.finish_trial)
+            # It verifies every block of the published files. The loop does not use the new driver yet, and a thread of
+            # the default executor would outlive this call without `BACKGROUND_NICENESS`.
+            with ThreadPoolExecutor(1, "verification") as executor:
+                create_agent = partial(ManifestAgent, driver, self._trials, on_trial_accepted=driver.finish_trial)
+                agent = await asyncio.wrap_future(executor.submit(create_agent))
             if self._api is None:
                 await self._start_serving(driver, agent)
             else:
@@ -111,7 +116,7 @@ class NodeLifecycle:
             finally:
                 await asyncio.gather(*tasks)
         logger.info("node %s stopped at durable round %s", config.id, driver.manifest.round)
-        if driver.needs_successor and self._api:
+        if self._api:
             await self._api.finish_publishing()
         return driver.needs_successor
 

@@ -87,6 +87,7 @@ class ModelPublisher:
         self._close_previous_file: Callable[[], None] = lambda: None
         self._compiling: ServedModel | None = None
         self._awaits_programs = False
+        self._compiled_round: int | None = None  # Of the latest model that was published after its compilation.
         self._description: ModelDescription | None = None
         # Until then, the server may answer from a model that was published before the current driver's start.
         self._overlap_deadline = math.inf if self._mailbox.read_message_id() else 0.0
@@ -101,6 +102,7 @@ class ModelPublisher:
         self._compiler, self._tasks = ModelCompiler(self._predictor), describe_tasks(driver.config)
         if self._description or read_node_seconds() < self._overlap_deadline:
             self._overlap_deadline = read_node_seconds() + MAX_OVERLAP_ROUNDS * driver.config.fleet.round_seconds
+        self._compiled_round = None
         self._publish_model(None)
         self._follow_driver()
 
@@ -126,11 +128,19 @@ class ModelPublisher:
             self._publish_model(self._driver.node.served)
 
     async def finish_publishing(self) -> None:
-        """Wait for the last model of a stopped driver, whose compilation `set_driver` would supersede."""
-        if served := self._driver.node.served:
+        """Wait for a stopped driver's compilation, which `set_driver` or the exit of the process would discard.
+
+        A reload waits for the last model. Any stop waits for the programs of a model that was published without them.
+        """
+        if (served := self._driver.node.served) and self._driver.needs_successor:
             with suppress(TimeoutError):
                 async with asyncio.timeout(RELOAD_TIMEOUT_SECONDS):
                     await self._wait_for_round(served.round)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(COMPILATION_TIMEOUT_SECONDS):
+                while self._outlives_trainer and self._served and self._served.round != self._compiled_round:
+                    self._has_published.clear()
+                    await self._has_published.wait()
 
     async def _wait_for_round(self, round_number: int) -> None:
         while self._driver.node.served and not (self._served and self._served.round >= round_number):
@@ -208,6 +218,7 @@ class ModelPublisher:
             arguments = self._compiler, served.model, signatures, driver.example_readings, driver.reading_sketches
             inputs = _FileInputs(served.model, signatures, driver.reading_sketches)
             if compiled and compiled[0] is self._file and compiled[1].is_identical(inputs):
+                self._compiled_round = None if awaits_programs else served.round
                 self._publish_model(served, self._file, withdrawn_count)
                 continue
             future = self._loop.run_in_executor(self._executor, create_model_file, *arguments)
@@ -221,6 +232,7 @@ class ModelPublisher:
             compiled = (file, inputs) if file else None
             if latest and (self._compiling is served or self._is_published(served)):
                 self._awaits_programs = awaits_programs
+                self._compiled_round = None if awaits_programs else served.round
                 self._publish_model(latest if latest.round == served.round else served, file, withdrawn_count)
             elif file:
                 file.close()

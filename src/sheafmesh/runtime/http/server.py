@@ -76,7 +76,7 @@ class TrainerApi:
         self._loop.add_reader(self._queue.receiver, self._accept_connections)
 
     async def finish_publishing(self) -> None:
-        """Let the server have the stopped driver's last model, before the next driver starts."""
+        """Let the server have the stopped driver's last model and its programs, before a reload or the exit."""
         await self._publisher.finish_publishing()
 
     def set_driver(self, driver: NodeDriver, agent: ManifestAgent | None) -> None:

@@ -22,6 +22,9 @@ Such a model gets a file with only the sketches. The server discards its referen
 
 After any other reload it keeps them until the first commit, where the manual said that the flag is true. They are those of the same samples one commit earlier, so the flag is as right as in any round. A flag of true would make radios sweep all beams after each publication.
 
+That sentence did not hold in 48160976, the only release with the flag. We reloaded a real node of it, held its first job, and asked for 20 ordinary rows.
+It flagged none if a client had asked for the flag before the reload, and all 20 otherwise.
+
 ## Cost
 
 The trainer's event loop selects the reference rows of a model whose compilation is late. That was not timed.

@@ -3,7 +3,7 @@
 - State: open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion.
 - Rank: 3
 - Found by: [the release's audits](release-0.5.0.md#audits)
-- Tests: `tests/runtime/test_slow_refit.py::test_node_commits_during_a_long_refit_after_a_deletion`, `tests/runtime/test_slow_refit.py::test_pin_is_answered_during_a_long_refit` (expected failures)
+- Tests: `tests/runtime/test_slow_refit.py::test_node_commits_during_a_long_refit_after_a_deletion` (expected failure)
 
 ## What is known
 
@@ -47,6 +47,6 @@ That fits the failures in rounds 1 and 2 of the runs with 12,000 nodes, where 15
 
 The two releases ran on different cores of a shared machine. In the stack dumps that we read, the first job was in its search for scenes, and the compiler was recording. Both share the interpreter lock with the predictions that have no program yet.
 
-- A pin or an unpin needs a commit, so it waits for the job, and then for up to 20 s of compilation. That is this bug, and stays open.
+- A pin or an unpin needs a commit, so it waited for the job, and then for up to 20 s of compilation. [The wait for the job is fixed](bug-pin-waits-for-job.md); the table is from before that.
 - A status waits for the compilation for at most 3 s. In three recorded runs of five nodes on four shared cores, 89 of 5,623 statuses took about that long.
 - No prediction took 5 s unless its trainer was paused while the model had no programs. [The recorded runs](load-checker.md) have that case.

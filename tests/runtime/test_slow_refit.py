@@ -51,7 +51,6 @@ def test_node_commits_during_a_long_refit_after_a_deletion(refitting_node):
     assert refitting_node.client.get_status()["counters"]["commits"] > commit_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-busy-node-is-late.md")
 def test_pin_is_answered_during_a_long_refit(refitting_node):
     with ThreadPoolExecutor(1) as thread:
         pin = thread.submit(refitting_node.client.pin_model)

@@ -90,6 +90,8 @@ __all__ = ["JobResult", "Node"]
 _IN_SYNC_LIFETIME_ROUNDS = 2.0
 # The stored model serves once the first job has taken this long. Restoring it replays the logs a second time.
 _FIRST_JOB_TIMEOUT_ROUNDS = 0.6
+# Once a job has taken this long, a pin gets a commit of its own. Each such commit uses one of those rounds' numbers.
+_PIN_TIMEOUT_ROUNDS = 2.0
 
 _logger = logging.getLogger(__name__)
 
@@ -243,6 +245,8 @@ class Node:
         self._fallback = (
             Checkpoint(durable_round or 0, stored) if is_unchanged and was_serving and history.is_disk_intact else None
         )
+        self._stored_records = stored if self._fallback else None  # For an unpin, until the first job's commit.
+        self._pin_deadline, self._job_round = inf, 0
         self._has_commit_failed = False
         self._fallback_deadline = now + _FIRST_JOB_TIMEOUT_ROUNDS * fleet.round_seconds
         if checkpoint and checkpoint.round == floor(wall_time) and is_unchanged and not history.has_later_commit:
@@ -360,6 +364,8 @@ class Node:
         """Return the monotonic second at which the driver must call `handle_timer`."""
         mesh_timer = min(self._engine.get_timer(), self._snapshots.timer)
         timer = min(self._transport.get_timer(), self.control.get_timer(), self._clock.get_seconds(mesh_timer))
+        if self._is_pin_waiting():
+            timer = min(timer, self._pin_deadline)
         if self._phase is _Phase.TRAINING and self._fallback:
             return min(timer, self._fallback_deadline)
         if self._phase is _Phase.EARLY:
@@ -402,14 +408,15 @@ class Node:
         time = self._advance_time(now)
         if time < self._get_training_time():
             return None
-        self._phase = _Phase.TRAINING
+        self._phase, self._job_round = _Phase.TRAINING, max(0, floor(time))
+        self._pin_deadline = now + _PIN_TIMEOUT_ROUNDS * self._config.fleet.round_seconds
         new_samples, self._new_samples, self._has_new_labels = deque(self._new_samples), [], False
         self._pending_sample_bytes = 0
         self._fitted_sample_count = self._sample_count
         self._readiness.start_round()
         served_logs = self._readiness.get_served_logs(now)._replace(snapshots=self._snapshots.downloads)
         job = JobInput(
-            max(0, floor(time)),
+            self._job_round,
             self._engine.start_training(time),
             (new_samples.popleft() for _ in range(len(new_samples))),  # The buffer's copy then frees each batch.
             self._exchange.get_link_secrets(),
@@ -454,6 +461,8 @@ class Node:
 
         Write `create_external_record` and then the transaction durably, and call `finish_commit` or `fail_commit`.
         """
+        if self._is_pin_waiting() and now >= self._pin_deadline:
+            self._prepare_pin_commit(now)
         is_fitted = (
             self.served
             or self._resumed_model
@@ -469,8 +478,10 @@ class Node:
         commit_id_record = self._history.begin_commit()
         if self._resumed_model:
             changes = {**self._commit.records, **commit_id_record}
+            if self._committed_result:  # The running job's commit takes the next number.
+                current_round = min(self._job_round, current_round)
             # Without the mesh round, the disk would look outdated after a few starts that each end before a job does.
-            if (selection := self._selector.selection).is_frozen:
+            elif (selection := self._selector.prepared_selection).is_frozen:
                 changes |= encode_round_records(current_round, self._clock) | self._encode_serving_state(selection)
             self._commit = Commit(self._rounds.claim_round(current_round), changes, ())
             self._phase = _Phase.COMMITTING
@@ -495,6 +506,34 @@ class Node:
         self._phase = _Phase.COMMITTING
         return self._commit
 
+    def _is_pin_waiting(self) -> bool:
+        """After a failed commit, only a job's commit has all the changes that the disk lacks."""
+        is_serving = self.served is not None and not self._has_commit_failed
+        return self._phase is _Phase.TRAINING and is_serving and self._selector.has_requested_pin
+
+    def _prepare_pin_commit(self, now: float) -> None:
+        """Suspend the job's phase for a commit of the requested pin, unless only the job can supply the model."""
+
+        def restore_model(changed: Mapping[str, bytes]) -> ModelState | None:
+            if self._stored_records is None or not self._readiness.may_serve_stored_model(now):
+                return None
+            stored = {**self._stored_records, **changed}
+            return self._restore_model(stored, records.restore_encoders(self._config, self._digests, stored))
+
+        self._pin_deadline = now + self._config.fleet.round_seconds
+        if now >= self._readiness.get_first_commit_time() and (
+            prepared := self._selector.prepare_pin_commit(restore_model)
+        ):
+            self._resumed_model, changes = prepared
+            conversions = {} if self._committed_result else self._commit.records
+            self._commit = Commit(self._commit.round, {**conversions, **changes}, ())
+            self._suspended_phase, self._phase = self._phase, _Phase.TRAINED
+
+    @property
+    def is_commit_trained(self) -> bool:
+        """Whether the commit from `take_commit` has the latest job's model, and not a stored or a pinned one."""
+        return self._resumed_model is None
+
     def create_external_record(self, unix_time: float, now: float | None = None) -> bytes:
         """Return what must be durable outside the data directory before the result of `take_commit` is written.
 
@@ -516,9 +555,11 @@ class Node:
         self._fallback, self._has_commit_failed = None, False
         if model := self._resumed_model:
             self._rounds.record_commit(self._commit.round, has_model=True)
+            self._selector.finish_commit(is_durable=True)
             resumed = self._selector.create_served_model(self._commit.round, model, is_log_in_sync=False)
+            resumed = replace(resumed, score=None) if self.is_estimate_contradicted else resumed
             self.served, self._resumed_model = resumed if self._may_serve() else None, None
-            self._phase, self._is_job_early = self._suspended_phase, True
+            self._phase, self._is_job_early = self._suspended_phase, self._committed_result is None
             return
         result = self._result
         is_late = self._committed_result is not None and floor(time) > result.round
@@ -526,7 +567,7 @@ class Node:
             self._exchange.count_event("late_rounds")
         self._lateness.record_commit(is_late)
         self._exchange.count_event("commits")
-        self._committed_result = result
+        self._committed_result, self._stored_records = result, None
         self._selector.finish_commit(is_durable=True)
         self._announce_rollout()
         model = self._selector.get_model()

@@ -85,6 +85,11 @@ class Selector:
         return self._requested_pin is not None or self._is_promotion_requested or self._is_request_committing
 
     @property
+    def has_requested_pin(self) -> bool:
+        """Whether a pin or its removal is in no commit yet."""
+        return self._requested_pin is not None
+
+    @property
     def prepared_selection(self) -> Selection:
         """The choice of the latest `prepare_commit`."""
         return self._committing.selection
@@ -206,6 +211,26 @@ class Selector:
             selection, records, pinned_model, fitted, verdict, self._score_mixture(selection, fitted)
         )
         return checkpoint.list_changes(self._durable.records, records)
+
+    def prepare_pin_commit(
+        self, restore_model: Callable[[Mapping[str, bytes]], ModelState | None]
+    ) -> tuple[ModelState, dict[str, bytes | None]] | None:
+        """Return the model and the record changes of a commit that adds only the requested pin to the durable one.
+
+        Before the first job's commit, `restore_model` gives the selected model for the changed records. Without a
+        model, the result is None and the request stays pending.
+        """
+        assert self._requested_pin is not None
+        pinned_round, pinned_model, pin_record = self._requested_pin[0] or (None, None, None)
+        selection = structs.replace(self.selection, pinned_round=pinned_round)
+        records = {key: value for key, value in self._durable.records.items() if key != PINNED_RECORD}
+        records = store_selection(records, selection) | ({PINNED_RECORD: pin_record} if pin_record else {})
+        choice = self._durable._replace(selection=selection, records=records, pinned_model=pinned_model)
+        is_in_memory = pinned_model is not None or choice.fitted.observation.digests
+        if (model := self._get_chosen_model(choice) if is_in_memory else restore_model(records)) is None:
+            return None
+        self._committing, self._requested_pin, self._is_request_committing = choice, None, True
+        return model, checkpoint.list_changes(self._durable.records, records)
 
     def _confirm_rollback(self, selection: Selection, withdrawn_log_ids: Mapping[str, int]) -> Selection:
         if (slot := self._replaced_slot) is None or selection.rollback_evidence is not None or selection.is_promoted:

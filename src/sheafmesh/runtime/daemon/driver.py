@@ -583,7 +583,8 @@ class NodeDriver:
                 self._job_deadline = read_node_seconds() + self.config.fleet.round_seconds
             self._job_task = self._start_task(self._run_job(job, self._withdrawn_count))
         if (commit := self.node.take_commit(read_node_seconds())) is not None:
-            self._start_task(self._write_commit(commit, self._fitted_withdrawn_count))
+            withdrawn_count = self._fitted_withdrawn_count if self.node.is_commit_trained else None
+            self._start_task(self._write_commit(commit, withdrawn_count))
         if is_running:
             self._set_timer(self.node.get_timer())
 

@@ -1,11 +1,11 @@
 # Independent samples of a noisy road count as a few scenes
 
-- State: fixed; no release had it
+- State: fixed, and no release had it; open for static users along a line, as in 0.5.0
 - Rank: 2
 - Promises: C3, C4
 - Scripts: `noisy_road_sends_no_update`
 - Found by: an independent model that tested label corrections
-- Tests: `tests/data/test_noisy_scene_count.py::test_independent_samples_of_a_noisy_road_keep_their_budget`, `::test_two_scenes_whose_labels_overlap_are_no_road`
+- Tests: `tests/data/test_noisy_scene_count.py::test_independent_samples_of_a_noisy_road_keep_their_budget`, `::test_two_scenes_whose_labels_overlap_are_no_road`; expected to fail: `::test_static_users_that_stand_evenly_along_a_line_count_once`
 
 ## How it showed
 

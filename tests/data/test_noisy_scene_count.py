@@ -264,3 +264,11 @@ def test_most_sets_of_scenes_in_mixed_units_count_once_although_their_largest_co
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-noisy-positions-count-as-distinct.md")
 def test_all_sets_of_scenes_in_mixed_units_count_once():
     assert all(count_mixed_unit_scenes(seed) <= 40 for seed in range(40))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-noisy-road-counts-as-few-scenes.md")
+def test_static_users_that_stand_evenly_along_a_line_count_once():
+    rng, scenes = np.random.default_rng(0), np.arange(800) % 16
+    readings = rng.normal(0.1 * scenes[:, None] * rng.choice([-1, 1], 12), 0.3)
+
+    assert count_position_scenes(readings, np.eye(16)[scenes]) <= 40

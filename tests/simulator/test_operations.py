@@ -5,6 +5,7 @@ import dataclasses
 import numpy as np
 import pytest
 
+from sheafmesh.data import held_out
 from sheafmesh.mesh.revocation import RevocationSet
 from sheafmesh.node.core import Node
 from sheafmesh.testbed.scenario import parse_scenario
@@ -40,6 +41,12 @@ def list_failure_kinds(monkeypatch):
     return run_operations
 
 
+def plant_lost_correction(monkeypatch):
+    """Keep corrections from the trainer. Its early held-out rows alone would save its score, so it has none."""
+    monkeypatch.setattr(Host, "edit_samples", lambda host, edit: edit(host.store))
+    monkeypatch.setattr(held_out, "PARAMETERS", dataclasses.replace(held_out.PARAMETERS, max_early_row_count=0))
+
+
 def test_every_kind_of_operation_is_drawn():
     kinds = {kind for seed in range(100) for kind in draw_operations(draw_scenario(seed)).list_kinds()}
     rollouts = {"reseeded", "wider", "narrow", "promotion", "undone_rollout"}
@@ -65,7 +72,7 @@ def test_loss_long_after_a_promotion_is_found(list_failure_kinds, monkeypatch):
         "correction": Correction("deletion", 0, 22, 25, 1500),
     }
     assert list_failure_kinds(**operations) == set()
-    monkeypatch.setattr(Host, "edit_samples", lambda host, edit: edit(host.store))
+    plant_lost_correction(monkeypatch)
     assert list_failure_kinds(**operations) == {"answers"}
 
 
@@ -80,7 +87,7 @@ def test_revocation_that_does_not_spread_over_a_discovered_link_is_found(list_fa
 def test_correction_that_does_not_reach_the_trainer_is_found(list_failure_kinds, monkeypatch, kind):
     correction = Correction(kind, 0, 12, 15, 1500)
     assert list_failure_kinds(correction=correction) == set()
-    monkeypatch.setattr(Host, "edit_samples", lambda host, edit: edit(host.store))
+    plant_lost_correction(monkeypatch)
     assert list_failure_kinds(correction=correction) == {"answers"}
 
 

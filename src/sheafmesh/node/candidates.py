@@ -81,6 +81,11 @@ class CandidateTrainer:
         """Retrain the lost LOCAL of `choice`. If it `is_awaited`, nothing may serve before it is trained."""
         self._local.lost_row_count, self._awaits_local, self._lost_choice = choice.row_count, is_awaited, choice
 
+    def restore_retained_choice(self, choice: LocalChoice) -> None:
+        """Take from the last commit's `choice` whether the model that a rollout replaces is a selected LOCAL."""
+        is_replaced = self.slots.replaced is not None and self.slots.replaced.is_private
+        self._replaced_logs.local_row_count = choice.retained_row_count or choice.row_count * is_replaced
+
     def set_validation_samples(self, batch: SampleBatch) -> None:
         """Score the candidates on `batch`."""
         self._validation = ValidationSet(self._config, batch, self._definition.digests)
@@ -96,6 +101,9 @@ class CandidateTrainer:
         if self._validation and self._validation.set_replaced_digests(replaced_digests):
             self._frozen = {}
         source, current, records = self._train_current_model(selection, shared)
+        may_retain_local = slots.replaced and (slots.replaced.is_private or slots.replaced.slot.is_fetched)
+        if shared.is_serving and not may_retain_local:
+            logs.local_row_count = 0
         if slots.replaced:
             logs.update_encoders(slots.replaced, served, shared)
         elif fetched := logs.fetch_model(_FETCHED_SLOT_ID, served, shared, partial(self._is_worse, current)):
@@ -140,11 +148,13 @@ class CandidateTrainer:
     def _describe_local_choice(
         self, source: Source, current: TrainingResult, shared: SharedRound
     ) -> LocalChoice | None:
+        retained_row_count = self._replaced_logs.local_row_count
         if self._local.lost_row_count:
-            return self._lost_choice
+            return self._lost_choice._replace(retained_row_count=retained_row_count)
         is_selected_by_score = source is Source.LOCAL and not self._local.required_evidence
-        points = _get_task_points(current)
-        return LocalChoice(len(shared.buffer.samples), task_points=points) if is_selected_by_score else None
+        if is_selected_by_score:
+            return LocalChoice(len(shared.buffer.samples), False, _get_task_points(current), retained_row_count)
+        return LocalChoice(0, retained_row_count=retained_row_count) if retained_row_count else None
 
     def _compare_models(self, key: Source | int, first: TrainingResult, second: TrainingResult) -> Comparison:
         compare_models = partial(compare_candidates, self._tasks, first, second)

@@ -27,12 +27,14 @@ class HostTime(NamedTuple):
 class LocalChoice(NamedTuple):
     """The node has selected LOCAL by its score, on `row_count` samples. It `is_lost` until it has been retrained.
 
-    `task_points` has each task's held-out score of that LOCAL.
+    `task_points` has each task's held-out score of that LOCAL. `row_count` is 0 if only an open rollout retains
+    such a LOCAL, which the node has selected on `retained_row_count` samples.
     """
 
     row_count: int
     is_lost: bool = False
     task_points: Mapping[str, float] = {}
+    retained_row_count: int = 0
 
 
 class ExternalRecord(msgspec.Struct, frozen=True, kw_only=True):

@@ -28,6 +28,8 @@ from sheafmesh.node.withdrawals import is_withdrawn_by_manifest
 # A node with fewer labels than this depends on a log that has learned from this many times as many.
 _SUFFICIENT_LABEL_COUNT = 200
 _LOG_EVIDENCE_FACTOR = 2
+# A node that has lost a retained LOCAL fetches the logs' weights instead if under this fraction of its samples return.
+_MIN_LOCAL_ROW_FRACTION = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -57,12 +59,14 @@ class ReplacedLogs:
     """Only the worker thread calls it. `required_logs` has the least evidence of each missing snapshot, by log id.
 
     The node must not serve while it `is_fetching`. It accepts a new log that costs other holders up to
-    `tolerated_loss_points`, since training alone would cost it more.
+    `tolerated_loss_points`, since training alone would cost it more. If the replaced model was a LOCAL that its score
+    had selected, `local_row_count` is the number of its samples, and else 0.
     """
 
     def __init__(self, config: NodeConfig, digests: Mapping[str, str]) -> None:
         self._config, self._digests = config, digests
         self._pending: FrozenModel | None = None
+        self.local_row_count = 0
         self._peer_definition: tuple[Mapping[str, int], ModelDefinition | None] = {}, None
         self.required_logs: Mapping[int, float] = {}
         self.is_fetching, self.tolerated_loss_points = False, 0.0
@@ -106,6 +110,11 @@ class ReplacedLogs:
     def update_encoders(self, model: FrozenModel, served: ServedLogs, shared: SharedRound) -> None:
         """Replace each encoder of `model` that has under half of the evidence of the other holders' or of its log."""
         if not (model.slot.is_fetched or served.is_disk_outdated or self.required_logs):
+            return
+        row_count = len(shared.buffer.samples)
+        lacks_local_rows = 0 < row_count < _MIN_LOCAL_ROW_FRACTION * self.local_row_count
+        if model.slot.is_fetched and self.local_row_count and not lacks_local_rows:  # It trains alone, as LOCAL did.
+            self.required_logs = {}
             return
         required_logs = {}
         for sensor, log_id in get_log_ids(model.slot.digests).items():

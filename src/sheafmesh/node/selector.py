@@ -130,7 +130,10 @@ class Selector:
 
     def recover_local_model(self, history: CommitHistory) -> None:
         """Retrain LOCAL if the node has lost it with its disk. Call it before the first job."""
-        if (choice := history.local_choice) and choice.is_lost:
+        if (choice := history.local_choice) is None:
+            return
+        self.trainer.restore_retained_choice(choice)
+        if choice.is_lost and choice.row_count:
             has_stored_local = history.is_disk_intact or self.selection.trained_source is Source.LOCAL
             is_awaited = self.selection.awaits_local or not has_stored_local
             self.trainer.recover_local_model(choice, is_awaited)

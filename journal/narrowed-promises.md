@@ -67,11 +67,13 @@ These are no fix's cost. Each promise still stands, and is not kept.
 
 | promise | the manual now says | expected failure |
 | --- | --- | --- |
-| I27 | After a reload that changes no `input_shape`, or a trainer's restart, `is_out_of_distribution` may follow the previous commit's samples (was: true until the first commit). [The code never did that](bug-model-without-programs-has-no-references.md#fix). | None. A test requires the present behaviour. |
+| I27 | After a reload that changes no `input_shape`, or a trainer's restart, `is_out_of_distribution` may follow the previous commit's samples (was: true until the first commit). [48160976 did not keep it either](bug-model-without-programs-has-no-references.md#fix), once a client had asked for the flag. | None. A test requires the present behaviour. |
 | C41 | After the deletion of a wrong ingest that outnumbers its other samples, a node can stay [up to 7 points lower](bug-deleted-ingest-leaves-lower-score.md). | `test_deleted_ingest.py` |
 | C66 | Other holders' steps can [overwrite](bug-deletion-erases-spent-holders.md) the part of the shared encoder that holders with spent budgets have taught (was: it stays). | `test_spent_holders.py` |
 | I49 | A saved model keeps its normalisation mean, which is [a parked vehicle's deleted position](bug-saved-model-keeps-position.md). | `test_saved_offsets.py` |
 | C102 | A regression output without any label is [answered with 0](bug-unlabelled-output-is-zero.md). | `test_unlabelled_output.py` |
+| C93 | After many labels from elsewhere, [1 in 8 to 15 corrections of an obstacle lapse](bug-later-labels-undo-correction.md). | `test_earlier_changes.py` |
+| I13 | If a trainer is [killed before its model has programs](bug-trainer-stops-before-programs.md), predictions wait for the next one. | `test_late_programs.py` |
 | I99 | A peer whose name has only an IPv6 address needs `listen_address = "[::]:PORT"`. | None |
 
 ## Where a page promises more than the code does

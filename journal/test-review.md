@@ -767,6 +767,7 @@ It ran the originals of the replaced tests on the current code. Expected failure
 | check | what had changed |
 | --- | --- |
 | The other tests of `test_units.py` | A fixture had turned the magnification off for the whole file. They now run with and without it. |
+| `test_pin_is_answered_during_a_long_refit` | An error counted as an answer, and its 2 s were a timing figure. It now requires the pinned round, within the tests' general timeout, of a node whose refit never ends. |
 | Powers that become indices, wide beams, first blockages, and metres and degrees | They had no test with the default settings. `test_magnification.py` now requires that both units are resolved or answered. |
 
 ### As strict, or stricter

@@ -1,7 +1,7 @@
 """The fit of the heads has no deadline, unlike the encoders' steps."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from sheafmesh.config import TaskDefinition
 from sheafmesh.storage.types import SampleSelection
 from sheafmesh.tasks.beam.task import BeamTask
-from tests.runtime.support import NodeProcess, build_config, wait_until
+from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config, wait_until
 from tests.support import CONFIG, create_samples
 
 WAITED_ROUND_COUNT = 8  # The audit allows 2.5 without a commit.
@@ -52,9 +52,11 @@ def test_node_commits_during_a_long_refit_after_a_deletion(refitting_node):
 
 
 def test_pin_is_answered_during_a_long_refit(refitting_node):
+    """The refit never ends, so any answer shows that the pin has not waited for it."""
     with ThreadPoolExecutor(1) as thread:
         pin = thread.submit(refitting_node.client.pin_model)
-        finished = wait([pin], WAITED_ROUND_COUNT * CONFIG.fleet.round_seconds).done
-        refitting_node.kill_process()
-
-    assert finished
+        try:
+            pinned_round = pin.result(TIMEOUT_SECONDS)
+            assert refitting_node.client.get_status()["pinned_round"] == pinned_round
+        finally:
+            refitting_node.kill_process()

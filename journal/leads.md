@@ -29,6 +29,8 @@ Labels and models:
 - After a local change, rows outside the head's history train the encoders with their old labels.
 - Two drives of a stuck receiver cost up to 24 points more than unlabelled ones ([figures](drift-filter.md#abstaining)).
 - 150 to 1,500 independent array snapshots count as 1 to 6 scenes; one set fell from 384 to 51 with the rule for few frames. `rare-events` gained 0.11 in one run of the privacy review.
+- Real rows that are sorted by beam get false corrections in-process; one of 16 sets was new with the search for earlier changes. A rotation that is undone is not followed from the labels of one stop.
+- A node that was stopped while it retrained `local` after a deletion scored 77 in place of 88 for about 35 rounds (real processes, once).
 - A site with 1% of blockages kept a rollout open once. A site without any may never leave `local` for an equally good `shared`.
 - If under 90% of a wiped node's samples return, each restart may retrain `local`. `LocalTrial` counts empty entries as a log's age.
 - `F.dropout` without `self.training` passes `enroll`, and one model version then gives different answers.
@@ -38,9 +40,12 @@ Samples:
 - A route that repeats 24 values to within float32 is refused as a rounded copy.
 - A timestamp id in Parquet depends on its unit, so a rewritten file would be stored twice. pandas' row with the index name, below two header rows, becomes an empty sample.
 - From reading: a wipe may lose the class versions of a task that was named, unnamed and named again.
+- From reading: restoring an earlier and then a later backup still undoes corrections if both are from 0.5.0, or after 32 further openings with corrections. `--first-row-index=0` does not save the new `file_id`.
+- After `[bus2, car]` became `[car, bus, bike]`, the restored name `bus` counted as new, and its labels did not train (real processes, once).
 
 Changes and the log:
 
+- A mixture fell from 91 to 67 around a further `publish` in an open rollout (real processes, once). From reading: `PUT /v1/peers` cannot end a kept link.
 - An encoder that is worse only in combination passes with another sensor's rollback.
 - A reinstalled holder behind a relay of 0.5.0 once answered 503 for 50 rounds of a weights rollout. Release 0.5.0 takes a limited averaging rate for convergence.
 - From reading: holders that have applied a new encoder fork if only rejecting holders connect them. A new node on the same machine that takes a moved node's old port gets its `http_address`.
@@ -52,6 +57,7 @@ Changes and the log:
 Serving:
 
 - A program does not notice a generator inside a C extension. A restart of the whole node forgets which model had ended.
+- After a paused trainer resumed, the model from before a relabelling answered again for about 0.5 s (real processes).
 - A local user can reach grpcio's own socket, outside the descriptor limit.
 - The check on constant frames may refuse a sound encoder whose readings are tiny. After a slow reload, a node was once not ready for 3 rounds.
 - `audit operate` failed `progress` and `reconvergence` on three shared cores. It has not run on idle ones. [The load checker](load-checker.md) has its own page.

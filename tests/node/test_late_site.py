@@ -60,6 +60,17 @@ def test_few_labels_get_their_weight_at_once_if_the_readings_predict_them(is_shu
         assert update.reliability < 0.1 if is_shuffled else update.reliability > 0.9
 
 
+def test_random_labels_get_no_weight_if_each_belongs_to_two_consecutive_frames():
+    encoders, trainer = train_model(CONFIG, create_samples(0), 20).encoders, Trainer(CONFIG, 0)
+    samples, noise = create_samples(2, True, 800), np.random.default_rng(0).normal(scale=0.3, size=(1600, 32))
+    readings, labels = (np.repeat(item, 2, axis=0) for item in (samples.inputs["radar"], samples.labels["beam"]))
+    trainer.add_samples(SampleBatch({"radar": readings + noise}, {"beam": labels}))
+
+    result = trainer.train_round(encoders, {}, None, TrainingPlan(evidence={"radar": LogEvidence(1500, np.inf)}))
+
+    assert result.updates["radar"].reliability < 0.3
+
+
 def create_sweeps(seed, row_count, first_feature):
     readings = np.random.default_rng(seed).normal(size=(row_count, 64)).astype(np.float32)
     angles = np.arctan2(readings[:, first_feature + 1], readings[:, first_feature])

@@ -167,7 +167,7 @@ class HeadTrainer:
         heads: dict[str, FloatArray] = {}
         errors, scores, scored_rows, residuals = np.zeros(2), {}, {}, {}
         last_repeats = np.full(len(samples), -1)
-        row_errors, readings_leads = np.zeros(len(samples)), []
+        row_errors, lead_fits = np.zeros(len(samples)), []
         np.maximum.at(last_repeats, self._scenes, np.arange(len(samples)))
         last_repeats[self._stops] = len(samples)  # Their omitted repeats lie outside every block.
         for name, features in task_features.items():
@@ -194,7 +194,7 @@ class HeadTrainer:
             head = fit_served_head(self._config, name, sources, samples, coupler, context, is_unfused)
             self._readings_fits[name] = problem, head.kernels.get(READINGS)
             if READINGS in head.kernels:
-                readings_leads.append(compute_readings_lead(head.fit, head.kernels[READINGS]))
+                lead_fits.append((head.fit, head.kernels[READINGS]))
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
             arrays, subsets = self._fit_subset_heads(
                 name, head, rows, labels[name][rows], subset_features[name], fusion, is_unfused
@@ -217,8 +217,8 @@ class HeadTrainer:
             skills = [validation.estimate_skill(self._tasks[name], scored_rows[name], scores[name]) for name in scores]
             explained_fraction = max(explained_fraction, sum(skills) / len(residuals))
         reliability = explained_fraction / RELIABLE_EXPLAINED_VARIANCE
-        if readings_leads and context.encoder_label_count:
-            lead_fractions = np.interp(readings_leads, READINGS_LEAD_RANGE, (0, 1))
+        if lead_fits and context.encoder_label_count and reliability < 1:
+            lead_fractions = np.interp([compute_readings_lead(*fits) for fits in lead_fits], READINGS_LEAD_RANGE, (0, 1))
             reliability = max(reliability, float(lead_fractions.sum()) / len(residuals))
         progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()
         arrivals = tracking.encode_arrivals(self._drift)

@@ -26,6 +26,7 @@ GAIN_ROW_COUNT = 30
 # The readings' prior weight is this times the square of the variance that they explain, and is worth this many rows.
 READINGS_WEIGHT = 0.5
 READINGS_ROW_COUNT = 5
+LEAD_BLOCK_COUNT = 8
 # The least weight of a readings' head that alone scores clearly more than the encoders' heads. It at most
 # doubles the fitted weight, so the held-out rows can still reject that head.
 BETTER_READINGS_WEIGHT = 0.6
@@ -81,14 +82,18 @@ def compute_min_readings_weight(task: Task, kernels: Mapping[str, KernelFit], la
 
 
 def compute_readings_lead(linear: HeadFit, readings: KernelFit) -> float:
-    """Return by how many standard errors `readings` has a lower leave-one-out error than `linear` and the mean target.
+    """Return by how many standard errors `readings` has a lower held-out error than `linear` and the mean target.
 
     A significant lead shows that the labels are not random, and that the encoders lack what they depend on.
+    `readings` predicts blocks of consecutive rows, since it can copy a wrong label from a similar adjacent row.
     """
     fit = readings.fit
+    block_size = -(-len(fit.targets) // LEAD_BLOCK_COUNT)
+    blocks = (slice(start, start + block_size) for start in range(0, len(fit.targets), block_size))
+    held_out_outputs = np.concatenate([predict_without_block(fit, block) for block in blocks])
     rivals = linear.held_out_outputs[readings.is_complete], fit.targets.mean(axis=0)
     rival_errors = min((np.square(fit.targets - outputs).sum(axis=1) for outputs in rivals), key=np.sum)
-    gains = rival_errors - np.square(fit.targets - fit.held_out_outputs).sum(axis=1)
+    gains = rival_errors - np.square(fit.targets - held_out_outputs).sum(axis=1)
     row_count = len(gains) * fit.estimate_independence() * readings.unbiased_fraction
     return float(gains.mean() * np.sqrt(row_count) / (gains.std() + 1e-30))
 

@@ -19,7 +19,7 @@ Without a deletion, the new labels lowered the snapshots' priors at once. So tho
 
 ## Fix
 
-- Entries for which a holder has used a finite budget do not count as relearning. After the first 24, its earlier models stay only while they have a lower error than the current one.
+- Entries for which a holder has used a finite budget do not count as relearning. After the first 24, its earlier models stay only while they have a [clearly lower error](bug-earlier-model-serves-deleted-labels.md) than the current one.
 - On a holder with a spent budget, a slot does not leave for lack of weight until the logs have converged, if it is the last model before a retraining or precedes a growth of the fleet's weight by a quarter.
   With only the first rule, one pole of five lost its slots on real processes, and ended at 41 after 64.
 - If the retraining erases over two thirds of the weights, the earlier models consist mostly of deleted labels, and leave as before.
@@ -40,7 +40,7 @@ The anchor holds the deleted labels and the poles' in the same weights, so a fir
 
 ## Cost
 
-- Such a holder keeps serving a frozen model that has learned the deleted labels, without a time limit, if that is better on its rows. The shared encoder unlearns as before.
+- Such a holder keeps serving a frozen model that has learned the deleted labels, without a time limit, if that is clearly better on its rows. The shared encoder unlearns as before.
 - A protected slot is refitted and stored even without weight.
 - These still end on the retrained log or on `local`: holders after a deletion that erases over two thirds, nodes that never contributed, holders without a budget beside spent ones, and a holder that has itself withdrawn a fifth of its rows since the last retraining.
   The model from just before the retraining is not in the backup, so a wipe loses it.

@@ -20,8 +20,8 @@ A roof had 1,500 labels. From entry 25 on, five poles of another kind of site st
 
 ## Fix
 
-For the first cause, labels count as reliable if the kernel head on the readings has a significantly lower leave-one-out error than both the linear head on the shared encoders and the mean target
-(`compute_readings_lead`). That uses all rows, and the readings' head depends on no encoder. Of 120 sets of 30 to 1,000 shuffled labels, none led by over 0.5 standard errors; the weight rises from 1 to 3.
+For the first cause, labels count as reliable if the kernel head on the readings has a significantly lower [held-out error](bug-correlated-random-labels-get-weight.md) than both the linear head on the shared encoders and the mean target
+(`compute_readings_lead`). That uses all rows, and the readings' head depends on no encoder. With leave-one-out error, which also gave the table, of 120 sets of 30 to 1,000 shuffled labels, none led by over 0.5 standard errors; the weight rises from 1 to 3.
 
 The poles' mean score, 45 rounds after the first pole's labels:
 

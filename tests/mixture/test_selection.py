@@ -184,6 +184,20 @@ def test_overdue_slot_stays_only_while_it_has_the_lower_error(row_count, ratio, 
     assert bool(run_rounds(observation)[-1].slots) == expected
 
 
+@pytest.mark.parametrize("is_protected", [False, True])
+@pytest.mark.parametrize(("target_variance", "expected"), [(5, True), (100, False)])
+def test_overdue_slot_has_weight_only_if_its_gain_is_a_relevant_part_of_the_variance(
+    target_variance, expected, is_protected
+):
+    observation = observe(18, 1.4, NEW_RADAR, origin=Origin.DISCONTINUITY)
+    errors = compute_error_model(np.ones((2, 18, 1)) * np.reshape([1.4, 1], (2, 1, 1)), 1.0, target_variance)
+    slot = replace(observation.slots[1], is_overdue=True, is_protected=is_protected)
+    selections = run_rounds(replace(observation, slots={1: slot}, errors={("beam", ""): errors}))
+
+    assert (Source.RETAINED in selections[0].sources) == expected
+    assert bool(selections[-1].slots) == (expected or is_protected)
+
+
 def test_protected_slot_stays_without_weight_and_serves_once_it_is_better():
     observation = observe(50, 0.7, NEW_RADAR, origin=Origin.DISCONTINUITY)
     observation = replace(observation, slots={1: replace(observation.slots[1], is_overdue=True, is_protected=True)})

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from sheafmesh.model.predictor import Predictor
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.sync.log.radar_fleet import BEAM_COUNT, MIXING_MATRIX, create_star, measure_accuracy, probe_encoder
 from tests.sync.log.support import run_round
@@ -78,3 +79,28 @@ def test_spent_holders_keep_their_snapshots_while_another_holders_new_labels_tra
 
     assert all(host.node.served.earlier_models for host in poles)
     assert min(measure_accuracy(host, POLE_SITE) for host in poles) > accuracy - 7
+
+
+def create_area_sweeps(row_count, seed, latent_index, area_offset):
+    """Return `create_sweeps` of an area whose readings have `area_offset` in 8 further latent values."""
+    samples = create_sweeps(row_count, seed, latent_index)
+    readings = samples.inputs["radar"] + np.float32(area_offset * MIXING_MATRIX[24:].sum(axis=0))
+    return SampleBatch({"radar": readings}, samples.labels)
+
+
+def test_small_holders_stop_answering_from_deleted_labels_if_the_log_relearns_their_site():
+    simulation = create_star(4, seed=1)
+    *poles, roof = simulation.hosts.values()
+    for host in poles:
+        host.store_samples(range(200), create_area_sweeps(200, 100 + host.index, POLE_SITE, -1))
+    roof.store_samples(range(1200), create_area_sweeps(1200, 108, POLE_SITE, -1))
+    roof.store_samples(range(2000, 3200), create_area_sweeps(1200, 109, ROOF_SITE, 1))
+    run_round(simulation, 30)
+    roof.edit_samples(lambda store: store.delete_samples(SampleSelection(ids=list(map(str, range(2000, 3200))))))
+    roof.store_samples(range(6000, 7200), create_area_sweeps(1200, 110, NEW_SITE, 1))
+    run_round(simulation, 65)
+
+    samples = create_area_sweeps(1000, 999, ROOF_SITE, 1)
+    for host in poles:
+        beams = Predictor(host.config).predict_rows(host.node.served.model, samples.inputs)["beam"].argmax(axis=1)
+        assert np.mean(beams == samples.labels["beam"].argmax(axis=1)) < 0.3  # Chance is 0.125.

@@ -61,7 +61,7 @@ def compute_task_errors(models: Sequence[Mapping[str, Residuals]]) -> dict[str, 
         if len(parts) == len(models) and len({part.values.shape[1] for part in parts}) == 1:
             numbers = reduce(np.intersect1d, [part.numbers for part in parts])
             values = np.array([part.values[part.numbers.searchsorted(numbers)] for part in parts])
-            errors[subset] = compute_error_model(np.nan_to_num(values), parts[0].independence)
+            errors[subset] = compute_error_model(np.nan_to_num(values), parts[0].independence, parts[0].target_variance)
     return errors
 
 

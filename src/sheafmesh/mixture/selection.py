@@ -45,6 +45,7 @@ MAX_HISTORY_LENGTH = 8
 REPORT_DECAY = 0.95  # The factor per round on the rows of a reported gain whose slot has left.
 LARGE_LABEL_COUNT = 200  # From this many labels of a task, other nodes' rows cannot stand in for the node's own.
 MIN_OWN_ROW_COUNT = 10  # The independent held-out rows that such a node needs in order to detect a loss.
+MIN_OVERDUE_GAIN = 0.03  # The fraction of the targets' variance by which an overdue slot must have the lower error.
 MAX_MARGIN = 200.0  # In points or percent. A comparison on a single row has an infinite one.
 
 _FEW_ROWS_ACTION = (
@@ -434,20 +435,17 @@ def _is_superseded(slot_id: int, observation: Observation) -> bool:
     """Return whether the own rows show a gain over a retained slot, and no task or subset of sensors has a loss.
 
     An earlier LOCAL was chosen on those rows, which flatters it. It is superseded if they reject the fully trained one,
-    unless it is significantly better itself. An overdue slot has learned deleted labels, so it needs a lower error.
+    unless it is significantly better itself.
     """
-    error_gains = [
-        (errors.get_gain(observation.task_slot_ids[task].index(slot_id)).error_gain, subset)
-        for (task, subset), errors in observation.errors.items()
-        if slot_id in observation.task_slot_ids[task]
-    ]
-    if observation.slots[slot_id].is_overdue and all(gain >= 0 for gain, _ in error_gains):
-        return True
     is_local = observation.trained_source is Source.SHARED and not observation.slots[slot_id].unlearning_ids
     baseline, comparison = observation.baseline_gain, observation.comparisons.get(slot_id, Comparison())
     if is_local and baseline.row_count >= MIN_BASELINE_ROW_COUNT and baseline.is_as_good and comparison.row_count:
         return not any(item.is_negative for item in comparison.list_tasks())
-    return comparison.is_superior and all(gain >= (MIN_ERROR_GAIN if subset else 0) for gain, subset in error_gains)
+    return comparison.is_superior and all(
+        errors.get_gain(observation.task_slot_ids[task].index(slot_id)).error_gain >= (MIN_ERROR_GAIN if subset else 0)
+        for (task, subset), errors in observation.errors.items()
+        if slot_id in observation.task_slot_ids[task]
+    )
 
 
 def _reset_rollout(selection: Selection) -> Selection:
@@ -499,7 +497,15 @@ def _stack_slots(
     has_current_model, stacked_tasks, is_open = False, set(), selection.is_rollout_open
     for (task, subset), errors in observation.errors.items():
         slot_ids = observation.task_slot_ids[task]
-        if not (indices := [index for index, key in enumerate(slot_ids) if key in weights]):
+        indices = [
+            index
+            for index, key in enumerate(slot_ids)
+            if key in weights
+            if is_open or not selection.slots[key].is_overdue or _prevents_loss(key, (task, subset), observation, mesh)
+        ]
+        for key in weights.keys() & slot_ids:
+            weights[key].setdefault(task, {})[subset] = 0.0
+        if not indices:
             continue
         slots = [selection.slots[slot_ids[index]] for index in indices]
         own = errors._replace(slopes=errors.slopes[indices], curvatures=errors.curvatures[indices][:, indices])
@@ -523,9 +529,20 @@ def _stack_slots(
         has_current_model |= bool(current)
         stacked_tasks.add(task)
         for index, weight in zip(indices, frozen, strict=True):
-            weights[slot_ids[index]].setdefault(task, {})[subset] = float(weight)
+            weights[slot_ids[index]][task][subset] = float(weight)
     has_unstacked_task = not stacked_tasks or not stacked_tasks.issuperset(observation.current_tasks)
     return weights, has_current_model or (has_current and has_unstacked_task)
+
+
+def _prevents_loss(slot_id: int, case: Case, observation: Observation, mesh: MeshState) -> bool:
+    """Return whether the own and the pooled rows show that the current model has a relevant loss against that slot.
+
+    An overdue slot needs that, since it answers from deleted labels wherever the node has no rows.
+    """
+    errors = observation.errors[case]
+    own = errors.get_gain(observation.task_slot_ids[case[0]].index(slot_id))
+    gain = combine_gains([own, limit_pooled_rows(_pool_gain(slot_id, case, observation, mesh))])
+    return -gain.error_gain * errors.unexplained_fraction > MIN_OVERDUE_GAIN
 
 
 def _may_have_weight(

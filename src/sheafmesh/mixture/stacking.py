@@ -59,21 +59,26 @@ class ErrorModel(NamedTuple):
     slopes: Array  # (frozen models,). `add_pooled_gains` sums them over the rows.
     curvatures: Array  # (frozen models, frozen models)
     dimension_count: float = 1.0  # The independent observations in one row, which has many targets.
+    unexplained_fraction: float = 1.0  # The unit of the errors, as a fraction of the targets' variance.
 
     def get_gain(self, index: int) -> Gain:
         """Return the terms of the frozen model at `index` alone."""
         return Gain(self.row_count, float(self.slopes[index]), float(self.curvatures[index, index]))
 
 
-def compute_error_model(residuals: NDArray[np.floating], independence: float) -> ErrorModel:
-    """Summarise `residuals` of shape (models, rows, targets). The fraction `independence` of the rows counts."""
+def compute_error_model(
+    residuals: NDArray[np.floating], independence: float, target_variance: float = 0.0
+) -> ErrorModel:
+    """Summarise `residuals` of shape (models, rows, targets). The other arguments are as in `Residuals`."""
     flat = residuals.reshape(len(residuals), -1).astype(np.float64)
     errors, changes = np.square(flat).sum(axis=1), flat[1:] - flat[0]
     unit = max(errors.min(), errors.max() / MAX_ERROR_RATIO)
     if not 0 < unit < np.inf:
         return ErrorModel(0.0, np.zeros(len(changes)), np.zeros((len(changes), len(changes))))
     slopes, curvatures = changes @ flat[0] / unit, changes @ changes.T / unit
-    return ErrorModel(residuals.shape[1] * independence, slopes, curvatures, _estimate_dimension_count(residuals))
+    row_count, dimension_count = residuals.shape[1], _estimate_dimension_count(residuals)
+    unexplained_fraction = float(unit / (row_count * target_variance)) if target_variance else 1.0
+    return ErrorModel(row_count * independence, slopes, curvatures, dimension_count, unexplained_fraction)
 
 
 def _estimate_dimension_count(residuals: NDArray[np.floating]) -> float:

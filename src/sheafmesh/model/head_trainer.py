@@ -218,7 +218,9 @@ class HeadTrainer:
             explained_fraction = max(explained_fraction, sum(skills) / len(residuals))
         reliability = explained_fraction / RELIABLE_EXPLAINED_VARIANCE
         if lead_fits and context.encoder_label_count and reliability < 1:
-            lead_fractions = np.interp([compute_readings_lead(*fits) for fits in lead_fits], READINGS_LEAD_RANGE, (0, 1))
+            lead_fractions = np.interp(
+                [compute_readings_lead(*fits) for fits in lead_fits], READINGS_LEAD_RANGE, (0, 1)
+            )
             reliability = max(reliability, float(lead_fractions.sum()) / len(residuals))
         progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()
         arrivals = tracking.encode_arrivals(self._drift)
@@ -254,9 +256,11 @@ class HeadTrainer:
         outputs = np.concatenate([targets[:0], *(outputs for _, outputs in blocks)])
         values = (outputs - offset) / np.where(np.equal(scale, 0), 1, scale) - targets[is_held_out]
         independence, residuals = validation.estimate_independence(targets), {}
+        target_variance = float(targets.var(axis=0).sum())
         for subset, item in {ALL_SENSORS: Residuals(rows[is_held_out], values.astype(np.float32)), **subsets}.items():
             is_kept, first_row = self._is_held_out[item.numbers], self._drift.rows.start
-            residuals[subset] = Residuals(item.numbers[is_kept] + first_row, item.values[is_kept], independence)
+            numbers = item.numbers[is_kept] + first_row
+            residuals[subset] = Residuals(numbers, item.values[is_kept], independence, target_variance)
         return residuals
 
     def _fit_subset_heads(

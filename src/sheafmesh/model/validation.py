@@ -82,12 +82,14 @@ class ScoredRows(NamedTuple):
 class Residuals(NamedTuple):
     """A model's outputs minus the targets, on the held-out rows with these ascending `numbers`.
 
-    The rows count as the fraction `independence` of as many independent ones.
+    The rows count as the fraction `independence` of as many independent ones. `target_variance` is the sum over all
+    targets, or 0 if it is unknown.
     """
 
     numbers: NDArray[np.intp]
     values: FloatArray
     independence: float = 1.0
+    target_variance: float = 0.0
 
 
 def join_subset(sensors: Collection[str]) -> str:

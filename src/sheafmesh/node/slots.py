@@ -7,7 +7,7 @@
 
 Each also leaves once it has learned many of this node's labels that were since deleted, and once a log has relearned
 after another holder's deletion, or has undone its weights on an operator's order. A node that has used its privacy
-budget cannot teach the log again, so it keeps such a model while that has the lower error.
+budget cannot teach the log again, so it keeps such a model while that has a clearly lower error.
 `mixture/selection.py` removes the slots that have no weight, and those that the current model has superseded.
 """
 

@@ -70,7 +70,8 @@ class ValidationSet:
                     continue
                 if subset or is_comparable:
                     values = compute_residuals(self._tasks[name], rows.labels, rows.predictions)
-                    residuals.setdefault(name, {})[subset] = Residuals(rows.numbers, values)
+                    variance = float(np.nan_to_num(self._tasks[name].compute_targets(rows.labels)).var(axis=0).sum())
+                    residuals.setdefault(name, {})[subset] = Residuals(rows.numbers, values, 1.0, variance)
                 if not subset:
                     scores[name] = score
                     scored_rows |= {name: rows} if is_comparable else {}

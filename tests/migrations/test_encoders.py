@@ -130,6 +130,27 @@ class TokenEncoder(nn.Embedding):
         return super().forward(readings.long()).mean(dim=(1, 2))
 
 
+class QuantizingEncoder(nn.Module):
+    """With `has_offset`, the first forward hook is the root's, which gets the readings and not the tokens."""
+
+    def __init__(self, input_shape, embedding_size, has_offset):
+        super().__init__()
+        self.tokens = nn.Embedding(8, embedding_size)
+        self.offset = nn.Parameter(torch.ones(embedding_size)) if has_offset else 0
+
+    def forward(self, readings):
+        return self.tokens((readings + 4).clamp(0, 7).long()).mean(dim=(1, 2)) + self.offset
+
+
+@pytest.mark.parametrize(
+    ("has_offset", "version", "expected"), [(True, 2, "auto"), (True, 3, "auto"), (True, 4, "none"), (False, 3, "none")]
+)
+def test_tokens_that_the_hooks_of_an_earlier_release_missed_stay_normalized(has_offset, version, expected):
+    config = build_config(QuantizingEncoder, version=version, normalization=None, arguments={"has_offset": has_offset})
+
+    assert config.fleet.encoders["sensor"].normalization == expected
+
+
 class PaddedEncoder(Plain):
     def __init__(self, *arguments):
         super().__init__(*arguments)

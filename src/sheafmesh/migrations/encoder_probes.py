@@ -125,14 +125,28 @@ def find_evident_normalization(module: nn.Module, example: Tensor, uses_hooks: b
         outputs = None
         with torch.random.fork_rng(devices=[]), suppress(*USER_ERRORS), finder:
             outputs = copy(tracked)
-        if (operand := finder.operand) is not None and not (operand.is_floating_point() or operand.is_complex()):
+        has_tokens = (operand := finder.operand) is not None and _is_integer(operand)
+        if has_tokens and not (uses_hooks and _has_unhooked_tokens(module, example)):
             return "none"
         if operand is None or operand.is_complex() or (magnitude == 1 and (outputs is None or outputs.isnan().any())):
             return None
-        operands = operand, *(_find_hooked_input(module, inputs) if uses_hooks else ())
+        operands = ([] if has_tokens else [operand]) + (_find_hooked_input(module, inputs) if uses_hooks else [])
         if any(set(item.flatten().tolist()) - {0} != set(inputs.flatten().tolist()) - {0} for item in operands):
             return None
     return "auto"
+
+
+def _is_integer(tensor: Tensor) -> bool:
+    return not (tensor.is_floating_point() or tensor.is_complex())
+
+
+def _has_unhooked_tokens(module: nn.Module, example: Tensor) -> bool:
+    """Return whether the first hook gets no tokens, and `module` accepts the range of normalised readings."""
+    inputs = torch.linspace(-3, 3, example.numel()).view(example.shape)
+    with torch.random.fork_rng(devices=[]), suppress(*USER_ERRORS):
+        copy_module(module)(inputs.clone())
+        return not any(map(_is_integer, _find_hooked_input(module, inputs)))
+    return False
 
 
 def _find_hooked_input(module: nn.Module, inputs: Tensor) -> list[Tensor]:

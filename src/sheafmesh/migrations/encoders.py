@@ -134,8 +134,9 @@ def _upgrade_encoder(cache_key: bytes, version: int, has_empty_slots: bool, _: s
         # State that the probes missed was never stored.
         buffers |= dict.fromkeys(prototypes.list_undeclared_state(definition, prototype, example), "reset")
         has_choice = is_user_code and is_normalized
+        uses_hooks = version < 4 and not zero_weight  # No release that used hooks has trained the new log.
         normalization = (
-            encoder_probes.find_evident_normalization(prototype.module, example, version < 4) if has_choice else None
+            encoder_probes.find_evident_normalization(prototype.module, example, uses_hooks) if has_choice else None
         )
         has_logarithm = (
             has_choice

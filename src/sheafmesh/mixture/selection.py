@@ -45,7 +45,7 @@ MAX_HISTORY_LENGTH = 8
 REPORT_DECAY = 0.95  # The factor per round on the rows of a reported gain whose slot has left.
 LARGE_LABEL_COUNT = 200  # From this many labels of a task, other nodes' rows cannot stand in for the node's own.
 MIN_OWN_ROW_COUNT = 10  # The independent held-out rows that such a node needs in order to detect a loss.
-MIN_OVERDUE_GAIN = 0.03  # The fraction of the targets' variance by which an overdue slot must have the lower error.
+MIN_OVERDUE_GAIN = 0.04  # The fraction of the targets' variance by which an overdue slot must have the lower error.
 MAX_MARGIN = 200.0  # In points or percent. A comparison on a single row has an infinite one.
 
 _FEW_ROWS_ACTION = (
@@ -541,8 +541,11 @@ def _prevents_loss(slot_id: int, case: Case, observation: Observation, mesh: Mes
     """
     errors = observation.errors[case]
     own = errors.get_gain(observation.task_slot_ids[case[0]].index(slot_id))
-    gain = combine_gains([own, limit_pooled_rows(_pool_gain(slot_id, case, observation, mesh))])
-    return -gain.error_gain * errors.unexplained_fraction > MIN_OVERDUE_GAIN
+    gains = own, limit_pooled_rows(_pool_gain(slot_id, case, observation, mesh))
+    # Each gain becomes a fraction of the current model's error, so that no ratio of two tiny errors counts as large.
+    total_loss = sum(gain.row_count * -gain.error_gain / max(1 - gain.error_gain, 1) for gain in gains)
+    current_error = errors.unexplained_fraction * max(1 - own.error_gain, 1)
+    return total_loss * current_error > MIN_OVERDUE_GAIN * sum(gain.row_count for gain in gains)
 
 
 def _may_have_weight(

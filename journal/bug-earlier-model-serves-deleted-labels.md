@@ -19,13 +19,13 @@ A protected slot kept a weight of 0.2 even at over twice the current model's err
 
 ## Fix
 
-After the first 24 entries, such a slot has weight only if its error on the own and the pooled rows is lower by 4% of the targets' variance. The poles now score 66 to 82, and match 15 to 17%.
-Where the log had lost the poles' site, the gain was 27 to 37% of the variance, and their mean went from 67 to 65.
+After the first 24 entries, such a slot has weight only if its error on the own and the pooled rows is lower by 5% of the targets' variance. In three runs of the tests' fleets,
+no gain lay between 3.5 and 6.5%. On real processes, with a limit of 4% and another seed, the poles scored 53 to 85, and matched 13 to 14%.
 
 A limit on the ratio of the errors cannot separate the two cases: the earlier model's was lower by a factor of up to 1.9 in the first, and of only 1.1 on one pole in the second.
 Multiplying the pooled ratio by the node's own lower error overstated the gain beside neighbours with tiny errors, and failed on one seed of three.
 
 ## Cost
 
-The poles lose the earlier model's small gain on their own area: 95 to 96, against 97 to 98.
+The poles lose the earlier model's small gain on their own area: 94 to 96, against 95 to 98.
 A holder whose site the log has lost still serves its earlier model, and so the deleted labels wherever it has no rows.

@@ -45,7 +45,7 @@ MAX_HISTORY_LENGTH = 8
 REPORT_DECAY = 0.95  # The factor per round on the rows of a reported gain whose slot has left.
 LARGE_LABEL_COUNT = 200  # From this many labels of a task, other nodes' rows cannot stand in for the node's own.
 MIN_OWN_ROW_COUNT = 10  # The independent held-out rows that such a node needs in order to detect a loss.
-MIN_OVERDUE_GAIN = 0.04  # The fraction of the targets' variance by which an overdue slot must have the lower error.
+MIN_OVERDUE_GAIN = 0.05  # The fraction of the targets' variance by which an overdue slot must have the lower error.
 MAX_MARGIN = 200.0  # In points or percent. A comparison on a single row has an infinite one.
 
 _FEW_ROWS_ACTION = (

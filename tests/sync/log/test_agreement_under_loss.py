@@ -17,6 +17,7 @@ from tests.sync.log.support import (
     create_line,
     cut_link,
     find_sequencer_index,
+    get_encoder_statuses,
     get_log_weights,
     get_relay,
     is_agreed,
@@ -43,7 +44,8 @@ def create_healed_stream():
 def measure_disagreement(simulation):
     """Return the checker's value if each holder is a group."""
     (inputs,), fleet = render_probes(simulation.deployment, "camera"), simulation.deployment.fleet
-    outputs = (encode_readings(fleet, "camera", get_log_weights(host), inputs) for host in simulation.hosts.values())
+    holders = (simulation.hosts[index] for index in get_encoder_statuses(simulation))
+    outputs = (encode_readings(fleet, "camera", get_log_weights(host), inputs) for host in holders)
     return compute_disagreement([summarize_outputs(0, "", str(i), [item], 2) for i, item in enumerate(outputs)])
 
 
@@ -74,6 +76,22 @@ def test_copies_stay_within_the_threshold_while_one_holders_jobs_take_three_roun
         run_round(simulation, BOUND_ROUND + offset)
         values.append(measure_disagreement(simulation))
     assert 0 < max(values) < simulation.deployment.fleet.disagreement_threshold
+
+
+def test_holder_behind_links_that_fail_in_turn_is_awaited_in_a_later_outage():
+    group = {"name": "n", "node_count": 4, "sensor_sets": ["camera", "radar", "radar", "camera"], "packet_loss": 0}
+    group |= {"sample_count_range": [20, 20], "sample_rate_per_round": 5}
+    simulation = create_simulation(group=[group], topologies={"main-area": "line"})
+    run_round(simulation, 20)
+    path = [3, 2, 1, 0] if find_sequencer_index(simulation) else [0, 1, 2, 3]
+    for round_number in range(21, 57):
+        simulation.blocked_links = {(path[3], path[2]) if round_number // 2 % 2 else (path[1], path[0])}
+        run_round(simulation, round_number)
+
+    cut_link(simulation, path[2], path[3])
+    run_round(simulation, 64)
+
+    assert measure_disagreement(simulation) < simulation.deployment.fleet.disagreement_threshold
 
 
 def create_young_log():

@@ -76,7 +76,7 @@ def find_survey_violation(statistics: SubtreeStatistics) -> str | None:
         ("worse_count", tally.votes.worse_count, tally.votes.voter_count),
         ("harmed_count", tally.votes.harmed_count, tally.votes.worse_count),
         ("movement.holder_count", movement.holder_count, holder_count),
-        ("gap_count", max(movement.gap_count, len(movement.confirmations)), movement.holder_count),
+        ("gap_count", movement.gap_count, movement.holder_count),
         ("gap_level_sum", movement.gap_level_sum, MOVEMENT.max_gap_level * movement.gap_count),
     )
     return next((f"{name}={value} exceeds {limit}" for name, value, limit in limits if value > limit), None)

@@ -252,7 +252,7 @@ def test_holder_that_stays_one_entry_behind_is_found(run_events, monkeypatch):
         return holder._weights.start_replay(previous_chain)
 
     # One entry moves a trained encoder by less than the default threshold, and the limiter would keep any other.
-    monkeypatch.setattr(MovementLimiter, "limit_entry", lambda limiter, entry, entry_capacity: entry)
+    monkeypatch.setattr(MovementLimiter, "limit_entry", lambda limiter, entry, *_: entry)
     monkeypatch.setattr(deployment, "FleetDefinition", partial(FleetDefinition, disagreement_threshold=1e-4))
     assert run_events(create_event("partition", 2, 4)) == set()
     monkeypatch.setattr(Holder, "start_replay", replay_previous_chain)

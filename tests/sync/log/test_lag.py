@@ -47,6 +47,15 @@ def test_catch_up_after_a_single_fault_is_not_lag(tip):
     assert measure_lag(range(20, 30), tip, stalled_index=0) == 0
 
 
+def test_replay_after_a_lost_fork_is_not_lag():
+    meter = LagMeter()
+    heads = [*map(create_entry, (4, 5)), create_entry(6, term=2), *map(create_entry, (20, 21, 22))]
+    tips = [create_entry(3), *heads[:3], *map(create_entry, (10, 15))]
+    for head, tip in zip(heads, tips, strict=True):
+        meter.record_position(FloodPosition(head, arrival_time=head.index), tip)
+    assert meter.mean_lag == 0
+
+
 def test_fleet_lag_is_a_mean_over_all_holders_whose_peak_decays_to_zero():
     mean_lag = compute_fleet_lag(EntryFields(mean_holder_count=20), SubtreeStatistics(holder_count=2, lag_sum=5000))
     assert mean_lag == 500

@@ -13,8 +13,8 @@ from sheafmesh.sync.log.state import FloodPosition
 class LagMeter:
     """`mean_lag` is one holder's moving average, over entries, of its lag beyond `ENTRIES.tolerated_lag`.
 
-    It counts only lag within one term, and catch-up only once the holder has been current. A heal after a fork, a wipe
-    or a restart does not predict further lag.
+    It counts only lag within one term, and catch-up only once the holder has been current in that term. A heal after a
+    fork, a wipe or a restart does not predict further lag.
     """
 
     def __init__(self) -> None:
@@ -27,6 +27,7 @@ class LagMeter:
         previous, head = self._head, position.head
         self._head = head if position.is_flooded else None
         if previous is None or not head.is_in_term_of(previous):
+            self._has_been_current = False
             return
         self._has_been_current |= tip == previous
         held_index = tip.index if self._has_been_current and tip.is_in_term_of(head) else previous.index

@@ -117,7 +117,7 @@ class MovementLimiter:
                 for item in self._list_records()
             )
             return is_replaying and len(agreeing) == len(reporters)
-        # Training restarts from the served weights, and only fresh labels would teach the withheld movement again.
+        # Training restarts from the served weights. A label stream has withheld movement for longer than it can wait.
         is_withheld = self._withheld_rate and not head.fields.progress.freshness
         if is_withheld and interval < CATCH_UP.max_snapshot_interval + MOVEMENT.holder_timeout_entry_count // 2:
             return True
@@ -145,9 +145,9 @@ class MovementLimiter:
             max_rate = 0.0 if entry.is_snapshot or self._is_snapshot_pending else self._compute_allowance() / gap
             fields, rate = self._set_averaging_rate(fields, max_rate, entry_capacity, encode_zero_step)
             self._total += gap * rate
-        if entry.is_snapshot and not fields.progress.freshness:
+        if entry.is_snapshot:  # It discards the training weights' lead, however fresh the labels are.
             progress = rewind_schedule(fields.progress, fields.withheld_rate)
-            fields = replace(fields, progress=progress, withheld_rate=0.0)
+            fields = replace(fields, progress=progress, withheld_rate=fields.withheld_rate * bool(progress.freshness))
         self._total += self._budget * entry.is_snapshot
         silences = Counter(self._head_index - record.heard_index for record in self._list_records())
         silence_counts = bytes(silences[count] for count in range(1 + max(silences, default=-1)))

@@ -80,8 +80,8 @@ These runs on fresh seeds have [the withheld rate](bug-dead-holder-costs-accurac
 
 All 16 heals met their bounds. The two rounds of `stream-valley` followed a snapshot with seed 405, where the withheld rate met a measured gap of zero. With that rule, the run's worst is 0.041.
 
-The 26 rounds of `valley` are open and not traced. With seed 405, eight lidar holders stayed at entries 108 and 109 for over 20 rounds, and four of them until the run ended 32 rounds after round 118.
-The others passed the threshold after 7 entries, long before the timeout of 24. That seed was not run again.
+In the 26 rounds of `valley`, [holders had probably timed out although they followed the log](bug-lost-surveys-time-out-holder.md). With seed 405, eight lidar holders stayed at entries 108 and 109 for over 20 rounds, and four of them until the run ended 32 rounds after round 118.
+The others passed the threshold after 7 entries, long before the timeout of 24. That seed was run again only with random updates.
 
 Entries that are not limited: a log's first 16, a retraining's first 16, 8 after a large restart, a revert, and the rounding of a snapshot that a returning holder needs. A holder that misses one differs until it has it.
 A fleet in which no holder has 16 labelled readings measures no gap, and is not limited.

@@ -1,11 +1,11 @@
 # The movement limit costs a fleet accuracy for good
 
-- State: fixed, but one of four runs of the stream still ended 9 points under the run without the limit
+- State: fixed; [the delay, and a loss with a holder that is mostly absent, remain](bug-limit-delays-label-streams.md)
 - Rank: 2
 - Promises: C3, C4, C17, C88
 - Scripts: `dead_holder_freezes_learning`, `movement_limit_loses_streamed_labels`
 - Found by: independent models that tested the log and the core
-- Tests: `tests/sync/log/test_movement_limit.py::test_average_of_a_young_log_makes_up_for_its_wait_for_a_dead_holder`, `tests/sync/log/test_movement_limit.py::test_schedule_repeats_the_steps_that_a_snapshot_discards`, `tests/sync/log/test_limited_learning.py::test_average_moves_after_its_wait_for_a_dead_holder_although_no_steps_follow`
+- Tests: `tests/sync/log/test_movement_limit.py::test_average_of_a_young_log_makes_up_for_its_wait_for_a_dead_holder`, `tests/sync/log/test_movement_limit.py::test_schedule_repeats_the_steps_that_a_snapshot_discards`, `tests/sync/log/test_movement_limit.py::test_schedule_repeats_discarded_steps_while_labels_are_slightly_fresh`, `tests/sync/log/test_lag.py::test_replay_after_a_lost_fork_is_not_lag`, `tests/sync/log/test_limited_learning.py::test_average_moves_after_its_wait_for_a_dead_holder_although_no_steps_follow`
 
 ## How it showed
 
@@ -23,7 +23,7 @@ A snapshot then restarts training from the served weights.
 An entry carries `withheld_rate`, the fraction of the gap that the average has yet to move. Later entries apply it within the limit, also under another sequencer.
 A converged log or a spent privacy budget gives no steps, so the sequencer then writes a step of zero, which release 0.5.0 can replay too.
 
-If no label is fresh, a periodic snapshot waits up to 12 entries for that movement, and any snapshot moves the rate schedule back to the step that the average has reached.
+Every snapshot moves the rate schedule back to the step that the average has reached. If no label is fresh, a periodic one first waits up to 12 entries for that movement.
 
 Linear probes of the served encoder in the simulator. The first four rows are means of two seeds with the four nodes above, and the others one seed of the stream.
 
@@ -38,13 +38,31 @@ Linear probes of the served encoder in the simulator. The first four rows are me
 
 The first three rows were measured before snapshots moved the schedule back.
 
-On real nodes, the stream's small node ended at 90 and 91, from 75 and 87. Since the 4 entries after a snapshot apply no withheld rate, it has ended at 84 and 92, in one run each.
-The first is under the script's limit of 90, and is not traced; the large node had 93 in both runs of that seed. With a holder that is absent for 12 of every 20 rounds it ends at 80, from 51; without the limit it has 58.
-That loss is from [the limit on steps while holders lag](lagging-holders.md), which release 0.5.0 has too.
+On real nodes, the stream's small node then ended at 84 to 92, from 75 and 87. With a holder that is absent for 12 of every 20 rounds it ended at 58 and 80, from 51. Traces of the entries showed two further causes.
+
+- **Only a snapshot without fresh labels moved the schedule back.** Freshness stays above zero for about 90 entries after the last label. A snapshot at a freshness of 0.1 discarded a withheld rate of 0.61, and the later steps were too small to learn that again.
+- **A replay after a lost fork counted as lag.** A returning holder used to get a snapshot at once. The limit defers that, so the holder replayed the winning term, and its `LagMeter` still knew it as current from before the fork.
+  [The limit for lagging holders](lagging-holders.md) then held the freshness at 0.07. The meter now waits until the holder has been current in the present term.
+
+The small node's score in round 220, on seed 0, in one run each:
+
+| | real, no fault | real, with the absent holder | simulated, with the absent holder |
+| --- | --- | --- | --- |
+| before | 88 | 58 | 61 |
+| every snapshot moves the schedule back | | | 84 |
+| a replay after a fork is no lag | | | 87 |
+| both | 94 | 87 | |
+| release 0.5.0 | | 94 | |
 
 A holder that is mostly absent still has no timeout. One behind four links that each fail a fifth of the time in each direction has a path for a sixth of the time, and must agree too.
 
 ## Cost
 
 Entries grow by 9 bytes. The limit still costs time: the stream's encoder was at 57 in round 80, against 66. A sequencer of 0.5.0 drops the withheld rate.
-A snapshot during a stream still discards the training weights' lead.
+A snapshot during a stream still discards the training weights' lead, and the repeated steps are larger, so they are noisier.
+A fleet whose outages all end in forks no longer takes smaller steps for them; the movement limit keeps its copies together.
+
+## Attempts that failed
+
+We let periodic snapshots wait for the withheld rate in a stream too. The simulated small node with the absent holder ended at 75, against 84 without that wait,
+and two snapshots then came while that holder had not confirmed over 10 entries. Dropping the withheld rate at such a snapshot gave 58.

@@ -44,3 +44,18 @@ def test_average_moves_after_its_wait_for_a_dead_holder_although_no_steps_follow
     old_gap, new_gap = (np.linalg.norm(moved.weights - item.served_weights) for item in (waiting, moved))
     assert new_gap < 0.5 * old_gap
     assert is_agreed(simulation, "radar")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-limit-delays-label-streams.md")
+def test_served_weights_keep_up_with_a_label_stream_without_faults():
+    simulation = create_star(2)
+    for round_number in range(42):
+        run_round(simulation, round_number)
+        rows = range(15 * round_number, 15 * round_number + 15)
+        simulation.hosts[0].store_samples(rows, create_samples(len(rows), round_number, 0))
+        if round_number == 22:
+            start_weights = get_replica(simulation).served_weights
+
+    replica = get_replica(simulation)
+    served_change, trained_change = replica.served_weights - start_weights, replica.weights - start_weights
+    assert served_change @ trained_change > 0.65 * trained_change @ trained_change

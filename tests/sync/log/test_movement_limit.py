@@ -1,5 +1,6 @@
 """The sequencer's limit on unconfirmed movement, with scripted surveys. test_agreement_under_loss.py trains."""
 
+import math
 import random
 from functools import reduce
 from itertools import pairwise
@@ -112,6 +113,14 @@ def test_withheld_movement_follows_within_the_threshold_without_steps_and_under_
     assert (fleet.head.fields.factor, fleet.head.fields.withheld_rate) == (b"", 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-limit-delays-label-streams.md")
+def test_average_makes_up_for_all_of_its_wait_in_a_label_stream():
+    fleet = ScriptedFleet(4)
+    movements = [fleet.append_entries(1, {"n-0"}) for _ in range(20)]
+    movements += [fleet.append_entries(1, progress=STATIC_PROGRESS, factor=b"") for _ in range(200)]
+    assert math.prod(1 - movement / GAP for movement in movements) < 0.1
+
+
 def test_last_holder_applies_the_withheld_movement_at_once():
     fleet = ScriptedFleet(2)
     assert fleet.append_entries(TIMEOUT + 1, {"n-0"}, progress=STATIC_PROGRESS, factor=b"") > 2 * THRESHOLD
@@ -130,6 +139,13 @@ def test_schedule_repeats_the_steps_that_a_snapshot_discards():
     fleet.append_entries(1, {"n-0"}, progress=STATIC_PROGRESS, snapshot_index=fleet.head.index + 1)
     assert fleet.head.fields.progress.step_count < 0.7 * STATIC_PROGRESS.step_count
     assert not fleet.head.fields.withheld_rate
+
+
+def test_schedule_repeats_discarded_steps_while_labels_are_slightly_fresh():
+    fleet, progress = create_waiting_fleet(), replace(STATIC_PROGRESS, scaled_freshness=FRESHNESS_UNITS // 20)
+    fleet.append_entries(1, {"n-0"}, progress=progress, snapshot_index=fleet.head.index + 1)
+    assert fleet.head.fields.progress.step_count < 0.7 * progress.step_count
+    assert fleet.head.fields.withheld_rate > 0.5
 
 
 def test_withheld_rate_does_not_rely_on_the_zero_gap_after_a_snapshot(monkeypatch):

@@ -1,0 +1,34 @@
+# The movement limit delays a label stream, and makes up only part of a long wait
+
+- State: open
+- Rank: 2
+- Promises: C3, C4, C88
+- Scripts: `python -m benchmarks.input_shift CAMERA --simulate --seed 601`, `movement_limit_loses_streamed_labels --variant bus`
+- Found by: independent models that tested labels, the core and the log
+- Expected to fail: `tests/sync/log/test_limited_learning.py::test_served_weights_keep_up_with_a_label_stream_without_faults`, `tests/sync/log/test_movement_limit.py::test_average_makes_up_for_all_of_its_wait_in_a_label_stream`
+
+## How it showed
+
+Six cameras follow nightfall 10 to 20 rounds later than in release 0.5.0. Each cell has the mean of the five nodes with labels, and the sixth without any, in one run.
+
+| | round 20 | 30 | 40 |
+| --- | --- | --- | --- |
+| release 0.5.0 | 35, 10 | 82, 32 | 94, 80 |
+| e285f965 | 36, 9 | 58, 9 | 81, 13 |
+| with `-c sync.log.parameters.MOVEMENT.budget_fraction=1000` | 40, 11 | 83, 39 | 96, 80 |
+
+Of three real nodes, one gets 15 labels a round for 100 rounds, and one is absent for 12 of every 20 rounds until round 160. The third scores 45 in round 100 and 87 in round 220. In release 0.5.0 it had 94 in both.
+
+## Cause
+
+[The movement limit](bug-copies-disagree-at-bound.md) lets the served outputs move by 0.04 for each entry that all holders confirm. After nightfall, the gap to the training weights grows to 1.4.
+From entry 60 to 81, the planned averaging rate is 0.08 to 0.28, and the applied one mostly 0.03 to 0.07. While a holder is absent, the served weights do not move at all.
+
+The withheld rate is at most 0.75, so a quarter of the gap remains after a long wait. A snapshot then discards it.
+
+## Why it is open
+
+The delay is the cost of keeping the copies within `disagreement_threshold` when any entry can be lost. A fleet that prefers speed can raise that threshold.
+
+A maximum of 0.9 took the simulated third node from 75 to 88 in one run of a design that was not kept. It also moves the served weights closer to a single entry's training weights, and was not measured on static labels.
+Keeping the training weights across a snapshot would need a larger snapshot, which release 0.5.0 cannot compute.

@@ -60,6 +60,7 @@ A holder that is mostly absent still has no timeout. One behind four links that 
 
 Entries grow by 9 bytes. The limit still costs time: the stream's encoder was at 57 in round 80, against 66. A sequencer of 0.5.0 drops the withheld rate.
 A snapshot during a stream still discards the training weights' lead, and the repeated steps are larger, so they are noisier.
+After nightfall (`benchmarks.input_shift --simulate`), the five labelled nodes score the same in round 70 with and without the last two changes. The sixth, without labels, has 71 against 90 on seed 601, and 79 against 66 on seed 602.
 A fleet whose outages all end in forks no longer takes smaller steps for them; the movement limit keeps its copies together.
 
 ## Attempts that failed

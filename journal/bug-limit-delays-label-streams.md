@@ -16,6 +16,7 @@ Six cameras follow nightfall 10 to 20 rounds later than in release 0.5.0. Each c
 | release 0.5.0 | 35, 10 | 82, 32 | 94, 80 |
 | e285f965 | 36, 9 | 58, 9 | 81, 13 |
 | with `-c sync.log.parameters.MOVEMENT.budget_fraction=1000` | 40, 11 | 83, 39 | 96, 80 |
+| with the limit, since [every snapshot moves the schedule back](bug-dead-holder-costs-accuracy.md) and bfcbbecf | 38, 12 | 77, 16 | 91, 37 |
 
 Of three real nodes, one gets 15 labels a round for 100 rounds, and one is absent for 12 of every 20 rounds until round 160. The third scores 45 in round 100 and 87 in round 220. In release 0.5.0 it had 94 in both.
 

@@ -4,7 +4,7 @@
 - Rank: 2
 - Scripts: `local_model_faults --variant rollout`
 - Found by: an independent model that tested the selection of models
-- Tests: `tests/node/test_wipe_in_rollout.py`
+- Tests: `tests/node/test_wipe_in_rollout.py`, whose case of 400 rows is expected to fail
 
 ## How it showed
 

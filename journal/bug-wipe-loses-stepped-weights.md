@@ -4,7 +4,7 @@
 - Rank: 2
 - Promises: P63
 - Found by: [the audit](bug-score-dips-in-label-stream.md), and tests under [other rounding](test-kernels.md)
-- Tests: `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_through_a_wipe`, `tests/node/test_slot_backup.py::test_wiped_node_rebuilds_the_stepped_weights_of_its_members_and_its_current_model`, `tests/node/test_slot_backup.py::test_wiped_node_with_large_encoders_rebuilds_the_stepped_weights_of_its_first_member`
+- Tests: `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_through_a_wipe`, `tests/node/test_slot_backup.py::test_wiped_node_rebuilds_the_stepped_weights_of_its_members_and_its_current_model`, `tests/node/test_slot_backup.py::test_wiped_node_with_large_encoders_rebuilds_the_stepped_weights_of_its_first_member`; expected to fail: `tests/node/test_slot_backup.py::test_wiped_node_rebuilds_the_stepped_weights_of_a_member_without_a_history`
 
 ## How it showed
 

@@ -1,5 +1,6 @@
 """A node that retains its LOCAL in an open rollout, through the loss of its disk."""
 
+import pytest
 from msgspec.structs import replace
 
 from sheafmesh.mixture.selection import Source
@@ -7,8 +8,13 @@ from tests.node.test_unexplained_site import SITE_LATENT_INDEX, start_new_node
 from tests.sync.log.radar_fleet import measure_accuracy, store_site_samples
 from tests.sync.log.support import run_round
 
+PARTIAL_INGEST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-wipe-in-rollout-loses-local.md"
+)
 
-def test_wiped_node_regains_the_score_of_its_retained_local_model():
+
+@pytest.mark.parametrize("first_row_count", [1000, pytest.param(400, marks=PARTIAL_INGEST)])
+def test_wiped_node_regains_the_score_of_its_retained_local_model(first_row_count):
     simulation, host = start_new_node()
     run_round(simulation, 60)
     deployment, first_fleet = simulation.deployment, simulation.deployment.fleet
@@ -30,7 +36,10 @@ def test_wiped_node_regains_the_score_of_its_retained_local_model():
     host.replace_disk()
     host.start_process()
     run_round(simulation, 75)
-    store_site_samples(host, 1000, SITE_LATENT_INDEX)
+    store_site_samples(host, first_row_count, SITE_LATENT_INDEX)
+    if first_row_count < 1000:
+        run_round(simulation, 85)
+        store_site_samples(host, 1000, SITE_LATENT_INDEX)
     run_round(simulation, 95)
     host.kill_process()
     host.start_process()

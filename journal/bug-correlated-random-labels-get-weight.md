@@ -5,7 +5,7 @@
 - Promises: C3
 - Scripts: `correlated_random_labels_get_weight`
 - Found by: an independent model that tested [the fix for late small holders](bug-late-small-holders.md)
-- Tests: `tests/node/test_late_site.py::test_random_labels_get_no_weight_if_each_belongs_to_two_consecutive_frames`
+- Tests: `tests/node/test_late_site.py::test_random_labels_get_no_weight_if_each_belongs_to_two_consecutive_frames`; its shuffled case is expected to fail
 
 ## How it showed
 

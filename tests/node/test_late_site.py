@@ -60,11 +60,18 @@ def test_few_labels_get_their_weight_at_once_if_the_readings_predict_them(is_shu
         assert update.reliability < 0.1 if is_shuffled else update.reliability > 0.9
 
 
-def test_random_labels_get_no_weight_if_each_belongs_to_two_consecutive_frames():
+SHUFFLED_FRAMES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-correlated-random-labels-get-weight.md"
+)
+
+
+@pytest.mark.parametrize("is_shuffled", [False, pytest.param(True, marks=SHUFFLED_FRAMES)])
+def test_random_labels_get_no_weight_if_each_belongs_to_two_consecutive_frames(is_shuffled):
     encoders, trainer = train_model(CONFIG, create_samples(0), 20).encoders, Trainer(CONFIG, 0)
     samples, noise = create_samples(2, True, 800), np.random.default_rng(0).normal(scale=0.3, size=(1600, 32))
     readings, labels = (np.repeat(item, 2, axis=0) for item in (samples.inputs["radar"], samples.labels["beam"]))
-    trainer.add_samples(SampleBatch({"radar": readings + noise}, {"beam": labels}))
+    rows = np.random.default_rng(1).permutation(1600) if is_shuffled else np.arange(1600)
+    trainer.add_samples(SampleBatch({"radar": (readings + noise)[rows]}, {"beam": labels[rows]}))
 
     result = trainer.train_round(encoders, {}, None, TrainingPlan(evidence={"radar": LogEvidence(1500, np.inf)}))
 

@@ -46,7 +46,7 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | I13 | Ill-conditioned encoders and attention on values that are not finite need the trainer. |
 | C4 | Noisy readings of 6 to 31 values can lose their privacy budget, unless they follow their labels along a road. |
 | C48 | The snapshots' file has up to 19 MiB for encoders of over 115,000 parameters (was about 4). [The cost](bug-wipe-loses-stepped-weights.md#cost) of keeping their score through a wipe. |
-| C67 | A holder that has used some of a finite privacy budget keeps a model from before the retraining, without a time limit, while that has the lower error. The model has learned the deleted labels. [The cost](bug-deletion-erases-spent-holders.md#cost) of keeping its score. |
+| C67 | A holder that has used some of a finite privacy budget keeps a model from before the retraining, without a time limit, while that has an error that is lower by 5% of the labels' variance. The model has learned the deleted labels. [The cost](bug-deletion-erases-spent-holders.md#cost) of keeping its score. |
 | C44 | On a node with a spent budget, two kinds of slot stay without weight until the logs converge (was 10 rounds). The same fix's cost. |
 | C4 | Holders whose frozen weights differ send no updates, so one such holder can stop its log's training. [The cost](bug-constants-change-under-one-digest.md#cost) of not training one log on two models. |
 | I23 | A ninth pair of `coverage` and `tolerance_db` is rounded to a stricter one, so its sets are larger. [The cost](bug-ninth-target-loses-coverage.md#cost) of keeping I22. |

@@ -760,6 +760,7 @@ It ran the originals of the replaced tests on the current code. Expected failure
 | `test_loser_blends_with_its_branch_only_if_...` | `local` is switched off. | The original depends on rounding: `[apart]` fails, and `[anchored]` fails under one of two perturbations. In both, the node has selected `local`, in the second before the heal. The assertions are unchanged, but no longer cover the default settings. |
 | `test_wiped_node_rebuilds_the_stepped_weights_...[too_large]`, an expected failure | Its successor has a large encoder, but checks the first of three models. | The original patched the limit to 0, which no fix could pass. The other two ratios were 0.37 and 0.34 in one run, within the original's limits. Its author found that they depend on rounding. |
 | Two expected failures of colliding exports, now `test_export_with_the_ids_of_...` | A refusal and its remedy, in place of 24 stored rows and distinct ids. | Both originals still fail. An edited export is the same input, so [the refusal](bug-exports-of-two-nodes-collide.md) is a fix: no row is skipped silently, and the remedy must store all of them. |
+| The planted lost correction in `test_operations.py` | The node also has no early held-out rows. | With them the plant costs no points, so `answers` no longer finds a lost correction in this fleet. Without the plant, that change alone gives no failure in any of the three cases, so they still test the checker. |
 | Ten tests of `test_units.py`, among them the expected failure of alternating units | The magnification is off. | With it the earlier rows keep training, which is [the fix](bug-new-classes-count-as-new-unit.md), so their originals fail. They now stand for a larger reading. `test_magnification.py` has their cases with it, except the return of a unit and the second sensor, where no row stops. |
 
 ### Restored by the review
@@ -791,6 +792,12 @@ It ran the originals of the replaced tests on the current code. Expected failure
 About 70 of the new tests were run on the source of 2bb62d82. Each fails there, except controls. Three fail on a name that it lacks, which shows nothing:
 `test_backup_that_precedes_every_remembered_lineage_...`, `test_store_that_release_0_5_0_has_corrected_since_...` and `test_earlier_copy_without_a_commit_...`.
 Each new expected failure was run with `--runxfail`, and fails on its bug's symptom. The new tests that train were run under two seeds of `--perturb-weights`.
+
+### A test that depends on rounding
+
+`test_no_node_falls_below_its_best_in_fault_free_fleets[34]` is unchanged. It fails under 2 of 15 seeds of `--perturb-weights`, 101 and 107, and at 2bb62d82 under none of 14.
+A node of the group `near` then loses up to 2.1 points, which is [the open bug](bug-few-labels-fall-below-best.md), but the test expects that only of the group `survivor`.
+The default and the AVX2 kernels do not show it. Its limit was not widened.
 
 ### Earlier changes that had no row
 

@@ -49,6 +49,7 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | C67 | A holder that has used some of a finite privacy budget keeps a model from before the retraining, without a time limit, while that has an error that is lower by 5% of the labels' variance. The model has learned the deleted labels. [The cost](bug-deletion-erases-spent-holders.md#cost) of keeping its score. |
 | C44 | On a node with a spent budget, two kinds of slot stay without weight until the logs converge (was 10 rounds). The same fix's cost. |
 | C4 | Holders whose frozen weights differ send no updates, so one such holder can stop its log's training. [The cost](bug-constants-change-under-one-digest.md#cost) of not training one log on two models. |
+| C88 | The movement limit delays nightfall by about 10 rounds, and a small stream with an often absent holder by about 100, which costs 7 points. [The cost](bug-limit-delays-label-streams.md) of keeping C19. |
 | I23 | A ninth pair of `coverage` and `tolerance_db` is rounded to a stricter one, so its sets are larger. [The cost](bug-ninth-target-loses-coverage.md#cost) of keeping I22. |
 | I29, I5 | Feedback gets 409 after a change of `beam_count`, and 429 beyond the limit on waiting samples. |
 | I33 | A client of `connect_node` gets 400 for predictions after classes were reordered, renamed or removed, until it connects again. [The cost](bug-predict-returns-other-class-order.md) of not returning scores in another order. |

@@ -785,13 +785,14 @@ It ran the originals of the replaced tests on the current code. Expected failure
 | `test_both_ends_serve_a_common_entry_...`: seeds 22 and 46 must pass | No | Stricter. Seed 46 heals in 22 rounds, exactly its bound, with each of five unrelated streams of updates. So it does not depend on rounding, but any slower heal fails it. |
 | `test_new_target_has_the_threshold_...` loses its count of 8 trackers | It required [the bug](bug-ninth-target-loses-coverage.md). | A new test bounds them at 24 for 1,000 pairs. |
 | `ScriptedFleet` counts no movement for an entry without a step | No | Such an entry moves nothing. The limits are unchanged, and two cases were added. |
+| `measure_disagreement` probes only holders | No | It allows a relay in a new test. The earlier tests have only holders. |
 | `test_fault_histories.py`, `restore_on_a_full_disk`, `downgrade_database`, `test_fleet_constants.py` | No | Stricter. |
 
 ### New tests
 
 About 70 of the new tests were run on the source of 2bb62d82. Each fails there, except controls. Three fail on a name that it lacks, which shows nothing:
 `test_backup_that_precedes_every_remembered_lineage_...`, `test_store_that_release_0_5_0_has_corrected_since_...` and `test_earlier_copy_without_a_commit_...`.
-Each new expected failure was run with `--runxfail`, and fails on its bug's symptom. The new tests that train were run under two seeds of `--perturb-weights`.
+Each new expected failure was run with `--runxfail`, and fails on its bug's symptom. Most new tests that train were run under two seeds of `--perturb-weights`, and the latest under one.
 
 ### A test that depends on rounding
 

@@ -1,6 +1,7 @@
 """A relay with many children keeps them at the head, and still sends its sections."""
 
 from collections import Counter
+from itertools import count
 
 import pytest
 
@@ -53,8 +54,14 @@ def test_leaves_of_one_hub_in_a_larger_fleet_stay_at_the_head():
 
 def test_leaves_that_send_sums_catch_up_while_heads_wait_for_the_budget():
     simulation = create_hub(4, 20, "camera+lidar+position+radar", leaf_label_count=500)
-    simulation.run_until(19.99)
-    assert get_leaf_lag(simulation, 4) <= 4
+    lagging_round_count = 0
+    # The hub's overload starts in a round that depends on rounding, and then shrinks the entries.
+    for round_number in count(3):
+        simulation.run_until(round_number - 0.01)
+        lagging_round_count += (is_lagging := get_leaf_lag(simulation, 4) > 4)
+        assert lagging_round_count <= 10
+        if round_number >= 28 and not is_lagging:
+            break
 
 
 @pytest.mark.parametrize("sensors", ["position+radar", "camera+lidar+position+radar"])

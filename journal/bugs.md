@@ -5,59 +5,63 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 2 | 25 | 13 |
+| open | 3 | 27 | 14 |
 | given up | 0 | 1 | 3 |
 | closed as a limit | 0 | 2 | 6 |
-| fixed | 136 | 254 | 192 |
+| fixed | 143 | 288 | 229 |
 
 | rank | bug | state |
 | --- | --- | --- |
-| 1 | [New classes or a second road stop all earlier rows from training](bug-new-classes-count-as-new-unit.md) | fixed; open for a second road with the same beams and 8 times the length, or an eighth |
-| 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Open; the rest is open |
+| 1 | [Later labels from another area undo the correction of an obstacle or a rotation](bug-later-labels-undo-correction.md) | fixed for rotations and most obstacles; open for the rest |
+| 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bug-deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
+| 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
 | 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for drives in recorded order; open for some shuffled drives, and for masks with about 100 labels |
-| 2 | [A file that is ingested after a restore or a wipe undoes corrections](bug-wipe-undoes-corrections-without-ids.md) | fixed, except for a joined file with recurring rows; the rest is open |
-| 2 | [A heal across several failing links in series can miss its bound](bug-heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, a fork can outlast the bound by tens of rounds. |
-| 2 | [A holder that dies in a young log costs the others a few points for good](bug-dead-holder-costs-accuracy.md) | open: In a fleet of under 16 holders, one that is absent early in a log can leave the others' shared encoder 1 to 6 points lower. |
+| 2 | [A heal across several failing links in series can miss its bound](bug-heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, 7% of the forks outlast the bound, from 20%. |
 | 2 | [A machine that is reinstalled while its neighbour is down spends a second privacy budget](bug-cut-off-reinstall-renews-budget.md) | fixed; open if the first neighbour to report lacks the total |
-| 2 | [A new origin is not adopted if the coordinates follow other features](bug-origin-of-later-features.md) | fixed if two coordinates move; open for a single one |
-| 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone; in 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
-| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 183 small fleets, a node still falls 2.1 to 2.5 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
-| 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open: late nodes with only a linear head dip by up to 3.4 points. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). |
+| 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone: by up to 3 points in 30 simulated cases with the default encoder, and 22 with four hidden units. In 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
+| 2 | [A node does not regain its score after the deletion of a large wrong ingest](bug-deleted-ingest-leaves-lower-score.md) | open |
+| 2 | [A node that is wiped in a rollout loses the score of its retained local model](bug-wipe-in-rollout-loses-local.md) | fixed, unless the first ingest after the wipe has under half of the samples; the rest is open |
+| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
+| 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). |
 | 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
-| 2 | [A wiped node with few labels scores less than before](bug-wipe-loses-stepped-weights.md) | fixed for encoders of up to 115,000 parameters in all; open for larger ones, up to the 524,288 at which stepped weights end |
-| 2 | [After a wipe, corrections apply to other recordings](bug-wipe-corrects-other-recordings.md) | fixed, except for a row that equals a unique corrected one in path, index and content; the rest is open |
-| 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bug-restore-after-wipe-returns-class-samples.md) | fixed; after a replaced machine in a fleet without a manifest, only for the samples in the backup; the rest is open |
-| 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed, except that holders which start together with other constants keep training one log; the rest is open |
+| 2 | [A removed link ends although its replacement has never been up](bug-kept-link-ends-too-early.md) | fixed; the rest is open |
+| 2 | [A reverted trial leaves the labels of a task without class names permuted](bug-reverted-trial-permutes-unnamed-labels.md) | open |
+| 2 | [A wiped node with few labels scores less than before](bug-wipe-loses-stepped-weights.md) | fixed, except for snapshots that release 0.5.0 took, whose earlier rounds no node has kept; the rest is open |
+| 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bug-restore-after-wipe-returns-class-samples.md) | fixed, except for the cases under Limit; the rest is open |
+| 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed; the rest is open |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | fixed for copies that have agreed, apart from the unlimited entries below. [The heal itself can still be late](bug-heal-across-failing-links.md) across several failing links in series; the rest is open |
-| 2 | [Independent samples of a noisy road count as a few scenes](bug-noisy-road-counts-as-few-scenes.md) | open |
+| 2 | [Independent samples of a noisy road count as a few scenes](bug-noisy-road-counts-as-few-scenes.md) | fixed, and no release had it; open for static users along a line, as in 0.5.0 |
 | 2 | [Most positions with an offset are not out of distribution](bug-shifted-positions-are-not-flagged.md) | open: `is_out_of_distribution` flags only 27 to 51% of the positions that are shifted by one standard deviation, at three of four real sites. |
 | 2 | [Neighbours refuse each other's updates after their fast clocks are corrected](bug-corrected-clocks-refuse-updates.md) | open: two neighbours that have exchanged updates under fast clocks refuse each other's after a correction, for as long as the clocks were fast. |
-| 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | fixed from about 60 frames on; open for fewer, and for scenes that differ by less than about half their noise |
-| 2 | [Once one holder serves a draft, the others take that for a rollback](bug-served-draft-counts-as-rollback.md) | open |
-| 2 | [The backup of a replaced machine undoes the new machine's corrections](bug-replaced-machine-backup-undoes-corrections.md) | fixed; open after a restore of a machine image |
-| 2 | [The first `publish` after an upgrade replaces a key that nobody has changed](bug-first-publish-replaces-unchanged-key.md) | fixed for a directory that `upgrade` has seen; open otherwise, for which its test has a case that is expected to fail |
+| 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | fixed from about 60 frames on; open for fewer, for scenes that differ by less than about half their noise, and for an eighth of the sets in mixed units |
+| 2 | [Once one holder serves a draft, the others take that for a rollback](bug-served-draft-counts-as-rollback.md) | fixed; the rest is open |
+| 2 | [Random labels get full weight if consecutive frames share them](bug-correlated-random-labels-get-weight.md) | fixed for rows that are stored in their order; the rest is open |
+| 2 | [Small holders keep answering from another holder's deleted wrong labels](bug-earlier-model-serves-deleted-labels.md) | fixed where the log relearns the holder's site; the rest is open |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
 | 2 | [The live score of a slow drive overstates the accuracy elsewhere](bug-live-score-overstates-new-site.md) | open |
-| 2 | [Wrong addresses that split the mesh are not reverted](bug-wrong-address-splits-mesh.md) | fixed for changed addresses; open for a new link that does not work, and replaces the only one between two parts |
+| 2 | [The movement limit delays a label stream, and makes up only part of a long wait](bug-limit-delays-label-streams.md) | open |
+| 2 | [The shared encoder does not learn a kind of site that only small holders have](bug-late-small-holders.md) | their updates now get their weight; an encoder that has already trained still learns less from them (open) |
+| 2 | [Without a manifest, a rollback does not pass a node of release 0.5.0](bug-rollback-stops-at-earlier-release.md) | open |
 | 3 | [A busy node needs more CPU than in 0.4.0](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
-| 3 | [A holder keeps every weights file that it has run](bug-holder-keeps-all-weights-files.md) | open |
 | 3 | [A link that is added, installed and removed by hand stays in force](bug-unseen-edit-stays-in-force.md) | fixed for fleets whose keys and links compress to 16 KiB; open for larger ones, and for any key of a node that release 0.5.0 has enrolled |
 | 3 | [A new fleet whose labels arrive as a stream misses its target at round 20](bug-streamed-labels-close-gap-late.md) | open: A new fleet of small nodes whose labels arrive as a stream closes 59 to 74% of its gap to central training by round 20, against a target of 90%. |
-| 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | fixed for a replaced file whose predecessor had only equal rows; open for a file that is truncated in place |
-| 3 | [A published port moves the default `http_address` only in the fleet directory](bug-published-port-moves-http-address.md) | fixed for a fleet that has a manifest; open if the first manifest changes the port |
-| 3 | [A restored node exits on a full disk if samples were deleted after its backup](bug-restored-node-exits-on-full-disk.md) | fixed for corrections that fit the reserve; the rest is open |
-| 3 | [A small node's score dips while a fleet of 0.1.0 is upgraded](bug-score-dips-in-upgrade-from-first-release.md) | traced; the part after the node's own upgrade is within the limit of 2 points; the rest is open |
-| 3 | [An encoder that is not finite for a frame of zeros has no general program](bug-missing-reading-costs-general-program.md) | fixed for attention, open for GELU; no release had it |
-| 3 | [Another node's export collides with a recording of the same path](bug-exports-of-two-nodes-collide.md) | fixed for new sources; open for those of 0.5.0 |
-| 3 | [Holders that reject a manifest lose the relays of their log](bug-rejecting-holders-fork.md) | open |
+| 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | fixed for a replaced file whose predecessor had only equal rows; no fix is possible for a file that is truncated in place; the rest is open |
+| 3 | [A node without earlier files skips the comparison of an encoder from before the upgrade](bug-return-to-first-encoder-is-forced.md) | open |
+| 3 | [A peer whose name has only an IPv6 address is unreachable by default](bug-ipv6-only-name-is-unreachable.md) | open |
+| 3 | [A regression output without any label is answered with 0](bug-unlabelled-output-is-zero.md) | open |
+| 3 | [A restored node exits on a full disk if samples were deleted after its backup](bug-restored-node-exits-on-full-disk.md) | fixed, except for the case under Limit; the rest is open |
+| 3 | [A saved model keeps a deleted position as its normalisation offset](bug-saved-model-keeps-position.md) | open |
+| 3 | [A small node's score dips while a fleet of 0.1.0 is upgraded](bug-score-dips-in-upgrade-from-first-release.md) | open only while a node still runs 0.1.0; the part after its own upgrade is within the limit of 2 points |
+| 3 | [An export stores rows again that the node has under another source](bug-export-after-moved-file-duplicates.md) | open |
 | 3 | [Independent frames with one background and one label count as one scene](bug-independent-rows-count-as-scene.md) | open |
+| 3 | [Predictions wait for the next trainer if one stops before its model's programs are compiled](bug-trainer-stops-before-programs.md) | open: A model is published before its programs at a first start, and if their compilation is late. If its trainer is killed or hangs in that time, predictions wait for the next one, which took 13 s on overloaded cores. A reload and a SIGTERM are fixed. |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
 | 2 | [A machine that is restored with its clock while cut off reports an older round](bug-restored-machine-reports-older-round.md) | fixed if the host has not rebooted; given up after a reboot or a resumed snapshot, where another model has checked that no fix is possible |
-| 3 | [A sensor that alternates between two units trains on both](bug-alternating-units.md) | given up |
+| 3 | [A sensor that alternates between two units trains on both](bug-alternating-units.md) | fixed for positions in separate clusters, by [a magnification](bug-new-classes-count-as-new-unit.md); given up for larger readings and overlapping clusters |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 83% of its gap to central training, where `drift-small` expects 90%. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | a limit, stated in docs/guarantees.md: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
-| 2 | [Fault seed 980189 has a node that does not answer](bug-fault-seed-980189.md) | no longer shows; its cause is not diagnosed |
+| 2 | [Fault seed 980189 has a node that does not answer](bug-fault-seed-980189.md) | no fault of the node; the `availability` checker gives a false alarm in this rare case |
 | 3 | [A fork's loser answers with `encoders_in_sync` false long after the heal](bug-fork-loser-reports-no-sync.md) | not a bug: the flag says that part of the answer comes from a lost branch. |
 | 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | closed: the first answer is fixed; late commits and heals are a limit, which docs/guarantees.md states. |
 | 3 | [A relabelling succeeds before its erasure if the disk fails in between](bug-relabelling-outlasts-disk.md) | closed: it is a limit, which docs/api.md states. |
@@ -66,6 +70,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | closed as a limit: an encoder must suit the format of `torch.export`. |
 | 1 | [64 labels of a stuck receiver replace 1,000 correct ones](bug-stuck-receiver-replaces-labels.md) | fixed |
 | 1 | [A backup with read-only access exits with 0, and is corrupt](bug-unlocked-backup-is-corrupt.md) | fixed |
+| 1 | [A blockage horizon without labels is answered as clear](bug-unlabelled-horizon-is-always-clear.md) | fixed |
 | 1 | [A branch that loses to a log with four times its evidence is discarded uncompared](bug-lost-fork-skips-blend.md) | fixed |
 | 1 | [A canary's adapter feeds the stable encoder](bug-abort-keeps-canary-adapter.md) | fixed |
 | 1 | [A change of the fleet discards the better half of a served blend](bug-change-discards-blend.md) | fixed |
@@ -108,11 +113,13 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A restored backup makes the fleet erase its encoder a second time](bug-restore-repeats-deletion-in-log.md) | fixed |
 | 1 | [A return to an earlier machine deletes restored samples and undoes relabellings](bug-return-to-machine-undoes-corrections.md) | fixed; no release had it |
 | 1 | [A revert from a partition stalls the fleet's log, or is dropped](bug-revert-order-names-foreign-point.md) | fixed |
+| 1 | [A reverted trial swaps the stored labels of two classes](bug-reverted-trial-swaps-classes.md) | fixed |
 | 1 | [A revoked node's token and certificate stay valid after a reissue](bug-reissue-keeps-credentials.md) | fixed |
 | 1 | [A rollback of one sensor forces a worse new encoder of another](bug-rollback-forces-other-sensor.md) | fixed |
 | 1 | [A rotation during a sensor's outage is not corrected](bug-outage-undoes-rotation-correction.md) | fixed |
 | 1 | [A row got another answer alone than in a batch](bug-single-row-changes-hidden-layer.md) | fixed |
 | 1 | [A run of equal labels, or two interleaved users, discard the history](bug-constant-labels-discard-history.md) | fixed |
+| 1 | [A running client reads the scores of reordered classes as its own](bug-predict-returns-other-class-order.md) | fixed |
 | 1 | [A sequencer with three leaves sends 7% of its sections](bug-entries-starve-sections.md) | fixed |
 | 1 | [A slowly drifting altitude ruins the model for later drives](bug-drifting-altitude.md) | fixed |
 | 1 | [A small sensor that alone shows a rare class is not fused](bug-small-sensor-of-rare-class.md) | fixed; no release had it |
@@ -126,6 +133,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A trained node that restarts while cut off neither answers nor commits for 6 rounds](bug-cut-off-restart-refuses.md) | fixed |
 | 1 | [A vehicle that parks for minutes erases the model, while the status says 100](bug-parked-vehicle.md) | fixed |
 | 1 | [A wiped node that served its local model answers from a far worse one](bug-wipe-discards-local.md) | fixed |
+| 1 | [A wiped node whose samples return after its first round never retrains its local model](bug-empty-rounds-use-recovery-updates.md) | fixed |
 | 1 | [A wiped node with few labels serves its substitute in place of a trained log](bug-substitute-displaces-trained-log.md) | fixed |
 | 1 | [A wiped or restored node reports an earlier round, or reuses a number](bug-round-goes-back.md) | fixed |
 | 1 | [After `round_seconds` is raised, nodes misjudge the age of their disks](bug-disk-age-after-longer-round.md) | fixed |
@@ -141,6 +149,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [An encoder's random constants differ in each process](bug-random-constants-differ-by-process.md) | fixed |
 | 1 | [An export from before a reordering of classes is read with swapped labels](bug-export-lacks-class-order.md) | fixed |
 | 1 | [An export or a listing silently leaves samples out](bug-partial-sample-pages.md) | fixed |
+| 1 | [An obstacle that has gone returns with labels from another area](bug-ended-obstacle-returns.md) | fixed; no release had it |
 | 1 | [An unread or quantised buffer prevents a start](bug-unread-buffer-prevents-restart.md) | fixed; no release had it |
 | 1 | [Beam sets miss their coverage if feedback is late or batched](bug-late-feedback-lowers-coverage.md) | fixed |
 | 1 | [Boolean labels are stored inverted](bug-booleans-become-class-indices.md) | fixed |
@@ -161,7 +170,9 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [Labels from the edge of an obstacle stop the whole site from training](bug-small-area-counts-as-new-unit.md) | fixed |
 | 1 | [Linear labels without their marker are read as dB](bug-linear-labels-read-as-decibels.md) | fixed |
 | 1 | [MATLAB struct matrices lose samples, and flat rows are permuted](bug-matlab-order-and-count.md) | fixed |
+| 1 | [New classes or a second road stop all earlier rows from training](bug-new-classes-count-as-new-unit.md) | fixed |
 | 1 | [Night frames count as one scene](bug-night-frames-count-as-one-scene.md) | fixed |
+| 1 | [One edit that removes a class and appends another gives the new one its labels](bug-replaced-class-takes-labels.md) | fixed |
 | 1 | [One stored reading on which an adapter raises crashed the node at every start](bug-adapter-exception-crashes-node.md) | fixed |
 | 1 | [One task's samples destroy another task's head](bug-busy-task.md) | fixed |
 | 1 | [Outliers, or rows that have just begun to train, change all labels of an unchanged site](bug-false-drift-correction.md) | fixed |
@@ -204,10 +215,12 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A CSV file that is saved again with 15 digits brings back its deleted rows](bug-rounded-copy-restores-deleted-rows.md) | fixed |
 | 2 | [A backup from before a finished rollout cannot start](bug-restore-after-finished-rollout-prevents-start.md) | fixed |
 | 2 | [A backup on a new machine gives a removed class's labels to another](bug-replaced-machine-renames-removed-class.md) | fixed |
+| 2 | [A backup returns a reading that a sample was restored without](bug-backup-returns-removed-reading.md) | fixed |
 | 2 | [A backup that is restored while its node is cut off can bring the deleted labels' branch back](bug-cut-off-backup-undoes-deletion.md) | fixed |
 | 2 | [A blockage node never adopts a change from metres to degrees](bug-degrees-count-as-small-area.md) | fixed |
 | 2 | [A bus asks a candidate only at the address to which it last followed it](bug-candidate-keeps-obsolete-address.md) | fixed |
 | 2 | [A bystander's backup, or a holder that leaves at a deletion, brings the deleted labels' branch back](bug-backup-undoes-deletion.md) | fixed |
+| 2 | [A canary's adapters reach all nodes when a second canary drops its `input_shape`](bug-replaced-canary-keeps-adapters.md) | fixed |
 | 2 | [A change from powers to beam indices fires the accuracy alert](bug-index-labels-raise-alert.md) | fixed |
 | 2 | [A change soon after a reboot opens no rollout](bug-change-after-reboot-skips-rollout.md) | fixed |
 | 2 | [A change that leaves one best beam for all users is not corrected](bug-constant-new-labels.md) | fixed |
@@ -222,9 +235,12 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A failed `publish` or `rollout` command changes what the next one does](bug-failed-rollout-command-takes-effect.md) | fixed |
 | 2 | [A failed erasure makes an answer false, is not retried, or holds up a start](bug-erasure-failures.md) | fixed |
 | 2 | [A false turn after a report outlasts the next labels](bug-outlier-outlasts-next-label.md) | fixed |
+| 2 | [A fault before a node's first live labels raises no alert](bug-first-live-labels-hide-drop.md) | fixed |
 | 2 | [A faulty node serves the updates that its own check has rejected](bug-rejected-update-enters-stepped-weights.md) | fixed |
 | 2 | [A few random labels can agree on a turn](bug-few-random-labels-agree.md) | fixed |
 | 2 | [A file from before a class was inserted under an earlier release is not recognised](bug-class-inserted-before-upgrade.md) | fixed |
+| 2 | [A file of whole-number ids returns rows that were deleted under ids with several decimals](bug-whole-number-ids-return-deleted-rows.md) | fixed |
+| 2 | [A file that is ingested after a restore or a wipe undoes corrections](bug-wipe-undoes-corrections-without-ids.md) | fixed |
 | 2 | [A file that joins two growing logs can store rows of the second again](bug-joined-logs-restore-deleted-rows.md) | fixed |
 | 2 | [A fixed terminal among scattered, noisy vehicles is no scene](bug-noisy-vehicles-hide-fixed-terminal.md) | fixed |
 | 2 | [A fleet table in `node.toml` gets `format_version` 3 by default](bug-inline-fleet-changes-format-version.md) | fixed |
@@ -234,11 +250,13 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A fork's loser ends its blend although the winning branch is worse for it](bug-blend-ends-on-worse-branch.md) | fixed |
 | 2 | [A frozen parameter that only large batches or late steps change is not stored](bug-probe-misses-frozen-state.md) | fixed |
 | 2 | [A gRPC channel carries only 64 KiB for each round trip](bug-grpc-window-limits-throughput.md) | fixed |
+| 2 | [A holder behind failing links in series times out although it follows the log](bug-lost-surveys-time-out-holder.md) | fixed |
 | 2 | [A holder that deleted samples and left hides another holder's deletion](bug-departed-holder.md) | fixed |
 | 2 | [A holder that missed a large deletion loses 3 to 5 points](bug-absent-holder-loses-after-deletion.md) | fixed |
 | 2 | [A joining node never answers beside a holder with a one-way link](bug-one-way-link-blocks-joining-node.md) | fixed |
 | 2 | [A key that is added to `revoked_keys` and published stays valid](bug-publish-ignores-revoked-keys.md) | fixed |
 | 2 | [A link counts as up although one direction is lost, or all its datagrams are stale](bug-link-up-without-delivery.md) | fixed |
+| 2 | [A local model with a few updates displaces a more accurate snapshot](bug-untrained-local-displaces-snapshot.md) | fixed |
 | 2 | [A log's new idle rows are taken for samples that it no longer has](bug-new-rows-replace-trimmed-samples.md) | fixed |
 | 2 | [A long drive far from the site rescales its route](bug-distant-drive.md) | fixed |
 | 2 | [A long scene takes nearly all centres of the kernel heads](bug-parked-scene-takes-kernel-centres.md) | fixed |
@@ -247,11 +265,14 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A mask that changes from 0/255 to 0/1 is not adopted as a new unit](bug-mask-unit-is-not-adopted.md) | fixed; no release had it |
 | 2 | [A missing reading fails a request if the encoder refuses zeros](bug-missing-reading-fails-request.md) | fixed |
 | 2 | [A model that is exported after a deletion holds the deleted positions (K18)](bug-export-holds-deleted-readings.md) | fixed |
+| 2 | [A model that is published before its programs flags every row as out of distribution](bug-model-without-programs-has-no-references.md) | fixed |
 | 2 | [A module with both a task and an encoder is imported without a seed](bug-task-import-is-unseeded.md) | fixed |
 | 2 | [A new district that wins a fork answers 503 at the heal](bug-fork-winner-stops-answering.md) | fixed |
 | 2 | [A new node on a retired node's machine runs that node's keys](bug-new-node-runs-other-nodes-keys.md) | fixed |
+| 2 | [A new origin is not adopted if the coordinates follow other features](bug-origin-of-later-features.md) | fixed |
 | 2 | [A node in a rollout refuses requests when it reaches the fleet's log](bug-catch-up-interrupts-rollout.md) | fixed |
 | 2 | [A node leaves a better local model when the comparison becomes undecided](bug-undecided-comparison-drops-local.md) | fixed |
+| 2 | [A node of a new fleet selects its better local model late](bug-new-fleet-selects-local-late.md) | fixed |
 | 2 | [A node selects a local model that has learned its deleted labels](bug-idle-local-keeps-deleted-labels.md) | fixed |
 | 2 | [A node that applies a manifest before its neighbours rejects it permanently](bug-early-node-rejects-manifest-permanently.md) | fixed |
 | 2 | [A node that deleted samples under an earlier release reports a false score after the upgrade](bug-upgrade-keeps-inflated-score.md) | fixed |
@@ -272,6 +293,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A party without a key moves a working link to its own address](bug-replay-moves-link.md) | fixed |
 | 2 | [A paused node, or a host whose guests have left, answers with encoders_in_sync true](bug-sync-flag-outlives-links.md) | fixed |
 | 2 | [A pin is acknowledged while the replaced model answers](bug-pin-before-it-serves.md) | fixed |
+| 2 | [A pin or an unpin waits for a late job](bug-pin-waits-for-job.md) | fixed |
 | 2 | [A promotion just after a deletion hangs, blocks pins and applies later](bug-promotion-hangs.md) | fixed |
 | 2 | [A refused relabelling or ingest has applied its first requests](bug-refused-command-applies-a-part.md) | fixed |
 | 2 | [A reinstalled machine spends a second privacy budget on the same readings](bug-reinstalled-machine-renews-budget.md) | fixed |
@@ -280,8 +302,10 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A report passes although part of the run was not observed](bug-incomplete-record-passes.md) | fixed |
 | 2 | [A restart leaves an output with only its few recent labels](bug-restart-drops-sparse-output.md) | fixed |
 | 2 | [A restarted host answers from an outdated disk before its guest has linked](bug-outdated-host-answers-before-guest.md) | fixed |
+| 2 | [A restore deletes a sample whose id a deleted row without readings had](bug-row-without-readings-deletes-other-sample.md) | fixed |
 | 2 | [A restore deletes samples that nobody has deleted](bug-restore-deletes-other-samples.md) | fixed |
 | 2 | [A restore from before a task or a class loses its relabellings](bug-restore-loses-class-relabelling.md) | fixed |
+| 2 | [A restore removes the labels that a restored sample got from a second file](bug-restore-removes-second-files-labels.md) | fixed |
 | 2 | [A restore undoes deletions and relabellings, and the node learns them again](bug-restore-undoes-corrections.md) | fixed |
 | 2 | [A resumed shard blames a node for the testbed's wipe](bug-resume-forgets-wipe.md) | fixed |
 | 2 | [A retained model never regains a sensor that the node had lost meanwhile](bug-undone-change-loses-sensor.md) | fixed |
@@ -314,6 +338,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A validation file with sparse labels, or one failing row, is ignored](bug-validation-rows.md) | fixed |
 | 2 | [A weak sensor overrides the position while the better one is missing](bug-outage-ignores-unfused-position.md) | fixed |
 | 2 | [A weights file fills a node's disk, and the undo cannot be stored](bug-weights-file-fills-disk.md) | fixed |
+| 2 | [A wholly new list of classes of another size takes the earlier labels](bug-unrelated-classes-take-labels.md) | fixed; no release had it |
 | 2 | [A wipe erases a small node's earlier models, and its score falls](bug-wipe-erases-earlier-models.md) | fixed |
 | 2 | [A wiped holder does not catch up beside a quarantined one](bug-quarantined-holder-stalls-log.md) | fixed |
 | 2 | [A wiped holder never contributes again, even with new samples](bug-wiped-holder-keeps-spent-budget.md) | fixed |
@@ -326,14 +351,19 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [After a class is added, relabelled samples stop training](bug-corrected-labels-keep-old-size.md) | fixed |
 | 2 | [After a neighbour's rotation, two outliers rotate all labels](bug-outliers-after-report-rotate-labels.md) | fixed |
 | 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | fixed |
+| 2 | [After a restore of an earlier backup, a later backup loses its corrections](bug-earlier-backup-undoes-later-corrections.md) | fixed, except for the cases under Limit |
 | 2 | [After a restore, a relabelled sample gets the class that has taken its class's former name](bug-reused-class-name-changes-relabelling.md) | fixed for published changes |
 | 2 | [After a restore, the exports of a stopped node hold deleted samples](bug-export-after-restore-holds-deleted-samples.md) | fixed |
+| 2 | [After a rotation, older rows outside the head's history train the encoders with their old labels](bug-unrotated-history-trains-encoders.md) | fixed |
 | 2 | [After a second deletion, a backup from before the first brings the deleted labels' branch back](bug-second-deletion-lets-backup-win.md) | fixed |
 | 2 | [After a short disk fault, a deletion's retry gets 200, and the deleted samples still answer](bug-failed-reload-keeps-deleted-samples.md) | fixed |
 | 2 | [After a swap of all sensors and a new `embedding_size`, every prediction gets 500](bug-sensor-swap-keeps-old-fusion-size.md) | fixed |
 | 2 | [After a task is removed, a node refuses its own files](bug-archive-with-removed-task.md) | fixed |
 | 2 | [After a wipe, `--equal-rows skip` drops undeleted rows of a long file](bug-skip-drops-rows-after-wipe.md) | fixed |
+| 2 | [After a wipe, a file's label replaces the one that `relabel` gave to an unlabelled sample](bug-wipe-undoes-first-label.md) | fixed |
 | 2 | [After a wipe, a rolling log duplicates the rows of the node's own export](bug-rolling-log-duplicates-export.md) | fixed; no release had it |
+| 2 | [After a wipe, corrections apply to other recordings](bug-wipe-corrects-other-recordings.md) | fixed |
+| 2 | [After an aborted canary with another number of classes, the stored labels do not train](bug-aborted-class-change-ends-task.md) | fixed |
 | 2 | [After an input shift, 3,000 independent samples count as two scenes](bug-input-shift-counts-as-two-scenes.md) | fixed |
 | 2 | [After an outage of one sensor, its requests get 503](bug-sensor-outage.md) | fixed |
 | 2 | [After an undone rollout, a wiped node serves `local` in place of the shared encoder](bug-undo-resumes-fetched-model-as-local.md) | fixed |
@@ -341,6 +371,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [After an upgrade, a file from before an appended class is stored again](bug-migration-assumes-one-label-size.md) | fixed |
 | 2 | [After an upgrade, an unedited `publish` removes a node's own settings](bug-upgrade-drops-installed-settings.md) | fixed |
 | 2 | [After one edit, a log of exact laps is taken for a rolling log](bug-edited-laps-restore-deleted-rows.md) | fixed |
+| 2 | [After the deletion of a wrong ingest, a node has no score and keeps a spoiled local model](bug-wrong-ingest-removes-held-out-rows.md) | fixed |
 | 2 | [After the disk fills during a trial, every start fails](bug-full-disk-in-trial-prevents-start.md) | fixed |
 | 2 | [After the upgrade, a file whose ids are now read differently is stored twice](bug-upgrade-changes-file-ids.md) | fixed |
 | 2 | [After two rejected definitions, a trial node keeps a rejected encoder when the original is restored](bug-second-trial-keeps-rejected-encoder.md) | fixed |
@@ -357,6 +388,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [An output without recent labels is answered as 0](bug-output-without-recent-labels.md) | fixed |
 | 2 | [An unchanged site's labels are rotated by half a beam](bug-narrow-confusion-rotates-labels.md) | fixed |
 | 2 | [An unusable pin of release 0.2.0 prevents the start after the upgrade](bug-legacy-pin-prevents-start.md) | fixed |
+| 2 | [An upgrade normalises the readings of an encoder that has trained on raw ones](bug-unhooked-first-layer-loses-scaling.md) | fixed |
 | 2 | [An upgraded fleet gets some fixes only when its operator turns them on](bug-existing-fleet-keeps-old-rules.md) | fixed |
 | 2 | [An upgraded node exits at every start if its encoder has a buffer that training reshapes](bug-upgrade-changes-encoder-layout.md) | fixed |
 | 2 | [An upgraded node exits at every start if its encoder has an empty buffer that training fills](bug-earlier-layout-prevents-start.md) | fixed |
@@ -376,6 +408,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Empty buses that fill each other's slots report being in sync](bug-depot-buses-verify-each-other.md) | fixed |
 | 2 | [Encoders that await their retraining become earlier models](bug-earlier-models-keep-wrong-labels.md) | fixed |
 | 2 | [Evicted samples keep training, and cannot be deleted](bug-evicted-samples-keep-training.md) | fixed |
+| 2 | [Feedback for a request from before a change of `beam_count` is stored under the new codebook](bug-late-feedback-uses-new-codebook.md) | fixed |
 | 2 | [Feedback for a second task reloads all samples](bug-late-label-reloads-all-samples.md) | fixed |
 | 2 | [Frames with a small object count as repeats of the empty road](bug-small-objects-count-as-scene.md) | fixed |
 | 2 | [Holders that spent their privacy budgets on a lost branch count as evidence of the winner](bug-spent-holders-inflate-evidence.md) | fixed |
@@ -396,17 +429,21 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [On a nearly full disk, a large deletion takes effect but never removes its rows](bug-deletion-cannot-free-full-disk.md) | fixed |
 | 2 | [One deletion stops the commits of a node with a costly encoder](bug-deletion-recomputes-embeddings.md) | fixed |
 | 2 | [One extreme label ruins a regression head](bug-extreme-regression-label.md) | fixed |
+| 2 | [One failed read of the corrections file returns deleted samples](bug-failed-read-discards-corrections.md) | fixed |
 | 2 | [One failing row made `evaluate` score nothing](bug-failed-row-aborts-evaluation.md) | fixed |
 | 2 | [One fast oscillator makes current disks look outdated](bug-clock-drift-delays-restart.md) | fixed |
 | 2 | [One holder's other constants stop the nodes that serve](bug-other-constants-stop-serving-nodes.md) | fixed |
 | 2 | [One huge label of a user's task stopped the encoder's training for all tasks](bug-large-target-stops-training.md) | fixed |
 | 2 | [One long point cloud took over a gigabyte in a prediction](bug-long-reading-memory.md) | fixed |
 | 2 | [One restart on a cut-off side makes its own deletion count against the fleet](bug-restart-in-partition-shares-deletion.md) | fixed |
+| 2 | [Partial sweeps after an archive of full ones raise a false alert](bug-partial-sweeps-after-archive-alert.md) | fixed; no release had it |
 | 2 | [Rare spikes keep a clamped logarithm from being centred](bug-spikes-prevent-logarithm-unit.md) | fixed |
+| 2 | [Readings in an earlier unit can stay in a head](bug-outdated-readings-keep-embeddings.md) | fixed |
 | 2 | [Reflections let a noisy radar replace an exact position](bug-reflections-exclude-exact-position.md) | fixed |
 | 2 | [Relays drop the log that holders run while they wait for a weights file](bug-weights-transfer-splits-encoder.md) | fixed |
 | 2 | [Repeats of a few exact states of 24 or more values train once](bug-few-wide-states.md) | fixed |
 | 2 | [Requests that wait for the trainer delay all other predictions](bug-waiting-requests-delay-programs.md) | fixed |
+| 2 | [Requests with noisy frames of one static scene train as distinct scenes](bug-static-scene-requests-train.md) | fixed |
 | 2 | [Restoring a backup from before the first link renews a spent privacy budget](bug-restore-renews-privacy-budget.md) | fixed |
 | 2 | [Rows that get the bias in a rollout are not counted](bug-prior-row-count-ignores-rollout.md) | fixed |
 | 2 | [Rows without ids that an earlier release deleted return after a task is removed](bug-old-tombstones-hash-whole-rows.md) | fixed |
@@ -418,31 +455,39 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Stored models depend on the path and the presence of a weights file](bug-stored-models-need-weights-files.md) | fixed |
 | 2 | [Sweeps of an outage calibrate beam sets as hits](bug-outage-sweeps-calibrate.md) | fixed |
 | 2 | [The audit misses TorchScript functions, a generator in a slot, and `tensor_split`](bug-audit-misses-script-functions-and-slots.md) | fixed |
+| 2 | [The backup of a replaced machine undoes the new machine's corrections](bug-replaced-machine-backup-undoes-corrections.md) | fixed |
 | 2 | [The built-in model fails its program check](bug-default-model-has-no-program.md) | fixed |
 | 2 | [The client pads a short reading, and refuses valid ones](bug-client-guesses-shapes.md) | fixed |
 | 2 | [The exported model differed from the node, or could not be written](bug-export-differs-from-node.md) | fixed |
 | 2 | [The files of replaced encoders leave no room for the next one](bug-replaced-weights-block-next-file.md) | fixed |
+| 2 | [The first `publish` after an upgrade replaces a key that nobody has changed](bug-first-publish-replaces-unchanged-key.md) | fixed |
 | 2 | [The idle timeout closes connections with a request in progress](bug-idle-timeout-closes-requests.md) | fixed |
 | 2 | [The initial weights depend on `compute.thread_count`](bug-thread-count-changes-initial-weights.md) | fixed |
 | 2 | [The live score skips one of two interleaved users](bug-live-score-skips-users.md) | fixed |
 | 2 | [The migration needs free space for a second copy of the database](bug-migration-needs-second-copy.md) | fixed |
+| 2 | [The movement limit costs a fleet accuracy for good](bug-dead-holder-costs-accuracy.md) | fixed; [the delay, and a loss with a holder that is mostly absent, remain](bug-limit-delays-label-streams.md) |
 | 2 | [The reserve does not cover an outdated start, or one beside another writer](bug-reserve-does-not-cover-start.md) | fixed |
 | 2 | [The sections of a fork's losers lower the winners' scores](bug-losers-sections-misdirect-winners.md) | fixed |
 | 2 | [The status scores only one half of a served blend](bug-status-scores-half-of-blend.md) | fixed |
+| 2 | [The trial of `local` keeps a slow new node from becoming ready](bug-trial-keeps-slow-node-unready.md) | fixed; no release had it |
 | 2 | [The unit of a logarithm moves a radar's peaks into the encoder's clamp](bug-logarithm-unit-reaches-clamp.md) | fixed |
 | 2 | [The unit of one task's labels decides the rules for all tasks](bug-label-unit-blocks-unit-change.md) | fixed |
 | 2 | [The upgrade step for a growing log loses its new rows](bug-growing-log-step-loses-rows.md) | fixed |
 | 2 | [Token ids are normalised if another branch has the first layer](bug-later-tokens-get-normalised.md) | fixed |
 | 2 | [Two holders against two report no dispute](bug-even-split-is-not-reported.md) | fixed |
 | 2 | [Two outdated nodes answer before the timeout, under rounds that are long past](bug-outdated-pair-serves-early.md) | fixed |
+| 2 | [Two published lists with equal names denote different classes](bug-equal-class-lists-collide.md) | fixed |
 | 2 | [Two recordings with different sensors are merged if their common reading is constant](bug-constant-reading-merges-recordings.md) | fixed |
 | 2 | [Under a steady stream of corrections no model is saved](bug-steady-corrections-stop-model-saving.md) | fixed |
 | 2 | [Under steady relabelling, a kill of the trainer ends the model at once](bug-steady-corrections.md) | fixed |
 | 2 | [With 40 or more sensor types, a published change ends nodes](bug-large-readiness-report-ends-trainer.md) | fixed |
+| 2 | [With `identity_file` inside `data_directory`, a restore undoes later deletions](bug-backup-includes-identity.md) | fixed |
 | 2 | [With `inf` in `arguments`, every start after a publication fails](bug-infinite-argument-prevents-restart.md) | fixed |
 | 2 | [With five sensors, a pair answers worse than either sensor](bug-five-sensors-lack-subset-heads.md) | fixed |
 | 2 | [Without a manifest, a change to an enrolled draft counts as a rollback](bug-enrolled-draft-counts-as-rollback.md) | fixed |
 | 2 | [Without ids, rows of files with different arrays can be paired wrongly](bug-rows-without-ids-are-ambiguous.md) | fixed |
+| 2 | [Wrong addresses that split the mesh are not reverted](bug-wrong-address-splits-mesh.md) | fixed |
+| 2 | [`enroll` with an older inventory undoes published sensors and links](bug-older-inventory-undoes-changes.md) | fixed |
 | 2 | [`evaluate` and `export` use a head in its earlier class order](bug-stored-head-ignores-class-order.md) | fixed |
 | 2 | [`export` and `evaluate` use a model that the node does not serve](bug-export-writes-untrained-model.md) | fixed |
 | 2 | [`publish` from an edited older copy undoes later changes](bug-edited-older-copy-undoes-changes.md) | fixed |
@@ -461,9 +506,12 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A backup that is copied over a killed node's directory is refused as corrupt](bug-stale-log-after-restore.md) | fixed |
 | 3 | [A budget under about 5,800 bytes silently turns beam sections off](bug-small-budget-disables-sheaf.md) | fixed |
 | 3 | [A bus's second node without candidates counts as stationary](bug-bus-leaf-stops-search.md) | fixed |
+| 3 | [A class name in decomposed Unicode is refused](bug-decomposed-class-name-is-refused.md) | fixed |
+| 3 | [A client of the fleet directory cannot predict while a canary appends a class](bug-client-with-more-classes-cannot-predict.md) | fixed |
 | 3 | [A client's timeout is logged as a stopped trainer](bug-client-timeout-logged.md) | fixed |
 | 3 | [A column of only empty labels is refused for a task with several values](bug-empty-label-column-refused.md) | fixed |
 | 3 | [A deeply nested label, or an invalid code point, gets 500](bug-nested-label-gets-500.md) | fixed |
+| 3 | [A deleted corrections file blocks each erasure until a restart](bug-deleted-corrections-file-blocks-erasure.md) | fixed |
 | 3 | [A deletion during a rollout lowers a small node's score](bug-deletion-in-rollout-lowers-score.md) | fixed |
 | 3 | [A deletion of many ids fails for good if a later id is already deleted](bug-large-deletion-cannot-be-repeated.md) | fixed |
 | 3 | [A factory that is added to an imported module is never found](bug-updated-factory-is-never-retried.md) | fixed |
@@ -473,17 +521,24 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | fixed |
 | 3 | [A fork's loser can keep a restore point of its lost branch](bug-foreign-restore-point-is-kept.md) | fixed |
 | 3 | [A frozen model keeps its weight after a catch-up](bug-slot-outlasts-catch-up.md) | fixed |
+| 3 | [A full store stops the calibration of beam sets](bug-full-store-stops-calibration.md) | fixed |
+| 3 | [A full temporary directory is reported as an error of the database](bug-temporary-copy-blames-database.md) | fixed |
 | 3 | [A further `.npy` file gets the repeated ingest refused](bug-added-npy-file-changes-source.md) | fixed |
 | 3 | [A gRPC call that expires within its message counts as 400](bug-expired-grpc-message-counts-as-400.md) | fixed |
 | 3 | [A healthy node reports a drop of its live score](bug-false-live-score-drop.md) | fixed |
+| 3 | [A holder keeps every weights file that it has run](bug-holder-keeps-all-weights-files.md) | fixed |
 | 3 | [A kill of the server during a certificate's renewal ends the node](bug-server-restart-during-renewal.md) | fixed |
 | 3 | [A killed `samples export` or `backup` leaves a hidden copy of the samples](bug-killed-export-leaves-samples.md) | fixed |
 | 3 | [A label that is corrected to a class added before 0.4.0 can be taken for the old one](bug-correction-looks-like-inserted-class.md) | fixed |
+| 3 | [A large relabelling stops partway at the sample limit](bug-large-relabelling-stops-partway.md) | fixed |
 | 3 | [A local client whose socket is bound to `lo` gets 403](bug-device-bound-client-gets-403.md) | fixed |
 | 3 | [A log of up to 6 entries loses to any older log, even one without labels](bug-new-log-loses-to-empty-log.md) | fixed |
 | 3 | [A log whose thinned copy was ingested first stores those rows again](bug-thinned-log-is-stored-twice.md) | fixed |
+| 3 | [A missing id in a CSV file is stored as the id `NA`](bug-missing-id-is-stored-as-text.md) | fixed |
 | 3 | [A model that ended for withdrawn samples answers again after a reload](bug-ended-model-answers-after-reload.md) | fixed |
 | 3 | [A model that is exported in the rollout of an added sensor refuses that sensor](bug-export-refuses-added-sensor.md) | fixed |
+| 3 | [A model with deleted samples answers until an earlier compilation ends](bug-correction-waits-for-earlier-compilation.md) | fixed |
+| 3 | [A ninth pair of coverage and tolerance lowers the coverage of all](bug-ninth-target-loses-coverage.md) | fixed |
 | 3 | [A node exits at its start if the disk refuses every write](bug-start-needs-a-writable-disk.md) | fixed |
 | 3 | [A node sends a damaged block until its restart](bug-damaged-block-is-served.md) | fixed |
 | 3 | [A node stays healthy after an input shift](bug-healthy-after-input-shift.md) | fixed |
@@ -502,20 +557,24 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A peer's host name with several addresses is tried only at the first](bug-host-name-uses-first-address.md) | fixed |
 | 3 | [A pin during a reload gets 400 from a node that answers](bug-pin-during-reload.md) | fixed |
 | 3 | [A pin, an unpin or a revocation on a full disk gets 503, not 507](bug-pin-on-full-disk-gets-503.md) | fixed |
+| 3 | [A plain HDF5 file named `.mat` is transposed](bug-plain-hdf5-is-transposed.md) | fixed |
 | 3 | [A pooling layer with `ceil_mode` has no program, even if all its windows are whole](bug-ceil-mode-costs-program.md) | fixed; no release had it |
 | 3 | [A program counts a negative index from the end, where PyTorch raises](bug-program-wraps-negative-index.md) | fixed |
 | 3 | [A promotion times out in the client, and applies later](bug-timed-out-promotion-applies.md) | fixed |
+| 3 | [A published port moves the default `http_address` only in the fleet directory](bug-published-port-moves-http-address.md) | fixed |
 | 3 | [A relabelling exceeds the sample limit, and a stopped node refuses where a running one evicts](bug-sample-limit-not-applied.md) | fixed |
 | 3 | [A reload reads the wall clock again](bug-reload-reads-wall-clock.md) | fixed |
 | 3 | [A removed peer stays linked to a node that accepts no guests](bug-removed-peer-returns-as-guest.md) | fixed |
 | 3 | [A reordering of classes stops a start on a full disk](bug-reordering-needs-free-space.md) | fixed |
 | 3 | [A repeat of a short discrete file can store rows that its first ingest skipped](bug-chance-matches-are-not-remembered.md) | fixed |
+| 3 | [A repeated request does not renew its 10 minutes](bug-repeated-request-expires-early.md) | fixed |
 | 3 | [A report counts the documented wait for the epoch as a stall](bug-epoch-wait-counts-as-stall.md) | fixed |
 | 3 | [A report judges no heal while one node's disk is full](bug-full-disk-disables-heal-check.md) | fixed |
 | 3 | [A reset clock confirms one fast clock, and the running fleet follows it](bug-reset-clock-spreads-fast-clock.md) | fixed |
 | 3 | [A restart hides the rise in a late site's reliability](bug-restart-hides-reliability-rise.md) | fixed |
 | 3 | [A restart into a rollout stalls commits for about 3 rounds](bug-restart-into-rollout-stalls.md) | fixed |
 | 3 | [A restart returns dropped earlier models from a stale backup](bug-stale-backup-returns-earlier-models.md) | fixed |
+| 3 | [A restarted trainer waits for its programs while the server answers 503](bug-first-model-waits-for-programs.md) | fixed |
 | 3 | [A reused id with another sensor and an equal label is merged in place of a conflict](bug-reused-id-merges-samples.md) | fixed |
 | 3 | [A revert subtracts entries from the step count, and relearns nothing](bug-revert-restarts-schedule.md) | fixed |
 | 3 | [A reverted trial of other peers ends the list of `PUT /v1/peers`](bug-reverted-trial-ends-peer-list.md) | fixed |
@@ -530,10 +589,13 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A server that was paused after a deletion answers 503](bug-resumed-server-refuses.md) | fixed |
 | 3 | [A single site sends the table of its own code head](bug-single-site-sends-label-section.md) | fixed |
 | 3 | [A slow sensor's log that spans two earlier files is stored again](bug-log-spans-two-files.md) | fixed |
+| 3 | [A step of the wall clock misorders the earlier definitions](bug-earlier-definitions-follow-wall-clock.md) | fixed |
 | 3 | [A stopped node on a full disk cannot be backed up, listed or exported](bug-full-disk-prevents-backup.md) | fixed |
 | 3 | [A stopping trainer keeps a model with deleted samples in service](bug-stopping-trainer-extends-deleted-model.md) | fixed |
+| 3 | [A survey counts a holder's labels from before and after its deletion](bug-survey-counts-deleting-holder-twice.md) | fixed |
 | 3 | [A task whose `compute_targets` fails for a single row never served](bug-task-fails-on-single-rows.md) | fixed |
 | 3 | [A task whose number of targets depends on the rows trains on only some of them](bug-task-with-varying-target-count.md) | fixed |
+| 3 | [A trainer that crashes every minute fires neither critical alert](bug-crashing-trainer-fires-no-alert.md) | fixed |
 | 3 | [A wipe changes the class of a sample that was relabelled before its classes had names](bug-wipe-changes-relabelled-class.md) | fixed |
 | 3 | [A wipe loses a deletion that no neighbour has heard of](bug-wipe-loses-deletion-record.md) | fixed |
 | 3 | [A wiped node can overwrite the copy of its earlier models before they return](bug-wiped-node-overwrites-earlier-models.md) | fixed |
@@ -541,6 +603,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [After `models revert`, the undone weights keep answering](bug-revert-keeps-serving-undone-weights.md) | fixed |
 | 3 | [After `upgrade`, undoing an encoder's edit starts an untrained log](bug-restored-definition-starts-new-log.md) | fixed |
 | 3 | [After a restart into a rollout, the round after a deletion is fitted to the deleted samples](bug-early-job-ignores-deletion.md) | fixed |
+| 3 | [After a restore, each deletion gives 503 until the next commit](bug-restored-store-ends-models-early.md) | fixed |
 | 3 | [After a voted revert, the fleet counts its holders twice](bug-replaced-sequencer-doubles-survey.md) | fixed |
 | 3 | [After an added and a renamed class, a sample export cannot be read](bug-renamed-class-blocks-sample-export.md) | fixed |
 | 3 | [After an added class and one new label, a node cannot export its samples](bug-added-class-prevents-export.md) | fixed |
@@ -551,6 +614,8 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [An IPv6 wildcard `http_address` refuses IPv4 clients](bug-ipv6-wildcard-refuses-ipv4.md) | fixed |
 | 3 | [An added task lowers the earlier task's score on a node that serves `local` encoders](bug-added-task-lowers-earlier-task.md) | fixed |
 | 3 | [An empty CSV row shifts a rolling log](bug-empty-row-shifts-rolling-log.md) | fixed |
+| 3 | [An encoder that is not finite for a frame of zeros has no general program](bug-missing-reading-costs-general-program.md) | fixed; no release had it |
+| 3 | [An encoder that returns float64 is enrolled, and then fails every request](bug-other-embedding-type-fails-requests.md) | fixed |
 | 3 | [An encoder whose time is not in matrix products made the node skip commits](bug-uncounted-cost-skips-commits.md) | fixed |
 | 3 | [An encoder with a trainable complex or float64 layer never serves](bug-complex-layers-never-serve.md) | fixed |
 | 3 | [An encoder with an attribute dictionary is refused, and a weak reference points at the original](bug-module-copy-fails-on-options.md) | fixed |
@@ -559,8 +624,11 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [An infinite buffer or a reentrant checkpoint stops training, and a sparse buffer is refused](bug-encoder-state-stops-training.md) | fixed |
 | 3 | [An intermittent sensor is never shifted](bug-intermittent-sensor-hides-shift.md) | fixed |
 | 3 | [An interrupted enroll leaves an empty secret](bug-empty-secret.md) | fixed |
+| 3 | [An upgrade after a return to 0.5.0 undoes the corrections made in between](bug-second-upgrade-repeats-corrections.md) | fixed |
+| 3 | [Another node's export collides with a recording of the same path](bug-exports-of-two-nodes-collide.md) | fixed; ids that still collide are refused with a remedy |
 | 3 | [Another node's numbered sensor is read as the node's own](bug-other-nodes-columns-are-misread.md) | fixed |
 | 3 | [As process 1, a starting node ignores SIGTERM](bug-early-sigterm.md) | fixed |
+| 3 | [Beam sets have all beams after a shift, if feedback arrives in bursts](bug-beam-sets-overshoot-after-bursts.md) | fixed |
 | 3 | [Buses with a wired peer do not rejoin through a node that has candidates](bug-equal-roots-stay-apart.md) | fixed |
 | 3 | [Calls that expire are counted as successes](bug-expired-calls-count-as-successes.md) | fixed |
 | 3 | [Causal attention gets no program](bug-causal-attention-has-no-program.md) | fixed |
@@ -573,9 +641,15 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [During a reload, a prediction without a program waits for the new model](bug-reload-delays-predictions-without-programs.md) | fixed |
 | 3 | [During an erasure, an export takes a running node for a stopped one](bug-export-takes-node-for-stopped.md) | fixed |
 | 3 | [Each ingest on a node without labels sends the sections again](bug-unlabelled-ingest-floods-sections.md) | fixed |
+| 3 | [Each start verifies the published files on the event loop](bug-blocks-verified-on-loop.md) | fixed |
 | 3 | [Equal rows without ids in different files are stored once (K21)](bug-equal-rows-of-two-files.md) | fixed |
+| 3 | [Feedback bypasses the limit on samples that wait for the next round](bug-feedback-bypasses-pending-limit.md) | fixed |
+| 3 | [Feedback for a request of nearly 16 MiB gets 413](bug-large-feedback-gets-413.md) | fixed |
+| 3 | [Feedback that cannot be stored fires no alert](bug-refused-feedback-fires-no-alert.md) | fixed |
 | 3 | [Feedback with an index for one row and powers for another gets 400](bug-feedback-mixed-label-forms.md) | fixed |
 | 3 | [Feedback with only the strongest beam neither trains nor calibrates](bug-strongest-beam-is-unused.md) | fixed |
+| 3 | [Holders that reject a manifest lose the relays of their log](bug-rejecting-holders-fork.md) | fixed |
+| 3 | [In a large fleet, an `enroll` that is corrected at once blocks every later `publish`](bug-corrected-inventory-blocks-publish.md) | fixed |
 | 3 | [New recordings are refused as copies in another precision](bug-new-rows-count-as-rounded-copy.md) | fixed |
 | 3 | [New rows that replace the end of a log are taken for the removed ones](bug-replaced-end-loses-rows.md) | fixed |
 | 3 | [No alert fires for an isolated node that has only guests](bug-guest-host-isolation-alert.md) | fixed |
@@ -592,6 +666,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [Predictions for deleted rows stay in the database and in backups](bug-deleted-rows-stay-in-live-score.md) | fixed |
 | 3 | [Repeated starts on a disk that stays full use up the reserve (K19)](bug-reserve-runs-out.md) | fixed |
 | 3 | [Replacing random labels costs more than keeping them](bug-replaced-labels-are-blurred.md) | fixed |
+| 3 | [Requests during a reload for another input shape end the trainer](bug-requests-in-reload-end-trainer.md) | fixed |
 | 3 | [Restored models report the time of the backup](bug-restore-changes-model-times.md) | fixed |
 | 3 | [Revocation messages take more than 15% of the budget](bug-revocations-exceed-share.md) | fixed |
 | 3 | [SIGTERM waits for a name server that does not answer](bug-dns-outage-delays-sigterm.md) | fixed |
@@ -603,16 +678,19 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [The client refuses a `range` of ids across 2^63](bug-range-of-large-ids.md) | fixed |
 | 3 | [The client refuses a list of 64-bit hashes as ids](bug-client-refuses-large-ids.md) | fixed |
 | 3 | [The client stores only a part of a recording in which a sensor is missing](bug-client-refuses-sensor-outage.md) | fixed |
+| 3 | [The client's `evaluate` scores 0 if the node has another beam count](bug-evaluate-with-other-beam-count.md) | fixed |
 | 3 | [The default adapter averages coordinates with intensity](bug-adapter-mixes-columns.md) | fixed |
 | 3 | [The encoder of a sensor without readings makes the heads start anew](bug-unused-sensor-resets-heads.md) | fixed |
 | 3 | [The migration to format 4 needs more free space than the changelog stated](bug-migration-needs-more-space.md) | fixed |
 | 3 | [The only holder of a sensor is ready after 6 rounds, not 3 to 4](bug-sole-holder-slow-readiness.md) | fixed |
 | 3 | [The outer of two nested restore_disk events restores the inner one's copy](bug-nested-restores.md) | fixed |
+| 3 | [The record of removed links makes a change of links too large to publish](bug-removed-links-block-publish.md) | fixed |
 | 3 | [The report page hides a small breach, and names the wrong cause or budget](bug-report-hides-small-breach.md) | fixed |
 | 3 | [The report page shows figures that were not measured](bug-report-page-misleads.md) | fixed |
 | 3 | [The rollout of a node with few labels and a rare set of sensors never ends](bug-small-node-rollout-never-ends.md) | fixed |
 | 3 | [The status after a reload is the stopped driver's](bug-status-after-reload.md) | fixed |
 | 3 | [The status has `served_sources` `["pinned"]` without a `pinned_round`](bug-status-mixes-two-pins.md) | fixed |
+| 3 | [The status names the earlier manifest while the rejected one still runs](bug-reverted-manifest-status.md) | fixed |
 | 3 | [The status reports encoders in sync while commits fail](bug-status-in-sync-without-commits.md) | fixed |
 | 3 | [The status scores a blend that the node does not serve](bug-status-scores-declined-blend.md) | fixed |
 | 3 | [The thinned first laps of a log of exact laps are stored again](bug-thinned-laps-are-stored-again.md) | fixed |
@@ -621,12 +699,14 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [Training steps fail without a counter](bug-failed-steps-are-not-counted.md) | fixed |
 | 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | fixed if the task declares `is_numbered_by_angle`. Up to three labels of any form correct nothing, since they are the same data as outliers |
 | 3 | [User code that needs long readings of variable length is refused](bug-minimum-length-refused.md) | fixed |
+| 3 | [While two holders reject an encoder, a cut-off node reloads repeatedly and reports `rejected`](bug-cut-off-node-rejects-applied-manifest.md) | fixed |
 | 3 | [With only the mesh job, no alert fires when the whole fleet is down](bug-no-alert-for-blackout.md) | fixed |
 | 3 | [Without ids, a new file that could be a version of an earlier one loses its equal rows](bug-equal-files-are-one-recording.md) | fixed |
 | 3 | [Without ids, deleted rows of a discrete sensor return in a file that is unlike their own](bug-subset-of-discrete-file-returns.md) | fixed |
 | 3 | [`POST /v1/revocations` takes more than 1 MiB of JSON](bug-revocations-ignore-json-limit.md) | fixed |
 | 3 | [`backup --output .` leaves the shell in an empty directory](bug-backup-replaces-working-directory.md) | fixed |
 | 3 | [`backup` fails if its output is an empty mount point](bug-backup-to-mount-point.md) | fixed |
+| 3 | [`backup` replaces its directory's mode and owner, and root keeps the file of scalings](bug-commands-change-owners.md) | fixed |
 | 3 | [`encoders_in_sync` is true while a model from `local` or a lost branch gives part of the answer](bug-sync-flag-ignores-earlier-models.md) | fixed |
 | 3 | [`enroll --tls` leaves the gRPC host out of the certificate](bug-certificate-omits-grpc-host.md) | fixed |
 | 3 | [`evaluate` scores rows that the server refuses](bug-evaluate-scores-refused-rows.md) | fixed |
@@ -639,7 +719,9 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [`held_out_score` stays too high after an upgrade from 0.1.0 through a later release](bug-score-after-indirect-upgrade.md) | fixed |
 | 3 | [`holder_count` stays up to 2 too high after holders leave](bug-holder-count-stays-high.md) | fixed |
 | 3 | [`ingest` prints a file's terminal escape sequences](bug-ingest-prints-escape-sequences.md) | fixed |
+| 3 | [`publish` succeeds although its node has not stored the revocations](bug-publish-ignores-unstored-revocation.md) | fixed |
 | 3 | [`publish` through a node whose key was reissued reaches no other](bug-reissue-through-own-node.md) | fixed |
+| 3 | [`samples export --url` refuses labels of an earlier size](bug-remote-export-refuses-earlier-sizes.md) | fixed |
 | 3 | [`samples list`, `export` and `relabel --since` do not reach a node by `--url`](bug-samples-commands-ignore-url.md) | fixed |
 | 3 | [`status --mesh` counts 4 nodes in a fleet of 3](bug-restarted-node-counts-twice.md) | fixed |
 | 3 | [`status --watch` calls a node down after its certificate is renewed](bug-watch-keeps-old-certificate.md) | fixed |

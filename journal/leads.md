@@ -52,6 +52,9 @@ Changes and the log:
 - Links that really change accumulate toward a manifest's limit of 256 KiB. `status --mesh` can miss a quarter of the nodes.
 - A night shift at one large holder harms the small ones, so the log reverts repeatedly and the alert fires. At a freshness of 1, errors must double before a vote reverts.
 - An ordered point that only a deep or lossy holder has may need more than six surveys. The readiness bound ignores `uplink_kbps`, and files and training together can reach 1.5 times it.
+- From reading: a second or batched deletion may evade the limit of two thirds for keeping an earlier model, whose required lead does not apply in an open rollout. The status calls a snapshot from before a retraining `shared`.
+- A hub's leaves lag by up to 9 entries for up to 10 rounds when its overload starts, also at 2bb62d82.
+- `test_no_node_falls_below_its_best_in_fault_free_fleets[34]` fails under 2 of 15 weight perturbations, and under 0 of 14 at 2bb62d82: a second node loses 2.1 points.
 - A late survey can count a small holder's labels twice for one entry. A wiped holder with under a fifth of the labels can lose its unreported deletions.
 
 Serving:
@@ -62,7 +65,7 @@ Serving:
 - The check on constant frames may refuse a sound encoder whose readings are tiny. After a slow reload, a node was once not ready for 3 rounds.
 - `audit operate` failed `progress` and `reconvergence` on three shared cores. It has not run on idle ones. [The load checker](load-checker.md) has its own page.
 
-Not tried: an upgrade during a fork's blend or with a fetched substitute, `cluster --resume` of an old run, wrong blocks from a peer with a valid key, publishing in an earlier `format_version`, and a real power loss.
+Not tried: an upgrade during a fork's blend or with a fetched substitute, `cluster --resume` of an old run, wrong blocks from a peer with a valid key, publishing in an earlier `format_version`, a real power loss, a revert or deletion while movement is withheld, 16 to 31 holders with churn, and a holder of 0.5.0 that replays make-up entries.
 
 ## Tried, and no bug
 

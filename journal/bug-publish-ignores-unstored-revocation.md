@@ -1,10 +1,10 @@
-# `publish` succeeds although its node has not stored the revocations
+# `publish` does not say that its node has not stored the revocations
 
 - State: fixed
 - Rank: 3
 - Scripts: none
 - Found by: an independent model that read the code of manifests
-- Tests: `tests/control/test_control_client.py::test_revocations_that_the_node_has_not_stored_are_an_error`
+- Tests: `tests/control/test_control_client.py::test_revocations_that_the_node_has_not_stored_are_reported`
 
 ## How it showed
 
@@ -16,8 +16,12 @@ In a unit test, the client took an answer with `is_durable: false` for a success
 
 ## Fix
 
-It raises an error, so `publish` and `rollout` exit with 1 before they sign anything.
+It prints a warning. The node enforces and spreads the revocation, and stores it once its disk allows, as the manual says.
 
 ## Cost
 
-Through a node with a full disk, no command succeeds while a revocation is unstored. Any other node does.
+None. A node without a link that restarts before its disk has room can still forget it.
+
+## Attempts that failed
+
+Failing the command refused every `publish` through a node with a full disk, which 0.5.0 accepts, and broke the reproduction `reload_drops_unstored_revocation`.

@@ -1,6 +1,6 @@
 # A node's score dips while labels keep arriving
 
-- State: open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md).
+- State: open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](bug-score-dips-in-label-stream.md#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md).
 - Rank: 2
 - Promises: P63
 - Found by: [the audit](audit.md), check `node_regression`

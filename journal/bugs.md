@@ -22,7 +22,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A node does not regain its score after the deletion of a large wrong ingest](bug-deleted-ingest-leaves-lower-score.md) | open |
 | 2 | [A node that is wiped in a rollout loses the score of its retained local model](bug-wipe-in-rollout-loses-local.md) | fixed, unless the first ingest after the wipe has under half of the samples; the rest is open |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
-| 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). |
+| 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](bug-score-dips-in-label-stream.md#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). |
 | 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
 | 2 | [A removed link ends although its replacement has never been up](bug-kept-link-ends-too-early.md) | fixed; the rest is open |
 | 2 | [A reverted trial leaves the labels of a task without class names permuted](bug-reverted-trial-permutes-unnamed-labels.md) | open |
@@ -719,7 +719,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [`held_out_score` stays too high after an upgrade from 0.1.0 through a later release](bug-score-after-indirect-upgrade.md) | fixed |
 | 3 | [`holder_count` stays up to 2 too high after holders leave](bug-holder-count-stays-high.md) | fixed |
 | 3 | [`ingest` prints a file's terminal escape sequences](bug-ingest-prints-escape-sequences.md) | fixed |
-| 3 | [`publish` succeeds although its node has not stored the revocations](bug-publish-ignores-unstored-revocation.md) | fixed |
+| 3 | [`publish` does not say that its node has not stored the revocations](bug-publish-ignores-unstored-revocation.md) | fixed |
 | 3 | [`publish` through a node whose key was reissued reaches no other](bug-reissue-through-own-node.md) | fixed |
 | 3 | [`samples export --url` refuses labels of an earlier size](bug-remote-export-refuses-earlier-sizes.md) | fixed |
 | 3 | [`samples list`, `export` and `relabel --since` do not reach a node by `--url`](bug-samples-commands-ignore-url.md) | fixed |

@@ -2,10 +2,8 @@
 
 from types import SimpleNamespace
 
-import pytest
-
 from sheafmesh.mesh.blobs import encode_blocks
-from sheafmesh.runtime.client import REQUEST_TIMEOUT_SECONDS, NodeRequestError
+from sheafmesh.runtime.client import REQUEST_TIMEOUT_SECONDS
 from sheafmesh.runtime.control_client import ControlClient
 
 # A quarter of the slowest link of a fleet, which training and predictions use too.
@@ -30,11 +28,12 @@ def test_each_request_of_an_upload_arrives_within_its_timeout():
     assert max(map(len, client.bodies)) <= BYTES_PER_SECOND * REQUEST_TIMEOUT_SECONDS
 
 
-def test_revocations_that_the_node_has_not_stored_are_an_error():
+def test_revocations_that_the_node_has_not_stored_are_reported(caplog):
     answer = {"added_count": 1, "revoked_count": 1, "is_durable": False}
     client = ControlClient(SimpleNamespace(url="http://127.0.0.1:1", request_json=lambda *_: answer))
 
-    with pytest.raises(NodeRequestError, match="cannot store the revocations"):
-        client.post_revocations(b"")
+    client.post_revocations(b"")
     answer["is_durable"] = True
     client.post_revocations(b"")
+
+    assert caplog.text.count("stores them only once its disk has room") == 1

@@ -1,6 +1,7 @@
 """The client side of the routes through which one node operates the fleet."""
 
 import base64
+import logging
 from typing import Any
 
 import msgspec
@@ -8,10 +9,12 @@ import msgspec
 from sheafmesh.config import NodeConfig
 from sheafmesh.control.manifest import FleetRevision
 from sheafmesh.mesh.blobs import encode_blocks
-from sheafmesh.runtime.client import NodeClient, NodeRequestError
+from sheafmesh.runtime.client import NodeClient
 
 # 142 kB, which arrive within the timeout of a request down to 40 kbps.
 BLOCKS_PER_REQUEST = 128
+
+_logger = logging.getLogger(__name__)
 
 
 class ControlClient:
@@ -74,6 +77,8 @@ class ControlClient:
     def post_revocations(self, content: bytes) -> None:
         """Send the content of `revocations.json`. A node that has not stored it would forget it at a restart."""
         if not self._client.request_json("POST", "/v1/revocations", content).get("is_durable", True):
-            raise NodeRequestError(
-                f"{self._client.url} enforces but cannot store the revocations; free its disk, or use another node"
+            _logger.warning(
+                "%s enforces the revocations, but stores them only once its disk has room; repeat this through "
+                "another node if it has no link",
+                self._client.url,
             )

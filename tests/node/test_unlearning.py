@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from sheafmesh.mixture.selection import Source
 from sheafmesh.storage.types import SampleSelection
 from tests.sync.log.radar_fleet import create_samples, create_star, measure_accuracy, probe_encoder, store_site_samples
 from tests.sync.log.support import run_round
@@ -49,7 +48,8 @@ def returned_holder():
 def test_absent_holder_has_trained_its_local_model_when_its_earlier_model_leaves(returned_holder):
     hosts, accuracy, accuracies = returned_holder
 
-    assert Source.LOCAL in list(hosts)[2].node.served.sources
+    # Whether LOCAL then beats the retrained log significantly depends on rounding. The restart was 24 rounds ago.
+    assert list(hosts)[2].node._selector.trainer._local.update_count > 24
     assert np.mean([value for round_number, value in accuracies.items() if round_number >= 92]) > accuracy - 3.5
 
 

@@ -84,3 +84,4 @@ Not tried: an upgrade during a fork's blend or with a fetched substitute, `clust
 
 At 0f94cc6d, none of the fault seeds 2710000 to 2710299 failed.
 At 4eeaa4c6, all 138 reproductions of the bugs of 48160976 passed in one run, without their variants.
+At 377efd07, none of the fault seeds 3110000 to 3110099 failed. Of the 120 reproductions outside `upgrades`, 119 passed; `reload_drops_unstored_revocation` passes since d3d05965.

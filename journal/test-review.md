@@ -757,7 +757,7 @@ It ran the originals of the replaced tests on the current code. Expected failure
 
 | check | change | verdict |
 | --- | --- | --- |
-| `test_absent_holder_has_trained_its_local_model_...` | `local` must have taken more updates than there were rounds, in place of being served. The limit on the accuracy is unchanged. | By its author. Since 9001a09b the retrained log scores 89.7 there, so `local` is served under three perturbations, and not without one. |
+| `test_absent_holder_has_trained_its_local_model_...` | `local` must have taken more updates than there were rounds, in place of being served. The limit on the accuracy is unchanged. | Another model found the original wrong: since 9001a09b the retrained log scores 89.7, and `local` leads by 2.6 points against a margin of 3.2. The successor fails without the fix, but passes if `local` is trained and never selected. It should also require `local` whenever its lead is significant. |
 | `test_loser_blends_with_its_branch_only_if_...` | `local` is switched off. | The original depends on rounding: `[apart]` fails, and `[anchored]` fails under one of two perturbations. In both, the node has selected `local`, in the second before the heal. The assertions are unchanged, but no longer cover the default settings. |
 | `test_wiped_node_rebuilds_the_stepped_weights_...[too_large]`, an expected failure | Its successor has a large encoder, but checks the first of three models. | The original patched the limit to 0, which no fix could pass. The other two ratios were 0.37 and 0.34 in one run, within the original's limits. Its author found that they depend on rounding. |
 | Two expected failures of colliding exports, now `test_export_with_the_ids_of_...` | A refusal and its remedy, in place of 24 stored rows and distinct ids. | Both originals still fail. An edited export is the same input, so [the refusal](bug-exports-of-two-nodes-collide.md) is a fix: no row is skipped silently, and the remedy must store all of them. |

@@ -1,11 +1,11 @@
 # Random labels get full weight if consecutive frames share them
 
-- State: fixed for rows that are stored in their order
+- State: fixed for the readings' lead, in any order; the held-out rows still leak if similar frames are stored in shuffled order
 - Rank: 2
 - Promises: C3
 - Scripts: `correlated_random_labels_get_weight`
 - Found by: an independent model that tested [the fix for late small holders](bug-late-small-holders.md)
-- Tests: `tests/node/test_late_site.py::test_random_labels_get_no_weight_if_each_belongs_to_two_consecutive_frames`; its shuffled case is expected to fail
+- Tests: `tests/node/test_late_site.py::test_random_labels_get_no_weight_if_each_belongs_to_two_consecutive_frames`, whose shuffled case is expected to fail; `::test_readings_lead_gives_no_weight_to_random_labels_of_shuffled_similar_frames`
 
 ## How it showed
 
@@ -20,7 +20,16 @@ The lead of the kernel head on the readings used its leave-one-out error. That h
 
 The head predicts each of 8 blocks of consecutive rows from the others. Those reliabilities are again as without the lead, and the poles score 64, 72 and 72.
 
+Blocks do not separate shuffled frames. So a positive lead is tested again, on up to 512 rows that are each predicted without their nearest rows, up to 7. The lesser lead counts.
+For 800 shuffled pairs of frames, it is -9 standard errors in place of 13. For five sets of 200 right labels, it is no lower than that on blocks.
+
 ## Cost
 
 Eight small linear solves for each fit of a holder whose reliability is below 1. The head has seven eighths of the rows, so a true lead is somewhat smaller.
-If similar frames are stored in shuffled order, their random labels still get the reliability 1, against 0.49 to 1 without the lead. The held-out rows have the same leak.
+With 60 right labels, the lead falls by about 0.5 standard errors.
+
+## What remains
+
+The held-out rows of shuffled frames have similar trained rows, so the served heads' skill gives their random labels a reliability of 0.3 to 1, as at 2bb62d82.
+Ignoring that skill whenever the readings' head fails without its nearest rows would also reject right labels: for 200 shuffled pairs with right labels, that lead is -18.
+A fix must hold out similar frames together, whenever they arrive.

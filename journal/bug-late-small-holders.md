@@ -23,6 +23,10 @@ A roof had 1,500 labels. From entry 25 on, five poles of another kind of site st
 For the first cause, labels count as reliable if the kernel head on the readings has a significantly lower [held-out error](bug-correlated-random-labels-get-weight.md) than both the linear head on the shared encoders and the mean target
 (`compute_readings_lead`). That uses all rows, and the readings' head depends on no encoder. With leave-one-out error, which also gave the table, of 120 sets of 30 to 1,000 shuffled labels, none led by over 0.5 standard errors; the weight rises from 1 to 3.
 
+The lead counts only once the encoders have learned from half as many labels as the task has rows. A younger encoder trails the readings without having discarded anything.
+Before that condition, the lead raised two small holders' weights in the second entry of fault-free fleet 34, and the node `near` lost 0.4 to 1.8 points under seven roundings, 1.2 on average.
+With it, that fleet runs as without the lead, where the mean is 0.8 (`test_readings_lead_gives_no_weight_while_the_encoder_has_learned_from_few_labels`).
+
 The poles' mean score, 45 rounds after the first pole's labels:
 
 | run | seed | before (for the script, at 2bb62d82) | after |

@@ -35,7 +35,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Neighbours refuse each other's updates after their fast clocks are corrected](bug-corrected-clocks-refuse-updates.md) | open: two neighbours that have exchanged updates under fast clocks refuse each other's after a correction, for as long as the clocks were fast. |
 | 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | fixed from about 60 frames on; open for fewer, for scenes that differ by less than about half their noise, and for an eighth of the sets in mixed units |
 | 2 | [Once one holder serves a draft, the others take that for a rollback](bug-served-draft-counts-as-rollback.md) | fixed; the rest is open |
-| 2 | [Random labels get full weight if consecutive frames share them](bug-correlated-random-labels-get-weight.md) | fixed for rows that are stored in their order; the rest is open |
+| 2 | [Random labels get full weight if consecutive frames share them](bug-correlated-random-labels-get-weight.md) | fixed for the readings' lead; open for the held-out rows of shuffled frames |
 | 2 | [Small holders keep answering from another holder's deleted wrong labels](bug-earlier-model-serves-deleted-labels.md) | fixed where the log relearns the holder's site; the rest is open |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
 | 2 | [The live score of a slow drive overstates the accuracy elsewhere](bug-live-score-overstates-new-site.md) | open |

@@ -801,6 +801,7 @@ Each new expected failure was run with `--runxfail`, and fails on its bug's symp
 `test_no_node_falls_below_its_best_in_fault_free_fleets[34]` is unchanged. It fails under 2 of 15 seeds of `--perturb-weights`, 101 and 107, and at 2bb62d82 under none of 14.
 A node of the group `near` then loses up to 2.1 points, which is [the open bug](bug-few-labels-fall-below-best.md), but the test expects that only of the group `survivor`.
 The default and the AVX2 kernels do not show it. Its limit was not widened.
+The readings' lead had changed that fleet's second entry, and [no longer does](bug-late-small-holders.md#fix). The node now loses as much as at 2bb62d82: 0.4 to 2.0 points.
 
 ### Earlier changes that had no row
 

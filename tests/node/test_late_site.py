@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from sheafmesh.config import EncoderDefinition
-from sheafmesh.model import served_head
+from sheafmesh.model import served_head, validation
 from sheafmesh.model.encoders import get_encoder_layout
 from sheafmesh.model.state import LogEvidence, TrainingPlan
 from sheafmesh.model.trainer import Trainer
@@ -65,17 +65,34 @@ SHUFFLED_FRAMES = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("is_shuffled", [False, pytest.param(True, marks=SHUFFLED_FRAMES)])
-def test_random_labels_get_no_weight_if_each_belongs_to_two_consecutive_frames(is_shuffled):
+def measure_random_reliability(is_shuffled):
+    """Return the reliability of 800 random labels, each of which belongs to two noisy frames."""
     encoders, trainer = train_model(CONFIG, create_samples(0), 20).encoders, Trainer(CONFIG, 0)
     samples, noise = create_samples(2, True, 800), np.random.default_rng(0).normal(scale=0.3, size=(1600, 32))
     readings, labels = (np.repeat(item, 2, axis=0) for item in (samples.inputs["radar"], samples.labels["beam"]))
     rows = np.random.default_rng(1).permutation(1600) if is_shuffled else np.arange(1600)
     trainer.add_samples(SampleBatch({"radar": (readings + noise)[rows]}, {"beam": labels[rows]}))
-
     result = trainer.train_round(encoders, {}, None, TrainingPlan(evidence={"radar": LogEvidence(1500, np.inf)}))
+    return result.updates["radar"].reliability
 
-    assert result.updates["radar"].reliability < 0.3
+
+@pytest.mark.parametrize("is_shuffled", [False, pytest.param(True, marks=SHUFFLED_FRAMES)])
+def test_random_labels_get_no_weight_if_each_belongs_to_two_consecutive_frames(is_shuffled):
+    assert measure_random_reliability(is_shuffled) < 0.3
+
+
+def test_readings_lead_gives_no_weight_to_random_labels_of_shuffled_similar_frames(monkeypatch):
+    monkeypatch.setattr(validation, "estimate_skill", lambda *_: 0.0)  # The held-out rows have similar frames too.
+
+    assert measure_random_reliability(True) < 0.3
+
+
+def test_readings_lead_gives_no_weight_while_the_encoder_has_learned_from_few_labels():
+    trainer = Trainer(CONFIG, 0)
+    trainer.add_samples(create_samples(2, row_count=200, seed=11))
+    plan = TrainingPlan(evidence={"radar": LogEvidence(10, np.inf)})
+
+    assert trainer.train_round(train_model(CONFIG, create_samples(0), 20).encoders, {}, None, plan).reliability < 0.3
 
 
 def create_sweeps(seed, row_count, first_feature):

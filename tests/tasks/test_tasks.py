@@ -5,7 +5,13 @@ from msgspec.structs import replace
 
 from sheafmesh.config import InputError, TaskDefinition, format_toml, load_node_config
 from sheafmesh.model.fusion import BIAS_FEATURE
-from sheafmesh.model.heads import calibrate_head, fit_task_head, predict_without_block
+from sheafmesh.model.heads import (
+    calibrate_head,
+    fit_ridge,
+    fit_task_head,
+    predict_without_block,
+    predict_without_neighbors,
+)
 from sheafmesh.model.objective import compute_head_loss, prepare_targets
 from sheafmesh.node.definition import compute_encoder_digests
 from sheafmesh.runtime.samples.normalized_powers import convert_beam_labels
@@ -207,3 +213,14 @@ def test_block_prediction_equals_a_fit_without_the_block(start):
     expected = fit.features[start:] @ fit_task_head(task, features[:start], labels[:start]).head.T
 
     np.testing.assert_allclose(predict_without_block(fit, slice(start, 50)), expected, atol=1e-4)
+
+
+@pytest.mark.parametrize("neighbor_count", [0, 3])
+def test_prediction_without_neighbors_equals_a_fit_without_the_nearest_rows(neighbor_count):
+    task, features, rows = build_task("beam", beam_count=4), create_features(50), np.array([7, 30])
+    fit = fit_task_head(task, features, task.convert_labels(np.random.default_rng(0).integers(4, size=50)))
+
+    for row, outputs in zip(rows, predict_without_neighbors(fit, rows, neighbor_count), strict=True):
+        kept = np.square(fit.features - fit.features[row]).sum(axis=1).argsort()[neighbor_count + 1 :]
+        head = fit_ridge(torch.from_numpy(fit.features[kept]), torch.from_numpy(fit.targets[kept]), fit.ridge).head
+        np.testing.assert_allclose(outputs, head @ fit.features[row], atol=1e-4)

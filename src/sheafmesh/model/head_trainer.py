@@ -193,7 +193,8 @@ class HeadTrainer:
             context = context._replace(readings_fit=readings_fit if is_unchanged else None)
             head = fit_served_head(self._config, name, sources, samples, coupler, context, is_unfused)
             self._readings_fits[name] = problem, head.kernels.get(READINGS)
-            if READINGS in head.kernels:
+            # Encoders that have learned from far fewer labels trail the readings because they are still untrained.
+            if READINGS in head.kernels and 2 * context.encoder_label_count >= len(rows):
                 lead_fits.append((head.fit, head.kernels[READINGS]))
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
             arrays, subsets = self._fit_subset_heads(
@@ -217,7 +218,7 @@ class HeadTrainer:
             skills = [validation.estimate_skill(self._tasks[name], scored_rows[name], scores[name]) for name in scores]
             explained_fraction = max(explained_fraction, sum(skills) / len(residuals))
         reliability = explained_fraction / RELIABLE_EXPLAINED_VARIANCE
-        if lead_fits and context.encoder_label_count and reliability < 1:
+        if lead_fits and reliability < 1:
             lead_fractions = np.interp(
                 [compute_readings_lead(*fits) for fits in lead_fits], READINGS_LEAD_RANGE, (0, 1)
             )

@@ -11,6 +11,7 @@ from typing import Protocol
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 from sheafmesh.model.fusion import BIAS_FEATURE
@@ -114,6 +115,16 @@ def predict_without_block(fit: HeadFit, block: slice) -> FloatArray:
     else:  # The same, by Woodbury's identity.
         residuals = residuals + whitened @ np.linalg.solve(np.eye(size) - whitened.T @ whitened, whitened.T @ residuals)
     return np.asarray(targets - residuals, np.float32)
+
+
+def predict_without_neighbors(fit: HeadFit, rows: NDArray[np.intp], neighbor_count: int) -> FloatArray:
+    """Return the outputs for each of `rows` of the head that is fitted without it and its nearest other rows."""
+    distances = np.square(fit.features).sum(axis=1) - 2 * fit.features[rows] @ fit.features.T
+    distances[np.arange(len(rows)), rows] = -np.inf
+    groups = distances.argpartition((0, neighbor_count), axis=1)[:, : neighbor_count + 1]
+    whitened, residuals = fit.whitened[groups], (fit.targets - fit.features @ fit.head.T)[groups]
+    residuals = np.linalg.solve(np.eye(neighbor_count + 1) - whitened @ whitened.mT, residuals)
+    return np.asarray(fit.targets[rows] - residuals[:, 0], np.float32)
 
 
 def solve_ridge(features: Tensor, targets: Tensor, ridge: float) -> tuple[Tensor, Tensor]:

@@ -10,7 +10,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from sheafmesh.model.heads import HeadFit, predict_without_block
+from sheafmesh.model.heads import HeadFit, predict_without_block, predict_without_neighbors
 from sheafmesh.model.kernel_head import READINGS, SHARED, KernelFit
 from sheafmesh.model.validation import list_blocks
 from sheafmesh.storage.types import FloatArray
@@ -27,6 +27,9 @@ GAIN_ROW_COUNT = 30
 READINGS_WEIGHT = 0.5
 READINGS_ROW_COUNT = 5
 LEAD_BLOCK_COUNT = 8
+# The lead is tested again on at most this many rows, each without its most similar rows: one for each 32, up to 7.
+MAX_LEAD_ROW_COUNT = 512
+ROWS_PER_NEIGHBOR, MAX_NEIGHBOR_COUNT = 32, 7
 # The least weight of a readings' head that alone scores clearly more than the encoders' heads. It at most
 # doubles the fitted weight, so the held-out rows can still reject that head.
 BETTER_READINGS_WEIGHT = 0.6
@@ -85,17 +88,26 @@ def compute_readings_lead(linear: HeadFit, readings: KernelFit) -> float:
     """Return by how many standard errors `readings` has a lower held-out error than `linear` and the mean target.
 
     A significant lead shows that the labels are not random, and that the encoders lack what they depend on.
-    `readings` predicts blocks of consecutive rows, since it can copy a wrong label from a similar adjacent row.
+    `readings` can copy a wrong label from a similar row. So the result is the lesser of its leads on blocks of
+    consecutive rows, and on rows without their most similar ones.
     """
-    fit = readings.fit
-    block_size = -(-len(fit.targets) // LEAD_BLOCK_COUNT)
-    blocks = (slice(start, start + block_size) for start in range(0, len(fit.targets), block_size))
-    held_out_outputs = np.concatenate([predict_without_block(fit, block) for block in blocks])
+    fit, row_count = readings.fit, len(readings.fit.targets)
     rivals = linear.held_out_outputs[readings.is_complete], fit.targets.mean(axis=0)
     rival_errors = min((np.square(fit.targets - outputs).sum(axis=1) for outputs in rivals), key=np.sum)
-    gains = rival_errors - np.square(fit.targets - held_out_outputs).sum(axis=1)
-    row_count = len(gains) * fit.estimate_independence() * readings.unbiased_fraction
-    return float(gains.mean() * np.sqrt(row_count) / (gains.std() + 1e-30))
+
+    def measure_lead(rows: NDArray[np.intp], outputs: FloatArray) -> float:
+        gains = rival_errors[rows] - np.square(fit.targets[rows] - outputs).sum(axis=1)
+        independent_count = min(len(rows), row_count * fit.estimate_independence()) * readings.unbiased_fraction
+        return float(gains.mean() * np.sqrt(independent_count) / (gains.std() + 1e-30))
+
+    block_size = -(-row_count // LEAD_BLOCK_COUNT)
+    blocks = (slice(start, start + block_size) for start in range(0, row_count, block_size))
+    lead = measure_lead(np.arange(row_count), np.concatenate([predict_without_block(fit, block) for block in blocks]))
+    if not lead > 0:
+        return lead
+    rows = np.arange(0, row_count, -(-row_count // MAX_LEAD_ROW_COUNT))
+    neighbor_count = min(row_count // ROWS_PER_NEIGHBOR, MAX_NEIGHBOR_COUNT)
+    return min(lead, measure_lead(rows, predict_without_neighbors(fit, rows, neighbor_count)))
 
 
 def _compute_readings_prior(kernels: Mapping[str, KernelFit]) -> tuple[float, float]:

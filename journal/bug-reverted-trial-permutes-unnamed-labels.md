@@ -1,10 +1,10 @@
 # A reverted trial leaves the labels of a task without class names permuted
 
-- State: open
+- State: fixed
 - Rank: 2
 - Scripts: none
 - Found by: a model that read the code of manifests
-- Tests: expected to fail: `tests/control/test_class_histories.py::test_labels_without_names_keep_their_indices_after_a_reverted_trial_of_reordered_names`
+- Tests: `tests/control/test_class_histories.py::test_labels_without_names_keep_their_indices_after_a_reverted_trial_of_reordered_names`
 
 ## How it showed
 
@@ -12,9 +12,12 @@ A node with `class_count = 3` missed a manifest that named the classes. It tried
 
 ## Cause
 
-The trial gives the stored labels the new order. A task without names keeps the store's last order, which is right if an operator removes the names, but not after a revert.
-From reading, the earlier labels are right again once the node applies the manifest, and those that arrived in between are then permuted.
+The trial gives the stored labels the new order. A task without names kept the store's last order, whatever had led to it.
 
-## Why it is open
+## Fix
 
-The store cannot tell a revert from removed names. The configuration would have to give it the order that the indices had before the trial.
+The indices of a task without names have the order of its last stable published list of that size (`get_stored_class_names`). After a revert with no such list, they have that of the first one in the trial's history.
+
+## Cost
+
+None measured. If unpublished names preceded the first manifest, and its first list has another order, a revert leaves that order, as before.

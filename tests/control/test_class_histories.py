@@ -142,22 +142,101 @@ def test_labels_train_after_the_reverted_trials_of_a_removed_and_an_added_class(
         assert list_label_names(load_node_config(path)) == dict(enumerate(FIRST_CLASSES))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-reverted-trial-permutes-unnamed-labels.md")
-def test_labels_without_names_keep_their_indices_after_a_reverted_trial_of_reordered_names(offline_fleet):
-    offline_fleet.edit_fleet(tasks={"vehicle": {"factory": "classification", "arguments": {"class_count": 3}}})
-    install_labelled_nodes(offline_fleet)
+def remove_class_names(fleet):
+    fleet.edit_fleet(tasks={"vehicle": {"factory": "classification", "arguments": {"class_count": 3}}})
+
+
+def load_class_indices(config):
+    with open_store(config) as store:
+        return store.load_samples().labels["vehicle"].argmax(axis=1).tolist()
+
+
+@pytest.fixture
+def unnamed_fleet(offline_fleet):
+    """Each node has the labels 0, 1 and 2 of a task without class names."""
+    remove_class_names(offline_fleet)
+    return install_labelled_nodes(offline_fleet)
+
+
+@pytest.mark.parametrize("first_classes", [FIRST_CLASSES, ["auto", "coach", "bicycle"]])
+def test_labels_without_names_keep_their_indices_after_a_reverted_trial_of_reordered_names(
+    unnamed_fleet, first_classes
+):
     path = Path("b/node.toml").absolute()
     trials = OverlayTrials(load_node_config(path), path)
+    for classes in (first_classes, FIRST_CLASSES, FIRST_CLASSES[::-1]):
+        set_classes(unnamed_fleet, classes)
+        unnamed_fleet.publish_fleet()
+    for _ in range(2):
+        trials.begin_trial(unnamed_fleet.get_overlay("b"), True)
+        assert load_class_indices(load_node_config(path)) == [2, 1, 0]
+
+        trials.revert_trial("the node failed")
+
+        config = load_node_config(path)
+        with open_reader(config.data_directory, config) as reader:
+            assert reader.load_samples().labels["vehicle"].argmax(axis=1).tolist() == [0, 1, 2]
+        assert load_class_indices(config) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_labels_follow_a_missed_reordering_that_precedes_the_removal_of_names(offline_fleet, is_named):
+    set_classes(offline_fleet, FIRST_CLASSES) if is_named else remove_class_names(offline_fleet)
+    fleet = install_labelled_nodes(offline_fleet)
     for classes in (FIRST_CLASSES, FIRST_CLASSES[::-1]):
-        set_classes(offline_fleet, classes)
-        offline_fleet.publish_fleet()
-    trials.begin_trial(offline_fleet.get_overlay("b"), True)
-    list_label_names(load_node_config(path))
+        set_classes(fleet, classes)
+        fleet.publish_fleet()
+        load_class_indices(fleet.get_config("a"))
+    remove_class_names(fleet)
+    fleet.publish_fleet()
 
-    trials.revert_trial("the node failed")
+    assert [load_class_indices(fleet.get_config(node_id)) for node_id in "ab"] == [[2, 1, 0]] * 2
+    path = Path("b/node.toml").absolute()
+    trials, revision = OverlayTrials(running := load_node_config(path), path), fleet.get_manifest().decode_content()
+    assert trials.verify_overlay(fleet.get_overlay("b"), revision.stable, running)
 
-    with open_store(load_node_config(path)) as store:
-        assert store.load_samples().labels["vehicle"].argmax(axis=1).tolist() == [0, 1, 2]
+
+def test_store_that_begins_without_names_follows_their_return_in_another_order(fleet):
+    fleet.publish_fleet()
+    remove_class_names(fleet)
+    fleet.publish_fleet()
+    with open_store(config := fleet.get_config("b")) as store:
+        batch = store.load_samples()
+    shutil.rmtree(config.data_directory)
+    with open_store(config) as store:
+        store.add_samples(list("xyz"), batch)
+
+    set_classes(fleet, FIRST_CLASSES[::-1])
+    fleet.publish_fleet()
+
+    for node_id in "ab":
+        assert list_label_names(fleet.get_config(node_id)) == dict(enumerate(FIRST_CLASSES))
+
+
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_first_names_cannot_move_before_they_are_stable(unnamed_fleet, is_aborted):
+    """The canary's nodes would move their labels, and the others would take the new order for that of the indices."""
+    publish_canaries(unnamed_fleet, [FIRST_CLASSES], (0,))
+    if is_aborted:
+        unnamed_fleet.end_canary("abort")
+    set_classes(unnamed_fleet, FIRST_CLASSES[::-1])
+
+    assert "'car' had index 0" in unnamed_fleet.publish_fleet("--group test" * (not is_aborted), 2)
+
+
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_other_first_names_than_a_canarys_denote_the_indices_on_all_nodes(unnamed_fleet, is_aborted):
+    publish_canaries(unnamed_fleet, [FIRST_CLASSES], (0,))
+    if is_aborted:
+        unnamed_fleet.end_canary("abort")
+    for index, classes in enumerate((["first", "bus", "third"], FIRST_CLASSES[::-1])):
+        set_classes(unnamed_fleet, classes)
+        unnamed_fleet.publish_fleet("--group test" * (not is_aborted and not index))
+        if not (is_aborted or index):
+            unnamed_fleet.end_canary("promote")
+
+        for node_id in "bc":
+            assert list_label_names(unnamed_fleet.get_config(node_id)) == dict(enumerate(classes))
 
 
 def test_class_of_a_canary_after_a_missed_abort_gets_no_labels(fleet):
@@ -378,3 +457,13 @@ def test_list_of_another_size_without_any_earlier_name_is_refused(fleet, is_publ
     set_classes(fleet, classes)
     for command in ("publish fleet --via a/node.toml", "enroll fleet inventory.csv")[: 2 - is_published]:
         assert "'day' may be a new class, or the new name of 'car'" in fleet.run_command(command, 2)
+
+
+def test_class_that_returns_to_a_former_name_at_another_index_keeps_its_labels(fleet):
+    for classes in (["car", "coach", "bicycle"], ["coach", "car", "bicycle"], [*FIRST_CLASSES, "tram"]):
+        set_classes(fleet, classes)
+        fleet.publish_fleet()
+        list_label_names(fleet.get_config("a"))
+
+    for node_id in "ab":
+        assert list_label_names(fleet.get_config(node_id)) == dict(enumerate(FIRST_CLASSES))

@@ -122,9 +122,13 @@ def _load_class_histories(config: NodeConfig, directory: Path) -> dict[str, Clas
     tried_path = get_overlay_path(directory / config.identity_file).with_name(CLASS_HISTORIES_FILENAME)
     for task, tried in read_histories(tried_path).items():
         known = histories.get(task, ())
-        has_names = task in config.fleet.tasks and config.fleet.tasks[task].arguments.get("classes")
-        if has_names and tried[: len(known)] == known:
+        if task not in config.fleet.tasks or tried[: len(known)] != known or tried == known:
+            continue
+        definition = config.fleet.tasks[task]
+        if definition.arguments.get("classes"):
             histories[task] = tried
+        elif version := definition.find_index_order(known) or definition.find_index_order(tried[::-1]):
+            histories[task] = (*tried, version)  # The indices have their order from before the trial.
     return histories or None
 
 

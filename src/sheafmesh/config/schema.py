@@ -130,6 +130,11 @@ class TaskDefinition(Section, frozen=True, kw_only=True):
     factory: str | None = None
     arguments: dict[str, Any] = {}
 
+    def find_index_order(self, history: ClassHistory) -> ClassVersion | None:
+        """Return the last stable list of `history` that has the task's `class_count`."""
+        class_count = self.arguments.get("class_count")
+        return next((item for item in history[::-1] if not item.is_canary and len(item.names) == class_count), None)
+
 
 class RelayedLog(Section, frozen=True, kw_only=True):
     """All that a node must know of an encoder whose log it only relays: its digest, and the shapes of its matrices."""

@@ -22,7 +22,7 @@ from sheafmesh.data.scenes import Indices, find_scenes
 from sheafmesh.data.sketches import compute_label_sketches
 from sheafmesh.data.subsampling import select_spread_indices
 from sheafmesh.storage.class_changes import unify_label_sizes
-from sheafmesh.storage.fingerprints import get_class_names
+from sheafmesh.storage.fingerprints import get_stored_class_names
 from sheafmesh.storage.reader import StoreReader
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, stack_samples
 from sheafmesh.storage.types import SampleBatch
@@ -91,7 +91,7 @@ class _Loader:
         self._config, self._read_store = config, read_store
         self._input_shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
         self._label_shapes = {name: (task.label_size,) for name, task in get_tasks(config).items()}
-        class_names = get_class_names(config)
+        class_names = get_stored_class_names(config)
         class_lists = read_store(StoreReader.load_class_lists) if any(class_names.values()) else {}
         self._class_lists = {
             task: lists

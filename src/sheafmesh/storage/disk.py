@@ -46,7 +46,7 @@ from sheafmesh.storage.files import (
     lock_data_directory,
     sync_path,
 )
-from sheafmesh.storage.fingerprints import get_class_names
+from sheafmesh.storage.fingerprints import get_class_names, get_stored_class_names
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import (
     BUSY_TIMEOUT_SECONDS,
@@ -157,7 +157,8 @@ class DiskStore(Store):
             return
         self._unadopted_config, uses_reserve = None, self._uses_reserve
         try:
-            self._write_with_reserve(partial(self._apply_class_names, get_class_names(config), config.class_histories))
+            class_names = get_stored_class_names(config)
+            self._write_with_reserve(partial(self._apply_class_names, class_names, config.class_histories))
         except StorageError:
             self._unadopted_config = config
             self.set_class_order(config, self.manifest)

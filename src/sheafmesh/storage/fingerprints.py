@@ -42,6 +42,15 @@ def get_class_names(config: NodeConfig) -> ClassNames:
     return list_class_names(config.fleet.tasks)
 
 
+def get_stored_class_names(config: NodeConfig) -> ClassNames:
+    """Return the `ClassNames` in whose order labels are stored. A task without names has those last published."""
+    class_names = dict(get_class_names(config))
+    for task, history in (config.class_histories or {}).items():
+        if class_names.get(task) == () and (version := config.fleet.tasks[task].find_index_order(history)):
+            class_names[task] = version.names
+    return class_names
+
+
 def list_class_names(tasks: Mapping[str, TaskDefinition]) -> ClassNames:
     """Return the `ClassNames` of `tasks`."""
     return {

@@ -22,7 +22,7 @@ from sheafmesh.storage.class_changes import (
 )
 from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, StorageError, UnknownSampleError
 from sheafmesh.storage.files import ensure_temporary_directory
-from sheafmesh.storage.fingerprints import Layout, get_class_names
+from sheafmesh.storage.fingerprints import Layout, get_stored_class_names
 from sheafmesh.storage.ragged import pad_readings
 from sheafmesh.storage.sample_encoding import StackedSize, StoredSample, decode_sample, encode_samples, stack_samples
 from sheafmesh.storage.sample_history import HistoryTable
@@ -120,7 +120,7 @@ class StoreReader:
             task: update_class_lists(
                 self._class_lists.get(task, []), names, manifest.select_class_history(task, histories.get(task, ()))
             )
-            for task, names in get_class_names(config).items()
+            for task, names in get_stored_class_names(config).items()
         }
 
     def load_checkpoint(self) -> Checkpoint | None:

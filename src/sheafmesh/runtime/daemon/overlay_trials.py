@@ -25,6 +25,7 @@ from sheafmesh.node.limits import verify_budget, verify_peers
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.daemon.replaced_definition import is_earlier_fleet_known, keep_definition
 from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS, build_overlay
+from sheafmesh.storage.fingerprints import get_stored_class_names
 from sheafmesh.tasks import get_tasks
 
 logger = logging.getLogger(__name__)
@@ -194,4 +195,4 @@ def _describe_behaviour(config: NodeConfig) -> object:
         class_histories=None,
         replaced_settings=None,
     )
-    return plain_config, compute_log_digests(fleet), withdrawn
+    return plain_config, compute_log_digests(fleet), withdrawn, get_stored_class_names(config)

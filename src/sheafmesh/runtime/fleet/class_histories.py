@@ -14,17 +14,22 @@ from sheafmesh.storage.types import ClassList
 
 
 def add_class_version(
-    history: ClassHistory, names: tuple[str, ...], is_canary: bool, open_names: tuple[str, ...] = ()
+    history: ClassHistory,
+    names: tuple[str, ...],
+    is_canary: bool,
+    open_names: tuple[str, ...] = (),
+    index_count: int = 0,
 ) -> ClassHistory:
     """Return `history` with `names` as its last list. `open_names` are those of the canary that this one replaces.
 
     A name keeps its key in the stable list, and otherwise in the open canary's. Any other name is an edit of either
-    list. Raise `InputError` if those two edits would rename different classes.
+    list. Raise `InputError` if those two edits would rename different classes. `index_count` is the stable
+    definition's `class_count`, if that has no names.
     """
     check_unique("classes", names)
     stable = tuple(version for version in history if not version.is_canary)
     canary = tuple(version for version in history if version.names == open_names)[-1:]
-    keys: dict[str, int] = {}
+    keys = {} if stable else _name_indices(history, names[:index_count])
 
     def select_free_keys(candidates: dict[str, int]) -> dict[str, int]:
         missing_names = [name for name in names if name in candidates and name not in keys]
@@ -41,11 +46,10 @@ def add_class_version(
             )
     keys |= followed
     keys |= select_free_keys(direct)
-    # The nodes of an earlier canary may have labels of a class that only it had.
-    stable_keys = {key for version in stable for key in version.keys}
+    # Nodes may have labels of a class that only an earlier canary had, or that returns to a former name.
     for version in reversed(history):
-        keys |= select_free_keys({name: key for name, key in version.index_keys().items() if key not in stable_keys})
-    new_keys = count(1 + max((key for version in history for key in version.keys), default=-1))
+        keys |= select_free_keys(version.index_keys())
+    new_keys = count(1 + max([-1, *keys.values(), *(key for version in history for key in version.keys)]))
     added = ClassVersion(names, tuple(keys[name] if name in keys else next(new_keys) for name in names), is_canary)
     if not any(version.names == names for version in (*stable[-1:], *canary)):
         _verify_unambiguous(history, added)
@@ -104,6 +108,18 @@ def write_class_histories(node_directories: Iterable[Path], histories: Mapping[s
         for path in (directory / CLASS_HISTORIES_FILENAME for directory in node_directories):
             if not path.exists() or path.read_bytes() != content:
                 replace_file(path, content)
+
+
+def _name_indices(canaries: ClassHistory, names: tuple[str, ...]) -> dict[str, int]:
+    """Return the keys of the first names of stored indices. Only some nodes have applied the lists of `canaries`."""
+    keys = {name: index for index, name in enumerate(names)}
+    for name, key in (item for version in canaries for item in version.index_keys().items()):
+        if keys.get(name, key) != key:
+            raise InputError(
+                f"{name!r} had index {key} in a canary, so index {keys[name]} may reorder the stored labels or correct "
+                "their names; first give all nodes the canary's order to reorder, or unused names to correct"
+            )
+    return keys
 
 
 def _verify_unambiguous(history: ClassHistory, added: ClassVersion) -> None:

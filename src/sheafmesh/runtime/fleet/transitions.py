@@ -33,7 +33,7 @@ def replace_stable(previous: FleetManifest, revision: FleetRevision) -> FleetMan
             replaced=_list_replaced_revisions(previous, revision),
             is_promoted=is_promoted,
             histories=histories,
-            class_histories=_add_classes(previous.class_histories, revision),
+            class_histories=_add_classes(previous.class_histories, revision, previous=previous),
         )
     )
 
@@ -59,7 +59,7 @@ def start_canary(
         aborted_digests=tuple(digest for digest in previous.aborted_digests if digest not in digests),
         histories=_withdraw_revision(previous.histories, revision),
         canary_histories=_add_revision(_omit_replaced_canaries(previous, revision), revision),
-        class_histories=_add_classes(previous.class_histories, revision, True, previous.canary),
+        class_histories=_add_classes(previous.class_histories, revision, True, previous),
     )
 
 
@@ -196,18 +196,23 @@ def _add_classes(
     histories: Mapping[str, ClassHistory],
     revision: FleetRevision,
     is_canary: bool = False,
-    open_canary: FleetRevision | None = None,
+    previous: FleetManifest | None = None,
 ) -> dict[str, ClassHistory]:
-    histories, open_classes = dict(histories), _list_classes(open_canary) if open_canary else {}
+    histories, open_classes = dict(histories), _list_classes(previous.canary) if previous and previous.canary else {}
+    stable_arguments = {task: item.arguments for task, item in _list_tasks(previous.stable).items()} if previous else {}
     for task, names in _list_classes(revision).items():
         with prefix_input_errors(f"tasks.{task}.arguments.classes"):
-            histories[task] = add_class_version(histories.get(task, ()), names, is_canary, open_classes.get(task, ()))
+            history, index_count = histories.get(task, ()), stable_arguments.get(task, {}).get("class_count", 0)
+            histories[task] = add_class_version(history, names, is_canary, open_classes.get(task, ()), index_count)
     return histories
 
 
+def _list_tasks(revision: FleetRevision) -> dict[str, TaskDefinition]:
+    return convert_table(revision.table["tasks"], dict[str, TaskDefinition], "manifest")
+
+
 def _list_classes(revision: FleetRevision) -> dict[str, tuple[str, ...]]:
-    tasks = convert_table(revision.table["tasks"], dict[str, TaskDefinition], "manifest")
-    return {task: names for task, names in list_class_names(tasks).items() if names}
+    return {task: names for task, names in list_class_names(_list_tasks(revision)).items() if names}
 
 
 def _withdraw_revision(histories: Mapping[str, EncoderHistory], revision: FleetRevision) -> Histories:

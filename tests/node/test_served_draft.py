@@ -42,6 +42,39 @@ def test_draft_that_one_holder_has_promoted_is_still_compared_on_the_others(monk
     assert fleet.list_served_sources(fleet.hosts[0], 10)[-1] == (Source.RETAINED,)
 
 
+def reinstall_holder(fleet, host, **fields):
+    """Start `host` with an empty disk, without `identity.key.served`, and with `fields` in its configuration."""
+    deployment = fleet.simulation.deployment
+    build_config = deployment.build_node_config
+    deployment.build_node_config = lambda index, *items: replace(
+        build_config(index, *items), **({"served_digests": (), **fields} if index == host.index else {})
+    )
+    host.replace_disk()
+    host.start_process()
+
+
+def test_draft_that_a_new_holder_has_promoted_is_still_compared_on_the_others(monkeypatch):
+    fleet = change_to_earlier_file(monkeypatch)
+    reinstall_holder(fleet, installed := fleet.hosts[1])
+    assert fleet.list_served_sources(installed, 14)[-1] == (Source.RETAINED,)
+
+    installed.node.finish_rollout()
+
+    assert fleet.list_served_sources(fleet.hosts[0], 20)[-1] == (Source.RETAINED,)
+    assert installed.get_status().rollout is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-served-draft-counts-as-rollback.md")
+def test_draft_that_a_new_holder_has_served_without_peers_is_still_compared_on_the_others(monkeypatch):
+    fleet = change_to_earlier_file(monkeypatch)
+    reinstall_holder(fleet, installed := fleet.hosts[0], peers=(), max_guest_links=0)
+    fleet.list_served_sources(installed, 8)
+
+    installed.update_peers()
+
+    assert fleet.list_served_sources(fleet.hosts[1], 20)[-1] == (Source.RETAINED,)
+
+
 def test_rollback_of_one_holder_reaches_a_holder_that_is_three_links_away(monkeypatch):
     fleet = change_to_earlier_file(monkeypatch, restoring_index=0)
 

@@ -481,7 +481,10 @@ def _advance_rollout(selection: Selection, slot_id: int, observation: Observatio
     }
     slots = {key: item for key, item in selection.slots.items() if item.digests == observation.digests}
     slots.pop(slot_id, None)
-    return replace(_reset_rollout(selection), slots=slots, final_gains=final_gains)
+    history = selection.history
+    if slot.is_fetched and evidence is None and not mesh.is_replaced_unserved:  # No `change_encoders` has recorded it.
+        history += ((slot.digests, slot.evidence),)
+    return replace(_reset_rollout(selection), slots=slots, history=history, final_gains=final_gains)
 
 
 def _stack_slots(

@@ -1,10 +1,11 @@
 # An upgrade of PyTorch changes frozen weights under the same digest
 
-- State: fixed
+- State: fixed, except across nodes of release 0.5.0
 - Rank: 2
 - Scripts: `torch_upgrade_changes_frozen_weights`
 - Found by: an independent model that tested other software's effects
 - Tests: `tests/model/test_constants.py::test_stored_model_is_refused_if_its_constants_are_drawn_differently`, `tests/node/test_fleet_constants.py::test_wiped_node_with_other_constants_stops_before_it_serves`, `tests/node/test_fleet_constants.py::test_established_holders_with_other_constants_keep_running_and_are_not_in_sync`, `tests/node/test_fleet_constants.py::test_holders_that_start_together_with_other_constants_stop_training_one_log`
+- Expected to fail: `tests/node/test_fleet_constants.py::test_wiped_node_with_other_constants_serves_nothing_behind_reports_without_fingerprints`
 
 ## How it showed
 
@@ -32,3 +33,7 @@ The node needs its earlier PyTorch, or a new encoder. A model that 0.5.0 stored 
 The report grows by about 40 bytes for each custom encoder with constants. Nodes of 0.5.0 ignore the field and do not pass it on, so only upgraded paths compare. The baseline `encoder.sync=gossip` has no report.
 One established holder that differs can stop the training of its whole log until the operator acts. A holder with wrong constants also stops correct nodes that join near it.
 A node that has served alone with other constants needs a wipe after its PyTorch is changed.
+
+## Limit
+
+A holder of 0.5.0 says nothing about its constants, so a wiped node beside it can only serve unchecked, or not at all. It serves, since a refusal would hit every correct node in a partly upgraded fleet.

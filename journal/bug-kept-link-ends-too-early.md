@@ -1,10 +1,11 @@
 # A removed link ends although its replacement has never been up
 
-- State: fixed
+- State: fixed, except for a manifest without room for its removals
 - Rank: 2
 - Scripts: `repeated_removal_splits_mesh`, `ninth_removal_cuts_off_node`, `ninth_removal_cuts_off_node --variant port`
 - Found by: an independent model that tested the fixes to manifests
-- Tests: `tests/control/test_notices.py::test_repeated_removal_needs_its_replacing_link_to_be_up_again`, `tests/control/test_notices.py::test_only_a_pending_removal_outlasts_the_limit_of_later_ones`, `tests/control/test_notices.py::test_removed_link_has_the_published_ports_of_its_ends`
+- Tests: `tests/control/test_notices.py::test_repeated_removal_needs_its_replacing_link_to_be_up_again`, `tests/control/test_notices.py::test_only_a_pending_removal_outlasts_the_limit_of_later_ones`, `tests/control/test_notices.py::test_removed_link_has_the_published_ports_of_its_ends`, `tests/control/test_notices.py::test_no_removal_ends_through_a_node_that_reports_no_notices`, `tests/control/test_publish.py::test_node_that_is_cut_off_reports_each_removal_as_pending`
+- Expected to fail: `tests/control/test_notices.py::test_removed_link_stays_although_its_manifest_has_no_room_for_it`
 
 ## How it showed
 
@@ -20,11 +21,15 @@ The repeated removal had the first one's key, under which the nodes had recorded
 
 ## Fix
 
-The key depends on the manifest's version. `publish` asks its node which removals have a notice, and keeps those beyond the last 8. A peer whose `listen_address` changes gets its new address in all removals.
+The key depends on the manifest's version. `publish` asks its node which removals have a notice, and keeps those beyond the last 8. A node reports all removals until it has had time to hear their notices, and 0.5.0 counts as doing so. A peer whose `listen_address` changes gets its new address in all removals.
 
 ## Cost
 
-A node hears no notice while it is cut off, just after a reload, or under release 0.5.0. A `publish` through it then still drops a pending removal that precedes the last 8.
+A `publish` drops no removal within 12 rounds of its node's reload or latest manifest, within 6 of its isolation, or through release 0.5.0.
+
+## Limit
+
+A manifest that exceeds 256 KiB with its removals omits them, with a warning. A refusal would block changes of a large fleet's links that 0.5.0 accepts.
 
 ## Designs that were rejected
 

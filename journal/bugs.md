@@ -25,7 +25,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](bug-score-dips-in-label-stream.md#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). |
 | 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
 | 2 | [A removed link ends although its replacement has never been up](bug-kept-link-ends-too-early.md) | fixed; the rest is open |
-| 2 | [A reverted trial leaves the labels of a task without class names permuted](bug-reverted-trial-permutes-unnamed-labels.md) | open |
 | 2 | [A wiped node with few labels scores less than before](bug-wipe-loses-stepped-weights.md) | fixed, except for snapshots that release 0.5.0 took, whose earlier rounds no node has kept; the rest is open |
 | 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bug-restore-after-wipe-returns-class-samples.md) | fixed, except for the cases under Limit; the rest is open |
 | 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed; the rest is open |
@@ -220,6 +219,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A blockage node never adopts a change from metres to degrees](bug-degrees-count-as-small-area.md) | fixed |
 | 2 | [A bus asks a candidate only at the address to which it last followed it](bug-candidate-keeps-obsolete-address.md) | fixed |
 | 2 | [A bystander's backup, or a holder that leaves at a deletion, brings the deleted labels' branch back](bug-backup-undoes-deletion.md) | fixed |
+| 2 | [A canary that first names the classes gives its group other labels than the rest](bug-canary-moves-first-class-names.md) | fixed |
 | 2 | [A canary's adapters reach all nodes when a second canary drops its `input_shape`](bug-replaced-canary-keeps-adapters.md) | fixed |
 | 2 | [A change from powers to beam indices fires the accuracy alert](bug-index-labels-raise-alert.md) | fixed |
 | 2 | [A change soon after a reboot opens no rollout](bug-change-after-reboot-skips-rollout.md) | fixed |
@@ -311,6 +311,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A retained model never regains a sensor that the node had lost meanwhile](bug-undone-change-loses-sensor.md) | fixed |
 | 2 | [A retired node that still runs returns to its installed settings](bug-retired-node-loses-published-keys.md) | fixed |
 | 2 | [A reversed `round_seconds` leaves marks that block a link](bug-marks-of-another-round-length.md) | fixed |
+| 2 | [A reverted trial leaves the labels of a task without class names permuted](bug-reverted-trial-permutes-unnamed-labels.md) | fixed |
 | 2 | [A rollout ends on weaker evidence than in release 0.4.0](bug-rollout-rule-is-weaker.md) | fixed |
 | 2 | [A row of 0.1.0 that 0.3.0 extended and then corrected returns after the upgrade](bug-rounded-part-is-not-recognised.md) | fixed |
 | 2 | [A row without readings gets two answers from one mixture](bug-mixture-prior-depends-on-row-count.md) | fixed |
@@ -423,6 +424,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [New frames of noisy static scenes renew the privacy budget](bug-noisy-scenes-renew-budget.md) | fixed |
 | 2 | [No node starts with the lowest PyTorch that the package allows](bug-lowest-torch-cannot-start.md) | fixed |
 | 2 | [Nodes disagree on a class that one canary renames and the next moves](bug-canary-groups-disagree-on-classes.md) | fixed |
+| 2 | [Nodes disagree on the indices of a task whose class names were removed](bug-missed-reordering-before-unnamed-classes.md) | fixed |
 | 2 | [Noisy repeats of many static scenes earn a privacy budget (K14)](bug-unrecognised-static-scenes.md) | fixed |
 | 2 | [On a full Btrfs volume, the trainer dies of SIGBUS, and a start cannot commit](bug-full-btrfs-refuses-overwrites.md) | fixed |
 | 2 | [On a full XFS volume, a start never uses its reserve](bug-full-xfs-leaves-reserve-unused.md) | fixed |
@@ -507,6 +509,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A budget under about 5,800 bytes silently turns beam sections off](bug-small-budget-disables-sheaf.md) | fixed |
 | 3 | [A bus's second node without candidates counts as stationary](bug-bus-leaf-stops-search.md) | fixed |
 | 3 | [A class name in decomposed Unicode is refused](bug-decomposed-class-name-is-refused.md) | fixed |
+| 3 | [A class that returns to a former name at another index loses its labels](bug-former-class-name-counts-as-new.md) | fixed |
 | 3 | [A client of the fleet directory cannot predict while a canary appends a class](bug-client-with-more-classes-cannot-predict.md) | fixed |
 | 3 | [A client's timeout is logged as a stopped trainer](bug-client-timeout-logged.md) | fixed |
 | 3 | [A column of only empty labels is refused for a task with several values](bug-empty-label-column-refused.md) | fixed |

@@ -39,13 +39,11 @@ Samples:
 
 - A route that repeats 24 values to within float32 is refused as a rounded copy.
 - A timestamp id in Parquet depends on its unit, so a rewritten file would be stored twice. pandas' row with the index name, below two header rows, becomes an empty sample.
-- From reading: a wipe may lose the class versions of a task that was named, unnamed and named again.
 - From reading: restoring an earlier and then a later backup still undoes corrections if both are from 0.5.0, or after 32 further openings with corrections. `--first-row-index=0` does not save the new `file_id`.
-- After `[bus2, car]` became `[car, bus, bike]`, the restored name `bus` counted as new, and its labels did not train (real processes, once).
 
 Changes and the log:
 
-- A mixture fell from 91 to 67 around a further `publish` in an open rollout (real processes, once). From reading: `PUT /v1/peers` cannot end a kept link.
+- A mixture fell from 91 to 67 around a further `publish` in an open rollout (real processes, once).
 - An encoder that is worse only in combination passes with another sensor's rollback.
 - A reinstalled holder behind a relay of 0.5.0 once answered 503 for 50 rounds of a weights rollout. Release 0.5.0 takes a limited averaging rate for convergence.
 - From reading: holders that have applied a new encoder fork if only rejecting holders connect them. A new node on the same machine that takes a moved node's old port gets its `http_address`.
@@ -80,6 +78,7 @@ Not tried: an upgrade during a fork's blend or with a fetched substitute, `clust
 | An interrupted `enroll` | an interrupt at each of 22 file replacements | a repeat ends with the right keys |
 | Voted reverts with a kill and a cut | 13 real nodes, one run | in sync, without a quarantine |
 | An evicted sample's corrected label stays in `identity.key.corrections` | reading | it is the current label, which a backup needs |
+| `PUT /v1/peers` cannot end a kept link | reading | true, and now in the manual: a corrected address would otherwise end the link that connects the mesh |
 | An upgrade changes a small node's answers | real processes of 0.4.0 | equal accuracy after a restart and an upgrade |
 
 At 0f94cc6d, none of the fault seeds 2710000 to 2710299 failed.

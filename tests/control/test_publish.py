@@ -257,6 +257,22 @@ def test_only_link_between_two_parts_stays_until_the_one_that_replaces_it_works(
     wait_until(lambda: [fleet.get_status(node_id)["manifest"]["detail"] for node_id in "bc"] == [None, None])
 
 
+def test_node_that_is_cut_off_reports_each_removal_as_pending(fleet):
+    fleet.start_line(dict.fromkeys("abc", "position"))
+    fleet.rows["c"] = fleet.rows["c"].replace(",b,", ",a,")
+    fleet.enroll_nodes()
+    fleet.run_command("publish fleet --via a/node.toml")
+    fleet.wait_for_manifest(1)
+    client = ControlClient(fleet.connect("a"))
+    manifest = verify_document(client.get_document(), client.config.fleet.authority_key).decode_content()
+    wait_until(lambda: client.list_pending_removal_keys() == [])
+
+    for node_id in "bc":
+        fleet.kill_node(node_id)
+
+    wait_until(lambda: client.list_pending_removal_keys() == [manifest.link_removals[0].key])
+
+
 def test_correct_new_addresses_are_applied_also_beside_a_node_that_is_down(fleet):
     fleet.start_line(dict.fromkeys("abc", "position"))
     fleet.kill_node("c")

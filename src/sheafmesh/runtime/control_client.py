@@ -53,10 +53,10 @@ class ControlClient:
         files = self._client.request_json("GET", "/v1/manifest")["files"]
         return [file_id for file_id, item in files.items() if item["stored_block_count"] < item["block_count"]]
 
-    def list_pending_removal_keys(self) -> list[bytes]:
-        """Return the keys of the link removals whose notices the node hears. Release 0.5.0 hears none."""
-        keys = self._client.request_json("GET", "/v1/manifest").get("pending_link_removals", ())
-        return [bytes.fromhex(key) for key in keys]
+    def list_pending_removal_keys(self) -> list[bytes] | None:
+        """Return the keys of the link removals that may have a notice, or None for release 0.5.0, which hears none."""
+        keys = self._client.request_json("GET", "/v1/manifest").get("pending_link_removals")
+        return None if keys is None else [bytes.fromhex(key) for key in keys]
 
     def get_revision(self, has_files: bool) -> FleetRevision:
         """Return the fleet definition that the node runs. For `has_files`, it must have all the weights files."""

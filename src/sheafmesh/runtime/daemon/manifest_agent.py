@@ -48,6 +48,8 @@ class AgentParameters:
     """A neighbour that has not asked for a file for this long has it, and has reloaded."""
     link_timeout_rounds: float = 6.0
     """A required link is overdue this long after the node's start and the manifest's arrival."""
+    notice_timeout_rounds: float = 6.0
+    """Another node's notice arrives within this time of the own links' deadline, or of a link's return."""
 
 
 AGENT = AgentParameters()
@@ -161,6 +163,15 @@ class ManifestAgent:
             raise InputError(str(error)) from error
         except OSError as error:
             raise select_error_type(error)(f"cannot store file {file_id}: {error}") from error
+
+    def list_pending_removal_keys(self) -> list[bytes]:
+        """Return the keys of the link removals that have a notice, or all while the node may not have heard one yet."""
+        start_rounds = max(self._link_deadline, self._last_cut_off_rounds)
+        is_settled = self._distributor.manifest is self._seen_manifest and (
+            self._get_age_rounds() - start_rounds > AGENT.notice_timeout_rounds
+        )
+        now, keys = self._read_seconds(), [removal.key for removal in self._control.link_removals]
+        return [key for key in keys if not is_settled or self._control.count_notice_origins(key, now)]
 
     def _get_age_rounds(self) -> float:
         return (self._read_seconds() - self._start_seconds) / self._driver.config.fleet.round_seconds

@@ -108,11 +108,7 @@ class _ManifestRoutes:
         return msgspec.structs.asdict(node.manifest_status) | {
             "public_key": node.control.public_key,
             "document": manifest and manifest.encode_document(),
-            "pending_link_removals": [
-                removal.key.hex()
-                for removal in node.control.link_removals
-                if node.control.count_notice_origins(removal.key, read_node_seconds())
-            ],
+            "pending_link_removals": [key.hex() for key in self._agent.list_pending_removal_keys()],
             "files": {
                 blob.info.id.hex(): {"block_count": blob.info.block_count, "stored_block_count": blob.stored_count}
                 for blob in self._agent.list_files()

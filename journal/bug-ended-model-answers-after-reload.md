@@ -22,4 +22,4 @@ A new server knew neither that model nor the deadline of the current one, so eac
 
 ## Cost
 
-Such a node answers 503 until its first commit. So does one whose server restarts after the deadline while its trainer is merely slow. A restart of the whole node forgets the deadline.
+Such a node answers 503 until its first commit. So does one whose server restarts after the deadline while its trainer is merely slow. [A restart of the whole node](bug-ended-model-answers-after-restart.md) has its own fix.

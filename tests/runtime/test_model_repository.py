@@ -132,14 +132,33 @@ def test_model_with_withdrawn_samples_outlasts_its_deadline_only_while_the_train
     async def pause_trainer():
         repository = TimedRepository(mailbox, monkeypatch)
         repository.publish(0, DELETED)
-        assert [repository.has_model(1.9), repository.has_model(2)] == [True, False]
+        assert repository.has_model(1.5)
         repository.models.record_trainer_response()
-        assert [repository.has_model(2.9), repository.has_model(3)] == [True, False]
+        assert [repository.has_model(2.4), repository.has_model(2.5)] == [True, False]
         repository.publish(4, REFITTED)
         assert repository.has_model(99)
         assert not repository.models.has_withdrawal.is_set()
 
     asyncio.run(pause_trainer())
+
+
+@pytest.mark.parametrize("has_request", [False, True])
+def test_model_that_ended_while_the_trainer_was_paused_stays_ended(mailbox, monkeypatch, has_request):
+    async def resume_trainer():
+        repository = TimedRepository(mailbox, monkeypatch)
+        repository.publish(0, DELETED)
+        assert repository.has_model(1.9)
+        repository.round = 2
+        if has_request:
+            assert not repository.has_model(2)
+        repository.models.record_trainer_response()
+        assert not repository.has_model(2)
+        repository.publish(2.1, DELETED._replace(model=READY.model._replace(round=8)))
+        assert not repository.has_model(2.1)
+        repository.publish(3, REFITTED)
+        assert repository.has_model(99)
+
+    asyncio.run(resume_trainer())
 
 
 @pytest.mark.parametrize("has_request", [False, True])

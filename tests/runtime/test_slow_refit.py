@@ -60,3 +60,16 @@ def test_pin_is_answered_during_a_long_refit(refitting_node):
             assert refitting_node.client.get_status()["pinned_round"] == pinned_round
         finally:
             refitting_node.kill_process()
+
+
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_restarted_node_awaits_the_refit_unless_a_model_is_pinned(refitting_node, tmp_path, is_pinned):
+    if is_pinned:
+        refitting_node.client.pin_model()
+    refitting_node.kill_process()
+    refitting_node.start_process()
+    if not is_pinned:
+        time.sleep(WAITED_ROUND_COUNT * CONFIG.fleet.round_seconds)
+        assert not refitting_node.client.get_status()["is_ready"]
+        (tmp_path / "slow").unlink()
+    refitting_node.wait_until_ready()

@@ -111,6 +111,8 @@ class Node:
     `external_record` is the last result of `create_external_record` that an earlier incarnation made durable.
     Incarnations with the same `host_boot_id` read `now` from the same clock. A snapshot's download continues from the
     blocks in `snapshot_store`. After a reload, the stopped `predecessor` supplies the mesh time and the revocations.
+    With `has_unfitted_withdrawals`, the stored model has learned withdrawn samples, so it does not serve in place of a
+    late first job unless it is pinned.
     """
 
     def __init__(
@@ -127,6 +129,7 @@ class Node:
         host_boot_id: str | None = None,
         snapshot_store: BlobStore | None = None,
         predecessor: "Node | None" = None,
+        has_unfitted_withdrawals: bool = False,
     ) -> None:
         fleet = config.fleet
         if identity.node_id != config.id:
@@ -248,7 +251,8 @@ class Node:
         self._stored_records = stored if self._fallback else None  # For an unpin, until the first job's commit.
         self._pin_deadline, self._job_round = inf, 0
         self._has_commit_failed = False
-        self._fallback_deadline = now + _FIRST_JOB_TIMEOUT_ROUNDS * fleet.round_seconds
+        awaits_refit = has_unfitted_withdrawals and self._selector.selection.pinned_round is None
+        self._fallback_deadline = inf if awaits_refit else now + _FIRST_JOB_TIMEOUT_ROUNDS * fleet.round_seconds
         if checkpoint and checkpoint.round == floor(wall_time) and is_unchanged and not history.has_later_commit:
             # An engine's first round gives its stored weights, and the engine keeps the replay for the next round.
             encoders = self._engine.start_training(wall_time)()
@@ -256,7 +260,7 @@ class Node:
             self._rounds.resume_after(checkpoint.round)
             if model := self._restore_model(stored, encoders):
                 self.served = self._selector.create_served_model(checkpoint.round, model, is_log_in_sync=False)
-        elif checkpoint and self._selector.selection.is_frozen:
+        elif checkpoint and self._selector.selection.is_frozen and not awaits_refit:
             self._resumed_model = self._restore_model(stored, {})
             self._phase = _Phase.TRAINED if self._resumed_model else _Phase.IDLE
 

@@ -25,7 +25,7 @@ from sheafmesh.serving.outliers import ReferenceCache, SensorReference
 
 # A running trainer replaces a model within this time after a deletion or relabelling.
 WITHDRAWAL_TIMEOUT_ROUNDS = 2
-# After that time, the model answers only while the trainer has responded within this time or within a round.
+# After that time, the model ends once the trainer has been silent for this time and for a round.
 MIN_SILENCE_SECONDS = 2.0
 RETRY_INTERVAL_SECONDS = 0.1
 
@@ -87,7 +87,11 @@ class ModelRepository:
         self._expiry_time = min(self._expiry_time, self._withdrawal_deadline)
 
     def record_trainer_response(self) -> None:
-        """Note that the trainer's event loop runs."""
+        """Note that the trainer's event loop runs. A model that has ended during its silence stays ended."""
+        self._check_deadlines()
+        self._extend_silence_deadline()
+
+    def _extend_silence_deadline(self) -> None:
         assert self._latest is not None
         self._silence_deadline = read_node_seconds() + max(self._latest.config.fleet.round_seconds, MIN_SILENCE_SECONDS)
 
@@ -99,10 +103,10 @@ class ModelRepository:
         return self._check_deadlines()
 
     def _check_deadlines(self) -> LoadedModel | None:
-        if self._expiry_time < math.inf and read_node_seconds() >= self._expiry_time:
+        deadline = min(self._expiry_time, max(self._withdrawal_deadline, self._silence_deadline))
+        if self._model and deadline < math.inf and read_node_seconds() >= deadline:
             self._set_model(None)
-        deadline = max(self._withdrawal_deadline, self._silence_deadline)
-        return None if deadline < math.inf and read_node_seconds() >= deadline else self._model
+        return self._model
 
     def get_round(self, trainer_round: int | None) -> int | None:
         """Return the round to report. `trainer_round` is the durable one of a trainer that is not ready."""
@@ -190,7 +194,7 @@ class ModelRepository:
             self._expiry_time = min(self._expiry_time, publication.overlap_deadline)
         else:
             self._set_model(None)
-        self.record_trainer_response()
+        self._extend_silence_deadline()
         self._update_withdrawal_deadline(publication, now)
         if not publication.model or publication.is_stopping:
             self._expiry_time = min(self._expiry_time, self._withdrawal_deadline)

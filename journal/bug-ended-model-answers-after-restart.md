@@ -1,0 +1,24 @@
+# A model that ended for withdrawn samples answers again after a restart of the node
+
+- State: fixed
+- Rank: 3
+- Scripts: none
+- Found by: an independent model that tested serving, as a lead
+- Tests: `tests/runtime/test_slow_refit.py::test_restarted_node_awaits_the_refit_unless_a_model_is_pinned`
+
+## How it showed
+
+On real processes with rounds of 0.5 s, a node was killed after a relabelling, before its refit. After its restart, it answered with the replaced label until its first job ended.
+
+## Cause
+
+The stored model serves in place of a first job that takes over 0.6 rounds, and at once if it needs no log. Only the memory of the node's processes had the withdrawal's deadline.
+
+## Fix
+
+The store counts the withdrawals that its model reflects. If that model lacks one, a trainer that starts awaits its first job.
+The stored model still serves if it is pinned, within its own round, and after a failed commit, so that a full or read-only disk costs only writes.
+
+## Cost
+
+After a correction just before a stop, or of a stopped or restored node, a slow first job delays the first answer.

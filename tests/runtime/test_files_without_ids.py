@@ -170,3 +170,26 @@ def test_file_of_several_requests_continues_its_export_after_a_wipe(config):
     with NodeProcess(config) as node:
         node.client.ingest({"id": sample_ids, **create_rows(range(20))})
         assert node.client.ingest(create_rows(range(25)), source="log")["sample_count"] == 25
+
+
+@pytest.mark.parametrize("added_count", [0, 2])
+@pytest.mark.parametrize("is_running", [False, True])
+def test_first_row_index_0_identifies_the_file_of_its_source(config, tmp_path, monkeypatch, is_running, added_count):
+    def ingest_file(expected, *options):
+        assert expected in CliRunner().invoke(app, ["ingest", "node.toml", str(path), *options]).output
+
+    def replace_file(row_count):
+        (new_path := tmp_path / f"{row_count}.csv").write_text("position_x,position_y,beam\n" + "1,1,0\n" * row_count)
+        new_path.replace(path)
+
+    monkeypatch.setattr(ingest, "load_node_config", lambda _: config)
+    path = tmp_path / "drive.csv"
+    with NodeProcess(config) if is_running else nullcontext():
+        replace_file(10)
+        ingest_file("Stored 10 ", "--first-row-index=0")
+        replace_file(10 + added_count)
+        ingest_file("has replaced the one")
+        ingest_file(f"Stored {added_count} ", "--first-row-index=0")
+        with path.open("a") as file:
+            file.write("1,1,0\n" * 5)
+        ingest_file("Stored 5 ")

@@ -491,7 +491,8 @@ class NodeClient:
         is_stored: bool,
         source: Source | None = None,
     ) -> Any:
-        headers = {FILE_ID_HEADER: str(source.file_id)} if source and source.file_id is not None else {}
+        file_id = source.file_id if source and (is_stored or source.has_reusable_name) else None
+        headers = {} if file_id is None else {FILE_ID_HEADER: str(file_id)}
         write_npz(body := io.BytesIO(), part, max_padding_bytes=0)
         round_seconds = self.config.fleet.round_seconds if self.config else 0
         deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS + 2 * round_seconds

@@ -67,7 +67,7 @@ def read_sample_files(
         file_paths = [path for path in paths if str(path) == name] or [p for p in paths if p.suffix.lower() == ".npy"]
         path_name, *other_names = (path.resolve().as_uri() for path in sorted(file_paths))
         file_source = source if source.is_declared else replace(source, name=path_name, other_names=tuple(other_names))
-        if file_source.has_reusable_name:
+        if not (source.is_declared or source.first_row_index):
             file_source = replace(file_source, file_id=read_file_id(min(file_paths)))
         with prefix_input_errors(name):
             files.append(SampleFile(name, *validate_samples(config, arrays, file_source)))

@@ -128,11 +128,11 @@ class SourceInserter(SampleInserter):
         if self._manifest.last_sequence > initial_sequence:
             name_hash, row_count = _compute_source_id(source.name), first_index + len(self._batch)
             self._histories.save_source(name_hash, source.source_id, row_count, self._manifest.last_sequence)
-            if source.file_id is not None:
-                self._histories.save_source(
-                    _hash_file_key(source.name), source.file_id, 0, self._manifest.last_sequence
-                )
             self.extend_reading_index(self._manifest.last_sequence)
+        if source.file_id is not None:
+            file_key, last_sequence = _hash_file_key(source.name), self._manifest.last_sequence
+            if last_sequence > initial_sequence or self._histories.load_source(file_key) != (source.file_id, 0):
+                self._histories.save_source(file_key, source.file_id, 0, last_sequence)
 
     def _check_replaced_file(self, source: Source, name: str, source_id: int, known_row_count: int) -> None:
         """Refuse another file at the source's path if the known rows are all equal, which identifies no recording."""

@@ -42,13 +42,16 @@ class Source:
     may_be_later_part: bool = False  # `first_row_index` may count a client's earlier parts of the same file.
     # The paths of the other files that hold the rows' arrays. An earlier ingest of fewer files may have used one.
     other_names: tuple[str, ...] = field(default=(), compare=False)
-    # Identifies the file at the path `name`, unless the user has declared the source or `first_row_index`.
+    # Identifies the file at the path `name`, unless the user has declared the source or the file lacks its first rows.
     file_id: int | None = field(default=None, compare=False)
 
     @property
     def has_reusable_name(self) -> bool:
-        """Whether the user has not stated that the rows continue the latest source of `name`."""
-        return self.file_id is not None or (not self.is_declared and self.first_row_index is None)
+        """Whether the user has not stated that the rows continue the latest source of `name`.
+
+        A request declares every source, so its comparison has a `file_id` only for such a name.
+        """
+        return self.file_id is not None if self.is_declared else self.first_row_index is None
 
     def __post_init__(self) -> None:
         if self.equal_rows not in get_args(EqualRows):

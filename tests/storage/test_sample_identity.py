@@ -112,6 +112,19 @@ def test_integer_id_is_the_same_with_a_decimal_point(stored_id, other_id):
     assert store.add_samples([other_id], FULL_BATCH.select_rows([1])).sample_count == 2
 
 
+@pytest.mark.parametrize("zone", ["", "Z", "+0100"])
+@pytest.mark.parametrize(("stored_digits", "other_digits"), [(".250", ".250000000"), (".000000", ""), ("", ".000")])
+def test_timestamp_id_is_the_same_in_any_unit(stored_digits, other_digits, zone):
+    stored_id, other_id, later_id = (f"2025-03-01 14:00:10{x}{zone}" for x in (stored_digits, other_digits, ".250001"))
+    store, batch = MemoryStore(), FULL_BATCH.select_rows([0])
+    store.add_samples([stored_id], batch)
+    assert store.add_samples([other_id], batch).duplicate_count == 1
+    assert store.relabel_samples([other_id], {"beam": np.full((1, 4), 0.5, np.float32)}) == 1
+    store.delete_samples(SampleSelection())
+    assert store.add_samples([other_id], batch).previously_deleted_count == 1
+    assert store.add_samples([later_id], batch).sample_count == 1
+
+
 def test_row_without_a_label_does_not_convert_an_index_of_an_earlier_codebook():
     store, batch = MemoryStore(), select_arrays("position", "beam")
     store.add_samples(GIVEN_IDS, batch)

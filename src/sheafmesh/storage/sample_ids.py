@@ -1,4 +1,4 @@
-"""The ids of a source's rows, and the spellings of a numeric id."""
+"""The ids of a source's rows, and the spellings of a numeric or timestamp id."""
 
 import re
 from collections.abc import Collection
@@ -7,6 +7,8 @@ NO_SOURCE = 0
 _ROW_ID = re.compile(r"([0-7][0-9a-f]{15})-[0-9]+")
 _DIGEST_ID = re.compile(r"[0-9a-f]{32}-[1-9][0-9]*")
 _INTEGER_ID = re.compile(r"(-?[0-9]+)(\.0+)?")
+_TIMESTAMP_ID = re.compile(r"([0-9-]{10}[ T][0-9:]{8})(?:\.([0-9]+))?(Z|[-+][0-9:]+|)")
+_TIMESTAMP_DIGIT_COUNTS = (0, 3, 6, 9)  # Of the fraction, in the units from seconds to nanoseconds.
 
 
 def format_row_id(source_id: int, row_index: int) -> str:
@@ -27,9 +29,13 @@ def is_digest_id(sample_id: str) -> bool:
 def list_spellings(sample_id: str, max_zero_count: int, id_formats: Collection[str] = ()) -> list[str]:
     """Return 12 for 12.0, 12.0, 12.00, ... for 12, and `sample_id` in each format string of `id_formats` that applies.
 
-    A CSV file's ids keep such zeros unless all are integers.
+    A CSV file's ids keep such zeros unless all are integers. A timestamp's zeros depend on its unit in a Parquet file.
     """
     spellings = [item.format(sample_id) for item in id_formats if "{}" in item]
+    if match := _TIMESTAMP_ID.fullmatch(sample_id):
+        digits = (match[2] or "").rstrip("0")
+        fractions = (f".{digits:0<{count}}".rstrip(".") for count in _TIMESTAMP_DIGIT_COUNTS if count >= len(digits))
+        return [item for fraction in fractions if (item := match[1] + fraction + match[3]) != sample_id] + spellings
     if not (match := _INTEGER_ID.fullmatch(sample_id)):
         return spellings
     if match[2]:

@@ -195,6 +195,20 @@ def test_parquet_timestamps_are_ids(tmp_path):
     assert read_file(tmp_path / "a.parquet").sample_ids == [f"1970-01-01 00:00:00.00{index}" for index in range(3)]
 
 
+@pytest.mark.parametrize(
+    ("header", "row", "expected_count"),
+    [
+        pytest.param(",position_0,position_1,beam\n,m,m,\n", "frame,,,", 1, id="index name"),
+        pytest.param("quantity,position_0,position_1,beam\nunit,m,m,\n", "frame,,,", 1, id="named levels"),
+        pytest.param(",position_0,position_1,beam\n,m,m,\n", "6,,,", 2, id="numbered empty sample"),
+        pytest.param(",position_0,position_1,beam\n,m,m,\n", "frame,,,2", 2, id="label only"),
+    ],
+)
+def test_index_name_below_two_header_rows_is_no_sample(tmp_path, header, row, expected_count):
+    (tmp_path / "a.csv").write_text(f"{header}{row}\n7,33.5,-112,3\n")
+    assert len(read_file(tmp_path / "a.csv").batch) == expected_count
+
+
 def test_workbook_is_refused_with_the_remedy(tmp_path):
     (tmp_path / "a.XLSX").write_bytes(b"PK")
     with pytest.raises(InputError, match=r"a\.XLSX: .*save the sheet as CSV"):

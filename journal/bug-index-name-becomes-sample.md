@@ -1,0 +1,23 @@
+# The row with pandas' index name becomes an empty sample
+
+- State: fixed
+- Rank: 3
+- Scripts: none
+- Found by: an independent model that tested sample files, as a lead
+- Tests: `tests/runtime/test_sample_files.py::test_index_name_below_two_header_rows_is_no_sample`
+
+## How it showed
+
+A CSV file with a header, a row of units, the row `frame,,,` and one sample gave two samples.
+
+## Cause
+
+Only the first row below the header could be skipped.
+
+## Fix
+
+A row directly below the units is skipped too if it has only text without digits, in columns that are not read.
+
+## Cost
+
+The rows of such a file get lower indices. If an earlier release has stored it without ids, its next ingest needs `--equal-rows skip`.

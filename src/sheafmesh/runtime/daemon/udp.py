@@ -1,6 +1,7 @@
 """The node's UDP socket. Sending never blocks: host names are resolved by a background task."""
 
 import asyncio
+import errno
 import logging
 import socket
 import time
@@ -37,7 +38,15 @@ class DatagramSocket:
     def __init__(self, listen_address: str, silence_timeout_seconds: float = RESOLVE_INTERVAL_SECONDS) -> None:
         self._silence_timeout_seconds = silence_timeout_seconds
         host, port = parse_address(listen_address)
-        self._socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET, socket.SOCK_DGRAM)
+        try:
+            self._socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET, socket.SOCK_DGRAM)
+        except OSError as error:
+            if error.errno != errno.EAFNOSUPPORT:
+                raise
+            if host != "::":
+                raise InputError(f"listen_address = {listen_address!r}: {error}") from error
+            logger.warning("listen_address = %r serves only IPv4, since the host has no IPv6", listen_address)
+            self._socket, host = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), "0.0.0.0"
         try:
             if self._socket.family == socket.AF_INET6:
                 self._socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, False)

@@ -44,6 +44,11 @@ class InventoryNode(msgspec.Struct, kw_only=True):
         return self.address.startswith("[")
 
     @property
+    def may_be_ipv6(self) -> bool:
+        """Whether `address` has an IPv6 address, or a host name that may resolve to one."""
+        return self.is_ipv6 or not (self.is_loopback or re.fullmatch(r"[0-9.:]+", self.address))
+
+    @property
     def is_loopback(self) -> bool:
         return is_loopback_host(parse_address(self.address)[0])
 
@@ -72,7 +77,7 @@ class Inventory:
     def get_listen_address(self, node_id: str) -> str:
         """Return a loopback address as it is, and otherwise a wildcard. That of IPv6 serves both families."""
         node = self.nodes[node_id]
-        has_ipv6 = any(self.nodes[i].is_ipv6 for i in (node_id, *node.neighbours, *(node.candidates or ())))
+        has_ipv6 = any(self.nodes[i].may_be_ipv6 for i in (node_id, *node.neighbours, *(node.candidates or ())))
         wildcard_address = f"{'[::]' if has_ipv6 else '0.0.0.0'}:{parse_address(node.address)[1]}"
         return node.address if node.is_loopback else wildcard_address
 

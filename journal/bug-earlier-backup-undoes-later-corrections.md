@@ -1,10 +1,10 @@
 # After a restore of an earlier backup, a later backup loses its corrections
 
-- State: fixed, except for the cases under Limit
+- State: fixed, except for the case under Limit
 - Rank: 2
 - Scripts: `earlier_backup_undoes_later_corrections`
 - Found by: an independent model that tested the storage fixes
-- Tests: `tests/storage/test_corrections.py::test_later_backup_keeps_its_corrections_after_a_restore_of_an_earlier_one`
+- Tests: `tests/storage/test_corrections.py::test_later_backup_keeps_its_corrections_after_a_restore_of_an_earlier_one`, `tests/storage/test_corrections.py::test_later_backup_keeps_its_corrections_without_a_common_lineage` (an expected failure for the limit)
 
 ## How it showed
 
@@ -19,11 +19,14 @@ The first start copied Monday's records to the new corrections file under its ow
 
 A sample's history has the lineage and the version of its latest correction, and each copy of its record keeps them. A correction by 0.5.0 gets those of its first record.
 
+That left any earlier backup from 0.5.0, and a later one that has forgotten the lineage after 32 further openings with corrections. For those records, the sample's own history decides.
+A record is skipped if the history descends from the same stored sample, has all of the record's relabellings, and has a further relabelling, deletion or restoration.
+
 ## Cost
 
-A history grows by 2 bytes, and by about 12 once its sample is corrected. The first start after an upgrade rewrites the histories of the corrected samples.
+A history grows by 3 bytes, and by about 12 once its sample is corrected. The first start after an upgrade rewrites the histories of the corrected samples.
 
 ## Limit
 
-From reading, the earlier state still wins for a sample that both backups have corrected if both are from 0.5.0, or if the later one has forgotten the lineage, after 32 further openings with corrections.
+Release 0.5.0 did not record a restoration. If it stored a deleted sample again with its labels between the two backups, the later one looks like a backup from before the deletion, and the sample is deleted again.
 Deleting `identity.key.corrections` before the second restore avoids that, on a machine that has no corrections of its own.

@@ -6,7 +6,7 @@ import shutil
 import sqlite3
 from contextlib import nullcontext, suppress
 from dataclasses import replace
-from itertools import chain, repeat
+from itertools import chain, product, repeat
 from pathlib import Path
 from unittest.mock import DEFAULT, Mock
 
@@ -23,7 +23,7 @@ from sheafmesh.runtime.backup import write_backup
 from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.samples.batches import validate_samples
-from sheafmesh.storage import correction_file, disk
+from sheafmesh.storage import correction_file, disk, schema
 from sheafmesh.storage.correction_file import CorrectionFile
 from sheafmesh.storage.errors import AmbiguousSampleError, StorageError, StorageFullError
 from sheafmesh.storage.fingerprints import hash_values
@@ -910,13 +910,81 @@ def test_later_backup_keeps_its_corrections_after_a_restore_of_an_earlier_one(
     assert load_beams(config) == expected
 
 
+def correct_again(config, correction):
+    """Change sample 0, which is relabelled, or sample 1, which is deleted."""
+    with open_node(config) as node:
+        if correction == "relabel":
+            node.relabel_samples(SAMPLE_IDS[:1], {"beam": BEAMS[11:12]})
+        elif correction == "delete":
+            node.delete_samples(SampleSelection(ids=SAMPLE_IDS[:1]))
+        else:
+            node.add_samples(SAMPLE_IDS[1:2], SAMPLES.select_rows(slice(1, 2)), restore_deleted=True)
+
+
+def start_on_replaced_machine(config, backup_path):
+    wipe_store(config)
+    get_external_path(config, "corrections").unlink(missing_ok=True)
+    shutil.copytree(backup_path, config.data_directory)
+    load_beams(config)
+
+
+@pytest.mark.parametrize(
+    ("origin", "correction"),
+    [
+        *product(["earlier backup of 0.5.0", "forgotten lineage"], ["relabel", "delete", "restore"]),
+        ("both backups of 0.5.0", "relabel"),
+        ("both backups of 0.5.0", "delete"),
+        pytest.param(
+            "both backups of 0.5.0",
+            "restore",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-earlier-backup-undoes-later-corrections.md"
+            ),
+        ),
+    ],
+)
+def test_later_backup_keeps_its_corrections_without_a_common_lineage(config, tmp_path, monkeypatch, origin, correction):
+    monkeypatch.setattr(schema, "MAX_LINEAGE_COUNT", 2 if origin == "forgotten lineage" else 32)
+    correct_samples(config, [1], [0])
+    if origin != "forgotten lineage":
+        remove_correction_versions(config)
+    write_backup(config, tmp_path / "earlier")
+    correct_again(config, correction)
+    for _ in range(2):
+        correct_samples(config, [-1])
+    expected = load_beams(config)
+    if origin == "both backups of 0.5.0":
+        remove_correction_versions(config)
+    replace_backup(config)
+    start_on_replaced_machine(config, tmp_path / "earlier")
+    restore_backup(config)
+    assert load_beams(config) == expected
+    for _ in range(2):  # The second pass needs the later backup's records.
+        add_rows(config, SAMPLE_IDS[:10], slice(10))
+        assert load_beams(config) == expected
+        wipe_store(config)
+
+
+def test_own_deletion_on_a_replaced_machine_applies_to_a_backup_that_had_restored_the_sample(config, tmp_path):
+    correct_samples(config, [], [1])
+    remove_correction_versions(config)
+    write_backup(config, tmp_path / "earlier")
+    correct_samples(config, [1])
+    correct_again(config, "restore")
+    replace_backup(config)
+    start_on_replaced_machine(config, tmp_path / "earlier")
+    correct_samples(config, [1])
+    restore_backup(config)
+    assert SAMPLE_IDS[1] not in load_beams(config)
+
+
 def remove_correction_versions(config):
     """Leave the store as release 0.5.0 writes it, which has no corrections file."""
     get_external_path(config, "corrections").unlink()
     with disk.DiskStore(config) as store, store._begin_transaction("IMMEDIATE") as manifest:
         table = HistoryTable(store._connection)
         for history in list(table.iterate_originals(0, manifest.last_sequence)):
-            table.save_history(SampleHistory(*structs.astuple(history)[:15]))
+            table.save_history(SampleHistory(*structs.astuple(history)[:14]))
         write_manifest(store._connection, structs.replace(manifest, lineage_versions={}, correction_version=0))
         store._connection.commit()
 

@@ -78,22 +78,40 @@ class ClassTranslator:
                 names = dict(zip(own_lists[-1].keys, own_lists[-1].names, strict=True))
                 correction.classes[task] = class_list._replace(names=tuple(names.get(k, "") for k in class_list.keys))
             elif class_list:
-                correction.classes[task] = self._rename_classes(task, class_list)
+                renamed = self._rename_classes(task, class_list)
+                correction.classes[task] = renamed._replace(keys=self._convert_removed_keys(task, class_list, renamed))
         return correction
 
     def _rename_classes(self, task: str, class_list: ClassList) -> ClassList:
         """Another class may have taken a former name."""
         return rename_classes(class_list, self._manifest.class_lists[task][-1].names, self._histories.get(task, ()))
 
+    def _find_own_keys(self, task: str, class_list: ClassList) -> dict[str, str]:
+        """Return the store's key for each key of another store's `class_list` whose class is in any stored list."""
+        own_keys = {}
+        for item in self._manifest.class_lists[task]:
+            names = rename_classes(class_list, item.names, self._histories.get(task, ())).names
+            own_keys |= {
+                key: item.keys[item.names.index(name)]
+                for name, key in zip(names, class_list.keys, strict=True)
+                if name in item.names
+            }
+        return own_keys
+
+    def _convert_removed_keys(self, task: str, class_list: ClassList, renamed: ClassList) -> tuple[str, ...]:
+        """Give each class that the last list lacks the store's key. An unknown one may be renamed at its key."""
+        own_keys, current = self._find_own_keys(task, class_list), self._manifest.class_lists[task][-1]
+        return tuple(
+            key if name in current.names else own_keys.get(key, key if key in current.keys else "")
+            for name, key in zip(renamed.names, renamed.keys, strict=True)
+        )
+
     def _map_hashes(self, task: str, lists: tuple[ClassList, ...]) -> dict[int, int]:
         if (task, lists) not in self._hash_maps:
-            own_lists = self._manifest.class_lists[task]
-            own_keys = {name: key for item in own_lists for name, key in zip(item.names, item.keys, strict=True)}
             self._hash_maps[task, lists] = {
-                _hash_class(key): _hash_class(own_keys[name])
+                _hash_class(key): _hash_class(own_key)
                 for item in lists
-                for name, key in zip(self._rename_classes(task, item).names, item.keys, strict=True)
-                if name in own_keys
+                for key, own_key in self._find_own_keys(task, item).items()
             }
         return self._hash_maps[task, lists]
 

@@ -148,6 +148,7 @@ class CorrectionFile:
                 item.class_key_id = manifest.class_key_id
                 if not item.history.lineage:
                     item.history.lineage, item.history.correction_version = manifest.get_latest_lineage(), version
+                    item.history.has_assigned_lineage = True
                 record_id, value = item.history.get_record_id(), msgspec.msgpack.encode(item)
                 row = record_id, version, item.history.sequence, schema.compute_checksum(str(record_id), value), value
                 connection.execute("REPLACE INTO corrections VALUES (?, ?, ?, ?, ?)", row)

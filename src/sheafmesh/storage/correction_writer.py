@@ -78,7 +78,7 @@ class CorrectionWriter(SampleWriter):
         """Give the histories the lineage and the version that `write_corrections` has assigned to their `records`."""
         for record in records:
             history = self._histories.load_history(record.sequence)
-            history.lineage, history.correction_version = record.lineage, record.correction_version
+            history.copy_lineage(record)
             self._histories.save_history(history)
 
     def map_id_hashes(self) -> dict[int, int]:
@@ -108,7 +108,7 @@ class CorrectionWriter(SampleWriter):
                 is_indexed = True
             manifest.has_rounded_readings |= item.history.is_rounded
             history = self._find_sample(item, sequences, incomparable_tasks)
-            if history and not history.eviction_index:
+            if history and not history.eviction_index and not self._is_superseded(item.history, history):
                 self._correct_sample(history, item, class_names)
             if imports_absent:
                 self._import_if_absent(history, item)
@@ -208,6 +208,17 @@ class CorrectionWriter(SampleWriter):
                 return equal[0]
         return min(histories, key=lambda item: (item.id_hash is not None, bool(item.eviction_index)), default=None)
 
+    def _is_superseded(self, record: SampleHistory, history: SampleHistory) -> bool:
+        """Return whether `history` continues the corrections of `record`, if the store's lineages cannot show that."""
+        versions = self._manifest.lineage_versions.values()
+        may_be_forgotten = len(versions) >= schema.MAX_LINEAGE_COUNT and record.correction_version <= min(versions)
+        if not (record.has_assigned_lineage or may_be_forgotten) or history.get_record_id() != record.get_record_id():
+            return False
+        if any(history.corrections.get(task, [])[: len(items)] != items for task, items in record.corrections.items()):
+            return False
+        state = history.is_restored, history.is_deleted or self._is_pending(history)
+        return history.corrections != record.corrections or state > (record.is_restored, record.is_deleted)
+
     def _correct_sample(self, history: SampleHistory, correction: Correction, class_names: ClassNames) -> None:
         record = correction.history
         history.record_id = record.get_record_id()
@@ -230,7 +241,7 @@ class CorrectionWriter(SampleWriter):
             history = self._histories.load_history(history.sequence)
             for task in set(tasks) - correction.labels.keys() - record.corrections.keys():
                 history.corrections.pop(task, None)  # It was restored without that label, which a row may add again.
-        history.lineage, history.correction_version = record.lineage, record.correction_version
+        history.copy_lineage(record)
         self._histories.save_history(history)
 
     def _remove_readings(self, history: SampleHistory, sensors: Collection[str]) -> None:
@@ -250,6 +261,10 @@ class CorrectionWriter(SampleWriter):
         is_withdrawal: bool,
     ) -> bool:
         labels = {task: self._convert_label(correction, task) for task in tasks}
+        class_names = dict(class_names)
+        for task in labels.keys() & correction.labels.keys() & correction.classes.keys():
+            if labels[task] is None and (converted := self._convert_to_earlier_list(correction, task)):
+                labels[task], class_names[task] = converted
         _merge_labels(history, correction.history, labels.keys() & correction.history.corrections.keys())
         self._histories.save_history(history)
         sample_id = schema.load_sample_row(self._connection, history.sequence)[0]
@@ -274,6 +289,16 @@ class CorrectionWriter(SampleWriter):
             elif value:
                 return None
         return StoredArray(values.shape, values.tobytes())
+
+    def _convert_to_earlier_list(self, correction: Correction, task: str) -> tuple[StoredArray, tuple[str, ...]] | None:
+        """Return a label of a removed class in the latest stored list that has its classes, and that list's keys."""
+        old, class_lists = correction.classes[task], self._manifest.class_lists[task]
+        current_keys = dict(zip(class_lists[-1].names, class_lists[-1].keys, strict=True))
+        entries = zip(old.names, old.keys, correction.labels[task].decode_values(), strict=True)
+        values = {current_keys.get(name, key): value for name, key, value in entries if value}
+        for keys in (item.keys for item in reversed(class_lists) if values.keys() <= set(item.keys)):
+            return StoredArray((len(keys),), np.array([values.get(key, 0) for key in keys], "<f4").tobytes()), keys
+        return None
 
     def _import_history(self, correction: Correction) -> None:
         """Remember a sample that the store lacks, with its other keys and the name of its source."""

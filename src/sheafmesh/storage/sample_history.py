@@ -54,6 +54,9 @@ class SampleHistory(msgspec.Struct, array_like=True):
     # The lineage and the version of its latest correction. They are 0 if release 0.5.0 wrote the history last.
     lineage: int = 0
     correction_version: int = 0
+    has_assigned_lineage: bool = (
+        False  # Release 0.5.0 made that correction, so other stores have other lineages for it.
+    )
 
     @property
     def is_deleted(self) -> bool:
@@ -63,6 +66,11 @@ class SampleHistory(msgspec.Struct, array_like=True):
     def get_record_id(self) -> int:
         """Return the key of the sample in the corrections file. An id is no such key: it may name other content."""
         return self.record_id or hash_values(self.sequence, self.arrival_time)
+
+    def copy_lineage(self, record: "SampleHistory") -> None:
+        """Identify the latest correction with that of `record`."""
+        self.lineage, self.correction_version = record.lineage, record.correction_version
+        self.has_assigned_lineage = record.has_assigned_lineage
 
     def add_id_hashes(self, id_hashes: Iterable[int]) -> None:
         """Extend `other_id_hashes`."""

@@ -46,7 +46,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A new fleet whose labels arrive as a stream misses its target at round 20](bug-streamed-labels-close-gap-late.md) | open: A new fleet of small nodes whose labels arrive as a stream closes 59 to 74% of its gap to central training by round 20, against a target of 90%. |
 | 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | fixed for a replaced file whose predecessor had only equal rows; no fix is possible for a file that is truncated in place; the rest is open |
 | 3 | [A node without earlier files skips the comparison of an encoder from before the upgrade](bug-return-to-first-encoder-is-forced.md) | open |
-| 3 | [A peer whose name has only an IPv6 address is unreachable by default](bug-ipv6-only-name-is-unreachable.md) | open |
 | 3 | [A regression output without any label is answered with 0](bug-unlabelled-output-is-zero.md) | open |
 | 3 | [A restored node exits on a full disk if samples were deleted after its backup](bug-restored-node-exits-on-full-disk.md) | fixed, except for the case under Limit; the rest is open |
 | 3 | [A saved model keeps a deleted position as its normalisation offset](bug-saved-model-keeps-position.md) | open |
@@ -212,6 +211,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [systemd would discard every notification for its watchdog](bug-watchdog-wrong-process.md) | fixed |
 | 2 | [2 MB of gRPC messages without a token take 800 MiB](bug-grpc-messages-exhaust-memory.md) | fixed |
 | 2 | [A CSV file that is saved again with 15 digits brings back its deleted rows](bug-rounded-copy-restores-deleted-rows.md) | fixed |
+| 2 | [A Parquet file that is saved with another time unit is stored twice](bug-timestamp-id-depends-on-unit.md) | fixed |
 | 2 | [A backup from before a finished rollout cannot start](bug-restore-after-finished-rollout-prevents-start.md) | fixed |
 | 2 | [A backup on a new machine gives a removed class's labels to another](bug-replaced-machine-renames-removed-class.md) | fixed |
 | 2 | [A backup returns a reading that a sample was restored without](bug-backup-returns-removed-reading.md) | fixed |
@@ -305,6 +305,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A restore deletes a sample whose id a deleted row without readings had](bug-row-without-readings-deletes-other-sample.md) | fixed |
 | 2 | [A restore deletes samples that nobody has deleted](bug-restore-deletes-other-samples.md) | fixed |
 | 2 | [A restore from before a task or a class loses its relabellings](bug-restore-loses-class-relabelling.md) | fixed |
+| 2 | [A restore or a wipe while a class is removed erases the relabellings to that class](bug-restore-erases-removed-class.md) | fixed |
 | 2 | [A restore removes the labels that a restored sample got from a second file](bug-restore-removes-second-files-labels.md) | fixed |
 | 2 | [A restore undoes deletions and relabellings, and the node learns them again](bug-restore-undoes-corrections.md) | fixed |
 | 2 | [A resumed shard blames a node for the testbed's wipe](bug-resume-forgets-wipe.md) | fixed |
@@ -352,7 +353,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [After a class is added, relabelled samples stop training](bug-corrected-labels-keep-old-size.md) | fixed |
 | 2 | [After a neighbour's rotation, two outliers rotate all labels](bug-outliers-after-report-rotate-labels.md) | fixed |
 | 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | fixed |
-| 2 | [After a restore of an earlier backup, a later backup loses its corrections](bug-earlier-backup-undoes-later-corrections.md) | fixed, except for the cases under Limit |
+| 2 | [After a restore of an earlier backup, a later backup loses its corrections](bug-earlier-backup-undoes-later-corrections.md) | fixed, except for the case under Limit; the rest is open |
 | 2 | [After a restore, a relabelled sample gets the class that has taken its class's former name](bug-reused-class-name-changes-relabelling.md) | fixed for published changes |
 | 2 | [After a restore, the exports of a stopped node hold deleted samples](bug-export-after-restore-holds-deleted-samples.md) | fixed |
 | 2 | [After a rotation, older rows outside the head's history train the encoders with their old labels](bug-unrotated-history-trains-encoders.md) | fixed |
@@ -539,6 +540,8 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A log whose thinned copy was ingested first stores those rows again](bug-thinned-log-is-stored-twice.md) | fixed |
 | 3 | [A missing id in a CSV file is stored as the id `NA`](bug-missing-id-is-stored-as-text.md) | fixed |
 | 3 | [A model that ended for withdrawn samples answers again after a reload](bug-ended-model-answers-after-reload.md) | fixed |
+| 3 | [A model that ended for withdrawn samples answers again after a restart of the node](bug-ended-model-answers-after-restart.md) | fixed |
+| 3 | [A model that ended for withdrawn samples answers again when its trainer resumes](bug-ended-model-answers-after-pause.md) | fixed |
 | 3 | [A model that is exported in the rollout of an added sensor refuses that sensor](bug-export-refuses-added-sensor.md) | fixed |
 | 3 | [A model with deleted samples answers until an earlier compilation ends](bug-correction-waits-for-earlier-compilation.md) | fixed |
 | 3 | [A ninth pair of coverage and tolerance lowers the coverage of all](bug-ninth-target-loses-coverage.md) | fixed |
@@ -557,6 +560,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A node with a closed standard descriptor exits with 1](bug-closed-standard-descriptor.md) | fixed |
 | 3 | [A node without guest links misses the manifest that moves its links](bug-relinked-node-without-guests.md) | fixed |
 | 3 | [A paused trainer leaves deleted labels in service](bug-paused-trainer-serves-deleted-labels.md) | fixed |
+| 3 | [A peer whose name has only an IPv6 address is unreachable by default](bug-ipv6-only-name-is-unreachable.md) | fixed |
 | 3 | [A peer's host name with several addresses is tried only at the first](bug-host-name-uses-first-address.md) | fixed |
 | 3 | [A pin during a reload gets 400 from a node that answers](bug-pin-during-reload.md) | fixed |
 | 3 | [A pin, an unpin or a revocation on a full disk gets 503, not 507](bug-pin-on-full-disk-gets-503.md) | fixed |
@@ -691,6 +695,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [The report page hides a small breach, and names the wrong cause or budget](bug-report-hides-small-breach.md) | fixed |
 | 3 | [The report page shows figures that were not measured](bug-report-page-misleads.md) | fixed |
 | 3 | [The rollout of a node with few labels and a rare set of sensors never ends](bug-small-node-rollout-never-ends.md) | fixed |
+| 3 | [The row with pandas' index name becomes an empty sample](bug-index-name-becomes-sample.md) | fixed |
 | 3 | [The status after a reload is the stopped driver's](bug-status-after-reload.md) | fixed |
 | 3 | [The status has `served_sources` `["pinned"]` without a `pinned_round`](bug-status-mixes-two-pins.md) | fixed |
 | 3 | [The status names the earlier manifest while the rejected one still runs](bug-reverted-manifest-status.md) | fixed |
@@ -706,6 +711,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [With only the mesh job, no alert fires when the whole fleet is down](bug-no-alert-for-blackout.md) | fixed |
 | 3 | [Without ids, a new file that could be a version of an earlier one loses its equal rows](bug-equal-files-are-one-recording.md) | fixed |
 | 3 | [Without ids, deleted rows of a discrete sensor return in a file that is unlike their own](bug-subset-of-discrete-file-returns.md) | fixed |
+| 3 | [`--first-row-index 0` does not identify the file of its source](bug-declared-file-is-not-identified.md) | fixed |
 | 3 | [`POST /v1/revocations` takes more than 1 MiB of JSON](bug-revocations-ignore-json-limit.md) | fixed |
 | 3 | [`backup --output .` leaves the shell in an empty directory](bug-backup-replaces-working-directory.md) | fixed |
 | 3 | [`backup` fails if its output is an empty mount point](bug-backup-to-mount-point.md) | fixed |

@@ -38,8 +38,6 @@ Labels and models:
 Samples:
 
 - A route that repeats 24 values to within float32 is refused as a rounded copy.
-- A timestamp id in Parquet depends on its unit, so a rewritten file would be stored twice. pandas' row with the index name, below two header rows, becomes an empty sample.
-- From reading: restoring an earlier and then a later backup still undoes corrections if both are from 0.5.0, or after 32 further openings with corrections. `--first-row-index=0` does not save the new `file_id`.
 
 Changes and the log:
 
@@ -57,8 +55,7 @@ Changes and the log:
 
 Serving:
 
-- A program does not notice a generator inside a C extension. A restart of the whole node forgets which model had ended.
-- After a paused trainer resumed, the model from before a relabelling answered again for about 0.5 s (real processes).
+- A program does not notice a generator inside a C extension.
 - A local user can reach grpcio's own socket, outside the descriptor limit.
 - The check on constant frames may refuse a sound encoder whose readings are tiny. After a slow reload, a node was once not ready for 3 rounds.
 - `audit operate` failed `progress` and `reconvergence` on three shared cores. It has not run on idle ones. [The load checker](load-checker.md) has its own page.

@@ -88,7 +88,7 @@ class ClassTranslator:
 
     def _find_own_keys(self, task: str, class_list: ClassList) -> dict[str, str]:
         """Return the store's key for each key of another store's `class_list` whose class is in any stored list."""
-        own_keys = {}
+        own_keys: dict[str, str] = {}
         for item in self._manifest.class_lists[task]:
             names = rename_classes(class_list, item.names, self._histories.get(task, ())).names
             own_keys |= {

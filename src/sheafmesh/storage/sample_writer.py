@@ -6,17 +6,18 @@ to be removed. A removed sample keeps its history, so that sending it again does
 
 import math
 import sqlite3
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
 from sheafmesh.config import StorageSettings
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import permute_labels
+from sheafmesh.storage.class_changes import permute_labels, resize_label
 from sheafmesh.storage.errors import StorageFullError, UnknownSampleError
 from sheafmesh.storage.fingerprints import ClassNames, hash_label
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample
 from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
+from sheafmesh.storage.types import ClassList
 
 # Only the histories of the newest evicted samples are kept. Those of deleted samples are kept for ever.
 MAX_EVICTION_TOMBSTONES = 2**20
@@ -29,6 +30,23 @@ DELETION_STEP_BYTES = 4 * 2**20
 def replace_labels(sample: StoredSample, labels: Mapping[str, StoredArray | None]) -> StoredSample:
     """Return `sample` with `labels`, where None removes a task's label."""
     return sample._replace(labels={name: array for name, array in sorted({**sample.labels, **labels}.items()) if array})
+
+
+def select_changed_labels(
+    sample: StoredSample, labels: Mapping[str, StoredArray | None], class_lists: Mapping[str, Sequence[ClassList]]
+) -> dict[str, StoredArray | None]:
+    """Return those of `labels` that `sample` does not train with. A label of `class_lists` trains in any size."""
+    return {
+        task: label
+        for task, label in labels.items()
+        if label != sample.labels.get(task)
+        if not (class_lists.get(task) and _is_resized(sample.labels.get(task), label, class_lists[task]))
+    }
+
+
+def _is_resized(old: StoredArray | None, new: StoredArray | None, class_lists: Sequence[ClassList]) -> bool:
+    """Return whether `new` is `old` for another number of classes."""
+    return bool(old and new and old.shape != new.shape and resize_label(old, new.shape[0], class_lists) == new)
 
 
 class SampleWriter:
@@ -63,23 +81,30 @@ class SampleWriter:
         labels: Mapping[str, StoredArray | None],
         class_names: ClassNames,
         is_withdrawal: bool = True,
+        class_lists: Mapping[str, Sequence[ClassList]] | None = None,
     ) -> bool:
-        """Replace the labels of the tasks in `labels`, where None removes one, and return whether any changed."""
+        """Replace the labels of the tasks in `labels`, where None removes one, and return whether any changed.
+
+        `class_lists` are those of the tasks whose classes have names in the configuration.
+        """
         sample_id = self._histories.resolve_id(sample_id)
         history = self._histories.find_stored(sample_id)
         if history is None or self._remove_if_pending(history):
             raise UnknownSampleError(sample_id)
         old_value = schema.load_sample_row(self._connection, history.sequence)[1]
         sample = decode_sample(old_value)
-        changed_tasks = [task for task, label in labels.items() if label != sample.labels.get(task)]
-        if not changed_tasks:
+        if not (labels := select_changed_labels(sample, labels, class_lists or {})):
             return False
-        for task in changed_tasks:
-            history.corrections.setdefault(task, []).append(hash_label(labels[task], class_names.get(task)))
+        for task, label in labels.items():
+            history.corrections.setdefault(task, []).append(hash_label(label, class_names.get(task)))
         self._record_correction(history)
         self._replace_row(history.sequence, sample_id, old_value, replace_labels(sample, labels))
-        # Without `is_withdrawal`, nothing has used the replaced labels.
-        if is_withdrawal and not sample.labels.keys().isdisjoint(changed_tasks):
+        is_replaced = any(
+            task not in class_names or not _is_resized(old, labels[task], self._manifest.class_lists.get(task, ()))
+            for task, old in sample.labels.items()
+            if task in labels
+        )
+        if is_withdrawal and is_replaced:  # Without `is_withdrawal`, nothing has used the replaced labels.
             self._manifest.count_withdrawals(1, history.sequence)
             self._manifest.attribute_withdrawals(1, sample.inputs)
         return True

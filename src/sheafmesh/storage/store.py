@@ -26,10 +26,10 @@ from sheafmesh.storage.reserve import ResultT
 from sheafmesh.storage.sample_encoding import StoredArray, decode_sample, encode_labels
 from sheafmesh.storage.sample_history import HistoryTable
 from sheafmesh.storage.sample_inserter import Outcome
-from sheafmesh.storage.sample_writer import SampleWriter, replace_labels
+from sheafmesh.storage.sample_writer import SampleWriter, replace_labels, select_changed_labels
 from sheafmesh.storage.source_inserter import SourceInserter
 from sheafmesh.storage.sources import RowComparison, SampleKeys, Source, resolve_source
-from sheafmesh.storage.types import Commit, FloatArray, SampleBatch, SampleSelection
+from sheafmesh.storage.types import ClassList, Commit, FloatArray, SampleBatch, SampleSelection
 
 RETAINED_COMMIT_COUNT = 1024
 INDEX_STEP_ROW_COUNT = 8192
@@ -66,6 +66,7 @@ class Store(StoreReader):
     def __init__(self, connection: sqlite3.Connection, location: str, class_names: ClassNames) -> None:
         super().__init__(connection, location)
         self._class_names = class_names
+        self._named_lists: Mapping[str, list[ClassList]] = {}  # Of the tasks whose classes have configured names.
         self._is_stopping = False
 
     def abort_additions(self) -> None:
@@ -242,7 +243,8 @@ class Store(StoreReader):
             resolved_ids = map(HistoryTable(self._connection).resolve_id, sample_ids)
             for sample_id, row in zip(resolved_ids, _iterate_label_rows(labels), strict=True):
                 value = schema.load_sample_row(self._connection, self._find_rowid(sample_id))[1]
-                added_bytes += len(msgspec.msgpack.encode(replace_labels(decode_sample(value), row))) - len(value)
+                changed_labels = select_changed_labels(sample := decode_sample(value), row, self._named_lists)
+                added_bytes += len(msgspec.msgpack.encode(replace_labels(sample, changed_labels))) - len(value)
         return added_bytes
 
     def relabel_samples(
@@ -252,7 +254,7 @@ class Store(StoreReader):
         with self._begin_write() as manifest:
             writer, initial_bytes = SampleWriter(self._connection, manifest), manifest.sample_bytes
             changed_count = sum(
-                writer.relabel_sample(sample_id, row, self._class_names)
+                writer.relabel_sample(sample_id, row, self._class_names, class_lists=self._named_lists)
                 for sample_id, row in zip(sample_ids, _iterate_label_rows(labels), strict=True)
             )
             if manifest.sample_bytes > initial_bytes:
@@ -283,6 +285,7 @@ class Store(StoreReader):
             self._finish_permutations()
         class_keys = {task: class_lists[-1].keys for task, class_lists in self.manifest.class_lists.items()}
         self._class_names = {task: class_keys.get(task, ()) for task in class_names}
+        self._named_lists = {task: self.manifest.class_lists[task] for task, names in class_names.items() if names}
 
     def _finish_permutations(self) -> None:
         """Rewrite the labels in steps, since the log of a full disk has no room for all samples."""

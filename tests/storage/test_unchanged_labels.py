@@ -1,0 +1,72 @@
+"""A relabelling withdraws no label that keeps its class, after the number of classes has changed."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.config import TaskDefinition
+from sheafmesh.data.loading import load_training_samples
+from sheafmesh.runtime.backup import write_backup
+from sheafmesh.runtime.ingestion import open_node
+from sheafmesh.runtime.samples.batches import validate_labels
+from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.reader import open_reader
+from tests.storage.test_corrections import restore_backup
+from tests.storage.test_repeated_ingest import build_class_config
+from tests.storage.test_restored_classes import FIRST_NAMES, add_labels, publish_classes
+
+
+def relabel_all(config, labels):
+    """Return the numbers of the changed samples, and of all withdrawn ones."""
+    with open_node(config) as node, open_reader(config.data_directory) as reader:
+        changed_count = node.relabel_samples(reader.load_sample_ids(), {"kind": np.array(labels)})
+        return changed_count, reader.load_manifest().withdrawn_sample_count
+
+
+def load_training_classes(config):
+    with open_node(config), open_reader(config.data_directory, config) as reader:
+        return load_training_samples(config, reader).labels["kind"].argmax(axis=1).tolist()
+
+
+@pytest.fixture
+def config(tmp_path):
+    config = publish_classes(build_class_config(tmp_path / "data", list(FIRST_NAMES)), FIRST_NAMES)
+    add_labels(config, ["car", "bus", "van"])
+    return config
+
+
+@pytest.mark.parametrize(
+    ("names", "labels"),
+    [
+        (("car", "bus", "van", "tram"), ["car", "tram", "van"]),
+        (("tram", "van", "bus", "car"), ["car", "tram", "van"]),
+        (("car", "van"), ["car", "car", "van"]),
+    ],
+)
+def test_table_of_all_samples_withdraws_only_the_label_of_another_class(config, tmp_path, names, labels):
+    write_backup(config, tmp_path / "backup")
+    config = publish_classes(config, names)
+    assert [relabel_all(config, labels) for _ in range(2)] == [(1, 1), (0, 1)]
+    assert load_training_classes(config) == list(map(names.index, labels))
+    restore_backup(config)
+    assert relabel_all(config, labels) == (0, 1)
+
+
+def test_label_of_the_same_class_needs_no_space(config):
+    with DiskStore(config := publish_classes(config, (*FIRST_NAMES, "tram"))) as store:
+        arrays = {"id": np.array(store.load_sample_ids()), "kind": np.array(FIRST_NAMES)}
+        assert store.measure_relabelling(*validate_labels(config, arrays)) == 0
+
+
+@pytest.mark.parametrize(
+    ("factory", "had_names"), [("classification", False), ("classification", True), ("beam", False)]
+)
+def test_repeated_index_without_a_name_trains_again_and_is_not_withdrawn(tmp_path, factory, had_names):
+    def build_config(count):
+        config = build_class_config(tmp_path / "data", [])
+        task = TaskDefinition(factory=factory, arguments={"beam_count" if factory == "beam" else "class_count": count})
+        return replace(config, fleet=replace(config.fleet, tasks={"kind": task}))
+
+    add_labels(build_class_config(tmp_path / "data", list(FIRST_NAMES)) if had_names else build_config(3), [0, 1, 2])
+    assert relabel_all(config := build_config(4), [0, 3, 2]) == (3, 1)
+    assert load_training_classes(config) == [0, 3, 2]

@@ -135,6 +135,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A wiped node with few labels serves its substitute in place of a trained log](bug-substitute-displaces-trained-log.md) | fixed |
 | 1 | [A wiped or restored node reports an earlier round, or reuses a number](bug-round-goes-back.md) | fixed |
 | 1 | [After `round_seconds` is raised, nodes misjudge the age of their disks](bug-disk-age-after-longer-round.md) | fixed |
+| 1 | [After a class is added, a relabelling withdraws every row of its table](bug-unchanged-labels-count-as-withdrawn.md) | fixed |
 | 1 | [After a class is inserted, a client's indices name other classes](bug-inserted-class-shifts-indices.md) | fixed |
 | 1 | [After a turned antenna is turned back, the correction rewrites the right labels](bug-repaired-antenna.md) | fixed |
 | 1 | [An adapter or encoder that works in place changed the node's own readings](bug-user-code-writes-to-readings.md) | fixed |

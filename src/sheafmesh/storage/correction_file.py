@@ -52,7 +52,7 @@ class Correction(msgspec.Struct, array_like=True):
     """A deleted sample, or a relabelled or restored one with its `labels` and their `classes`.
 
     `name_hash` is the name of the sample's source, if that was the latest source of its name. With
-    `has_unique_readings`, it is a source's row, and its store had no other sample with its readings.
+    `has_unique_readings`, it is a row without a given id, and its store had no other sample with its readings.
     One record of each source has its `reference_readings`. `write_corrections` sets `class_key_id`.
     """
 

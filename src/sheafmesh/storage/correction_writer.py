@@ -6,6 +6,7 @@ store, so its readings suffice if they are unique in both. A record without such
 """
 
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from functools import cached_property
 from itertools import islice
 
 import numpy as np
@@ -17,7 +18,7 @@ from sheafmesh.storage.fingerprints import ClassNames, Fingerprint, hash_bytes, 
 from sheafmesh.storage.reference_rows import list_reference_readings, save_reference_readings
 from sheafmesh.storage.sample_encoding import StoredArray, decode_sample
 from sheafmesh.storage.sample_history import SampleHistory
-from sheafmesh.storage.sample_ids import NO_SOURCE
+from sheafmesh.storage.sample_ids import NO_SOURCE, is_digest_id
 from sheafmesh.storage.sample_writer import SampleWriter
 from sheafmesh.storage.types import ClassList
 
@@ -44,7 +45,7 @@ class CorrectionWriter(SampleWriter):
         uncorrected_copies: dict[int, bool] = {}
         for history in histories:
             name_hash = name_hashes.get(history.source_id)
-            equal = self._list_equal_samples(history)
+            equal = self._list_equal_samples(history.inputs)
             if equal != [history.sequence]:
                 history.has_recurring_readings = True
                 history.is_ambiguous = history.is_ambiguous or self._is_ambiguous(history)
@@ -52,7 +53,7 @@ class CorrectionWriter(SampleWriter):
                 if (content := hash_values(history.inputs, history.labels)) not in uncorrected_copies:
                     uncorrected_copies[content] = self._has_uncorrected_copy(history)
                 history.has_uncorrected_copy |= uncorrected_copies[content]
-            is_unique = bool(history.source_id) and equal == [history.sequence] and not history.is_ambiguous
+            is_unique = equal == [history.sequence] and not history.is_ambiguous and self._has_derived_key(history)
             if history.id_hash is not None:
                 yield Correction(
                     history.id_hash, history, name_hash, is_unique, {}, {}, references.pop(history.source_id, [])
@@ -144,11 +145,17 @@ class CorrectionWriter(SampleWriter):
     def _is_pending(self, history: SampleHistory) -> bool:
         return bool(self._execute("SELECT 1 FROM pending_deletions WHERE rowid = ?", (history.sequence,)).fetchone())
 
-    def _list_equal_samples(self, history: SampleHistory) -> list[int]:
-        """Return the sequences of up to two indexed samples that have the readings of `history`."""
-        if not any(history.inputs.values()):
+    def _has_derived_key(self, history: SampleHistory) -> bool:
+        """Return whether the sample's row had no id, so that it has a source's key or a digest."""
+        if history.source_id or history.id_hash is not None:
+            return bool(history.source_id) or history.had_digest_id
+        return is_digest_id(schema.load_sample_row(self._connection, history.sequence)[0])
+
+    def _list_equal_samples(self, inputs: dict[str, int]) -> list[int]:
+        """Return the sequences of up to two indexed samples whose readings have the hashes `inputs`."""
+        if not any(inputs.values()):
             return []
-        row = Fingerprint(history.inputs, {})
+        row = Fingerprint(inputs, {})
         return list(islice(self._histories.find_equal_samples(row, self._manifest.sensor_sets, None), 2))
 
     def _list_equal_sources(self, history: SampleHistory) -> list[int]:
@@ -165,7 +172,7 @@ class CorrectionWriter(SampleWriter):
 
     def _is_ambiguous(self, history: SampleHistory) -> bool:
         """Return whether another sample has the readings of `history`, and either its labels or another source."""
-        row = Fingerprint(history.inputs, {task: items[-1] for task, items in history.labels.items() if items})
+        row = _build_fingerprint(history)
         sequences = self._histories.find_equal_samples(row, self._manifest.sensor_sets, None)
         others = (self._histories.load_history(item) for item in sequences if item != history.sequence)
         return any(
@@ -177,7 +184,7 @@ class CorrectionWriter(SampleWriter):
         """Return whether a sample has the readings and the labels that `history` arrived with, and has kept them."""
         if not history.source_id or history.sequence > self._manifest.indexed_sequence:  # The index may lack a copy.
             return True
-        row = Fingerprint(history.inputs, {task: items[-1] for task, items in history.labels.items() if items})
+        row = _build_fingerprint(history)
         others = map(
             self._histories.load_history, self._histories.find_equal_samples(row, self._manifest.sensor_sets, None)
         )
@@ -199,14 +206,30 @@ class CorrectionWriter(SampleWriter):
                 if not history.is_alias and _is_same_sample(history, correction.history, incomparable_tasks):
                     histories.append(history)
         if not histories and correction.has_unique_readings:
-            equal = list(map(self._histories.load_history, self._list_equal_samples(correction.history)))
-            if (
-                len(equal) == 1
-                and equal[0].source_id
-                and _is_same_sample(equal[0], correction.history, incomparable_tasks)
-            ):
-                return equal[0]
+            return self._find_by_readings(correction.history, incomparable_tasks)
         return min(histories, key=lambda item: (item.id_hash is not None, bool(item.eviction_index)), default=None)
+
+    def _find_by_readings(self, record: SampleHistory, incomparable_tasks: Collection[str]) -> SampleHistory | None:
+        """Return the only sample with the record's readings, if its row had no id and had the record's labels."""
+        equal = list(map(self._histories.load_history, self._list_equal_samples(record.inputs)))
+        if not equal and record.is_rounded:
+            equal = list(map(self._histories.load_history, self._rounded_rows.get(_hash_readings(record.inputs), ())))
+        elif not equal and self._manifest.has_rounded_readings:
+            rounded = map(self._histories.load_history, self._list_equal_samples(record.rounded_inputs))
+            equal = [history for history in rounded if history.is_rounded]
+        if len(equal) != 1 or not self._has_derived_key(history := equal[0]):
+            return None
+        is_same = _is_same_sample(history, record, incomparable_tasks)
+        return history if is_same and _has_same_labels(history, record, incomparable_tasks) else None
+
+    @cached_property
+    def _rounded_rows(self) -> dict[int, list[int]]:
+        """The sequences of the sources' rows, by the hash of their readings in float32, which have no full index."""
+        sequences: dict[int, list[int]] = {}
+        for history in self._histories.iterate_originals(0, self._manifest.last_sequence):
+            if history.rounded_inputs:
+                sequences.setdefault(_hash_readings(history.rounded_inputs), []).append(history.sequence)
+        return sequences
 
     def _is_superseded(self, record: SampleHistory, history: SampleHistory) -> bool:
         """Return whether `history` continues the corrections of `record`, if the store's lineages cannot show that."""
@@ -332,13 +355,26 @@ def _merge_labels(history: SampleHistory, record: SampleHistory, tasks: Iterable
 
 def _is_same_sample(history: SampleHistory, record: SampleHistory, incomparable_tasks: Collection[str]) -> bool:
     """A key can name other content after an eviction, a restoration or a wipe. A source's row includes its labels."""
-    row = Fingerprint(record.inputs, {task: items[-1] for task, items in record.labels.items() if items})
-    if history.is_rounded == record.is_rounded and not history.matches_readings(row):
+    if history.is_rounded == record.is_rounded and not history.matches_readings(_build_fingerprint(record)):
         return False
     if not any(record.inputs.values()) and any(map(history.inputs.get, record.inputs)):  # No sample loses a hash.
         return False
-    return not history.source_id or all(
+    return not history.source_id or _has_same_labels(history, record, incomparable_tasks)
+
+
+def _has_same_labels(history: SampleHistory, record: SampleHistory, incomparable_tasks: Collection[str]) -> bool:
+    return all(
         any(record.has_label(task, label) for label in history.list_labels(task))
-        for task in history.list_changed_tasks(row)
+        for task in history.list_changed_tasks(_build_fingerprint(record))
         if task not in incomparable_tasks
     )
+
+
+def _build_fingerprint(history: SampleHistory) -> Fingerprint:
+    """Return the hashes of the sample's latest row."""
+    return Fingerprint(history.inputs, {task: items[-1] for task, items in history.labels.items() if items})
+
+
+def _hash_readings(inputs: Mapping[str, int]) -> int:
+    """Return one hash for the readings that are not missing."""
+    return hash_values(sorted(item for item in inputs.items() if item[1]))

@@ -16,7 +16,7 @@ from sheafmesh.storage.fingerprints import (
     hash_bytes,
     hash_values,
 )
-from sheafmesh.storage.sample_ids import NO_SOURCE, list_spellings
+from sheafmesh.storage.sample_ids import NO_SOURCE, is_digest_id, list_spellings
 
 _ANCHOR_INTERVAL = 4
 _MAX_ZERO_COUNT = 9  # After the decimal point of an id, as in a time with nanoseconds.
@@ -54,9 +54,8 @@ class SampleHistory(msgspec.Struct, array_like=True):
     # The lineage and the version of its latest correction. They are 0 if release 0.5.0 wrote the history last.
     lineage: int = 0
     correction_version: int = 0
-    has_assigned_lineage: bool = (
-        False  # Release 0.5.0 made that correction, so other stores have other lineages for it.
-    )
+    has_assigned_lineage: bool = False  # Release 0.5.0 made that correction, so its lineage differs between stores.
+    had_digest_id: bool = False  # It is removed, and had the id that a release before 0.5.0 gave a row without one.
 
     @property
     def is_deleted(self) -> bool:
@@ -79,6 +78,7 @@ class SampleHistory(msgspec.Struct, array_like=True):
     def mark_removed(self, sample_id: str, eviction_index: int | None) -> None:
         """Record an eviction, or for None a deletion. Of the id, only a hash remains."""
         self.id_hash, self.eviction_index = hash_bytes(sample_id.encode()), eviction_index
+        self.had_digest_id = is_digest_id(sample_id)
 
     def matches_readings(self, row: Fingerprint) -> bool:
         """Return whether no reading of `row` differs, and the two share a sensor unless one has no reading.

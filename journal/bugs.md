@@ -228,6 +228,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A cleared inventory cell keeps its value](bug-enroll-keeps-cleared-cells.md) | fixed |
 | 2 | [A constant frame gets two answers from an encoder that standardises it](bug-program-differs-on-constant-frame.md) | fixed |
 | 2 | [A copy from an earlier release gets every label wrong after classes were reordered](bug-migration-ignores-class-order.md) | fixed |
+| 2 | [A copy of the data directory from before 0.5.0 brings back deleted samples and replaced labels](bug-earlier-release-backup-undoes-corrections.md) | fixed |
 | 2 | [A custom task removes all of a node's programs](bug-custom-task-disables-programs.md) | fixed |
 | 2 | [A database that lost acknowledged writes is used without an error (K2)](bug-unsynced-watermark.md) | fixed |
 | 2 | [A deleted row is skipped although its missing reading has been filled in](bug-corrected-reading-is-skipped.md) | fixed |

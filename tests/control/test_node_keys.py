@@ -155,6 +155,24 @@ def test_directory_has_the_http_address_of_a_node_whose_port_is_published(offlin
     assert load_node_config("fleet/nodes/c/node.toml").http_address == fleet.get_config("c").http_address
 
 
+def test_new_node_cannot_default_to_the_http_address_that_a_moved_node_keeps(offline_fleet):
+    fleet = offline_fleet
+    fleet.install_nodes()
+    fleet.publish_fleet()
+    fleet.set_row("d", neighbours="b")
+    fleet.rows["c"], fleet.rows["d"] = (
+        fleet.rows["c"].replace(":7399", ":7500"),
+        fleet.rows["d"].replace("7400", "7399"),
+    )
+
+    with pytest.raises(AssertionError, match=r"node c keeps 127\.0\.0\.1:7399"):
+        fleet.enroll_nodes()
+
+    assert not Path("fleet/nodes/d").exists()
+    fleet.rows["d"] = fleet.rows["d"].replace("127.0.0.1", "127.0.0.2")
+    fleet.enroll_nodes()
+
+
 def test_publish_asks_each_replaced_default_once_and_no_address_of_the_operator(offline_fleet, monkeypatch):
     fleet, addresses = offline_fleet, []
     monkeypatch.setattr(

@@ -8,7 +8,7 @@ an earlier `format_version`, a node's files get no key that the operator's files
 import hashlib
 import os
 import secrets
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -175,6 +175,7 @@ def _enroll_nodes(
     node_ids = [node_id for node_id in inventory.nodes if node_id not in excluded_ids]
     cells = read_enrolled_cells(directory)
     tables = [_build_node_table(directory, inventory, i, excluded_ids, cells.get(i)) for i in node_ids]
+    _check_default_http_addresses(tables, inventory, registry.issued_keys.keys())
     removed_ids = sorted(registry.issued_keys.keys() - inventory.nodes.keys())
     restored_values = _keep_restored_values(tables, read_baselines(directory), inventory, {*excluded_ids, *removed_ids})
     issued_ids = [node_id for node_id in node_ids if node_id not in registry.issued_keys or node_id in reissued_ids]
@@ -387,6 +388,23 @@ def _build_node_table(
 
 def _get_default_http_address(address: str) -> str:
     return f"127.0.0.1:{configuration.parse_address(address)[1]}"
+
+
+def _check_default_http_addresses(
+    tables: Sequence[dict[str, Any]], inventory: Inventory, enrolled_ids: Collection[str]
+) -> None:
+    """Raise `InputError` if a new node's default is the `http_address` of a node whose port has moved on its host."""
+    kept_ids: dict[tuple[str, str], str] = {}
+    for table in sorted(tables, key=lambda table: table["id"] not in enrolled_ids):
+        node, http_address = inventory.nodes[table["id"]], table["http_address"]
+        key = configuration.parse_address(node.address)[0], http_address
+        if http_address != _get_default_http_address(node.address):
+            kept_ids[key] = node.id
+        elif node.id not in enrolled_ids and not node.http_address and key in kept_ids:
+            raise InputError(
+                f"line {node.line_number}: node {kept_ids[key]} keeps {http_address} as its http_address on that host; "
+                f"give node {node.id} another port, or an http_address"
+            )
 
 
 def _list_earlier_http_addresses(cells: EnrolledCells | None, address: str, http_address: str) -> list[str]:

@@ -4,7 +4,7 @@
 - Rank: 2
 - Scripts: `restore_after_wipe_returns_deleted_class_samples`, `restore_loses_renamed_class`
 - Found by: an independent model that tested the clients
-- Tests: `tests/storage/test_corrections.py::test_backup_gets_the_corrections_of_a_store_that_began_after_a_reordering`, `tests/storage/test_restored_classes.py::test_replaced_machine_keeps_the_relabelling_of_a_row_that_the_backup_lacks`, `tests/storage/test_restored_classes.py::test_replaced_machine_keeps_the_deletion_of_a_row_that_the_backup_lacks`, `tests/storage/test_restored_classes.py::test_backup_without_names_follows_an_unpublished_naming_and_reordering`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_reuse_of_a_class_name`, `tests/storage/test_restored_classes.py::test_relabelling_keeps_its_class_over_an_unpublished_reuse_of_its_name`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_renaming_and_an_inserted_class`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_replacement_of_a_class`; expected to fail: `tests/storage/test_restored_classes.py::test_backup_of_a_replaced_machine_follows_an_unpublished_reuse_of_a_class_name`
+- Tests: `tests/storage/test_corrections.py::test_backup_gets_the_corrections_of_a_store_that_began_after_a_reordering`, `tests/storage/test_restored_classes.py::test_replaced_machine_keeps_the_relabelling_of_a_row_that_the_backup_lacks`, `tests/storage/test_restored_classes.py::test_replaced_machine_keeps_the_deletion_of_a_row_that_the_backup_lacks`, `tests/storage/test_restored_classes.py::test_backup_without_names_follows_an_unpublished_naming_and_reordering`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_reuse_of_a_class_name`, `tests/storage/test_restored_classes.py::test_relabelling_keeps_its_class_over_an_unpublished_reuse_of_its_name`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_renaming_and_an_inserted_class`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_replacement_of_a_class`, `tests/storage/test_restored_classes.py::test_backup_of_a_replaced_machine_needs_each_list_of_an_ambiguous_change`; expected to fail: `tests/storage/test_restored_classes.py::test_backup_of_a_replaced_machine_follows_unpublished_renamings_that_swap_two_names`
 
 ## How it showed
 
@@ -27,13 +27,16 @@ A first version kept the lists that the store had inferred at its opening whenev
 rows correctly, and refused their file. After an added and a removed class, the removed one's labels became the added one's. An independent model that tested the storage fixes found both.
 The header's lists now replace the inferred ones, and labels of a removed class move to a larger list, as in the store that saw each change.
 
+If the machine is replaced as well, or the backup is from 0.5.0, nothing records the unpublished changes since. Such a backup took them for one, which mislabelled it in 6 of 130 random sequences.
+The node and the commands now refuse it if a name has gone and another has come, each at an index without the other. A start with each list in between gives the right labels.
+
 ## Cost
 
+That refusal also hits a true removal and addition, and a store of an earlier release whose first start under this one has such an edit.
 A node with named classes has `identity.key.corrections` from its first start. A restore with another `class_key_id`, which includes each backup of 0.5.0, writes all records once.
 
 ## Limit
 
-If the machine is replaced as well, or the backup is from 0.5.0, nothing links an unpublished reuse to the backup: its store and configuration equal those of a plain reordering.
-Such a backup also takes all unpublished changes since for one, so a renamed class that has also moved can get another's labels, or lose its own. Random sequences with replaced machines showed that in 6 of 130 seeds, and in none with published lists.
+Such a backup is still mislabelled if its store and configuration equal those of one plain edit: renamings that swap two names look like a reordering, and a removal and an addition at one index like a renaming.
 Labels without names take the first order in the corrections file ([details](bug-migration-ignores-class-order.md)), so a replaced machine misses only a naming and a reordering that both preceded it.
 After a replaced machine, hashes of soft labels keep the other keys, so a file with such a corrected row that the backup lacks can be refused.

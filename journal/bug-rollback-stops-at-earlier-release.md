@@ -18,3 +18,5 @@ A node that has never served the restored encoder needs a [rollback attestation]
 ## Why it is open
 
 A report of 0.5.0 does not tell a rollback from a promoted draft. Taking it for a rollback would delete a better model for good. The open comparison deletes nothing, and `models promote` ends it.
+
+Release 0.5.0 does relay pooled gains with unknown keys, which could carry the attestation. That was rejected without a build: a gain has no age, and echoes between neighbours after its origin has stopped, so it could confirm a later draft.

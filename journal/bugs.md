@@ -329,6 +329,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A smaller `input_shape` removes the programs](bug-changed-shape-disables-programs.md) | fixed |
 | 2 | [A start migrates copies of the database before the database itself](bug-start-migrates-database-repeatedly.md) | fixed |
 | 2 | [A store that misses the naming and a reordering of its classes mislabels its samples](bug-missed-class-names-mislabel-samples.md) | fixed for published changes |
+| 2 | [A store whose class list precedes the manifest's history gives a removed class's labels to an added one](bug-list-before-history-takes-other-class.md) | fixed |
 | 2 | [A stored peer list returns after it has ended, or prevents the start](bug-stored-peer-lists.md) | fixed |
 | 2 | [A stream of correct labels makes a healthy fleet revert its log](bug-healthy-stream-reverts-log.md) | fixed |
 | 2 | [A substitute keeps its own rollout open after the fleet's has ended](bug-finished-rollout-reopens.md) | fixed |
@@ -546,6 +547,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A model that ended for withdrawn samples answers again when its trainer resumes](bug-ended-model-answers-after-pause.md) | fixed |
 | 3 | [A model that is exported in the rollout of an added sensor refuses that sensor](bug-export-refuses-added-sensor.md) | fixed |
 | 3 | [A model with deleted samples answers until an earlier compilation ends](bug-correction-waits-for-earlier-compilation.md) | fixed |
+| 3 | [A new node gets the `http_address` that a moved node keeps](bug-new-node-takes-kept-http-address.md) | fixed |
 | 3 | [A ninth pair of coverage and tolerance lowers the coverage of all](bug-ninth-target-loses-coverage.md) | fixed |
 | 3 | [A node exits at its start if the disk refuses every write](bug-start-needs-a-writable-disk.md) | fixed |
 | 3 | [A node sends a damaged block until its restart](bug-damaged-block-is-served.md) | fixed |

@@ -42,9 +42,8 @@ Samples:
 Changes and the log:
 
 - A mixture fell from 91 to 67 around a further `publish` in an open rollout (real processes, once).
-- An encoder that is worse only in combination passes with another sensor's rollback.
 - A reinstalled holder behind a relay of 0.5.0 once answered 503 for 50 rounds of a weights rollout. Release 0.5.0 takes a limited averaging rate for convergence.
-- From reading: holders that have applied a new encoder fork if only rejecting holders connect them. A new node on the same machine that takes a moved node's old port gets its `http_address`.
+- From reading: holders that have applied a new encoder fork if only rejecting holders connect them.
 - Links that really change accumulate toward a manifest's limit of 256 KiB. `status --mesh` can miss a quarter of the nodes.
 - A night shift at one large holder harms the small ones, so the log reverts repeatedly and the alert fires. At a freshness of 1, errors must double before a vote reverts.
 - An ordered point that only a deep or lossy holder has may need more than six surveys. The readiness bound ignores `uplink_kbps`, and files and training together can reach 1.5 times it.
@@ -76,6 +75,7 @@ Not tried: an upgrade during a fork's blend or with a fetched substitute, `clust
 | Voted reverts with a kill and a cut | 13 real nodes, one run | in sync, without a quarantine |
 | An evicted sample's corrected label stays in `identity.key.corrections` | reading | it is the current label, which a backup needs |
 | `PUT /v1/peers` cannot end a kept link | reading | true, and now in the manual: a corrected address would otherwise end the link that connects the mesh |
+| An encoder that is worse only in combination passes with another sensor's rollback | reading | [a recorded limit](bug-rollback-forces-other-sensor.md#cost): no model has the restored encoder beside the replaced one, so the loss may be the rollback's |
 | An upgrade changes a small node's answers | real processes of 0.4.0 | equal accuracy after a restart and an upgrade |
 
 At 0f94cc6d, none of the fault seeds 2710000 to 2710299 failed.

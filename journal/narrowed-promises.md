@@ -58,6 +58,7 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | I46 | An exported id that is deleted and has other readings is refused, not skipped. It stays deleted. [The cost](bug-exports-of-two-nodes-collide.md#cost) of not skipping another recording. |
 | I62 | An edit of `classes` that may replace a class, or rename and move it, is refused, and takes two changes. [The cost](bug-replaced-class-takes-labels.md#cost) of not giving labels to another class. |
 | I62 | The first class names of a task cannot move until a manifest has made them stable. [The cost](bug-canary-moves-first-class-names.md#cost) of giving all nodes the same labels. |
+| I85 | Without a manifest, a backup from 0.5.0 or a replaced machine is refused after an ambiguous change of classes. [The cost](bug-restore-after-wipe-returns-class-samples.md#cost) of not mislabelling it. |
 | I75, I79 | A link that a manifest removes stays while one that replaces it has never been up. [The cost](bug-wrong-address-splits-mesh.md#cost) of keeping the mesh connected. |
 | I112 | Under formats 2 and 3, the module does not decide if its first layer is TorchScript or functional. [The cost](bug-unhooked-first-layer-loses-scaling.md) of not guessing. |
 

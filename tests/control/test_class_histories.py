@@ -467,3 +467,35 @@ def test_class_that_returns_to_a_former_name_at_another_index_keeps_its_labels(f
 
     for node_id in "ab":
         assert list_label_names(fleet.get_config(node_id)) == dict(enumerate(FIRST_CLASSES))
+
+
+def draw_class_edit(rng, order, names, step_index):
+    """Return the classes' `order` and `names` after a naming, a renaming, a reordering or the removal of the names."""
+    if not names:
+        return order, [rng.choice([FIRST_CLASSES[key], f"class{step_index}{key}"]) for key in order]
+    kind, indices = rng.choice(["rename", "reorder", "reorder", "remove names"]), rng.sample(range(3), 3)
+    if kind == "reorder":
+        return [order[index] for index in indices], [names[index] for index in indices]
+    renamed = [f"class{step_index}" if index == indices[0] else name for index, name in enumerate(names)]
+    return order, renamed if kind == "rename" else None
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_labels_follow_random_namings_through_missed_manifests_and_reverted_trials(unnamed_fleet, seed):
+    fleet, rng, path = unnamed_fleet, random.Random(seed), Path("b/node.toml").absolute()
+    trials, order, names = OverlayTrials(load_node_config(path), path), [0, 1, 2], None
+    applied_order = order
+    for step_index in range(10):
+        order, names = draw_class_edit(rng, order, names, step_index)
+        set_classes(fleet, names) if names else remove_class_names(fleet)
+        fleet.publish_fleet()
+        outcome = rng.choice(["miss", "revert", "accept"])
+        if outcome != "miss":
+            trials.begin_trial(overlay := fleet.get_overlay("b"), True)
+            assert load_class_indices(load_node_config(path)) == [order.index(key) for key in range(3)]
+        if outcome == "accept":
+            trials.accept_overlay(overlay)
+            applied_order = order
+        elif outcome == "revert":
+            trials.revert_trial("the node failed")
+        assert load_class_indices(load_node_config(path)) == [applied_order.index(key) for key in range(3)]

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.config import TaskDefinition
+from sheafmesh.config import InputError, TaskDefinition
+from sheafmesh.data.loading import load_training_samples
 from sheafmesh.runtime.backup import write_backup
 from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.fleet.class_histories import add_class_version
@@ -74,6 +75,30 @@ def test_labels_without_names_ignore_the_lists_that_preceded_them(config):
     config = publish_classes(publish_classes(config, FIRST_NAMES), REORDERED_NAMES)
     add_labels(remove_class_names(config), [0, 1, 2])
     assert load_class_indices(publish_classes(config, REORDERED_NAMES)) == [0, 1, 2]
+
+
+@pytest.mark.parametrize(
+    ("class_lists", "expected"),
+    [
+        ((REORDERED_NAMES, (*REORDERED_NAMES, "tram"), ("car", "van", "tram")), ["car", "bus", "van"]),
+        ((("auto", "bus", "van"), ("auto", "coach", "van"), ("coach", "auto", "van")), ["auto", "coach", "van"]),
+        ((("x", "y", "z"), ("z", "y", "x")), ["z", "y", "x"]),
+        ((("car", "bus", "tram"), ("car", "bus"), ("bus", "car", "van")), ["car", "bus", "van"]),
+    ],
+    ids=["removed", "renamed and moved", "draft that renames the last list", "unpublished draft"],
+)
+def test_labels_follow_the_history_from_a_list_that_it_lacks(config, class_lists, expected):
+    add_labels(first := config, list(FIRST_NAMES))
+    for names in class_lists:
+        config = publish_classes(config, names)
+
+    with open_node(config), open_reader(config.data_directory) as reader:
+        names = {len(item.names): item.names for item in reader.load_class_lists()["kind"]}
+        labels = [item.labels["kind"] for item in reader.list_samples(SampleSelection())]
+    assert [names[len(label)][label.argmax()] for label in labels] == expected
+    reverted = replace(first, class_histories=config.class_histories)
+    with DiskStore(reverted) as store:
+        assert load_training_samples(reverted, store).labels["kind"].argmax(axis=1).tolist() == [0, 1, 2]
 
 
 @pytest.mark.parametrize("lose_store", [restore_backup, wipe_store])
@@ -196,11 +221,45 @@ def test_backup_follows_an_unpublished_replacement_of_a_class(config, tmp_path):
     assert [load_class_indices(config) for _ in range(2)] == [expected] * 2 == [[1, 2, 3]] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-after-wipe-returns-class-samples.md")
-def test_backup_of_a_replaced_machine_follows_an_unpublished_reuse_of_a_class_name(config, tmp_path):
+def restore_on_new_machine(config, tmp_path, class_lists):
     add_labels(config, list(FIRST_NAMES))
     write_backup(config, tmp_path / "backup")
-    config = change_classes(config, ("car", "coach", "van"), ("bus", "coach", "van"))
+    config = change_classes(config, *class_lists)
     get_external_path(config, "corrections").unlink()
     restore_backup(config)
-    assert load_class_indices(config) == [0, 1, 2]
+    return config
+
+
+@pytest.mark.parametrize(
+    ("class_lists", "expected"),
+    [
+        ((("car", "coach", "van"), ("bus", "coach", "van")), [0, 1, 2]),
+        ((("car", "bus", "truck"), ("tram", "car", "bus", "truck")), [0, 1, 2]),
+        ((("car", "bus", "truck"), ("car", "truck", "bus")), [0, 2, 1]),
+    ],
+)
+def test_backup_of_a_replaced_machine_needs_each_list_of_an_ambiguous_change(config, tmp_path, class_lists, expected):
+    config = restore_on_new_machine(config, tmp_path, class_lists)
+    for _ in range(2):
+        with pytest.raises(InputError, match=r"tasks\.kind\.arguments\.classes: .* each list in between"):
+            load_class_indices(config)
+
+    assert load_class_indices(change_classes(config, *class_lists)) == expected
+    with open_reader(config.data_directory) as reader:
+        assert set(reader.load_class_lists()["kind"][-1].keys) >= {"0", "1", "2"}
+
+
+@pytest.mark.parametrize("names", [REORDERED_NAMES, ("car", "coach", "van", "tram"), ("van", "car"), ("auto", "bus")])
+def test_backup_of_a_replaced_machine_follows_one_unpublished_change(config, tmp_path, names):
+    add_labels(config, list(FIRST_NAMES))
+    write_backup(config, tmp_path / "backup")
+    expected = load_class_indices(config := change_classes(config, names))
+    get_external_path(config, "corrections").unlink()
+    restore_backup(config)
+    assert load_class_indices(config) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-after-wipe-returns-class-samples.md")
+def test_backup_of_a_replaced_machine_follows_unpublished_renamings_that_swap_two_names(config, tmp_path):
+    class_lists = ("car", "coach", "van"), ("bus", "coach", "van"), ("bus", "car", "van")
+    assert load_class_indices(restore_on_new_machine(config, tmp_path, class_lists)) == [0, 1, 2]

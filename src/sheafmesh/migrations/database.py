@@ -78,9 +78,14 @@ class _StoredDefinition(msgspec.Struct):
     tasks: dict[str, TaskDefinition]
 
 
-def open_store(config: NodeConfig, lock_descriptor: int | None = None) -> DiskStore:
-    """Open the node's store for writing, and migrate its database if an earlier release wrote it."""
-    return DiskStore(config, partial(migrate_database, config), lock_descriptor)
+def open_store(
+    config: NodeConfig, lock_descriptor: int | None = None, corrections_path: Path | None = None
+) -> DiskStore:
+    """Open the node's store for writing, and migrate its database if an earlier release wrote it.
+
+    With `corrections_path`, raise `InputError` for an ambiguous change of classes that this file does not explain.
+    """
+    return DiskStore(config, partial(migrate_database, config), lock_descriptor, corrections_path)
 
 
 def open_store_reader(config: NodeConfig) -> StoreReader:

@@ -204,11 +204,12 @@ def open_node(
 ) -> Iterator[StoppedNode | NodeClient]:
     """Yield a client of the running node, or else its data directory. A missing database needs `may_create`."""
     deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+    corrections_path = get_external_path(config, CORRECTIONS_EXTENSION)
     while (client := find_remote_node(config, url, is_installed)) is None:
         if not may_create and not (path := Path(config.data_directory, DATABASE_FILENAME)).exists():
             raise StorageError(f"{path} does not exist, and no node answers at {config.http_address}")
         try:
-            store = open_store(config)
+            store = open_store(config, corrections_path=corrections_path)
         except DirectoryLockedError as lock_error:
             try:
                 client = connect_verified(config)
@@ -220,7 +221,7 @@ def open_node(
             time.sleep(LOCK_POLL_SECONDS)
         else:
             with store:
-                store.attach_corrections(get_external_path(config, CORRECTIONS_EXTENSION))
+                store.attach_corrections(corrections_path)
                 yield StoppedNode(config, store)
                 with suppress(StorageError):  # The changes are stored, and the node's start continues this.
                     while store.save_corrections():

@@ -19,7 +19,7 @@ Permutations = Mapping[str, list[int]]
 def update_class_lists(class_lists: list[ClassList], names: tuple[str, ...], history: ClassHistory = ()) -> list[int]:
     """Make `names` the last of a task's lists, and return the permutation of its stored labels of that size.
 
-    `history` has the task's published lists. It identifies the classes if it has `names` and the last stored list.
+    `history` has the task's published lists. It identifies the classes if it has `names` or the last stored list.
     Labels without a list have the order of its first stable one, which the store may have missed.
     """
     if not class_lists and any(version.names == names for version in history):
@@ -42,10 +42,20 @@ def update_class_lists(class_lists: list[ClassList], names: tuple[str, ...], his
 
 
 def _translate_keys(class_lists: list[ClassList], names: tuple[str, ...], history: ClassHistory) -> list[str] | None:
-    """Return the stored keys of the classes that `history` gives to `names`, or None if it lacks either list."""
+    """Return the stored keys of the classes that `history` gives to `names`, or None if it lacks both lists.
+
+    A list that it lacks counts as an edit of the published one that has the most of its names.
+    """
     indices = {version.names: index for index, version in enumerate(history)}
-    if not (class_lists and {class_lists[-1].names, names} <= indices.keys()):
+    if not class_lists or indices.keys().isdisjoint(pair := (class_lists[-1].names, names)):
         return None
+    published, other = pair if pair[0] in indices else pair[::-1]
+    if other not in indices:
+        class_lists = list(class_lists)
+        closest = max((published, *indices), key=lambda item: len({*item} & {*other}))
+        update_class_lists(class_lists, closest, history if other == names else ())
+        if other == names:
+            return _assign_keys(class_lists, names)
     # A stored name denotes the class that had it when the last stored list was published, or else next.
     end = indices[class_lists[-1].names] + 1
     versions = (*reversed(history[end:]), *history[:end])
@@ -80,6 +90,17 @@ def _assign_keys(class_lists: list[ClassList], names: tuple[str, ...]) -> list[s
             key = last_keys.get(index)
         keys.append(next(new_keys) if key is None or key in keys else key)
     return keys
+
+
+def is_ambiguous_change(class_lists: Sequence[ClassList], names: tuple[str, ...]) -> bool:
+    """Return whether `names` lacks a name of the last list and has a new one, and neither is at an index of the other.
+
+    Either may then be a class that was renamed and moved.
+    """
+    known_names = {name for item in class_lists for name in item.names}
+    removed = {index for index, name in enumerate(class_lists[-1].names) if name not in names}
+    added = {index for index, name in enumerate(names) if name not in known_names}
+    return bool(removed - added and added - removed)
 
 
 def rename_classes(class_list: ClassList, names: tuple[str, ...], history: ClassHistory) -> ClassList:

@@ -26,9 +26,9 @@ from functools import partial
 from itertools import islice
 from pathlib import Path
 
-from sheafmesh.config import NodeConfig
+from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import align_new_keys, list_class_keys
+from sheafmesh.storage.class_changes import align_new_keys, is_ambiguous_change, list_class_keys
 from sheafmesh.storage.correction_classes import ClassTranslator, list_class_replacements
 from sheafmesh.storage.correction_file import HASH_PARAMETERS, Correction, CorrectionFile
 from sheafmesh.storage.correction_writer import CorrectionWriter
@@ -87,7 +87,11 @@ class DiskStore(Store):
     """
 
     def __init__(
-        self, config: NodeConfig, migrate: schema.Migration = refuse_migration, lock_descriptor: int | None = None
+        self,
+        config: NodeConfig,
+        migrate: schema.Migration = refuse_migration,
+        lock_descriptor: int | None = None,
+        corrections_path: Path | None = None,
     ) -> None:
         self._path = Path(config.data_directory).resolve() / schema.DATABASE_FILENAME
         self._config, self._lineage = config, secrets.randbits(63)
@@ -124,6 +128,8 @@ class DiskStore(Store):
             with self._begin_transaction() as manifest:
                 self._check_totals()
                 self._check_sample_count(manifest)
+            if corrections_path:
+                self._verify_class_changes(corrections_path)
             self._unadopted_config, self._initial_class_lists = config, self.manifest.class_lists
             try:
                 self._adopt_classes()
@@ -150,6 +156,21 @@ class DiskStore(Store):
             super().write_commit(commit, withdrawn_count, pins_model)
         self._has_committed = True
         self._reserve.cover_commit(commit_bytes)
+
+    def _verify_class_changes(self, corrections_path: Path) -> None:
+        """Raise `InputError` if the store may have missed changes of classes that no history or header records."""
+        for task, names in get_class_names(self._config).items():
+            class_lists = self.manifest.class_lists.get(task)
+            if not (names and class_lists and self.manifest.sample_count and is_ambiguous_change(class_lists, names)):
+                continue
+            file = CorrectionFile(corrections_path, self.manifest.owner, self._path)
+            has_header = file.version and file.parameters.class_key_id == self.manifest.class_key_id
+            if not (has_header or task in (self._config.class_histories or {})):
+                raise InputError(
+                    f"tasks.{task}.arguments.classes: the labels in {self._path.parent} have the classes "
+                    f"{list(class_lists[-1].names)}, and {list(names)} may rename or replace them; start the node once "
+                    "with each list in between, and rename a class only at its index"
+                )
 
     def _adopt_classes(self) -> None:
         """Give the labels the configured order. While that fails, reads convert them and every write is refused."""

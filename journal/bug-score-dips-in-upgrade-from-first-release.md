@@ -4,7 +4,8 @@
 - Rank: 3
 - Scripts: none
 - Found by: an independent model that checked release 0.5.0
-- Tests: `tests/compatibility/test_release_0_1_0.py::test_first_fits_with_kernel_heads_keep_the_accuracy_of_the_stored_model`; only `benchmarks.fleet_upgrade.stored_state` shows the part under 0.1.0
+- Tests: `tests/compatibility/test_release_0_1_0.py::test_first_fits_with_kernel_heads_keep_the_accuracy_of_the_stored_model`
+- Expected to fail: `tests/compatibility/test_random_upgrades.py::test_small_node_of_the_first_release_keeps_its_score_after_its_neighbours_are_upgraded`
 
 ## How it showed
 
@@ -38,7 +39,8 @@ The stored fleet of 0.1.0 in `tests/compatibility` does not show the dip. Each o
 
 ## Fix
 
-None. The kernel heads gain more on the stored fleet than they lose here. Upgrading the nodes with few labels first should shorten the first part; that was not measured.
+None. The kernel heads gain more on the stored fleet than they lose here. The changelog says to upgrade the nodes with the fewest labels first. In that order, seed 203 lost at most 0.8 points.
+The expected failure runs only 0.1.0's own code, in its simulator, where a node with 80 labels loses 7 to 10 points in 120 rounds without links.
 
 ## Cost
 

@@ -97,7 +97,7 @@ def plan_operations(version, logs, rng):
     return [*operations, ["save_scores"]]
 
 
-def run_release(version, directory):
+def run_release(version, directory, script_name="run_operations.py"):
     root = Path(__file__).parents[2]
     result = subprocess.run(["git", "archive", COMMITS[version], "src"], cwd=root, capture_output=True)
     if result.returncode:
@@ -105,9 +105,7 @@ def run_release(version, directory):
     with tarfile.open(fileobj=io.BytesIO(result.stdout)) as archive:
         archive.extractall(directory / "release", filter="data")
     environment = os.environ | {"PYTHONPATH": f"{directory / 'release' / 'src'}:{directory}", "OMP_NUM_THREADS": "1"}
-    subprocess.run(
-        [sys.executable, Path(__file__).with_name("run_operations.py"), directory], env=environment, check=True
-    )
+    subprocess.run([sys.executable, Path(__file__).with_name(script_name), directory], env=environment, check=True)
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
@@ -146,3 +144,12 @@ def test_upgrade_keeps_the_rows_and_the_answers(tmp_path, monkeypatch, version, 
     assert count_rows(batch.inputs["position"], np.nanargmax(batch.labels["beam"], axis=1)) == sum(expected, Counter())
     with NodeProcess(load_node_config(CONFIG_PATH)) as process:
         process.wait_until_ready()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-score-dips-in-upgrade-from-first-release.md")
+def test_small_node_of_the_first_release_keeps_its_score_after_its_neighbours_are_upgraded(tmp_path):
+    """Their later protocol ends its links."""
+    run_release(1, tmp_path, "score_isolated_node.py")
+
+    linked_score, isolated_score = json.loads((tmp_path / "scores.json").read_text())
+    assert isolated_score >= linked_score - 2

@@ -42,3 +42,9 @@ A weight for each direction of the targets would need no such rule, but changes 
 With 33048d6e, `test_new_samples_compare_the_models_too` failed: one node's gain on 21 new rows went from -5.2 to -2.8 points, against a limit of -5.
 That test needs a far worse model, and the fix makes a narrow encoder's model better. It also passed by chance, on 6 to 50 rows a node. It now runs without kernel heads and on over 100 rows a node, with the same limit.
 Seed 960418 passes again. The cost in `district` is still not measured.
+
+## The weight of 0.6 was too low
+
+The test failed under 7 of 12 roundings, by a loss of up to 3.3 points, although the readings' head had its weight of 0.6 in every round.
+The weight now rises further, to 0.7 at five standard errors. The largest loss is then 1.1, and the last score 76.2 to 78.2 in place of 73.0 to 75.9.
+A weight of 0.8 gained another point in this case, and 1 lost it again. The smaller change was kept, since no other workload was measured.

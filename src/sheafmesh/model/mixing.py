@@ -30,9 +30,9 @@ LEAD_BLOCK_COUNT = 8
 # The lead is tested again on at most this many rows, each without its most similar rows: one for each 32, up to 7.
 MAX_LEAD_ROW_COUNT = 512
 ROWS_PER_NEIGHBOR, MAX_NEIGHBOR_COUNT = 32, 7
-# The least weight of a readings' head that alone scores clearly more than the encoders' heads. It at most
-# doubles the fitted weight, so the held-out rows can still reject that head.
-BETTER_READINGS_WEIGHT = 0.6
+# The least weight of a readings' head that alone scores more than the encoders' heads, by its lead in standard errors.
+# It at most doubles the fitted weight, so the held-out rows can still reject that head.
+BETTER_READINGS_WEIGHTS = {2.0: 0.0, 4.0: 0.6, 5.0: 0.7}
 
 
 def compute_kernel_weight(linear: HeadFit, encoder_label_count: float) -> float:
@@ -68,7 +68,7 @@ def compute_min_readings_weight(task: Task, kernels: Mapping[str, KernelFit], la
     """Return 0, unless the readings' head outscores the encoders' on all rows, which favour the encoders.
 
     An encoder with a bottleneck lowers the squared error by a coarse prediction, and so displaces the only head that
-    resolves the answer. The result rises between a lead of two and of four standard errors, at their upper bound.
+    resolves the answer. The lead is measured in standard errors at their upper bound.
     """
     fit, labels = kernels[READINGS].fit, labels[kernels[SHARED].is_complete]
     encoder_outputs = np.mean([item.fit.held_out_outputs for key, item in kernels.items() if key != READINGS], axis=0)
@@ -81,7 +81,7 @@ def compute_min_readings_weight(task: Task, kernels: Mapping[str, KernelFit], la
         scores.append(task.compute_metrics(predictions, labels).get(SCORE_METRIC, np.nan))
     row_count = task.count_scored_rows(predictions, labels) * fit.estimate_independence()
     lead_standard_errors = np.nan_to_num(scores[0] - scores[1]) * np.sqrt(2 * row_count) / 100
-    return float(np.interp(lead_standard_errors, (2, 4), (0, BETTER_READINGS_WEIGHT)))
+    return float(np.interp(lead_standard_errors, [*BETTER_READINGS_WEIGHTS], [*BETTER_READINGS_WEIGHTS.values()]))
 
 
 def compute_readings_lead(linear: HeadFit, readings: KernelFit) -> float:

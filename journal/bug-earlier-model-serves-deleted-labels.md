@@ -1,11 +1,11 @@
 # Small holders keep answering from another holder's deleted wrong labels
 
-- State: fixed where the log relearns the holder's site
+- State: fixed for the answers; open for the cases under What remains
 - Rank: 2
 - Promises: C66, C67
 - Scripts: `small_holders_keep_deleted_wrong_labels`
 - Found by: an independent model that tested [the fix for spent budgets](bug-deletion-erases-spent-holders.md)
-- Tests: `tests/node/test_spent_holders.py::test_small_holders_stop_answering_from_deleted_labels_if_the_log_relearns_their_site`, `tests/mixture/test_selection.py::test_overdue_slot_has_weight_only_if_its_gain_is_a_relevant_part_of_the_variance`
+- Tests: `tests/node/test_spent_holders.py::test_small_holders_stop_answering_from_deleted_labels_if_the_log_relearns_their_site`, `tests/mixture/test_selection.py::test_overdue_slot_has_weight_only_if_its_gain_is_a_relevant_part_of_the_variance`, `tests/node/test_spent_holders.py::test_small_holders_stop_answering_from_deleted_labels_if_the_log_loses_their_site`, `tests/model/test_distillation.py`; expected to fail: `tests/node/test_spent_holders.py::test_earlier_encoders_lose_the_features_of_deleted_labels_whose_readings_resemble_the_own`
 
 ## How it showed
 
@@ -25,7 +25,30 @@ no gain lay between 3.5 and 6.5%. On real processes, with a limit of 4% and anot
 A limit on the ratio of the errors cannot separate the two cases: the earlier model's was lower by a factor of up to 1.9 in the first, and of only 1.1 on one pole in the second.
 Multiplying the pooled ratio by the node's own lower error overstated the gain beside neighbours with tiny errors, and failed on one seed of three.
 
+## Distillation
+
+A holder whose site the log has lost kept its earlier model, and so matched the deleted labels of another area on 44 to 72% of the requests, where chance is 12.5%.
+Such a slot's encoder is now distilled (`model/distillation.py`). The student starts from the retrained log's weights, and learns the earlier encoder's embeddings of the node's own readings, in 600 steps.
+It replaces that encoder if its error on the held-out rows is under 30% of the embeddings' variance. The slot then needs only a lower error than the current model's.
+In the test's fleet, the poles keep 91 to 94 on their own area, and match the deleted labels on 11 to 18%.
+
+These are accuracies of two poles on two seeds, with refitted heads:
+
+| encoder | own area, 200 rows | own area, 40 rows | deleted labels |
+| --- | --- | --- | --- |
+| The earlier one | 92 to 94 | 92 to 93 | 52 to 75 |
+| The retrained log's | 82 to 83 | 73 to 78 | 12 to 14 |
+| A student of the stored readings | 87 to 89 | not run | 12 to 14 |
+| Of convex combinations of two | 94 to 95 | 86 to 92 | 12 to 15 |
+| **With noise of 0.3 standard deviations** | 94 to 95 | 92 to 94 | 12 to 16 |
+| With noise of 1 | 94 to 95 | 93 to 94 | 22 to 47 |
+
 ## Cost
 
-The poles lose the earlier model's small gain on their own area: 94 to 96, against 95 to 98.
-A holder whose site the log has lost still serves its earlier model, and so the deleted labels wherever it has no rows.
+About a second of CPU time for each slot and default encoder, over four rounds. A late round takes one step, and a restart begins anew. Only MLPs on simulated readings were measured.
+The backup may hold only shared weights, so a snapshot's record keeps those too. They serve again after a wipe, until the next distillation.
+
+## What remains
+
+- The earlier encoder stays, with a warning, if the student is rejected or the encoder raises an exception. It also stays on a node with under three held-out rows.
+- If the deleted labels belong to readings like the node's own, the student keeps their features: a probe scores 76. No head of the node uses them, unless its own labels agree.

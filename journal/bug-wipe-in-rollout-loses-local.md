@@ -1,10 +1,10 @@
 # A node that is wiped in a rollout loses the score of its retained local model
 
-- State: fixed, unless the first ingest after the wipe has under half of the samples
+- State: fixed
 - Rank: 2
 - Scripts: `local_model_faults --variant rollout`
 - Found by: an independent model that tested the selection of models
-- Tests: `tests/node/test_wipe_in_rollout.py`, whose case of 400 rows is expected to fail
+- Tests: `tests/node/test_wipe_in_rollout.py`
 
 ## How it showed
 
@@ -19,7 +19,10 @@ A real node with 1,000 labels served `local`, and retained it in a rollout of a 
 The record keeps the number of samples of a selected `local` while a rollout retains that model. After a wipe, the node trains the earlier encoder alone, as it does when no holder has the weights.
 Two real runs ended at 95 and 93 points, where they had had 88 and 90.
 
+While it has under half of its samples, the node serves the fetched weights. Once more arrive, new encoders train alone beside those, and replace them when they score no less or are fully trained.
+In the test's fleet it then goes from 70 to 86 in two rounds, and ends at 88 to 89, where it had had 89 to 90. Training on from the fetched weights ended at 84 under two roundings of three.
+
 ## Cost
 
 The node answers 503 until that training ends or the bound has passed: in those runs, its first answer came about 5 rounds later than before.
-The result is not compared with the fetched weights. A node that has under half of its samples in any round therefore fetches those, and keeps them when the rest arrive.
+A fully trained result is not compared with the fetched weights.

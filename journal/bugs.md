@@ -20,7 +20,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A machine that is reinstalled while its neighbour is down spends a second privacy budget](bug-cut-off-reinstall-renews-budget.md) | fixed; open if the first neighbour to report lacks the total |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone: by up to 3 points in 30 simulated cases with the default encoder, and 22 with four hidden units. In 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
 | 2 | [A node does not regain its score after the deletion of a large wrong ingest](bug-deleted-ingest-leaves-lower-score.md) | open |
-| 2 | [A node that is wiped in a rollout loses the score of its retained local model](bug-wipe-in-rollout-loses-local.md) | fixed, unless the first ingest after the wipe has under half of the samples; the rest is open |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
 | 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](bug-score-dips-in-label-stream.md#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). |
 | 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
@@ -35,7 +34,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | fixed from about 60 frames on; open for fewer, for scenes that differ by less than about half their noise, and for an eighth of the sets in mixed units |
 | 2 | [Once one holder serves a draft, the others take that for a rollback](bug-served-draft-counts-as-rollback.md) | fixed; the rest is open |
 | 2 | [Random labels get full weight if consecutive frames share them](bug-correlated-random-labels-get-weight.md) | fixed for the readings' lead; open for the held-out rows of shuffled frames |
-| 2 | [Small holders keep answering from another holder's deleted wrong labels](bug-earlier-model-serves-deleted-labels.md) | fixed where the log relearns the holder's site; the rest is open |
+| 2 | [Small holders keep answering from another holder's deleted wrong labels](bug-earlier-model-serves-deleted-labels.md) | fixed for the answers; the rest is open |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
 | 2 | [The live score of a slow drive overstates the accuracy elsewhere](bug-live-score-overstates-new-site.md) | open |
 | 2 | [The movement limit delays a label stream, and makes up only part of a long wait](bug-limit-delays-label-streams.md) | open |
@@ -242,6 +241,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A few random labels can agree on a turn](bug-few-random-labels-agree.md) | fixed |
 | 2 | [A file from before a class was inserted under an earlier release is not recognised](bug-class-inserted-before-upgrade.md) | fixed |
 | 2 | [A file of whole-number ids returns rows that were deleted under ids with several decimals](bug-whole-number-ids-return-deleted-rows.md) | fixed |
+| 2 | [A node that is wiped in a rollout loses the score of its retained local model](bug-wipe-in-rollout-loses-local.md) | fixed |
 | 2 | [A file that is ingested after a restore or a wipe undoes corrections](bug-wipe-undoes-corrections-without-ids.md) | fixed |
 | 2 | [A file that joins two growing logs can store rows of the second again](bug-joined-logs-restore-deleted-rows.md) | fixed |
 | 2 | [A fixed terminal among scattered, noisy vehicles is no scene](bug-noisy-vehicles-hide-fixed-terminal.md) | fixed |

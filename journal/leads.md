@@ -47,7 +47,7 @@ Changes and the log:
 - Links that really change accumulate toward a manifest's limit of 256 KiB. `status --mesh` can miss a quarter of the nodes.
 - A night shift at one large holder harms the small ones, so the log reverts repeatedly and the alert fires. At a freshness of 1, errors must double before a vote reverts.
 - An ordered point that only a deep or lossy holder has may need more than six surveys. The readiness bound ignores `uplink_kbps`, and files and training together can reach 1.5 times it.
-- From reading: a second or batched deletion may evade the limit of two thirds for keeping an earlier model, whose required lead does not apply in an open rollout. The status calls a snapshot from before a retraining `shared`.
+- From reading: a second or batched deletion evades the limit of two thirds for keeping an earlier model. That model is now distilled after each retraining, but its required lead does not apply in an open rollout. The status calls a snapshot from before a retraining `shared`.
 - A hub's leaves lag by up to 9 entries for up to 10 rounds when its overload starts, also at 2bb62d82.
 - `test_no_node_falls_below_its_best_in_fault_free_fleets[34]` is close to its limit: under 1 of 7 roundings the node `near` loses 2.0 points, as at 2bb62d82.
 - A late survey can count a small holder's labels twice for one entry. A wiped holder with under a fifth of the labels can lose its unreported deletions.

@@ -47,7 +47,7 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | I13 | Ill-conditioned encoders and attention on values that are not finite need the trainer. |
 | C4 | Noisy readings of 6 to 31 values can lose their privacy budget, unless they follow their labels along a road. |
 | C48 | The snapshots' file has up to 19 MiB for encoders of over 115,000 parameters (was about 4). [The cost](bug-wipe-loses-stepped-weights.md#cost) of keeping their score through a wipe. |
-| C67 | A holder that has used some of a finite privacy budget keeps a model from before the retraining, without a time limit, while that has an error that is lower by 5% of the labels' variance. The model has learned the deleted labels. [The cost](bug-deletion-erases-spent-holders.md#cost) of keeping its score. |
+| C67 | A holder that has used some of a finite privacy budget keeps a model from before the retraining, without a time limit, while that has a lower error. Its encoder is [distilled](bug-earlier-model-serves-deleted-labels.md#distillation), and keeps what the deleted labels have taught about readings like the node's own. [The cost](bug-deletion-erases-spent-holders.md#cost) of keeping its score. |
 | C44 | On a node with a spent budget, two kinds of slot stay without weight until the logs converge (was 10 rounds). The same fix's cost. |
 | C4 | Holders whose frozen weights differ send no updates, so one such holder can stop its log's training. [The cost](bug-constants-change-under-one-digest.md#cost) of not training one log on two models. |
 | C88 | The movement limit delays nightfall by about 10 rounds, and a small stream with an often absent holder by about 100, which costs 7 points. [The cost](bug-limit-delays-label-streams.md) of keeping C19. |

@@ -198,6 +198,16 @@ def test_overdue_slot_has_weight_only_if_its_gain_is_a_relevant_part_of_the_vari
     assert bool(selections[-1].slots) == (expected or is_protected)
 
 
+@pytest.mark.parametrize(("error_ratio", "expected"), [(1.4, True), (0.95, False)])
+def test_distilled_slot_has_weight_for_any_gain(error_ratio, expected):
+    observation = observe(18, error_ratio, NEW_RADAR, origin=Origin.DISCONTINUITY)
+    errors = compute_error_model(np.ones((2, 18, 1)) * np.reshape([error_ratio, 1], (2, 1, 1)), 1.0, 100)
+    slot = replace(observation.slots[1], is_overdue=True, is_distilled=True)
+    selections = run_rounds(replace(observation, slots={1: slot}, errors={("beam", ""): errors}))
+
+    assert (Source.RETAINED in selections[-1].sources) == expected
+
+
 def test_protected_slot_stays_without_weight_and_serves_once_it_is_better():
     observation = observe(50, 0.7, NEW_RADAR, origin=Origin.DISCONTINUITY)
     observation = replace(observation, slots={1: replace(observation.slots[1], is_overdue=True, is_protected=True)})

@@ -2,12 +2,15 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from sheafmesh.mixture.selection import Selection, Source
+from sheafmesh.model import distillation
 from sheafmesh.model.state import LogEvidence, LogPosition, TrainingPlan
 from sheafmesh.node.definition import compute_encoder_digests, describe_model
 from sheafmesh.node.local_model import LabelCoupler, SharedRound
+from sheafmesh.node.slot_backup import decode_backup, describe_backup, encode_backup
 from sheafmesh.node.slots import SlotTable
 from tests.model.support import build_config, create_encoders, create_trainer, render_samples
 
@@ -64,6 +67,30 @@ def test_model_from_before_a_retraining_stays_while_the_relearning_is_incomplete
     assert 14 in list_slot_rounds(logs)
     assert list_slot_rounds([*logs, RELEARNED]) == []
     assert 14 not in list_slot_rounds(logs, deletion_round=25)
+
+
+def test_overdue_snapshot_is_distilled_after_each_retraining_and_backed_up_with_the_shared_weights(monkeypatch):
+    monkeypatch.setattr(distillation, "STEP_COUNT", 1)
+    monkeypatch.setattr(distillation, "MAX_ERROR_FRACTION", np.inf)
+    encoders, trainer = create_encoders(CONFIG), create_trainer(CONFIG, render_samples(CONFIG, ROW_COUNT))
+    trained, retrained = trainer.train_round(encoders, {}, None), {"position": -encoders["position"]}
+    slots = SlotTable(CONFIG, describe_model(CONFIG, compute_encoder_digests(CONFIG.fleet)), {})
+    incomplete, states = RELEARNED._replace(is_relearning_incomplete=True), []
+    for number, log in enumerate([TRAINED] * 6 + [incomplete] * 3 + [incomplete._replace(unlearning_id=16)] * 2, 1):
+        position = LogPosition((1, 1, number), lambda _: True)
+        plan = TrainingPlan(evidence={"position": log}, positions={"position": position})
+        shared = SharedRound(number, trained, retrained, plan, trainer.buffer, LabelCoupler({}), b"", ())
+        slots.update_slots(Selection(), Source.SHARED, trained.model, shared)
+        for item in slots.models.values():
+            item.fit_heads(shared, None)
+        states.append({key: (item.slot, item.records, item.result.model) for key, item in slots.models.items()})
+
+    assert [item[2][0].is_distilled for item in states[6:]] == [False, False, True, False, True]
+    slot, records, model = states[8][1]
+    (saved,) = decode_backup(encode_backup(describe_backup(Selection(slots={1: slot})), records))
+    assert slot.is_distilled and not np.array_equal(model.encoders["position"], encoders["position"])
+    np.testing.assert_array_equal(saved.model.restore_state(CONFIG).encoders["position"], encoders["position"])
+    assert not (saved.slot.is_distilled or saved.model.distilled_ids or saved.model.shared_encoders)
 
 
 def test_node_keeps_no_model_that_has_learned_its_own_deleted_labels():

@@ -57,6 +57,13 @@ def test_shared_encoder_keeps_the_spent_holders_site_for_the_other_nodes(retrain
     assert probe_encoder(roof, weights, POLE_SITE) > 70
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-earlier-model-serves-deleted-labels.md")
+def test_earlier_encoders_lose_the_features_of_deleted_labels_whose_readings_resemble_the_own(retrained_fleet):
+    for host in retrained_fleet[0]:
+        for member in host.node.served.model.members:
+            assert probe_encoder(host, member.model.encoders["radar"], ROOF_SITE) < 50
+
+
 def test_spent_holders_keep_their_accuracy_after_another_holders_deletion(retrained_fleet):
     """They score about 82, on the retrained log 65, and alone 61."""
     poles, roof, accuracy = retrained_fleet
@@ -88,6 +95,13 @@ def create_area_sweeps(row_count, seed, latent_index, area_offset):
     return SampleBatch({"radar": readings}, samples.labels)
 
 
+def measure_area_accuracy(host, latent_index, area_offset):
+    """Chance is 12.5."""
+    samples = create_area_sweeps(1000, 999, latent_index, area_offset)
+    beams = Predictor(host.config).predict_rows(host.node.served.model, samples.inputs)["beam"].argmax(axis=1)
+    return 100 * np.mean(beams == samples.labels["beam"].argmax(axis=1))
+
+
 def test_small_holders_stop_answering_from_deleted_labels_if_the_log_relearns_their_site():
     simulation = create_star(4, seed=1)
     *poles, roof = simulation.hosts.values()
@@ -100,7 +114,30 @@ def test_small_holders_stop_answering_from_deleted_labels_if_the_log_relearns_th
     roof.store_samples(range(6000, 7200), create_area_sweeps(1200, 110, NEW_SITE, 1))
     run_round(simulation, 65)
 
-    samples = create_area_sweeps(1000, 999, ROOF_SITE, 1)
     for host in poles:
-        beams = Predictor(host.config).predict_rows(host.node.served.model, samples.inputs)["beam"].argmax(axis=1)
-        assert np.mean(beams == samples.labels["beam"].argmax(axis=1)) < 0.3  # Chance is 0.125.
+        assert measure_area_accuracy(host, ROOF_SITE, 1) < 30
+
+
+@pytest.fixture(scope="module")
+def overwritten_fleet():
+    """Return the poles, and their earlier accuracies. The roof has deleted its labels of their area and of another."""
+    simulation = create_star(6, seed=1)
+    *poles, roof = simulation.hosts.values()
+    for host, row_count in zip(poles, (200, 200, 200, 200, 60), strict=True):
+        host.store_samples(range(row_count), create_area_sweeps(row_count, 100 + host.index, POLE_SITE, -1))
+    roof.store_samples(range(400), create_area_sweeps(400, 108, POLE_SITE, -1))
+    roof.store_samples(range(2000, 2500), create_area_sweeps(500, 109, ROOF_SITE, 1))
+    run_round(simulation, 30)
+    accuracies = [measure_area_accuracy(host, POLE_SITE, -1) for host in poles]
+    roof.edit_samples(lambda store: store.delete_samples(SampleSelection()))
+    roof.store_samples(range(3000, 5500), create_area_sweeps(2500, 7, NEW_SITE, 1))
+    run_round(simulation, 66)
+    poles[1].restart_process()
+    run_round(simulation, 69)
+    return poles, accuracies
+
+
+def test_small_holders_stop_answering_from_deleted_labels_if_the_log_loses_their_site(overwritten_fleet):
+    for host, accuracy in zip(*overwritten_fleet, strict=True):
+        assert measure_area_accuracy(host, POLE_SITE, -1) > accuracy - 7
+        assert measure_area_accuracy(host, ROOF_SITE, 1) < 28

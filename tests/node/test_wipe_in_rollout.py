@@ -8,12 +8,8 @@ from tests.node.test_unexplained_site import SITE_LATENT_INDEX, start_new_node
 from tests.sync.log.radar_fleet import measure_accuracy, store_site_samples
 from tests.sync.log.support import run_round
 
-PARTIAL_INGEST = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-wipe-in-rollout-loses-local.md"
-)
 
-
-@pytest.mark.parametrize("first_row_count", [1000, pytest.param(400, marks=PARTIAL_INGEST)])
+@pytest.mark.parametrize("first_row_count", [1000, 400])
 def test_wiped_node_regains_the_score_of_its_retained_local_model(first_row_count):
     simulation, host = start_new_node()
     run_round(simulation, 60)

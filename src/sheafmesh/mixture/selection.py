@@ -101,6 +101,7 @@ class Slot(Struct, frozen=True, kw_only=True):
     `row_blocks` describes the rows that the node had then, and is empty if those are unknown.
     `order_rounds` has, by sensor, the round of the latest revert order that has not undone the model.
     A slot `is_overdue` if it precedes a retraining, and stays only because the node's privacy budget is used.
+    It `is_distilled` once its encoders keep only what they computed on the node's own readings.
     It `is_protected` from removal while the logs' steps may still overwrite what the node cannot teach them again.
     """
 
@@ -121,6 +122,7 @@ class Slot(Struct, frozen=True, kw_only=True):
     stored_weight: int = 0  # The sum of the logs' `LogEvidence.stored_weight`, or 0 if it is unknown.
     order_rounds: dict[str, int] = {}
     is_overdue: bool = False
+    is_distilled: bool = False
     is_protected: bool = False
 
     @property
@@ -540,7 +542,8 @@ def _stack_slots(
 def _prevents_loss(slot_id: int, case: Case, observation: Observation, mesh: MeshState) -> bool:
     """Return whether the own and the pooled rows show that the current model has a relevant loss against that slot.
 
-    An overdue slot needs that, since it answers from deleted labels wherever the node has no rows.
+    An overdue slot needs that, since it answers from deleted labels wherever the node has no rows. Once it is
+    distilled, any loss suffices.
     """
     errors = observation.errors[case]
     own = errors.get_gain(observation.task_slot_ids[case[0]].index(slot_id))
@@ -548,7 +551,8 @@ def _prevents_loss(slot_id: int, case: Case, observation: Observation, mesh: Mes
     # Each gain becomes a fraction of the current model's error, so that no ratio of two tiny errors counts as large.
     total_loss = sum(gain.row_count * -gain.error_gain / max(1 - gain.error_gain, 1) for gain in gains)
     current_error = errors.unexplained_fraction * max(1 - own.error_gain, 1)
-    return total_loss * current_error > MIN_OVERDUE_GAIN * sum(gain.row_count for gain in gains)
+    min_gain = 0.0 if observation.slots[slot_id].is_distilled else MIN_OVERDUE_GAIN
+    return total_loss * current_error > min_gain * sum(gain.row_count for gain in gains)
 
 
 def _may_have_weight(

@@ -48,6 +48,7 @@ class Trainer:
     """Holds a node's samples and what it has computed from them. Nothing in it needs to survive a restart.
 
     Without a `scheduler`, it uses no thread and no clock. `buffer` is another trainer's, with at least these sensors.
+    `training_set` is that of the latest round, or None if that had no samples.
     """
 
     def __init__(
@@ -67,6 +68,7 @@ class Trainer:
         self._scene_counter = SceneCounter()
         self._surplus: dict[str, NDArray[np.bool_]] = {}
         self._head_rows: dict[str, RowIndices] = {}
+        self.training_set: TrainingSet | None = None
         self._loaded_samples: SampleBatch | None = None
         self._input_states: dict[str, FloatArray] = {}
         self._stepped_sensors: list[str] = []  # Those of the latest updates.
@@ -110,6 +112,7 @@ class Trainer:
         """
         config, buffer, plan = self._config, self.buffer, plan or TrainingPlan()
         if not len(buffer.samples):
+            self.training_set = None
             return TrainingResult(ModelState(encoders, {}), self._create_empty_updates(encoders), None)
         torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
         self._scheduler.start_job()
@@ -125,7 +128,7 @@ class Trainer:
         if plan.keeps_tuning and progress.tuning_step_count is None:
             progress = progress._replace(tuning_step_count=1)
         training_set, unthinned_sensors = self._create_training_set(corrected, indices, plan)
-        start_weights = {**encoders, **plan.encoders}
+        self.training_set, start_weights = training_set, {**encoders, **plan.encoders}
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
         if self._unfitted_fusion is not None and self._last_fit and private is self._last_fit.private:
             fusion = self._unfitted_fusion

@@ -2,6 +2,7 @@
 
 Its encoders are frozen. Its heads are refitted at once after a correction of labels, and at intervals under a stream.
 Its sheaf keeps the sections of the round in which it was frozen, since the neighbours' new ones are in another space.
+An overdue model's encoders are distilled on the node's readings, which removes what deleted labels had taught them.
 """
 
 from collections.abc import Mapping
@@ -16,12 +17,14 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer, TrainingRows
 from sheafmesh.data.duplicates import locate_rows
 from sheafmesh.mixture.selection import Slot
+from sheafmesh.model.distillation import Distillation
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.parameters import STEPS
-from sheafmesh.model.state import LogEvidence, TrainingPlan, TrainingResult
+from sheafmesh.model.state import LogEvidence, ModelState, TrainingPlan, TrainingResult
 from sheafmesh.model.stepped import are_steps_settling, continue_steps
 from sheafmesh.model.trainer import Trainer, has_new_withdrawals
 from sheafmesh.model.validation import Residuals, ScoredRows
+from sheafmesh.node.checkpoint import get_initial_weights
 from sheafmesh.node.definition import describe_model
 from sheafmesh.node.encoder_history import decode_history
 from sheafmesh.node.engines import STALKS
@@ -64,6 +67,7 @@ class FrozenModel:
         self._deltas: Mapping[str, FloatArray] = {}
         self._rows: TrainingRows | None = None  # Those to which the numbers in `result` refer.
         self._fitted_interval = self._fitted_row_stop = 0
+        self._distillations: dict[tuple[str, int], Distillation] = {}  # By sensor and `unlearning_id`.
         self.result: TrainingResult
 
     @property
@@ -88,6 +92,47 @@ class FrozenModel:
         self._load_sheaf(self._sheaf_state if sheaf_state is None else sheaf_state)
         self._replace_encoders({sensor: weights})
 
+    def create_successor(self) -> "FrozenModel":
+        """Return a model like this fetched one, whose encoders train alone from their initial weights."""
+        weights = ModelState(get_initial_weights(self.config), {})
+        slot = structs.replace(self.slot, evidence={}, label_count=0, due_update_count=0)
+        return FrozenModel(self.config, self._id, slot, SavedModel.create(slot.round, self._definition, weights), b"")
+
+    def adopt_successor(self, successor: "FrozenModel") -> None:
+        """Continue the training of `successor` in this slot, if that scores no less or has had all its updates."""
+        scores = successor.result.held_out_score, self.result.held_out_score if self._rows else None
+        is_as_good = scores[0] is not None and scores[1] is not None and scores[0] >= scores[1]
+        if is_as_good or not successor.slot.due_update_count:
+            label_count, due_count = successor.slot.label_count, successor.slot.due_update_count
+            self.slot = structs.replace(self.slot, label_count=label_count, due_update_count=due_count)
+            for sensor, weights in successor.result.model.encoders.items():
+                self.adopt_weights(sensor, weights, 0, b"")
+
+    def list_undistilled_logs(self, logs: Mapping[str, LogEvidence]) -> list[tuple[str, int]]:
+        """Return the sensor and `unlearning_id` of each of `logs` that has retrained since the last distillation."""
+        distilled_ids = self._saved.distilled_ids
+        return [(name, log.unlearning_id) for name, log in logs.items() if distilled_ids.get(name) != log.unlearning_id]
+
+    def distill_encoders(self, logs: Mapping[str, LogEvidence], shared: SharedRound) -> None:
+        """Continue distilling the encoders of the retrained `logs`, each into its log's weights.
+
+        Call `fit_heads` afterwards.
+        """
+        previous, self._distillations = self._distillations, {}
+        if not (self._trainer and (samples := self._trainer.training_set)):
+            return
+        for key in self.list_undistilled_logs(logs):
+            sensor, saved = key[0], self._saved
+            distillation = previous.get(key) or Distillation(
+                sensor, self._model.encoders[sensor], shared.encoders[sensor]
+            )
+            self._distillations[key] = distillation
+            if (weights := distillation.train_round(samples, shared.is_late)) is not None:
+                shared_encoders = (saved.shared_encoders or saved.encoders) if self.slot.entry_ids else b""
+                distilled_ids = saved.distilled_ids | dict([key])
+                self._saved = structs.replace(saved, distilled_ids=distilled_ids, shared_encoders=shared_encoders)
+                self.adopt_weights(sensor, weights, self.slot.evidence.get(sensor, 0), None)
+
     def restart_steps(self, label_count: int) -> None:
         """Discard the heads and the stepped weights of a restored slot if it now has more of its labels back."""
         if label_count > self.slot.restored_label_count:
@@ -97,7 +142,8 @@ class FrozenModel:
     @property
     def needs_replay(self) -> bool:
         """Whether the slot is from the backup, and has no heads yet."""
-        return self.slot.restored_label_count > 0 and self._model.private.keys().isdisjoint(self.config.tasks)
+        is_restored = self.slot.restored_label_count > 0 and not self._saved.distilled_ids
+        return is_restored and self._model.private.keys().isdisjoint(self.config.tasks)
 
     def replay_steps(self, shared: SharedRound, drift: DriftState | None, earlier: Mapping[str, FloatArray]) -> None:
         """Rebuild the stepped weights, which the backup omits, by repeating the steps of its `encoder_history`.
@@ -175,6 +221,7 @@ class FrozenModel:
         """After a withdrawal, the stepped weights start anew. A first round's are too distant, so more are averaged."""
         private, slot = self._model.private, self.slot
         has_restarted = slot.is_fetched or slot.restored_label_count > 0 or buffer.withdrawn_row_count > 0
+        has_restarted |= bool(self._saved.distilled_ids)
         has_due_steps = private.keys().isdisjoint(self.config.tasks) or has_new_withdrawals(private, buffer)
         has_due_steps |= has_restarted and are_steps_settling(private)
         logs = {sensor: LogEvidence(count, count) for sensor, count in self.slot.evidence.items()}

@@ -28,7 +28,7 @@ from sheafmesh.node.withdrawals import is_withdrawn_by_manifest
 # A node with fewer labels than this depends on a log that has learned from this many times as many.
 _SUFFICIENT_LABEL_COUNT = 200
 _LOG_EVIDENCE_FACTOR = 2
-# A node that has lost a retained LOCAL fetches the logs' weights instead if under this fraction of its samples return.
+# A node that has lost a retained LOCAL serves the logs' weights while it has under this fraction of its samples.
 _MIN_LOCAL_ROW_FRACTION = 0.5
 
 _logger = logging.getLogger(__name__)
@@ -66,6 +66,7 @@ class ReplacedLogs:
     def __init__(self, config: NodeConfig, digests: Mapping[str, str]) -> None:
         self._config, self._digests = config, digests
         self._pending: FrozenModel | None = None
+        self._successor: FrozenModel | None = None
         self.local_row_count = 0
         self._peer_definition: tuple[Mapping[str, int], ModelDefinition | None] = {}, None
         self.required_logs: Mapping[int, float] = {}
@@ -109,12 +110,17 @@ class ReplacedLogs:
 
     def update_encoders(self, model: FrozenModel, served: ServedLogs, shared: SharedRound) -> None:
         """Replace each encoder of `model` that has under half of the evidence of the other holders' or of its log."""
+        successor, self._successor = self._successor, None
         if not (model.slot.is_fetched or served.is_disk_outdated or self.required_logs):
             return
         row_count = len(shared.buffer.samples)
         lacks_local_rows = 0 < row_count < _MIN_LOCAL_ROW_FRACTION * self.local_row_count
         if model.slot.is_fetched and self.local_row_count and not lacks_local_rows:  # It trains alone, as LOCAL did.
             self.required_logs = {}
+            if row_count and any(model.slot.evidence.values()):  # The fetched weights serve meanwhile.
+                self._successor = successor or model.create_successor()
+                self._successor.fit_heads(shared, None)
+                model.adopt_successor(self._successor)
             return
         required_logs = {}
         for sensor, log_id in get_log_ids(model.slot.digests).items():

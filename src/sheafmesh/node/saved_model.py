@@ -28,7 +28,9 @@ from sheafmesh.tasks import get_tasks
 class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
     """The model that was served in `round`. `encoders` and `private` are results of `encode_arrays`.
 
-    A snapshot's `encoder_history` is a result of `EncoderHistory.encode_rounds`.
+    A snapshot's `encoder_history` is a result of `EncoderHistory.encode_rounds`. A slot's `distilled_ids` has, by
+    sensor, the `unlearning_id` of the log from whose weights its encoder was distilled. A snapshot then has its
+    earlier encoders in `shared_encoders`, for the backup.
     """
 
     round: int
@@ -38,6 +40,8 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
     score: float | None = None
     members: tuple[tuple["SavedModel", MemberWeights], ...] = ()
     encoder_history: tuple[bytes, ...] = ()
+    distilled_ids: dict[str, int] = {}
+    shared_encoders: bytes = b""
 
     @classmethod
     def create(

@@ -29,7 +29,15 @@ class SavedSlot(NamedTuple):
 def describe_backup(selection: Selection) -> dict[int, Slot]:
     """Return the slots that belong in the backup, without the fields that depend on the round or the store."""
     return {
-        key: replace(slot, weights={}, idle_round_count=0, row_blocks=(), is_overdue=False, is_protected=False)
+        key: replace(
+            slot,
+            weights={},
+            idle_round_count=0,
+            row_blocks=(),
+            is_overdue=False,
+            is_distilled=False,
+            is_protected=False,
+        )
         for key, slot in selection.slots.items()
         if slot.entry_ids
     }
@@ -38,13 +46,16 @@ def describe_backup(selection: Selection) -> dict[int, Slot]:
 def encode_backup(slots: Mapping[int, Slot], records: Mapping[str, bytes]) -> bytes:
     """Return the backup of `slots`, whose models are in a checkpoint's `records`."""
     saved = [
-        SavedSlot(
-            slot, replace(decode_saved_model(records[keys.model]), private=encode_arrays({})), records[keys.sheaf]
-        )
+        SavedSlot(slot, _remove_private_parts(decode_saved_model(records[keys.model])), records[keys.sheaf])
         for slot, keys in zip(slots.values(), map(get_slot_keys, slots), strict=True)
     ]
     body = msgspec.msgpack.encode(saved)
     return zlib.crc32(body).to_bytes(_CHECKSUM_BYTES) + body
+
+
+def _remove_private_parts(saved: SavedModel) -> SavedModel:
+    encoders = saved.shared_encoders or saved.encoders
+    return replace(saved, encoders=encoders, private=encode_arrays({}), distilled_ids={}, shared_encoders=b"")
 
 
 def verify_backup(backup: bytes) -> bytes:

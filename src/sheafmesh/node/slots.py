@@ -7,7 +7,7 @@
 
 Each also leaves once it has learned many of this node's labels that were since deleted, and once a log has relearned
 after another holder's deletion, or has undone its weights on an operator's order. A node that has used its privacy
-budget cannot teach the log again, so it keeps such a model while that has a clearly lower error.
+budget cannot teach the log again, so it keeps such a model while that has a clearly lower error, and distills it.
 `mixture/selection.py` removes the slots that have no weight, and those that the current model has superseded.
 """
 
@@ -131,6 +131,9 @@ class SlotTable:
             return origin is Origin.ROLLOUT, key in restored_ids, not origin.is_snapshot, weight
 
         self.remove_slots(sorted(self.models, key=rank_slot)[:-SLOT_COUNT])
+        for item in self.models.values():
+            is_due = item.slot.is_overdue and item is not self.replaced
+            item.distill_encoders(self._get_retrained_logs(item.slot, shared) if is_due else {}, shared)
 
     def _record_encoders(self, current: _Round) -> None:
         """Extend the next snapshot's `encoder_history`, which may hold only weights that the mesh has shared."""
@@ -228,25 +231,26 @@ class SlotTable:
             model.slot = replace(slot, entry_ids={})
         if order_rounds := self._get_order_rounds(slot.digests, shared):  # `_is_outdated` judges a new order.
             model.slot = replace(model.slot, order_rounds=slot.order_rounds | order_rounds)
-        logs = self._list_retrained_logs(slot, shared)
-        is_overdue = bool(logs) and not any(log.is_relearning for log in logs)
+        logs = self._get_retrained_logs(slot, shared)
+        is_overdue = bool(logs) and not any(log.is_relearning for log in logs.values())
+        model.slot = replace(model.slot, is_distilled=is_overdue and not model.list_undistilled_logs(logs))
         model.slot = replace(model.slot, is_overdue=is_overdue, is_protected=_is_protected(slot, bool(logs), shared))
         if slot.withdrawn_count is None:
             model.slot = replace(model.slot, withdrawn_count=shared.buffer.withdrawn_row_count)
         if slot.restored_label_count:
             model.restart_steps(min(_count_labels(shared.buffer), slot.label_count))
 
-    def _list_retrained_logs(self, slot: Slot, shared: SharedRound) -> list[LogEvidence]:
-        return [
-            log
+    def _get_retrained_logs(self, slot: Slot, shared: SharedRound) -> dict[str, LogEvidence]:
+        return {
+            name: log
             for name, log in shared.plan.evidence.items()
             if slot.digests.get(name) == self._definition.digests[name]
             if slot.unlearning_ids.get(name, log.unlearning_id) != log.unlearning_id
-        ]
+        }
 
     def _is_outdated(self, slot: Slot, shared: SharedRound) -> bool:
         """The model that a rollout replaces stays, since the node may have no other trained one."""
-        logs = self._list_retrained_logs(slot, shared)
+        logs = self._get_retrained_logs(slot, shared).values()
         is_undone = any(
             name not in slot.entry_ids or slot.entry_ids[name][2] > position.restored_index
             for name, position in shared.plan.positions.items()

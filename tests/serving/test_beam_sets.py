@@ -135,6 +135,39 @@ def test_sets_stay_small_after_a_shift_with_feedback_in_bursts(burst_size):
     assert sets.sum(axis=1).max() < 32
 
 
+@pytest.mark.parametrize(("burst_size", "row_count"), [(30, 1), (100, 1), (1, 50)])
+def test_coverage_holds_if_a_harder_client_has_later_feedback_or_more_rows(burst_size, row_count):
+    """Two clients take turns with `row_count` rows. The first sends each row and its feedback at once."""
+    is_second = np.arange(10_000) // row_count % 2 == 1
+    scores, powers = create_stream(np.where(is_second, 4, 0.5), 0)
+    calibrator, pending, sets, start = BeamSetCalibrator(), [], [], 0
+    while start < len(scores):
+        rows = slice(start, start + (row_count if is_second[start] else 1))
+        sets.append(select_beam_sets(scores[rows], calibrator.get_threshold(BEST_BEAM)))
+        feedback = scores[rows], powers[rows], calibrator.get_snapshot()
+        if is_second[start]:
+            pending.append(feedback)
+        else:
+            calibrator.add_rows(*feedback)
+        if len(pending) == burst_size:
+            while pending:
+                calibrator.add_rows(*pending.pop(0))
+        start = rows.stop
+
+    assert (np.concatenate(sets) & (powers == 1)).any(axis=1)[3000:].mean() == pytest.approx(0.95, abs=0.01)
+
+
+def test_one_very_late_feedback_does_not_delay_the_response_to_a_shift():
+    scores, powers = create_stream(np.repeat([0.5, 5], [3000, 1000]), 0)
+    calibrator, sets = BeamSetCalibrator(), []
+    first_snapshot = calibrator.get_snapshot()
+    for row in range(len(scores)):
+        sets.append(select_beam_sets(scores[[row]], calibrator.get_threshold(BEST_BEAM))[0])
+        calibrator.add_rows(scores[[row]], powers[[row]], first_snapshot if row == 2800 else calibrator.get_snapshot())
+
+    assert (np.array(sets) & (powers == 1)).any(axis=1)[3100:].mean() == pytest.approx(0.95, abs=0.02)
+
+
 @pytest.mark.parametrize("target_count", [9, 1000])
 def test_many_targets_keep_their_coverage_with_late_feedback(target_count):
     rng, (scores, powers) = np.random.default_rng(0), create_stream(np.zeros(6000), 0)

@@ -9,6 +9,8 @@ The interval is the mean number of requests per feedback. A threshold that drift
 The delay is the mean number of rows that calibrate from a set's request up to its own row, which is 1 for immediate
 feedback. All of them were served before the threshold could react, so full steps would overshoot.
 If more later requests await their feedback, as in a burst, those are the delay.
+All rows share a limit of the step, which follows the smallest recent steps. Otherwise the misses of a client whose
+feedback is late, or whose requests have many rows, would count less than another's hits.
 `is_missed` refers to the set that was served, not to the present threshold.
 
 The threshold follows the sum more slowly where it exceeds the nonconformities of all recent rows.
@@ -32,6 +34,9 @@ STEP = 0.4  # A miss widens the sets by about half. A smaller step follows a shi
 MAX_FEEDBACK_INTERVAL = 16  # In requests. One miss then widens the sets fivefold.
 INTERVAL_AVERAGING_RATE = 0.1
 MAX_DELAYED_STEP_COUNT = 5  # The full steps that all rows within one delay add up to. More would oscillate.
+# The inverse of the step's limit follows that of the rows' steps at these rates per row. The limit thus holds while
+# a 40th of the rows need it, and one very late row barely moves it.
+INVERSE_STEP_RISE, INVERSE_STEP_FALL = 1.0, 0.025
 # Sets of one beam cannot shrink. Without this limit, their hits would delay the response to a shift indefinitely.
 MIN_LOG_SIZE = -1.0
 # Of the log size beyond the largest nonconformity of the recent rows. Those rows show no need for larger sets.
@@ -114,7 +119,7 @@ class BeamSetCalibrator:
         self._rows: deque[_CalibrationRow] = deque(maxlen=MAX_CALIBRATION_ROW_COUNT)
         self._trackers: dict[CoverageTarget, _ThresholdTracker] = {}
         self._row_count = self._request_count = self._labelled_request_count = 0
-        self._delay = self._feedback_interval = 1.0
+        self._delay = self._feedback_interval = self._inverse_step_limit = 1.0
         self._thresholds: Mapping[CoverageTarget, float] | None = None
 
     def get_snapshot(self) -> CalibrationSnapshot:
@@ -129,7 +134,7 @@ class BeamSetCalibrator:
         Without a `snapshot`, each row counts as served after the previous one's feedback.
         """
         indices = subsample_rows(np.arange(len(scores)), MAX_CALIBRATION_ROW_COUNT)
-        step, rows = self._update_step(len(indices), snapshot), []
+        step, rows = self._limit_step(self._update_step(len(indices), snapshot), len(indices)), []
         for values in np.stack([compute_nonconformities(scores[indices]), labels[indices]], axis=1):
             rows.append(_CalibrationRow(values.copy(), step, self._row_count - snapshot.row_count if snapshot else 0))
             self._row_count += 1
@@ -151,6 +156,12 @@ class BeamSetCalibrator:
                 self._trackers[target].add_rows(self._rows)
         self._request_count += 1
         return self._trackers[target].threshold
+
+    def _limit_step(self, step: float, row_count: int) -> float:
+        """Move the limit toward the `step` of `row_count` rows, and return the smaller of the two."""
+        change = 1 / step - self._inverse_step_limit
+        self._inverse_step_limit += min(max(change, -INVERSE_STEP_FALL * row_count), INVERSE_STEP_RISE * row_count)
+        return min(step, 1 / self._inverse_step_limit)
 
     def _update_step(self, row_count: int, snapshot: CalibrationSnapshot | None) -> float:
         """Update the interval and the delay for one request's feedback, and return the step of each of its rows."""

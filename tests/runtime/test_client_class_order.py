@@ -62,6 +62,21 @@ def test_feedback_with_class_names_needs_no_class_order(reordered_node):
     assert sample["labels"]["kind"] == [float(name == "bus") for name in REORDERED_CLASSES]
 
 
+@pytest.mark.parametrize("text", ["0", " 2.0"])
+def test_class_index_as_text_is_refused_for_another_class_order(reordered_node, text):
+    (node, client), position = reordered_node, [[11, len(text)]]
+    node.client.predict("kind", {"position": position}, text.strip())
+    assert client.ingest({"id": [f"named{text}"], "position": position, "kind": ["Car"]})["added_count"] == 1
+
+    for send_labels in (
+        lambda: client.ingest({"id": ["indexed"], "position": position, "kind": [text]}),
+        lambda: client.relabel_samples([f"named{text}"], {"kind": [text]}),
+        lambda: client.send_feedback(text.strip(), {"kind": [text]}),
+    ):
+        with pytest.raises(NodeRequestError, match="the node runs with the classes"):
+            send_labels()
+
+
 def test_client_with_appended_classes_predicts_only_if_the_others_are_in_order(reordered_node, tmp_path):
     node, inputs = reordered_node[0], {"position": [[0.5, 0.8]]}
     fleets = (build_class_config(tmp_path, [*classes, "appended"]).fleet for classes in (REORDERED_CLASSES, CLASSES))

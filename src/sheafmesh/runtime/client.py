@@ -159,8 +159,11 @@ def _convert_label(value: Any) -> Any:
     return value if value is None or type(value) in (bool, int, float, str) else _convert_numpy_value(value)
 
 
-def _has_only_names(rows: Any) -> bool:
-    return isinstance(rows, list) and all(isinstance(row, str | None) for row in rows)
+def _convert_texts(rows: Any) -> NDArray[Any]:
+    """Return the labels `rows` as text if none has another type, and otherwise an empty numeric array."""
+    if isinstance(rows, list) and all(isinstance(row, str | None) for row in rows):
+        return np.array([row or "" for row in rows], str)
+    return np.empty(0)
 
 
 class NodeClient:
@@ -355,10 +358,8 @@ class NodeClient:
         An expired `request_id` raises `NodeRequestError` with the status 404.
         """
         body = {"id": request_id, "labels": _convert_label(labels), "includes_best_beam": bool(includes_best_beam)}
-        indexed_tasks = [task for task, rows in labels.items() if not _has_only_names(_convert_label(rows))]
-        return self.request_json(
-            "POST", self._add_class_order("/v1/feedback", indexed_tasks), json.dumps(body).encode()
-        )
+        arrays = {task: _convert_texts(_convert_label(rows)) for task, rows in labels.items()}
+        return self.request_json("POST", self._add_class_order("/v1/feedback", arrays), json.dumps(body).encode())
 
     def evaluate(self, arrays: Mapping[str, ArrayLike]) -> dict[str, Metrics]:
         """Return each labelled task's metrics on `arrays`, which are as for `ingest`. They are not stored.
@@ -430,7 +431,8 @@ class NodeClient:
         return decode_inference_response(*self._send_inference_request(task, *request))
 
     def _send_inference_request(self, task: str, body: bytes, headers: dict[str, str]) -> tuple[bytes, dict[str, str]]:
-        ordered_path = self._add_class_order(path := f"/v2/models/{task}/infer", [task])
+        path, scores = f"/v2/models/{task}/infer", {task: np.empty(0)}
+        ordered_path = self._add_class_order(path, scores)
         try:
             return self._send_request("POST", ordered_path, body, headers)
         except NodeRequestError as error:
@@ -438,13 +440,14 @@ class NodeClient:
                 raise
             # The node may lack the last classes, as outside a canary that appends them. It then checks the others.
             class_count = self.request_json("GET", f"/v2/models/{task}")["outputs"][0]["shape"][-1]
-            if (shorter_path := self._add_class_order(path, [task], class_count)) == ordered_path:
+            if (shorter_path := self._add_class_order(path, scores, class_count)) == ordered_path:
                 raise
         return self._send_request("POST", shorter_path, body, headers)
 
-    def _add_class_order(self, path: str, tasks: Sequence[str], max_class_count: int | None = None) -> str:
-        """Return `path` with the query that makes a node with another order of the classes of `tasks` refuse it."""
-        arrays = dict.fromkeys(tasks, np.empty(0))
+    def _add_class_order(
+        self, path: str, arrays: Mapping[str, NDArray[Any]], max_class_count: int | None = None
+    ) -> str:
+        """Return `path` with the query that makes a node with another order of the classes in `arrays` refuse it."""
         query = urlencode(encode_class_order(self.config, arrays, max_class_count=max_class_count))
         return f"{path}?{query}" if query else path
 

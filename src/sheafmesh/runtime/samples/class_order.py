@@ -15,6 +15,7 @@ from sheafmesh.storage.types import ClassList
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.classification import ClassificationTask
+from sheafmesh.tasks.labels import parse_number
 
 # In an export's ZIP comment, so that every member is still an array with one row per sample.
 _COMMENT_PREFIX = "sheafmesh classes of "
@@ -37,11 +38,20 @@ def encode_class_order(
     items = [
         _describe_classes(task, names[:max_class_count])
         for task, names in (get_class_names(config) if config else {}).items()
-        if names and task in arrays and arrays[task].dtype.kind not in "US"
+        if names and task in arrays and not _has_only_names(arrays[task], names)
     ]
     if config and is_converted:
         items += [_describe_conversion(config, task) for task in config.tasks if task in arrays]
     return {"class_order": ",".join(items)} if items else {}
+
+
+def _has_only_names(labels: NDArray[Any], names: Sequence[str]) -> bool:
+    """Return whether `labels` are text, of which a node reads none as a class index."""
+    if labels.dtype.kind not in "US":
+        return False
+    items = np.unique(labels).tolist()
+    texts = {(item.decode(errors="replace") if isinstance(item, bytes) else item).strip().casefold() for item in items}
+    return not any((value := parse_number(text)) is not None and value >= 0 for text in texts.difference(names))
 
 
 def check_class_order(config: NodeConfig, class_order: str) -> None:

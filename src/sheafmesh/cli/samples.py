@@ -60,6 +60,7 @@ def list_samples(
     """Print the id, the time of arrival, the sensors and the labels of samples, oldest first."""
     from sheafmesh.runtime.node_location import find_remote_node
     from sheafmesh.runtime.samples.batches import describe_samples
+    from sheafmesh.storage.fingerprints import get_class_names
 
     config, selection = load_node_config(config_path), _build_selection(ids, since, until)
     with report_errors():
@@ -67,20 +68,23 @@ def list_samples(
             samples = client.list_samples(selection)
         else:
             with _open_reader(config) as reader:
-                samples = describe_samples(reader.list_samples(selection))
+                samples = describe_samples(reader.list_samples(selection, config=config))
     if as_json:
         print(json.dumps({"samples": samples}))
         return
     print("id\tarrival_time\tsensors\tlabels")
+    class_counts = {task: len(names) for task, names in get_class_names(config).items()}
     for sample in samples:
-        labels = " ".join(f"{task}={_format_label(values)}" for task, values in sample["labels"].items())
+        items = sample["labels"].items()
+        labels = " ".join(f"{task}={_format_label(values, class_counts.get(task, 0))}" for task, values in items)
         print(sample["id"], sample["arrival_time"] or "unknown", "+".join(sample["sensors"]), labels, sep="\t")
 
 
-def _format_label(values: list[float | None]) -> str:
-    """Return a short label's values, and the index of the greatest value of a long one."""
+def _format_label(values: list[float | None], class_count: int) -> str:
+    """Return a short label's values, or the index of a long one's greatest, with its size if that is an earlier one."""
     if len(values) > MAX_PRINTED_LABEL_VALUES:
-        return f"argmax:{values.index(max(value for value in values if value is not None))}"
+        suffix = "" if class_count in (0, len(values)) else f"/{len(values)}"
+        return f"argmax:{values.index(max(value for value in values if value is not None))}{suffix}"
     return ",".join("nan" if value is None else f"{value:.4g}" for value in values)
 
 

@@ -91,13 +91,9 @@ class _Loader:
         self._config, self._read_store = config, read_store
         self._input_shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
         self._label_shapes = {name: (task.label_size,) for name, task in get_tasks(config).items()}
-        class_names = get_stored_class_names(config)
-        class_lists = read_store(StoreReader.load_class_lists) if any(class_names.values()) else {}
-        self._class_lists = {
-            task: lists
-            for task, lists in class_lists.items()
-            if task in self._label_shapes and lists and lists[-1].names == class_names.get(task)
-        }
+        has_names = any(get_stored_class_names(config).values())
+        class_lists = read_store(lambda store: store.load_named_lists(config)) if has_names else {}
+        self._class_lists = {task: lists for task, lists in class_lists.items() if task in self._label_shapes}
         self.dense_sensors = {sensor for sensor, shape in self._input_shapes.items() if shape[0] != VARIABLE_LENGTH}
         self.mismatches: dict[tuple[int, str], tuple[str, tuple[int, ...], tuple[int, ...]]] = {}
 

@@ -224,14 +224,17 @@ class StoreReader:
         if output_error:
             raise output_error
 
-    def list_samples(self, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT) -> list[SampleSummary]:
-        """Describe a page of the selected samples."""
-        summaries = []
+    def list_samples(
+        self, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT, config: NodeConfig | None = None
+    ) -> list[SampleSummary]:
+        """Describe a page of the selected samples. A label gets the size of `config`, if that names its classes."""
+        summaries, class_lists = [], self.load_named_lists(config) if config else {}
+        sizes = {task: len(lists[-1].names) for task, lists in class_lists.items()}
         with self._begin_transaction() as manifest:
             self._check_label_order(manifest)
             rows = self._select_samples("rowid, arrival_time, id, checksum, value", selection, offset, limit)
             for sequence, arrival_time, sample_id, checksum, value in rows:
-                inputs, labels = self._decode_row(sample_id, checksum, value)
+                inputs, labels = unify_label_sizes(self._decode_row(sample_id, checksum, value), sizes, class_lists)
                 label_values = {name: array.decode_values() for name, array in labels.items()}
                 summaries.append(SampleSummary(sample_id, arrival_time, tuple(inputs), label_values, sequence))
         return summaries
@@ -266,6 +269,13 @@ class StoreReader:
     def load_class_lists(self) -> dict[str, list[ClassList]]:
         """Return, by task, the lists of the labels that `load_stored_samples` returns."""
         return self._class_lists or self.load_manifest().class_lists
+
+    def load_named_lists(self, config: NodeConfig) -> dict[str, list[ClassList]]:
+        """Return `load_class_lists` for the tasks whose last list has the names of `config`."""
+        class_names, class_lists = get_stored_class_names(config), self.load_class_lists()
+        return {
+            task: lists for task, lists in class_lists.items() if lists and lists[-1].names == class_names.get(task)
+        }
 
     def load_peers(self, configured_peers: tuple[Peer, ...]) -> tuple[Peer, ...]:
         """Return the peers of the last `save_peers`, unless the configured peers have changed since that call."""

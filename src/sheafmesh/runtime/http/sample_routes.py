@@ -168,7 +168,9 @@ class SampleRoutes:
     async def list_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)
         page = query.build_selection(), query.offset, query.limit or batches.MAX_SAMPLE_ROWS
-        summaries = await self._read_store(lambda store: batches.describe_samples(store.list_samples(*page)))
+        summaries = await self._read_store(
+            lambda store: batches.describe_samples(store.list_samples(*page, self._config))
+        )
         return build_json_response({"samples": summaries})
 
     async def compare_rows(self, request: web.Request) -> web.Response:

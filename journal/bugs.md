@@ -150,6 +150,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [An obstacle that has gone returns with labels from another area](bug-ended-obstacle-returns.md) | fixed; no release had it |
 | 1 | [An unread or quantised buffer prevents a start](bug-unread-buffer-prevents-restart.md) | fixed; no release had it |
 | 1 | [Beam sets miss their coverage if feedback is late or batched](bug-late-feedback-lowers-coverage.md) | fixed |
+| 1 | [Beam sets miss their coverage if only some clients send their feedback late](bug-batched-radio-loses-coverage.md) | fixed |
 | 1 | [Boolean labels are stored inverted](bug-booleans-become-class-indices.md) | fixed |
 | 1 | [CSV rows are shifted, dropped, or made from summaries](bug-csv-rows-misread.md) | fixed |
 | 1 | [Class and horizon columns are stored in another order](bug-columns-in-wrong-order.md) | fixed |
@@ -318,6 +319,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A rollout ends on weaker evidence than in release 0.4.0](bug-rollout-rule-is-weaker.md) | fixed |
 | 2 | [A row of 0.1.0 that 0.3.0 extended and then corrected returns after the upgrade](bug-rounded-part-is-not-recognised.md) | fixed |
 | 2 | [A row without readings gets two answers from one mixture](bug-mixture-prior-depends-on-row-count.md) | fixed |
+| 2 | [A running client's class indices are stored as other classes if they are strings](bug-text-indices-skip-class-order.md) | fixed |
 | 2 | [A scene that is repeated beside many distinct rows stands out in a node's updates (K14)](bug-repeated-scene-stands-out.md) | fixed |
 | 2 | [A second canary gives the stored labels of its nodes to other classes](bug-second-canary-swaps-classes.md) | fixed |
 | 2 | [A second revert order hides the first](bug-second-revert-order-hides-first.md) | fixed |
@@ -613,6 +615,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [After 1,000 revocations, a revoked node's link lasts 60 rounds](bug-many-revocations-delay-link-end.md) | fixed |
 | 3 | [After `models revert`, the undone weights keep answering](bug-revert-keeps-serving-undone-weights.md) | fixed |
 | 3 | [After `upgrade`, undoing an encoder's edit starts an untrained log](bug-restored-definition-starts-new-log.md) | fixed |
+| 3 | [After a class is inserted, `samples list` shows another class for the earlier samples](bug-sample-list-shows-earlier-class-index.md) | fixed |
 | 3 | [After a restart into a rollout, the round after a deletion is fitted to the deleted samples](bug-early-job-ignores-deletion.md) | fixed |
 | 3 | [After a restore, each deletion gives 503 until the next commit](bug-restored-store-ends-models-early.md) | fixed |
 | 3 | [After a voted revert, the fleet counts its holders twice](bug-replaced-sequencer-doubles-survey.md) | fixed |

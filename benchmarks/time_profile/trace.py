@@ -1,0 +1,166 @@
+"""Run `sheafmesh cluster` with timing probes in each node, and write `trace.npz` beside the shard's record.
+
+python -m benchmarks.time_profile.trace scenarios/district.toml --output runs/profile [CLUSTER OPTIONS]
+"""
+
+import os
+
+from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
+
+os.environ.update(SINGLE_THREAD_ENVIRONMENT, MKL_NUM_THREADS="1", CUDA_VISIBLE_DEVICES="")
+
+import argparse
+import multiprocessing
+import sys
+import tempfile
+import time
+from array import array
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import psutil
+
+from benchmarks.time_profile.events import COLUMN_COUNT, MACHINE_COLUMNS, VALUE_COUNT, Kind, save_trace
+from sheafmesh.cli import main as run_command_line
+from sheafmesh.node.core import Node
+from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.sync.log.builder import EntryBuilder
+from sheafmesh.sync.log.entry import Entry
+from sheafmesh.sync.log.holder import Holder
+from sheafmesh.sync.log.state import LogState
+from sheafmesh.testbed.cluster import forkserver
+from sheafmesh.testbed.cluster.shard import Shard
+from sheafmesh.testbed.record.format import read_manifest
+
+Method = Callable[..., Any]
+
+
+def wrap_method(owner: object, name: str, probe: Method) -> None:
+    """Replace a method by `probe`, which gets the original before the arguments."""
+    method = getattr(owner, name)
+    setattr(owner, name, lambda *arguments, **keywords: probe(method, *arguments, **keywords))
+
+
+def get_hash_prefix(entry: Entry) -> int:
+    return int.from_bytes(entry.hash[:4], signed=True)
+
+
+class NodeProbes:
+    """Records one node process's events. Each commit appends them to `path`, so a kill loses under a round."""
+
+    def __init__(self, shard: Shard, node_index: int, path: Path) -> None:
+        self._epoch_unix_seconds = shard.deployment.fleet.epoch_unix_seconds
+        self._sensors = sorted(shard.deployment.fleet.encoders)
+        self._node_index, self._path = node_index, path
+        self._values = array("i")
+        self._sensor_indices: dict[LogState, int] = {}
+        self._head_hashes: dict[int, bytes] = {}
+        self._contributor_count = 0
+        self._committed_cpu_seconds = self._storage_seconds = 0.0
+
+    def install_probes(self) -> None:
+        self._add_event(Kind.START)
+        wrap_method(Holder, "__init__", self._create_holder)
+        wrap_method(LogState, "_update_role", self._update_role)
+        wrap_method(LogState, "record_append", self._record_append)
+        wrap_method(EntryBuilder, "build_entry", self._build_entry)
+        wrap_method(NodeDriver, "_train_on_leased_core", self._run_job)
+        wrap_method(NodeDriver, "run_on_storage_thread", self._run_on_storage_thread)
+        wrap_method(Node, "finish_commit", self._finish_commit)
+
+    def _add_event(self, kind: Kind, *values: float) -> None:
+        milliseconds = 1000 * (time.time() - self._epoch_unix_seconds)
+        padding = [0] * (VALUE_COUNT - len(values))
+        self._values.fromlist([self._node_index, kind, *map(round, (milliseconds, *values)), *padding])
+
+    def _create_holder(self, method: Method, holder: Holder, sensor: str, context: Any, relay: Any, now: float) -> None:
+        self._sensor_indices[relay.state] = self._sensors.index(sensor)
+        method(holder, sensor, context, relay, now)
+
+    def _update_role(self, method: Method, state: LogState) -> None:
+        method(state)
+        if state.is_at_head and state.position.is_flooded:
+            sensor_index, head = self._sensor_indices[state], state.position.head
+            if self._head_hashes.get(sensor_index) != head.hash:
+                self._head_hashes[sensor_index] = head.hash
+                depth = state.position.depth
+                self._add_event(Kind.ENTRY, sensor_index, head.fields.round, depth, get_hash_prefix(head))
+
+    def _build_entry(self, method: Method, builder: EntryBuilder, *arguments: Any) -> Any:
+        total = arguments[3]
+        self._contributor_count = total.contributor_count if total else 0
+        return method(builder, *arguments)
+
+    def _record_append(self, method: Method, state: LogState, entry: Entry, *arguments: Any) -> None:
+        values = self._sensor_indices[state], self._contributor_count, len(entry.fields.factor), get_hash_prefix(entry)
+        self._add_event(Kind.APPEND, *values)
+        method(state, entry, *arguments)
+
+    def _run_job(self, method: Method, driver: NodeDriver, job: Method) -> Any:
+        request_seconds = time.monotonic()
+
+        def run_timed_job() -> Any:
+            start_seconds, cpu_seconds = time.monotonic(), time.process_time()
+            result = job()
+            seconds = start_seconds - request_seconds, time.monotonic() - start_seconds
+            self._add_event(Kind.JOB, *(1000 * item for item in (*seconds, time.process_time() - cpu_seconds)))
+            return result
+
+        return method(driver, run_timed_job)
+
+    def _run_on_storage_thread(self, method: Method, driver: NodeDriver, function: Method, *arguments: Any) -> Any:
+        def run_timed_function() -> Any:
+            start_seconds = time.monotonic()
+            try:
+                return function(*arguments)
+            finally:
+                self._storage_seconds += time.monotonic() - start_seconds
+
+        return method(driver, run_timed_function)
+
+    def _finish_commit(self, method: Method, node: Node, now: float) -> None:
+        method(node, now)
+        cpu_seconds = time.process_time() - self._committed_cpu_seconds
+        self._add_event(Kind.COMMIT, node.served is not None, 1000 * cpu_seconds, 1000 * self._storage_seconds)
+        self._committed_cpu_seconds += cpu_seconds
+        self._storage_seconds = 0.0
+        values, self._values = self._values, array("i")
+        with self._path.open("ab") as file:
+            file.write(values.tobytes())
+
+
+def run_cluster(trace_directory: Path) -> None:
+    """Run the shard. The probes are installed after each node's fork, so the testbed's own processes have none."""
+
+    def run_node(method: Method, shard: Shard, index: int, clock_offset_seconds: float) -> None:
+        NodeProbes(shard, index, trace_directory / str(index)).install_probes()
+        method(shard, index, clock_offset_seconds)
+
+    wrap_method(forkserver, "_run_child", run_node)
+    sys.argv[1:1] = ["cluster"]
+    run_command_line()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--output", type=Path, required=True)
+    output_directory = parser.parse_known_args()[0].output
+    readings = []
+    with tempfile.TemporaryDirectory() as trace_directory:
+        launcher = multiprocessing.get_context("fork").Process(target=run_cluster, args=[Path(trace_directory)])
+        launcher.start()
+        while launcher.is_alive():
+            percentages = psutil.cpu_times_percent(1.0)
+            readings.append([time.time(), *(getattr(percentages, name) for name in MACHINE_COLUMNS)])
+        events = [np.fromfile(path, np.int32).reshape(-1, COLUMN_COUNT) for path in Path(trace_directory).iterdir()]
+    if events:
+        machine = np.array(readings)
+        machine[:, 0] = 1000 * (machine[:, 0] - read_manifest(output_directory).epoch_unix_seconds)
+        save_trace(output_directory, np.concatenate(events), machine.round().astype(np.int32))
+    sys.exit(launcher.exitcode)
+
+
+if __name__ == "__main__":
+    main()

@@ -19,17 +19,19 @@ def start_writer(path):
     return subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
 
 
-def test_power_cut_destroys_unsynced_pages_and_keeps_every_synced_byte(tmp_path):
+@pytest.mark.parametrize("name", ["log", "snapshots/log"])
+def test_power_cut_destroys_unsynced_pages_and_keeps_every_synced_byte(tmp_path, name):
     if not disks.can_detect_unsynced_writes(tmp_path):
         pytest.skip("the kernel or the file system does not report dirty pages")
     synced, unsynced = b"s" * (2 * mmap.PAGESIZE + 100), b"u" * 2**21
-    with (tmp_path / "log").open("wb", buffering=0) as file:
+    (path := tmp_path / name).parent.mkdir(exist_ok=True)
+    with path.open("wb", buffering=0) as file:
         file.write(synced)
         os.fsync(file.fileno())
         assert disks.discard_unsynced_writes(tmp_path) == 0
         file.write(unsynced)
     assert disks.discard_unsynced_writes(tmp_path) > 0
-    content = (tmp_path / "log").read_bytes()
+    content = path.read_bytes()
     assert content.startswith(synced)
     assert content.count(b"u") < len(unsynced)
 

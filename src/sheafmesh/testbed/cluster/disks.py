@@ -25,7 +25,7 @@ def discard_unsynced_writes(data_directory: Path) -> int:
     each dirty run is kept: it may also hold synced bytes, and a real power loss may keep any page too.
     """
     page_count = 0
-    for path in data_directory.glob("*"):
+    for path in filter(Path.is_file, data_directory.rglob("*")):
         # SQLite rebuilds this index after a crash, and a reader may have it mapped.
         if path.name.endswith("-shm"):
             continue

@@ -105,7 +105,7 @@ def create_sweeps(seed, row_count, first_feature):
 def train_shared_encoder(seed, start_entry):
     """Return a sixth pole's score, 6 entries after five poles with full weight have joined a roof at `start_entry`."""
     config = build_config(("radar",), ("beam",), beam_count=32, seed=seed, radar=EncoderDefinition(input_shape=(64,)))
-    log = LosslessLog(get_encoder_layout(config.fleet, "radar"), create_encoders(config)["radar"], 96_000)
+    log = LosslessLog(get_encoder_layout(config.fleet, "radar"), create_encoders(config)["radar"], 4000)
     trainers = [Trainer(config, index) for index in range(7)]
     for index, trainer in enumerate(trainers):
         trainer.add_samples(create_sweeps([seed, index], 200, 0) if index else create_sweeps([seed, 9], 1500, 10))

@@ -31,6 +31,7 @@ from sheafmesh.node import checkpoint
 from sheafmesh.node.checkpoint import LocalEncoder, LocalState
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.log.builder import compute_max_factor_bytes, compute_modality_budget_bytes
 from sheafmesh.sync.lossless import LosslessLog
 from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.privacy import compute_budget
@@ -132,8 +133,9 @@ class _OuterOptimizer:
         if not (self._logs or is_frozen) and set(replaced_sensors) >= set(self._config.sensors):
             initial_weights = checkpoint.get_initial_weights(self._config)
             if all(np.array_equal(weights[sensor], values) for sensor, values in initial_weights.items()):
+                entry_bytes = compute_max_factor_bytes(compute_modality_budget_bytes(fleet))
                 self._logs = {
-                    sensor: LosslessLog(get_encoder_layout(fleet, sensor), values, fleet.budget_bytes)
+                    sensor: LosslessLog(get_encoder_layout(fleet, sensor), values, entry_bytes)
                     for sensor, values in weights.items()
                 }
         if not self._logs or is_frozen:

@@ -12,16 +12,14 @@ from sheafmesh.sync.lowrank import FactorCodec
 from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.progress import Progress
 
-ENTRY_BUDGET_FRACTION = 1 / 24
-
 
 class LosslessLog:
-    """One encoder's replica, whose entries are in proportion to the fleet's `budget_bytes`."""
+    """One encoder's replica, whose entries have factors of `entry_bytes`."""
 
-    def __init__(self, layout: EncoderLayout, initial_weights: FloatArray, budget_bytes: int) -> None:
+    def __init__(self, layout: EncoderLayout, initial_weights: FloatArray, entry_bytes: float) -> None:
         self.replica, self.progress = outer.Replica.create(initial_weights), Progress()
         self._codec = FactorCodec(layout)
-        self._entry_bytes = max(int(ENTRY_BUDGET_FRACTION * budget_bytes), self._codec.minimum_bytes)
+        self._entry_bytes = max(int(entry_bytes), self._codec.minimum_bytes)
         self._basis = self._codec.derive_basis(b"", 0, self._entry_bytes)
         self._pretrained_fraction = outer.compute_pretrained_fraction(self.replica.weights)
         self._feedback: dict[int, ErrorFeedback] = {}

@@ -21,6 +21,7 @@ from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.testbed.pooled import PooledModel
 
 CHECKPOINT_ROUNDS = (10, 20, 30, 45, 60)
+ENTRY_BUDGET_FRACTION = 1 / 24
 
 
 def train_lossless(configs: Sequence[NodeConfig], batches: Sequence[SampleBatch], seed: int) -> Iterator[PooledModel]:
@@ -33,7 +34,9 @@ def train_lossless(configs: Sequence[NodeConfig], batches: Sequence[SampleBatch]
     }
     logs = {
         sensor: LosslessLog(
-            get_encoder_layout(fleet, sensor), create_initial_weights(fleet, sensor), fleet.budget_bytes
+            get_encoder_layout(fleet, sensor),
+            create_initial_weights(fleet, sensor),
+            ENTRY_BUDGET_FRACTION * fleet.budget_bytes,
         )
         for sensor in label_counts
     }

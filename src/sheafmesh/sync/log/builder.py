@@ -7,6 +7,7 @@ from math import ceil, floor, inf
 import numpy as np
 from msgspec.structs import replace
 
+from sheafmesh.config import FleetDefinition
 from sheafmesh.sync.log.deletions import Deletion
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields, Term
 from sheafmesh.sync.log.lag import compute_fleet_lag
@@ -27,6 +28,16 @@ from sheafmesh.sync.progress import Progress
 _ORIGIN_DRAW_COUNT = 1000
 # Even the first entry of a term is a snapshot entry if the last one is this far back.
 FORCED_SNAPSHOT_INTERVAL = CATCH_UP.max_snapshot_interval + 3
+
+
+def compute_modality_budget_bytes(fleet: FleetDefinition) -> float:
+    """Return the budget divided by the number of logs that a node holds or relays."""
+    return fleet.budget_bytes / len({*fleet.encoders, *(fleet.relayed_logs or ())})
+
+
+def compute_max_factor_bytes(modality_budget_bytes: float) -> float:
+    """Return the size that a log's factors reach unless links or relays limit it."""
+    return ENTRIES.factor_budget_fraction * modality_budget_bytes - ENTRIES.factor_overhead_bytes
 
 
 class EntryBuilder:
@@ -56,7 +67,7 @@ class EntryBuilder:
         self._generator = generator
         self._node_id = node_id
         self._store = store
-        self._max_factor_bytes = ENTRIES.factor_budget_fraction * modality_budget_bytes - ENTRIES.factor_overhead_bytes
+        self._max_factor_bytes = compute_max_factor_bytes(modality_budget_bytes)
 
     def build_entry(
         self,

@@ -4,7 +4,7 @@ from functools import partial
 from math import inf
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.sync.log.builder import EntryBuilder
+from sheafmesh.sync.log.builder import EntryBuilder, compute_modality_budget_bytes
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.election import Election
 from sheafmesh.sync.log.messages import RevertOrder, SubtreeStatistics
@@ -33,14 +33,11 @@ class Sequencer:
         self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
         self._limiter = MovementLimiter(config.fleet.disagreement_threshold)
         self.election = Election(config, relay.channel, relay.flood.timeout, relay.generator)
-        modality_budget_bytes = config.fleet.budget_bytes / len(
-            {*config.fleet.encoders, *(config.fleet.relayed_logs or ())}
-        )
         self._builder = EntryBuilder(
             config.id,
             relay.store,
             relay.generator,
-            modality_budget_bytes,
+            compute_modality_budget_bytes(config.fleet),
             pretrained_fraction,
             lambda: follower.chain.terms,
             config.is_fleet_large,

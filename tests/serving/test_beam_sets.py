@@ -179,6 +179,29 @@ def test_many_targets_keep_their_coverage_with_late_feedback(target_count):
     assert (sets & (powers[1000:] == 1)).any(axis=1).mean() == pytest.approx(0.955, abs=0.02)
 
 
+def test_feedback_for_a_request_of_a_replaced_calibrator_does_not_calibrate():
+    (scores, powers), state = create_stream(np.zeros(60), 0), FeedbackState()
+
+    def serve_request(row):
+        threshold = state.calibrators["beam"].get_threshold(BEST_BEAM)
+        state.record_prediction(entry := state.request_log.add_request(str(row), {}, 0), "beam", scores[[row]])
+        return entry, threshold
+
+    state.apply_tasks({"beam": TaskSchema("scores", 64, True)})
+    for row in range(30):
+        state.calibrate_beam_sets(serve_request(row)[0], "beam", powers[[row]], False)
+    entries = {row: serve_request(row)[0] for row in range(30, 40)}
+    for beam_count in (32, 64):
+        state.apply_tasks({"beam": TaskSchema("scores", beam_count, True)})
+    for row, entry in entries.items():
+        state.calibrate_beam_sets(entry, "beam", powers[[row]], False)
+
+    for row in range(40, 60):
+        entry, threshold = serve_request(row)
+        assert (threshold < math.inf) == (row == 59)
+        state.calibrate_beam_sets(entry, "beam", powers[[row]], False)
+
+
 @pytest.mark.parametrize("value", [0, -1, 1e30])
 def test_equal_scores_give_a_set(value):
     assert select_beam_sets(np.full((2, 4), value, np.float32), 0).tolist() == [[True, False, False, False]] * 2

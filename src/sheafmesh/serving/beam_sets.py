@@ -61,6 +61,7 @@ class CalibrationSnapshot(NamedTuple):
     thresholds: Mapping[CoverageTarget, float]
     row_count: int
     request_count: int
+    calibrator: "BeamSetCalibrator"
 
 
 def compute_nonconformities(scores: FloatArray) -> FloatArray:
@@ -126,13 +127,16 @@ class BeamSetCalibrator:
         """Return what `add_rows` needs to know about a request that is served now."""
         if self._thresholds is None:
             self._thresholds = {target: tracker.threshold for target, tracker in self._trackers.items()}
-        return CalibrationSnapshot(self._thresholds, self._row_count, self._request_count)
+        return CalibrationSnapshot(self._thresholds, self._row_count, self._request_count, self)
 
     def add_rows(self, scores: FloatArray, labels: FloatArray, snapshot: CalibrationSnapshot | None = None) -> None:
         """Take the `scores` that were served at `snapshot`, and the labels of rows whose best beam was measured.
 
-        Without a `snapshot`, each row counts as served after the previous one's feedback.
+        Without a `snapshot`, each row counts as served after the previous one's feedback. The rows of another
+        calibrator's `snapshot`, as from before a change of the beam count, are ignored.
         """
+        if snapshot and snapshot.calibrator is not self:
+            return
         indices = subsample_rows(np.arange(len(scores)), MAX_CALIBRATION_ROW_COUNT)
         step, rows = self._limit_step(self._update_step(len(indices), snapshot), len(indices)), []
         for values in np.stack([compute_nonconformities(scores[indices]), labels[indices]], axis=1):

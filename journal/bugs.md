@@ -615,6 +615,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [After 1,000 revocations, a revoked node's link lasts 60 rounds](bug-many-revocations-delay-link-end.md) | fixed |
 | 3 | [After `models revert`, the undone weights keep answering](bug-revert-keeps-serving-undone-weights.md) | fixed |
 | 3 | [After `upgrade`, undoing an encoder's edit starts an untrained log](bug-restored-definition-starts-new-log.md) | fixed |
+| 3 | [After a change of `beam_count` is undone, late feedback gets 500](bug-late-feedback-breaks-new-calibrator.md) | fixed |
 | 3 | [After a class is inserted, `samples list` shows another class for the earlier samples](bug-sample-list-shows-earlier-class-index.md) | fixed |
 | 3 | [After a restart into a rollout, the round after a deletion is fitted to the deleted samples](bug-early-job-ignores-deletion.md) | fixed |
 | 3 | [After a restore, each deletion gives 503 until the next commit](bug-restored-store-ends-models-early.md) | fixed |

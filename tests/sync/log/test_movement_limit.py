@@ -270,3 +270,18 @@ def test_snapshot_for_a_congested_relay_does_not_wait():
     fleet.append_entries(12, {"n-0"})
     assert fleet.defer_snapshot(stalled_ids={"n-0"}, needs_snapshot=True)
     assert not fleet.limiter.defer_snapshot(fleet.head, is_congested=True)
+
+
+@pytest.mark.parametrize("has_handovers", [False, True])
+def test_city_with_late_confirmations_moves_by_a_constant_share_of_the_budget(has_handovers):
+    """Each holder's survey arrives for one entry in six, as from the far side of 12,000 nodes."""
+    fleet, movements = ScriptedFleet(3000), []
+    fleet.append_entries(1, mean_holder_count=3000)
+    for turn in range(18):
+        if has_handovers and turn % 6 == 0:
+            fleet.limiter = MovementLimiter(THRESHOLD)
+        movements.append(fleet.append_entries(1, {f"n-{index}" for index in range(3000) if index % 6 != turn % 6}))
+
+    assert min(movements) > THRESHOLD / 3
+    assert max(map(sum, pairwise(movements))) < THRESHOLD
+    assert not fleet.defer_snapshot(silent_ids={f"n-{index}" for index in range(2000)})

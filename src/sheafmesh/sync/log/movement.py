@@ -4,7 +4,8 @@ An entry moves the served weights by its averaging rate times their *gap* to the
 that gap in output space, as a disagreement, and reports it with the entry that it serves. The sequencer tracks the
 `MOVEMENT.max_tracked_count` holders with the lowest hashes, and sums the movement that each has not confirmed. It
 lowers the averaging rate until the root mean square of the largest sums is within the budget. Later entries apply
-the rate that it has withheld.
+the rate that it has withheld. A fleet of over `MOVEMENT.max_awaited_holder_count` holders has a limit for each entry
+instead, since its confirmations are much slower than its entries.
 
 The lower rate is an `AveragingRule`, which every release replays. The training weights are not limited.
 docs/protocol.md has the rules, and journal/bug-copies-disagree-at-bound.md the measurements.
@@ -70,6 +71,7 @@ class MovementLimiter:
         self._is_snapshot_pending = self._is_snapshot_requested = False
         self._reported_survey_count = 0
         self._withheld_rate = 0.0  # Of the head.
+        self._awaits_confirmations = True
 
     def record_survey(self, head: Entry, survey: SubtreeStatistics) -> None:
         """Take the survey of `head`, and remove the holders that have timed out."""
@@ -96,6 +98,9 @@ class MovementLimiter:
         hashes = sorted(key for key, record in self._records.items() if self._is_tracked(record))
         self._records = {key: self._records[key] for key in hashes[: MOVEMENT.max_tracked_count]}
         self._inherited_records = list(filter(self._is_tracked, self._inherited_records))
+        self._awaits_confirmations = head.fields.mean_holder_count <= MOVEMENT.max_awaited_holder_count
+        if not self._awaits_confirmations:
+            self._records, self._inherited_records = {}, []
 
     def defer_snapshot(self, head: Entry, is_congested: bool = False) -> bool:
         """Return whether a due snapshot must wait, since its rounding takes the whole budget.
@@ -218,6 +223,8 @@ class MovementLimiter:
 
     def _compute_allowance(self) -> float:
         """Return the movement after which the slowest group's root mean square distance equals the budget."""
+        if not self._awaits_confirmations:
+            return self._budget / MOVEMENT.covered_entry_count
         records, group_size = self._list_records(), self._get_group_size()
         min_index = self._head_index - MOVEMENT.outlier_timeout_entry_count
         recent_records = [record for record in records if record.heard_index > min_index]

@@ -303,6 +303,11 @@ class MovementParameters:
     # It is not applied in this many entries after a snapshot, in which the gap outgrows its measurements.
     gap_growth_entry_count: int = 4
 
+    # In a larger fleet, the slowest eighth confirms an entry 5 to 12 rounds after nearly all holders have it. Waiting
+    # for that stops the learning (journal/bug-city-stops-learning.md), so the budget covers a number of entries.
+    max_awaited_holder_count: int = 1000
+    covered_entry_count: int = 2
+
     max_tracked_count: int = 32
     # With that many, the budget applies to the root mean square over this fraction, and otherwise to the slowest one.
     group_fraction: float = 1 / 8

@@ -107,6 +107,9 @@ class EngineHost:
     def has_peers(self):
         return True
 
+    def count_peers(self):
+        return len(self._peers)
+
     def get_live_peers(self):
         min_time = self._simulation.time - LINK_TIMEOUT_ROUNDS
         return [peer_id for peer_id, time in self._up_times.items() if time > min_time]

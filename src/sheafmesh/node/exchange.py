@@ -34,7 +34,10 @@ class Exchange:
         self.now = now
 
     def has_peers(self) -> bool:
-        return bool(self._transport.link_table.get_expected_ids())
+        return self.count_peers() > 0
+
+    def count_peers(self) -> int:
+        return len(self._transport.link_table.get_expected_ids())
 
     def get_live_peers(self) -> list[str]:
         return self._transport.get_live_peers(self.now)

@@ -20,6 +20,9 @@ class SyncPort(Protocol):
     def has_peers(self) -> bool:
         """Return whether any peer is configured, live or not."""
 
+    def count_peers(self) -> int:
+        """Return the number of configured peers, live or not."""
+
     def get_live_peers(self) -> list[str]:
         """Return the peers that were heard in the last few rounds and that know this incarnation."""
 

@@ -4,7 +4,14 @@ import pytest
 
 from sheafmesh.testbed.record.schedule import Schedule
 from sheafmesh.testbed.simulator.simulation import create_simulation
-from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, create_line, cut_link, get_encoder_statuses, run_round
+from tests.sync.log.support import (
+    UNLIMITED_SAMPLE_COUNT,
+    create_line,
+    cut_link,
+    get_encoder_statuses,
+    get_relay,
+    run_round,
+)
 
 HEAL_ROUND = 35
 SEEDS = (3, 22, 31, 46)
@@ -58,3 +65,24 @@ def test_fork_ends_after_three_crossings_of_two_links_that_are_never_up_together
         near_hashes.add(get_encoder_statuses(simulation)[0].entry_hash)
 
     assert get_encoder_statuses(simulation)[5].entry_hash in near_hashes
+
+
+@pytest.mark.usefixtures("random_updates")
+def test_relay_whose_other_link_is_down_stores_the_head_for_that_neighbor():
+    simulation = create_line(["camera", "camera", "camera", "radar", "camera"])
+    near_link, far_link = (2, 3), (3, 4)
+    run_round(simulation, 5)
+    for down_links, end_round in (([near_link, far_link], 25), ([far_link], 28), ([near_link], 30)):
+        simulation.blocked_links.clear()
+        for link in down_links:
+            cut_link(simulation, *link)
+        run_round(simulation, end_round)
+
+    assert get_relay(simulation, 4).state.position.head.is_in_term_of(get_relay(simulation, 0).state.position.head)
+
+
+@pytest.mark.usefixtures("random_updates")
+def test_relay_with_a_single_link_fetches_no_head():
+    simulation = create_line(["camera", "camera", "radar"])
+    run_round(simulation, 20)
+    assert get_relay(simulation, 2).state.position.head.index < 5

@@ -238,7 +238,7 @@ class Downloader:
             key = flood.announcements[peer_id].key
             if self._state.role is not Role.RELAY or key in demand or self._channel.is_flood_cheap(head):
                 requests.append((peer_id, key))
-            elif flood.list_uninformed_peers(key):
+            elif flood.list_uninformed_peers(key) or self._are_other_links_down():
                 # A holder of another branch needs the entry itself, and its request would cross each link twice more.
                 is_rejoining = key[1] != head.term_id and not flood.announcements[peer_id].origin
                 is_rejoining = (is_rejoining or time < self._rejoin_end_time) and not head.fields.is_large_fleet
@@ -250,6 +250,10 @@ class Downloader:
             for peer_id in flood.list_announcers(head.key)
             if peer_id in self._position.upstream or not flood.announcements[peer_id].fetch_depth
         ]
+
+    def _are_other_links_down(self) -> bool:
+        """Return whether only one of several links is up. The next one may return only after that one has failed."""
+        return len(self._channel.port.get_live_peers()) < 2 <= self._channel.port.count_peers()
 
     def _update_head_request(self, demand: dict[ObjectKey, int], time: float) -> float:
         requests, current = self._list_head_requests(demand, time), self._head_request

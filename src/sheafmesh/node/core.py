@@ -746,8 +746,11 @@ class Node:
     def _receive_report(self, peer_id: str, payload: bytes, time: float) -> None:
         report = self._reports.receive_report(peer_id, payload, time)
         self._peer_exposures.add_totals(peer_id, report.sender_exposures)
+        is_contact_new = self._peer_exposures.record_report(time)
         if self.log_engine:
-            self.log_engine.restore_exposure_totals(report.receiver_exposures)
+            peer_ids = self._transport.link_table.get_expected_ids()
+            are_reports_pending = is_contact_new and not self._reports.compute_radius(peer_ids, time)
+            self.log_engine.restore_exposure_totals(report.receiver_exposures, are_reports_pending)
 
     def _prepare_reports(self, now: float) -> Callable[[str], bytes]:
         """Return the function that gives a peer's report."""

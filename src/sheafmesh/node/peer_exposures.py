@@ -6,9 +6,11 @@ in every report to that holder. A holder that gets a later version than it has r
 """
 
 from collections.abc import Collection, Mapping
+from math import inf
 
 import msgspec
 
+from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.sync.exposure import ExposureTotal
 
 PEER_EXPOSURES_RECORD = "peer_exposures"
@@ -25,6 +27,14 @@ class PeerExposures:
         stored = records.get(PEER_EXPOSURES_RECORD)
         self._totals = msgspec.msgpack.decode(stored, type=_Totals) if stored else {}
         self._has_changed = False
+        self._first_report_time = self._last_report_time = -inf
+
+    def record_report(self, time: float) -> bool:
+        """Note a report, and return whether it is so soon after an isolation that live links may not have had one."""
+        if abs(time - self._last_report_time) >= LINK_TIMEOUT_ROUNDS:
+            self._first_report_time = time
+        self._last_report_time = time
+        return time < self._first_report_time + LINK_TIMEOUT_ROUNDS
 
     def add_totals(self, peer_id: str, totals: Mapping[int, ExposureTotal]) -> None:
         """Keep those of a peer's `totals`, by log id, that have a later version."""

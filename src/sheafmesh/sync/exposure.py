@@ -69,7 +69,7 @@ class ExposureLedger:
     """One encoder's exposures. `account` is that of the readings of the last `select_readings`.
 
     A machine cannot tell whether it was reinstalled or restored. So each process verifies its record by the first
-    report of a neighbour, and reports no total before that.
+    report of a neighbour, and reports no total before that. Charges from before that report await the other neighbours.
     """
 
     def __init__(self, data: bytes | None) -> None:
@@ -119,15 +119,18 @@ class ExposureLedger:
         exposure = self._durable.compute_exposure(self._durable.groups)
         return ExposureTotal(self._durable.version, math.ceil(exposure * _UNITS_PER_EXPOSURE)) if exposure else None
 
-    def verify_record(self, total: ExposureTotal | None) -> bool:
+    def verify_record(self, total: ExposureTotal | None, are_reports_pending: bool) -> bool:
         """Take a neighbour's `total`. If it is of a record that this machine has lost, count it for every reading.
 
         Return whether the unverified charges have then spent a budget again, so that their updates must not leave.
+        Otherwise they stay unverified while other neighbours' reports are pending.
         """
-        record, self._is_verified = self._record, True
-        self._record = record._replace(has_unverified_charges=False)
+        record = self._record
         if total is None or total.version <= record.reported_version:
+            if not (record.has_unverified_charges and are_reports_pending):
+                self._record, self._is_verified = record._replace(has_unverified_charges=False), True
             return False
+        self._is_verified = True
         exposure = max(record.base_exposure, total.hundredths / _UNITS_PER_EXPOSURE)
         self._record = _Record(max(record.version, total.version), exposure, record.groups, total.version)
         self.account = PrivacyAccount(max(exposure, self.account.exposure))

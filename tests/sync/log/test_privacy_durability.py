@@ -6,7 +6,7 @@ import pytest
 
 from sheafmesh.sync.log.sums import Accumulator
 from sheafmesh.sync.privacy import PARAMETERS, compute_budget
-from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, is_agreed, run_round
+from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, cut_link, is_agreed, run_round
 from tests.sync.log.test_privacy_budget import create_fleet
 
 SAMPLE_COUNT = 34
@@ -148,6 +148,41 @@ def test_updates_without_a_neighbor_leave_only_if_no_record_is_lost(fault, resta
     assert is_agreed(simulation)
     assert was_adopted == (fault == "restart")
     assert sum(released_snrs[:first_count] + released_snrs[offline_count:]) <= exposure_limit
+
+
+@pytest.mark.parametrize(
+    ("fault", "delay_rounds"), [("reinstall", 1), ("restore", 1), ("restart", 1), ("restart", 100)]
+)
+def test_updates_without_a_neighbor_wait_for_the_report_of_a_second_one(fault, delay_rounds):
+    simulation = create_fleet(10, SAMPLE_COUNT, 10)  # The neighbours send no update.
+    wiped_neighbor, host, informed_neighbor = simulation.hosts.values()
+    simulation.run_until(2.9)
+    image, external_record = (host.store.copy_image(), host.external_record) if fault == "restore" else (None, None)
+    simulation.run_until(6.9)
+    cut_link(simulation, 0, 1)
+    cut_link(simulation, 1, 2)
+    wiped_neighbor.replace_disk()
+    wiped_neighbor.start_process()
+    host.kill_process()
+    if fault != "restart":
+        host.replace_disk(image)
+        host.external_record = external_record
+    host.start_process()
+    simulation.run_until(24.9)
+    offline_tip = get_chain(host).tip
+    assert host.node.log_engine._holders["camera"].ledger.has_unverified_charges
+
+    simulation.blocked_links -= {(0, 1), (1, 0)}
+    was_adopted = False
+    for round_number in range(25, 45):
+        run_round(simulation, round_number)
+        if round_number + 1 == 25 + delay_rounds:
+            assert host.node._reports.get_recent_reports(simulation.time).keys() == {wiped_neighbor.id}
+            simulation.blocked_links.clear()
+        was_adopted |= any(get_chain(item).has_ancestor(offline_tip.id) for item in (wiped_neighbor, informed_neighbor))
+
+    assert was_adopted == (fault == "restart")
+    assert get_chain(wiped_neighbor).tip == get_chain(host).tip
 
 
 def test_restore_of_a_private_log_does_not_renew_the_budget(released_snrs, exposure_limit):

@@ -132,9 +132,9 @@ class Contributor:
         """Note that all results of `take_records` are durable."""
         self.ledger.confirm_record()
 
-    def verify_account(self, total: ExposureTotal | None) -> None:
+    def verify_account(self, total: ExposureTotal | None, are_reports_pending: bool) -> None:
         """Take what a neighbour has kept of this holder's account."""
-        self.is_log_private |= self.ledger.verify_record(total)
+        self.is_log_private |= self.ledger.verify_record(total, are_reports_pending)
 
     def has_contributed(self, entry: Entry) -> bool:
         """Return whether the update from `entry` has been taken."""

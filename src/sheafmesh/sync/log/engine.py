@@ -218,13 +218,13 @@ class LogEngine:
         log_ids = self._empty_context.log_ids
         return {log_ids[name]: total for name, holder in self._holders.items() if (total := holder.ledger.get_total())}
 
-    def restore_exposure_totals(self, totals: Mapping[int, ExposureTotal]) -> None:
+    def restore_exposure_totals(self, totals: Mapping[int, ExposureTotal], are_reports_pending: bool) -> None:
         """Take the results of `list_exposure_totals` that a neighbour has kept."""
         for sensor, holder in self._holders.items():
-            holder.verify_account(totals.get(self._empty_context.log_ids[sensor]))
+            holder.verify_account(totals.get(self._empty_context.log_ids[sensor]), are_reports_pending)
 
     def _is_muted(self) -> bool:
-        """Return whether a peer could fetch a log that is private, or that a neighbour's first report may make private.
+        """Return whether a peer could fetch a log that is private, or that the neighbours' reports may make private.
 
         The next round of training replaces a private log.
         """

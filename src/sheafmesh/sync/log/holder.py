@@ -216,9 +216,9 @@ class Holder(Participant):
         """Note that all results of `take_records` are durable."""
         self._contributor.confirm_records()
 
-    def verify_account(self, total: ExposureTotal | None) -> None:
+    def verify_account(self, total: ExposureTotal | None, are_reports_pending: bool) -> None:
         """Take what a neighbour has kept of this holder's privacy account."""
-        self._contributor.verify_account(total)
+        self._contributor.verify_account(total, are_reports_pending)
 
     def describe_restore_points(self, log_id: int, time: float) -> RevertState:
         """Return the points of the served chain."""

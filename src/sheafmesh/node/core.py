@@ -67,7 +67,7 @@ from sheafmesh.node.limits import compute_max_link_count, verify_budget
 from sheafmesh.node.live_score import LIVE_SCORE_RECORD, decode_live_scores
 from sheafmesh.node.peer_exposures import PeerExposures
 from sheafmesh.node.readiness import READINESS, Readiness
-from sheafmesh.node.reports import Claim, ReportTable, add_exposures
+from sheafmesh.node.reports import Claim, ReportTable, add_exposures, add_lead_end_round
 from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, decode_mesh_round, encode_round_records
 from sheafmesh.node.saved_model import PinnedModel
 from sheafmesh.node.selector import Selector
@@ -751,11 +751,14 @@ class Node:
             peer_ids = self._transport.link_table.get_expected_ids()
             are_reports_pending = is_contact_new and not self._reports.compute_radius(peer_ids, time)
             self.log_engine.restore_exposure_totals(report.receiver_exposures, are_reports_pending)
+        self._ledger.has_own_lead = self._rounds.compute_lead_end_round(self._clock.get_seconds(time)) > 0
+        self._ledger.set_lead_end_round(peer_id, report.lead_end_round)
 
     def _prepare_reports(self, now: float) -> Callable[[str], bytes]:
         """Return the function that gives a peer's report."""
         time, log_ids = self._clock.get_time(now), self._shared_log_ids
         payload = self._readiness.encode_report(self._selector.pool_gains(self._reports.list_gains(time)), now)
+        payload = add_lead_end_round(payload, self._rounds.compute_lead_end_round(now), time)
         totals = self.log_engine.list_exposure_totals() if self.log_engine else {}
         return lambda peer_id: add_exposures(
             payload, dict(totals), self._peer_exposures.get_totals(peer_id, log_ids), time

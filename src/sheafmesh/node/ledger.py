@@ -3,15 +3,20 @@
 Invariant: for each peer and stream, the rounds of admitted updates strictly increase, and none is more than
 `max_stale_rounds` old. The high-water marks are committed with the updates' effects and outlive boot ids.
 They do not outlive a change of `round_seconds` or of the epoch, which renumbers the rounds.
+
+A mark is ahead of mesh time only after both ends of a link have had fast clocks. The sender's round numbers then lead
+mesh time too (rounds.py), so its updates are ordered by those until mesh time has reached the mark.
 """
 
 from collections import deque
 from collections.abc import Mapping
+from math import inf
 
 import msgspec
 
 from sheafmesh.config import FleetDefinition
 from sheafmesh.mesh.refusals import RefusalError
+from sheafmesh.node.rounds import compute_lead
 from sheafmesh.storage.types import AppliedUpdate
 
 MARKS_RECORD = "marks"
@@ -41,17 +46,34 @@ class UpdateLedger:
         self._max_stale_rounds = max_stale_rounds
         self._marks = _MARKS_DECODER.decode(record) if record else {}
         self._uncommitted: deque[AppliedUpdate] = deque(maxlen=_MAX_UNCOMMITTED_UPDATES)
+        self.has_own_lead = False  # A mark that this node has dropped may then be ahead of mesh time.
+        self._lead_end_rounds: dict[str, int] = {}
+        # The mesh round of the last update that had a lead, by stream and peer. Its duplicate may get another lead.
+        self._mesh_marks: dict[tuple[str, str], int] = {}
+
+    def set_lead_end_round(self, peer_id: str, lead_end_round: int) -> None:
+        """Take a peer's `RoundCounter.compute_lead_end_round`."""
+        if lead_end_round:
+            self._lead_end_rounds[peer_id] = lead_end_round
+        else:
+            self._lead_end_rounds.pop(peer_id, None)
 
     def admit_update(self, peer_id: str, stream: str, update_round: int, current_round: int) -> None:
-        """Record an update as applied, or raise `RefusalError`."""
+        """Record an update as applied, or raise `RefusalError`. Both arguments are mesh rounds."""
         subject = f"the {stream} update of round {update_round} from peer {peer_id!r}"
         if not current_round - self._max_stale_rounds <= update_round <= current_round + 1:
             raise RefusalError("stale", f"{subject} is out of range in round {current_round}")
         marks = self._marks.setdefault(stream, {})
-        if peer_id in marks and update_round <= marks[peer_id]:
-            raise RefusalError("order", f"{subject} is not after round {marks[peer_id]}")
-        marks[peer_id] = update_round
-        self._uncommitted.append(AppliedUpdate(peer_id, stream, update_round, current_round))
+        mark, mesh_mark = marks.get(peer_id, -inf), self._mesh_marks.get((stream, peer_id), -inf)
+        is_mark_ahead = mark > current_round + 1 if peer_id in marks else self.has_own_lead
+        has_lead = is_mark_ahead and update_round > mesh_mark
+        lead = compute_lead(self._lead_end_rounds.get(peer_id, 0), update_round) if has_lead else 0
+        if update_round + lead <= mark:
+            raise RefusalError("order", f"{subject} is not after round {mark}")
+        marks[peer_id] = update_round + lead
+        if lead:
+            self._mesh_marks[stream, peer_id] = update_round
+        self._uncommitted.append(AppliedUpdate(peer_id, stream, update_round + lead, current_round + lead))
 
     def take_updates(self) -> tuple[AppliedUpdate, ...]:
         """Return the updates admitted since the last call, for a commit."""

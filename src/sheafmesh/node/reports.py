@@ -19,6 +19,7 @@ Each hello carries a `Report` with three things:
 - Whether the sender's identity has never served, and of which neighbours it confirms that (joining.py).
 - The totals of the sender's privacy accounts, and those that it keeps for the receiver (peer_exposures.py).
 - The latest `ConstantsFingerprint` that a holder has announced for each log. It is passed on like an attestation.
+- Until when the sender's round numbers lead mesh time (rounds.py).
 """
 
 import random
@@ -68,6 +69,7 @@ class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     receiver_exposures: dict[int, ExposureTotal] = {}
     fingerprints: dict[int, tuple[_Count, _Count, tuple[float, float, float]]] = {}  # Each follows its round.
     rollbacks: dict[int, tuple[_Count, _Count]] = {}
+    lead_end_round: Annotated[int, msgspec.Meta(ge=0, lt=2**48)] = 0  # It is sent only if it is not 0.
 
 
 class _EncodedReport(Report, frozen=True):
@@ -118,12 +120,20 @@ def add_exposures(
     )
 
 
+def add_lead_end_round(payload: bytes, lead_end_round: int, time: float) -> bytes:
+    """Return the report `payload` with `lead_end_round`. An empty `payload` stays empty."""
+    if not (payload and lead_end_round):
+        return payload
+    return _encode_to_fit(replace(_REPORT_DECODER.decode(payload), lead_end_round=lead_end_round), time)
+
+
 def _encode_to_fit(report: _EncodedReport, time: float) -> bytes:
     """Remove from `report` what exceeds a datagram: the last gains, and then other logs in each round."""
     omitted_ids = None
     exposures = report.sender_exposures, report.receiver_exposures
     tables = report.attestations, *exposures, report.fingerprints, report.rollbacks
-    while len(payload := msgspec.msgpack.encode(report)) > MAX_PAYLOAD_BYTES:
+    fields = astuple(report)[: None if report.lead_end_round else -1]
+    while len(payload := msgspec.msgpack.encode(fields)) > MAX_PAYLOAD_BYTES:
         if len(report.gains) > _MIN_GAIN_COUNT:
             report.gains.popitem()
         else:

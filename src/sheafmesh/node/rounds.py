@@ -5,10 +5,11 @@ carries the first unused number over a wipe or a restore of the data directory.
 
 A commit takes the number of its mesh round, or, if that number is used, the next unused one. The numbers are ahead of
 mesh time only after a wrong wall clock. The node then skips a round now and then, until mesh time has caught up.
+Commits without a model share a number only within a mesh round, since the numbers may order updates too (ledger.py).
 """
 
 from collections.abc import Mapping
-from math import floor, inf
+from math import ceil, floor, inf
 
 from sheafmesh.mesh.clock import MeshClock
 
@@ -36,6 +37,11 @@ def decode_confirmed_round(records: Mapping[str, bytes]) -> int | None:
     return int(records[_CONFIRMED_ROUND_RECORD]) if _CONFIRMED_ROUND_RECORD in records else None
 
 
+def compute_lead(lead_end_round: int, mesh_round: int) -> int:
+    """Return how far the number of a node's `mesh_round` is ahead of it, if mesh time has caught up at the end."""
+    return max(0, (lead_end_round - mesh_round) // _SKIP_INTERVAL_ROUNDS)
+
+
 class RoundCounter:
     """`durable_round` is the number of the disk's last commit. That number is used if the commit holds a model."""
 
@@ -45,6 +51,9 @@ class RoundCounter:
         # Monotonic seconds, which stay valid when the clock steps.
         self.next_round_seconds = -inf
         self.durable_round = durable_round
+        self._claimed_round = self._first_unused_round - 1
+        self._claimed_mesh_round: int | None = None
+        self._durable_mesh_round: int | None = None
         self.lead = 0
         """How far the number of the latest commit is ahead of its mesh round."""
 
@@ -60,6 +69,9 @@ class RoundCounter:
     def claim_round(self, mesh_round: int) -> int:
         """Return the number for the commit of `mesh_round`, and schedule the next round."""
         round_number = max(mesh_round, self._first_unused_round)
+        if round_number == self.durable_round and self._durable_mesh_round not in (None, mesh_round):
+            round_number += 1
+        self._claimed_round, self._claimed_mesh_round = round_number, mesh_round
         self.lead = round_number - mesh_round
         is_skipping = self.lead > 0 and mesh_round % _SKIP_INTERVAL_ROUNDS == 0
         self.resume_after(mesh_round + is_skipping)
@@ -68,6 +80,13 @@ class RoundCounter:
     def record_commit(self, round_number: int, has_model: bool) -> None:
         """Note that the commit numbered `round_number` is durable."""
         self.durable_round, self._first_unused_round = round_number, round_number + has_model
+        self._durable_mesh_round = self._claimed_mesh_round
+
+    def compute_lead_end_round(self, now: float) -> int:
+        """Return the argument of `compute_lead` for the coming commits, or 0 if their lead is at most 1."""
+        mesh_round = self.get_next_round(now)
+        lead = self._claimed_round + 1 - mesh_round
+        return max(0, _SKIP_INTERVAL_ROUNDS * (lead + ceil(mesh_round / _SKIP_INTERVAL_ROUNDS))) if lead > 1 else 0
 
     def get_next_round(self, now: float) -> int:
         """Return the mesh round in which to train next."""

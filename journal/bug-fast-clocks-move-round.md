@@ -56,3 +56,5 @@ the updates. With separate sequence numbers, the larger side's time could win.
 A second argument was rejected by another independent model: that promise 1 forces the step, since the pair has reported its rounds. A lone fast node has too, and it rejoins
 without moving the fleet, because its reported round may lead mesh time. Only a fast side that is the larger one is unavoidable. A fix needs each side's size, and marks that
 survive a step back. [The attempt](#attempts-that-failed) has what else is missing.
+
+[The marks now survive a step back](bug-corrected-clocks-refuse-updates.md#fix) at a restart. The rule that chooses the smaller side was not built: it needs a running clock to step back, and one node of an earlier release defeats it.

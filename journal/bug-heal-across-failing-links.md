@@ -5,7 +5,7 @@
 - Promises: P18
 - Scripts: none
 - Found by: runs of `valley` for [the movement limit](bug-copies-disagree-at-bound.md)
-- Tests: `tests/sync/log/test_heal_across_failing_links.py::test_both_ends_serve_a_common_entry_within_the_bound_of_a_heal`, of which one case is expected to fail, `tests/sync/log/test_heal_across_failing_links.py::test_fork_ends_after_three_crossings_of_two_links_that_are_never_up_together`
+- Tests: `tests/sync/log/test_heal_across_failing_links.py::test_both_ends_serve_a_common_entry_within_the_bound_of_a_heal`, of which one case is expected to fail, `tests/sync/log/test_heal_across_failing_links.py::test_fork_ends_after_three_crossings_of_two_links_that_are_never_up_together`, `tests/sync/log/test_heal_across_failing_links.py::test_relay_whose_other_link_is_down_stores_the_head_for_that_neighbor`
 
 ## How it showed
 
@@ -39,16 +39,26 @@ The checker's bound is unchanged.
 
 Before, 18 of the 90 runs on seeds 0 to 29 were late. In all, 12 of 180 are now.
 
+A relay also fetched no head while its only live neighbour had it, so it had nothing to pass on when another link returned after that one had failed. It now fetches the head while its other links are down.
+
+| relays, on seeds 0 to 29 | mean rounds to heal, before | after | late before | after |
+| --- | --- | --- | --- | --- |
+| 3 | 20.7 | 18.1 | 5 | 3 |
+| 5 | 24.4 | 22.8 | 3 | 2 |
+
 ## Cost
 
-Such a relay receives entries that no holder behind it may need, and at most one snapshot for each request whose holder has taken another path.
+A relay with one live link among several receives a header in each round. One that has joined a log receives entries that no holder behind it may need, and at most one snapshot for each request whose holder has taken another path.
 
 ## Open
 
 - The bound's model starts the three crossings at the heal, and takes no time between them. With seed 31, a link is up while its relays boot, and then fails in one direction or both for 27 rounds. The bound is 13, which no protocol with a round of silence after a boot can meet.
-- A head expires at a relay after 7 to 13 rounds, so that a lesser branch which still grows can pass. The model keeps it for good. Seed 17 took 94 rounds against 74.
+- A head expires at a relay after 7 to 13 rounds, so that a lesser branch which still grows can pass. The model keeps it for good.
+- In the three late runs with 3 relays that remain, the relays' first two rounds after their boot use up most of the time for which a link is up.
 
 ## Attempts that failed
 
 We started the model's crossings after the detection and the election. The mean bound stayed within 3 rounds, and 8 of the 180 runs were late, on other seeds.
 With 3 more rounds between the crossings, the bound grew by 1 to 10 rounds, and 5 of the 90 fresh runs were late by one. Neither was kept.
+
+A relay with one live link kept its head for 24 more rounds. With 3 relays, the same three runs were late, and the mean was 18.0 rounds. It was not kept.

@@ -27,9 +27,24 @@ From entry 60 to 81, the planned averaging rate is 0.08 to 0.28, and the applied
 
 The withheld rate is at most 0.75, so a quarter of the gap remains after a long wait. A snapshot then discards it.
 
+The limit alone causes [the slower `label-stream`](fix-costs.md#since-050). These are simulated runs of seed 202 at 0c5019ad:
+
+| | rounds to the target | points in round 30 | 50 | 120 | probes over 0.05 after round 20, and the worst |
+| --- | --- | --- | --- | --- | --- |
+| 48160976 | 26 | | | 85.8 | |
+| with `budget_fraction=1000` | 26 | 78.5 | 82.2 | 85.6 | 10, at 0.495 |
+| with the limit | 65 | 75.0 | 79.1 | 85.6 | 2, at 0.058 in rounds 25 and 26 |
+
+Up to round 75, that run has 236 limited entries. In 64%, the whole budget was free, and allowed a median rate of 0.024; the median plan was 0.21, and the gap 1.7.
+The others moved nothing, each since a holder had not confirmed an earlier entry. Only 4 entries, all snapshots, left a free budget unused. So no movement that all holders had confirmed was withheld.
+
 ## Why it is open
 
 The delay is the cost of keeping the copies within `disagreement_threshold` when any entry can be lost. A fleet that prefers speed can raise that threshold.
 
 A maximum of 0.9 took the simulated third node from 75 to 88 in one run of a design that was not kept. It also moves the served weights closer to a single entry's training weights, and was not measured on static labels.
 Keeping the training weights across a snapshot would need a larger snapshot, which release 0.5.0 cannot compute.
+
+## Attempts that failed
+
+Smaller steps might spend less of the budget on noise. We multiplied each step and its decay by 1 minus the withheld rate. That run scored 74.2 in round 30 and 78.7 in round 50, and reached a disagreement of 0.074.

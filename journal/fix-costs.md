@@ -79,7 +79,7 @@ That is a new fleet of 20 nodes with 10 to 30 labels and 0.2 to 5 more a round, 
 | p99 in ms at 500 requests per second, three runs | 4.2, 4.3, 4.6 | 3.9, 4.1, 4.8 |
 | p99 in ms at 5,000 | 5.6, 5.9, 7.6 | 8.0, 23.1, 9.3 |
 
-No request failed, and no answer was wrong. [The movement limit](bug-copies-disagree-at-bound.md) is the likely cause of the slower stream; we isolated neither that nor the p99 at 5,000.
+No request failed, and no answer was wrong. [The movement limit](bug-copies-disagree-at-bound.md) causes the slower stream: [without it](bug-limit-delays-label-streams.md#cause), seed 202 takes 26 rounds again. We did not isolate the p99 at 5,000.
 
 ## The reproductions of earlier releases
 

@@ -76,6 +76,18 @@ def test_corrected_pair_applies_updates_in_the_order_of_their_senders_rounds(clo
     assert 0 <= sender.get_status().round - sums[-1][1] <= 3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-corrected-clocks-refuse-updates.md")
+def test_corrected_node_refuses_no_update_of_a_reinstalled_neighbor():
+    simulation = create_corrected_pair(1000, sample_count=0)
+    host = simulation.hosts[5]
+    host.replace_disk()
+    host.external_record = None
+    host.start_process()
+    run_round(simulation, 40)
+
+    assert not simulation.hosts[4].get_status().refusals.get("order")
+
+
 @pytest.mark.parametrize("current_round", [40, 98, 99, 100])
 def test_no_update_of_a_lower_round_is_admitted_after_the_time_has_gone_back(current_round):
     ledger = UpdateLedger(4, None)

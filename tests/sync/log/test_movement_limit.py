@@ -198,6 +198,16 @@ def test_holder_that_lacks_an_unlimited_entry_does_not_stop_the_average(fields):
     assert fleet.append_entries(4, {"n-0"}, unlimited_count=0, checks=EntryChecks()) > 2 * THRESHOLD
 
 
+@pytest.mark.parametrize("unlimited_count", [1, 8])
+def test_holder_that_falls_silent_with_the_last_unlimited_entry_stays_within_the_threshold(unlimited_count):
+    fleet = ScriptedFleet(3)
+    for count in range(unlimited_count, 0, -1):
+        fleet.append_entries(1, unlimited_count=count)
+    fleet.served["n-0"] = fleet.head
+    fleet.append_entries(TIMEOUT - 1, {"n-0"}, unlimited_count=0)
+    assert 0 < fleet.get_distance("n-0") < THRESHOLD
+
+
 def test_periodic_snapshot_waits_until_all_holders_have_confirmed():
     fleet = ScriptedFleet(3)
     assert fleet.defer_snapshot(silent_ids={"n-0"})

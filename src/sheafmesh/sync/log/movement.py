@@ -142,8 +142,12 @@ class MovementLimiter:
                 return entry
             return Entry.create(self._set_averaging_rate(fields, 1.0, entry_capacity, encode_zero_step)[0])
         if fields.checks.restored_index or fields.unlimited_count:
-            # A holder that lacks this entry disagrees, however little the next ones move.
-            self._history, self._records, self._inherited_records = {}, {}, []
+            # A holder that lacks this entry disagrees, however little the next ones move. One that has confirmed the
+            # head may get this entry just before its link fails.
+            self._records = {
+                key: item for key, item in self._records.items() if item.confirmed_index == self._head_index
+            }
+            self._history, self._inherited_records = {}, []
         else:
             step_rate = compute_step_plan(fields.progress).rate * fields.progress.training_fraction
             gap = math.hypot(self._gap, MOVEMENT.step_gap * step_rate)

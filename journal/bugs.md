@@ -17,7 +17,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
 | 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for drives in recorded order; open for some shuffled drives, and for masks with about 100 labels |
 | 2 | [A heal across several failing links in series can miss its bound](bug-heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, 7% of the forks outlast the bound, from 20%. |
-| 2 | [A machine that is reinstalled while its neighbour is down spends a second privacy budget](bug-cut-off-reinstall-renews-budget.md) | fixed; open if the first neighbour to report lacks the total |
+| 2 | [A machine that is reinstalled while its neighbour is down spends a second privacy budget](bug-cut-off-reinstall-renews-budget.md) | fixed; open if no reachable neighbour has the total |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone: by up to 3 points in 30 simulated cases with the default encoder, and 22 with four hidden units. In 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
 | 2 | [A node does not regain its score after the deletion of a large wrong ingest](bug-deleted-ingest-leaves-lower-score.md) | open |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
@@ -30,7 +30,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | fixed for copies that have agreed, apart from the unlimited entries below. [The heal itself can still be late](bug-heal-across-failing-links.md) across several failing links in series; the rest is open |
 | 2 | [Independent samples of a noisy road count as a few scenes](bug-noisy-road-counts-as-few-scenes.md) | fixed, and no release had it; open for static users along a line, as in 0.5.0 |
 | 2 | [Most positions with an offset are not out of distribution](bug-shifted-positions-are-not-flagged.md) | open: `is_out_of_distribution` flags only 27 to 51% of the positions that are shifted by one standard deviation, at three of four real sites. |
-| 2 | [Neighbours refuse each other's updates after their fast clocks are corrected](bug-corrected-clocks-refuse-updates.md) | open: two neighbours that have exchanged updates under fast clocks refuse each other's after a correction, for as long as the clocks were fast. |
+| 2 | [Neighbours refuse each other's updates after their fast clocks are corrected](bug-corrected-clocks-refuse-updates.md) | fixed; open if the sender has lost its `identity.key.state`, or either end runs 0.5.0 |
 | 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | fixed from about 60 frames on; open for fewer, for scenes that differ by less than about half their noise, and for an eighth of the sets in mixed units |
 | 2 | [Once one holder serves a draft, the others take that for a rollback](bug-served-draft-counts-as-rollback.md) | fixed; the rest is open |
 | 2 | [Random labels get full weight if consecutive frames share them](bug-correlated-random-labels-get-weight.md) | fixed for the readings' lead; open for the held-out rows of shuffled frames |
@@ -52,6 +52,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [An export stores rows again that the node has under another source](bug-export-after-moved-file-duplicates.md) | open |
 | 3 | [Independent frames with one background and one label count as one scene](bug-independent-rows-count-as-scene.md) | open |
 | 3 | [Predictions wait for the next trainer if one stops before its model's programs are compiled](bug-trainer-stops-before-programs.md) | open: A model is published before its programs at a first start, and if their compilation is late. If its trainer is killed or hangs in that time, predictions wait for the next one, which took 13 s on overloaded cores. A reload and a SIGTERM are fixed. |
+| 3 | [A small holder's deletion during a partition never retrains the fleet's branch](bug-partition-loses-small-deletion.md) | open |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
 | 2 | [A machine that is restored with its clock while cut off reports an older round](bug-restored-machine-reports-older-round.md) | fixed if the host has not rebooted; given up after a reboot or a resumed snapshot, where another model has checked that no fix is possible |
 | 3 | [A sensor that alternates between two units trains on both](bug-alternating-units.md) | fixed for positions in separate clusters, by [a magnification](bug-new-classes-count-as-new-unit.md); given up for larger readings and overlapping clusters |
@@ -474,6 +475,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [The live score skips one of two interleaved users](bug-live-score-skips-users.md) | fixed |
 | 2 | [The migration needs free space for a second copy of the database](bug-migration-needs-second-copy.md) | fixed |
 | 2 | [The movement limit costs a fleet accuracy for good](bug-dead-holder-costs-accuracy.md) | fixed; [the delay, and a loss with a holder that is mostly absent, remain](bug-limit-delays-label-streams.md) |
+| 2 | [A holder whose link fails just after an unlimited entry is not waited for](bug-unlimited-entry-forgets-holder.md) | fixed |
 | 2 | [The reserve does not cover an outdated start, or one beside another writer](bug-reserve-does-not-cover-start.md) | fixed |
 | 2 | [The sections of a fork's losers lower the winners' scores](bug-losers-sections-misdirect-winners.md) | fixed |
 | 2 | [The status scores only one half of a served blend](bug-status-scores-half-of-blend.md) | fixed |

@@ -763,7 +763,7 @@ It ran the originals of the replaced tests on the current code. Expected failure
 | Two expected failures of colliding exports, now `test_export_with_the_ids_of_...` | A refusal and its remedy, in place of 24 stored rows and distinct ids. | Both originals still fail. An edited export is the same input, so [the refusal](bug-exports-of-two-nodes-collide.md) is a fix: no row is skipped silently, and the remedy must store all of them. |
 | The planted lost correction in `test_operations.py` | The node also has no early held-out rows. | With them the plant costs no points, so `answers` no longer finds a lost correction in this fleet. Without the plant, that change alone gives no failure in any of the three cases, so they still test the checker. |
 | Ten tests of `test_units.py`, among them the expected failure of alternating units | The magnification is off. | With it the earlier rows keep training, which is [the fix](bug-new-classes-count-as-new-unit.md), so their originals fail. They now stand for a larger reading. `test_magnification.py` has their cases with it, except the return of a unit and the second sensor, where no row stops. |
-| `test_leaves_that_send_sums_catch_up_while_heads_wait_for_the_budget` | At most 10 rounds with a lag above 4, and recovery from round 28 on, in place of a lag of at most 4 in round 20. | The original was wrong: it samples a transient whose start depends on rounding. The current code lags for 6 rounds, by up to 9 entries, and 2bb62d82 by 7 in round 17 under one perturbation. Of 17 runs with five planted bugs, both versions fail the 3 in which the leaves do not catch up: 2 of 5 without the size limit, and 1 of 3 if a waiting head also holds back backlog. Only the original fails 5 more, which recover after 3 to 8 lagging rounds, so no tighter bound leaves a margin. Neither reliably guards [the fix](bug-hub-leaves-never-catch-up.md): without the backlog's budget share, both pass 3 of 3. |
+| `test_leaves_that_send_sums_catch_up_while_heads_wait_for_the_budget` | At most 10 rounds with a lag above 4, and recovery from round 28 on, in place of a lag of at most 4 in round 20. | The original was wrong: it samples a transient whose start depends on rounding. The current code lags for 6 rounds, by up to 9 entries, and 2bb62d82 by 7 in round 17 under one perturbation. Of 17 runs with five planted bugs, both versions fail the 3 in which the leaves do not catch up: 2 of 5 without the size limit, and 1 of 3 if a waiting head also holds back backlog. Only the original fails 5 more, which recover after 3 to 8 lagging rounds, so no tighter bound leaves a margin. Neither reliably guards [the fix](bug-hub-leaves-never-catch-up.md): without the backlog's budget share, both pass 3 of 3. `test_backlog_share.py` now guards it. |
 
 ### Restored by the review
 

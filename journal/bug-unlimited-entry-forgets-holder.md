@@ -1,0 +1,24 @@
+# A holder whose link fails just after an unlimited entry is not waited for
+
+- State: fixed
+- Rank: 2
+- Promises: C19
+- Scripts: none
+- Found by: a trace of `label-stream` for [the limit's delay](bug-limit-delays-label-streams.md)
+- Tests: `tests/sync/log/test_movement_limit.py::test_holder_that_falls_silent_with_the_last_unlimited_entry_stays_within_the_threshold`
+
+## How it showed
+
+In a simulated run with seed 202, all holders of the position encoder had its last unlimited entry. One then lost its link for five rounds, and the disagreement grew to 0.058. With scripted surveys, it reaches 0.9 before the timeout.
+
+## Cause
+
+Each unlimited entry cleared the sequencer's records, and only a confirmation created one again. So a holder that received the entry, but could not confirm it, was not tracked.
+
+## Fix
+
+The sequencer keeps the records of the holders that have confirmed the entry before it.
+
+## Cost
+
+A holder that fails in that one round and misses the entry now stops the served average for up to 24 entries, as it would a round later. One whose last two surveys are both missing is still not tracked.

@@ -20,4 +20,4 @@ The table `sources`, whose rows 0.5.0 keeps, also has the latest lineage. If tha
 
 ## Cost
 
-Each correction writes one more row. Such an upgrade loses the records of relabelled samples that the store lacks.
+Each correction writes one more row.

@@ -393,6 +393,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [An encoder's threshold in physical units is applied to normalised readings](bug-threshold-gets-normalised.md) | fixed |
 | 2 | [An ingest across a slow link always times out](bug-slow-link-ingest.md) | fixed |
 | 2 | [An input shift quarantines a healthy node](bug-input-shift-quarantines-healthy-node.md) | fixed |
+| 2 | [An older relabelling in the corrections file undoes a later correction of the same sample](bug-older-relabelling-undoes-later-correction.md) | fixed |
 | 2 | [An output without recent labels is answered as 0](bug-output-without-recent-labels.md) | fixed |
 | 2 | [An unchanged site's labels are rotated by half a beam](bug-narrow-confusion-rotates-labels.md) | fixed |
 | 2 | [An unusable pin of release 0.2.0 prevents the start after the upgrade](bug-legacy-pin-prevents-start.md) | fixed |
@@ -590,6 +591,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A restart into a rollout stalls commits for about 3 rounds](bug-restart-into-rollout-stalls.md) | fixed |
 | 3 | [A restart returns dropped earlier models from a stale backup](bug-stale-backup-returns-earlier-models.md) | fixed |
 | 3 | [A restarted trainer waits for its programs while the server answers 503](bug-first-model-waits-for-programs.md) | fixed |
+| 3 | [A return to 0.5.0 drops the relabellings of samples that the store lacks](bug-return-to-earlier-release-drops-relabellings.md) | fixed |
 | 3 | [A reused id with another sensor and an equal label is merged in place of a conflict](bug-reused-id-merges-samples.md) | fixed |
 | 3 | [A revert subtracts entries from the step count, and relearns nothing](bug-revert-restarts-schedule.md) | fixed |
 | 3 | [A reverted trial of other peers ends the list of `PUT /v1/peers`](bug-reverted-trial-ends-peer-list.md) | fixed |

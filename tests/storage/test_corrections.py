@@ -4,7 +4,7 @@ import errno
 import json
 import shutil
 import sqlite3
-from contextlib import nullcontext, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from itertools import chain, product, repeat
 from pathlib import Path
@@ -827,15 +827,93 @@ def test_whole_number_ids_find_their_rows_with_any_number_of_decimals(tmp_path, 
     assert list(load_beams(config).values()) == expected
 
 
+@contextmanager
+def open_with_release_0_5_0(config):
+    """That release has no corrections file, and drops the new fields of the manifest and of the histories it writes."""
+    with disk.DiskStore(config) as store:
+        table, initial = HistoryTable(store._connection), store.manifest
+        source_rows = store._connection.execute("SELECT * FROM sources").fetchall()
+        yield store
+        for history in list(table.iterate_originals(0, store.manifest.last_sequence)):
+            if history.correction_version > initial.correction_version:
+                fields = structs.astuple(history)[: SampleHistory.__struct_fields__.index("is_restored")]
+                table.save_history(SampleHistory(*fields))
+        fields = {"lineage_versions": {}, "correction_version": 0, "unsaved_corrections": [], "class_key_id": 0}
+        write_manifest(store._connection, structs.replace(store.manifest, has_absent_corrections=False, **fields))
+        store._connection.execute("DELETE FROM sources")
+        store._connection.executemany("REPLACE INTO sources VALUES (?, ?, ?, ?)", source_rows)
+
+
+@pytest.mark.parametrize("keys", [SAMPLE_IDS[:10], Source("drive")], ids=["ids", "source"])
+@pytest.mark.parametrize("wipe_count", [0, 1])
+def test_return_to_release_0_5_0_keeps_the_corrections_of_samples_that_the_store_lacks(tmp_path, keys, wipe_count):
+    add_rows(config := build_config(tmp_path), keys, slice(10))
+    expected = correct_samples(config, [0], [1])
+    wipe_store(config)
+    load_beams(config)
+    with open_with_release_0_5_0(config):
+        pass
+    for _ in range(wipe_count):
+        load_beams(config)
+        wipe_store(config)
+
+    add_rows(config, keys, slice(10))
+
+    assert list(load_beams(config).values()) == expected
+
+
+def correct_first_samples(store, label):
+    store.delete_samples(SampleSelection(ids=SAMPLE_IDS[:1]))
+    store.relabel_samples(SAMPLE_IDS[1:2], {"beam": label})
+
+
+def verify_corrections(config, expected):
+    """The store has the labels `expected`, also after its file is ingested again, and after a restore and a wipe."""
+    for lose_store in (load_beams, restore_backup, wipe_store):
+        lose_store(config)
+        add_rows(config, SAMPLE_IDS[:10], slice(10))
+        assert load_beams(config) == expected
+
+
+def test_older_relabelling_undoes_no_correction_of_a_copy_under_release_0_5_0(config):
+    expected = load_beams(config) | {SAMPLE_IDS[1]: BEAMS[12].tolist(), SAMPLE_IDS[2]: NEW_LABEL[0].tolist()}
+    del expected[SAMPLE_IDS[0]]
+    correct_samples(config, relabelled_rows=[0, 1, 2])
+    restore_backup(config)
+    with open_with_release_0_5_0(config) as store:
+        correct_first_samples(store, BEAMS[12:13])
+
+    verify_corrections(config, expected)
+
+
+@pytest.mark.parametrize("is_backup_later", [False, True])
+def test_later_relabelling_of_two_machines_stays_and_so_does_a_deletion(config, tmp_path, is_backup_later):
+    expected = load_beams(config) | {SAMPLE_IDS[1]: (BEAMS[12] if is_backup_later else NEW_LABEL[0]).tolist()}
+    del expected[SAMPLE_IDS[0]]
+    path = get_external_path(config, "corrections")
+    for is_spare in (not is_backup_later, is_backup_later):
+        path.unlink(missing_ok=True)
+        restore_backup(config)
+        if is_spare:
+            with open_node(config) as node:
+                correct_first_samples(node, BEAMS[12:13])
+            write_backup(config, tmp_path / "spare")
+        else:
+            correct_samples(config, relabelled_rows=[0, 1])
+            first_file = path.read_bytes()
+
+    move_to_machine(config, first_file)
+    wipe_store(config)
+    shutil.copytree(tmp_path / "spare", config.data_directory)
+
+    verify_corrections(config, expected)
+
+
 def test_store_that_release_0_5_0_has_corrected_since_is_no_old_copy(config):
     correct_samples(config, [0], [1])
-    with disk.DiskStore(config) as store:  # That release has no corrections file, and drops the manifest's new fields.
-        source_rows = store._connection.execute("SELECT * FROM sources").fetchall()
+    with open_with_release_0_5_0(config) as store:
         store.add_samples(SAMPLE_IDS[:1], SAMPLES.select_rows([0]), restores_deleted=True)
         store.relabel_samples(SAMPLE_IDS[1:2], {"beam": BEAMS[12:13]})
-        fields = {"lineage_versions": {}, "correction_version": 0, "unsaved_corrections": [], "class_key_id": 0}
-        write_manifest(store._connection, structs.replace(store.manifest, **fields))
-        store._connection.executemany("REPLACE INTO sources VALUES (?, ?, ?, ?)", source_rows)
     expected = BEAMS[[0, 12, *range(2, 10)]].tolist()
     assert list(load_beams(config).values()) == expected
     restore_backup(config)

@@ -36,6 +36,7 @@ _CREATE_TABLES = (
     "CREATE TABLE IF NOT EXISTS corrections (record_id INTEGER PRIMARY KEY, version INTEGER NOT NULL, "
     "sequence INTEGER NOT NULL, checksum INTEGER NOT NULL, value BLOB NOT NULL)",
 )
+_REPLACE_RECORD = "REPLACE INTO corrections VALUES (?, ?, ?, ?, ?)"
 _SELECT_RECORD = "SELECT rowid, checksum, value FROM corrections WHERE rowid = ?"
 # The fields of the manifest without which an empty store cannot compare rows with the records' hashes.
 HASH_PARAMETERS = (
@@ -81,6 +82,7 @@ class CorrectionFile:
     def __init__(self, path: Path, owner: str, database_path: Path, verifies_records: bool = True) -> None:
         self._path, self._owner, self._database_path = path.absolute(), owner, database_path
         self.version, self.parameters = 0, schema.Manifest(owner)
+        self._kept_rows: dict[int, tuple[int, int, int, int, bytes]] = {}  # Of `discard_records`, until a write.
         if not path.exists():
             return
         with suppress(CorruptStorageError):
@@ -124,10 +126,17 @@ class CorrectionFile:
     def load_corrections(self, record_ids: Iterable[int]) -> dict[int, Correction]:
         """Return the records of those of `record_ids` that have one."""
         if not self.version or self.is_deleted:
-            return {}
+            return {key: _decode_row((key, *row[3:])) for key in record_ids if (row := self._kept_rows.get(key))}
         with self._connect() as connection:
             connection.execute("BEGIN")
             return {key: _decode_row(row) for key in record_ids for row in connection.execute(_SELECT_RECORD, (key,))}
+
+    def discard_records(self, kept_ids: Iterable[int]) -> None:
+        """Make the next write replace the file. It then has only its own records, and those of `kept_ids`."""
+        with self._connect() as connection:
+            query = "SELECT * FROM corrections WHERE rowid = ?"
+            self._kept_rows = {key: row for key in kept_ids for row in connection.execute(query, (key,))}
+        self.version, self.parameters = 0, schema.Manifest(self._owner)
 
     def write_corrections(self, corrections: Iterable[Correction], manifest: schema.Manifest) -> None:
         """Replace the records of their samples, in one durable transaction. `manifest` is that of their store.
@@ -144,6 +153,7 @@ class CorrectionFile:
             connection.executescript("PRAGMA synchronous = EXTRA; PRAGMA secure_delete = ON; BEGIN IMMEDIATE")
             for statement in _CREATE_TABLES:
                 connection.execute(statement)
+            connection.executemany(_REPLACE_RECORD, self._kept_rows.values())
             for item in corrections:
                 item.class_key_id = manifest.class_key_id
                 if not item.history.lineage:
@@ -151,7 +161,7 @@ class CorrectionFile:
                     item.history.has_assigned_lineage = True
                 record_id, value = item.history.get_record_id(), msgspec.msgpack.encode(item)
                 row = record_id, version, item.history.sequence, schema.compute_checksum(str(record_id), value), value
-                connection.execute("REPLACE INTO corrections VALUES (?, ?, ?, ?, ?)", row)
+                connection.execute(_REPLACE_RECORD, row)
             names = "owner", "lineage_versions", *HASH_PARAMETERS
             fields = {name: getattr(manifest, name) for name in names}
             value = msgspec.msgpack.encode(fields | {"withdrawal_offsets": dict(manifest.count_lifetime_withdrawals())})
@@ -160,7 +170,7 @@ class CorrectionFile:
                 (self._owner, version, schema.compute_checksum(str(version), value), value),
             )
             connection.commit()
-        self.version = version
+        self.version, self._kept_rows = version, {}
 
     def erase_old_copies(self) -> None:
         """Overwrite what SQLite has left of replaced records."""

@@ -93,12 +93,14 @@ class CorrectionWriter(SampleWriter):
         sequences: Mapping[int, int],
         class_names: ClassNames,
         incomparable_tasks: Collection[str],
+        file_versions: Mapping[int, int],
         imports_absent: bool,
     ) -> None:
         """Repeat in an old copy of the store what it lacks. `sequences` is the result of `map_id_hashes`.
 
         The records hash the labels of `incomparable_tasks` with other class keys than the store. Without
         `imports_absent`, the records of samples that the store lacks are left to `import_absent_samples`.
+        `file_versions` are the `lineage_versions` of the records' file.
         """
         manifest = self._manifest
         unsaved = manifest.correction_version, list(manifest.unsaved_corrections)
@@ -110,7 +112,7 @@ class CorrectionWriter(SampleWriter):
             manifest.has_rounded_readings |= item.history.is_rounded
             history = self._find_sample(item, sequences, incomparable_tasks)
             if history and not history.eviction_index and not self._is_superseded(item.history, history):
-                self._correct_sample(history, item, class_names)
+                self._correct_sample(history, item, class_names, _is_later(history, item.history, file_versions))
             if imports_absent:
                 self._import_if_absent(history, item)
         manifest.correction_version, manifest.unsaved_corrections = unsaved
@@ -237,16 +239,24 @@ class CorrectionWriter(SampleWriter):
         may_be_forgotten = len(versions) >= schema.MAX_LINEAGE_COUNT and record.correction_version <= min(versions)
         if not (record.has_assigned_lineage or may_be_forgotten) or history.get_record_id() != record.get_record_id():
             return False
-        if any(history.corrections.get(task, [])[: len(items)] != items for task, items in record.corrections.items()):
+        if not all(_has_corrections(history, record, task) for task in record.corrections):
             return False
         state = history.is_restored, history.is_deleted or self._is_pending(history)
         return history.corrections != record.corrections or state > (record.is_restored, record.is_deleted)
 
-    def _correct_sample(self, history: SampleHistory, correction: Correction, class_names: ClassNames) -> None:
+    def _correct_sample(
+        self, history: SampleHistory, correction: Correction, class_names: ClassNames, is_later: bool
+    ) -> None:
+        """The sample keeps a deletion that no restoration has followed, and its own corrections if it `is_later`."""
         record = correction.history
+        own_tasks = [task for task in history.corrections if is_later and not _has_corrections(record, history, task)]
+        is_deleted = history.is_deleted or self._is_pending(history)
         history.record_id = record.get_record_id()
         history.add_id_hashes(correction.list_id_hashes())
-        if history.id_hash is not None or self._is_pending(history):
+        if is_deleted and not record.is_deleted and (is_later or not record.is_restored):
+            self._histories.save_history(history)
+            return
+        if history.id_hash is not None or is_deleted:
             history.is_missing = not record.is_deleted
             self._manifest.has_absent_corrections |= history.is_missing
             _merge_labels(history, record, record.corrections)
@@ -260,11 +270,15 @@ class CorrectionWriter(SampleWriter):
             history.is_restored |= record.is_restored
             self._remove_readings(history, correction.removed_sensors)
             tasks = [*correction.labels, *filter(record.list_labels, {*history.labels, *history.corrections})]
+            tasks = [task for task in tasks if task not in own_tasks]
             self._replace_labels(history, correction, tasks, class_names, is_withdrawal=True)
             history = self._histories.load_history(history.sequence)
             for task in set(tasks) - correction.labels.keys() - record.corrections.keys():
                 history.corrections.pop(task, None)  # It was restored without that label, which a row may add again.
-        history.copy_lineage(record)
+        if own_tasks and history.id_hash is None and not record.is_deleted:
+            history.lineage = 0  # No store has both corrections, so their record gets a new version.
+        else:
+            history.copy_lineage(record)
         self._histories.save_history(history)
 
     def _remove_readings(self, history: SampleHistory, sensors: Collection[str]) -> None:
@@ -344,6 +358,23 @@ class CorrectionWriter(SampleWriter):
         manifest.unhashed_deletion_count += history.is_deleted and not history.inputs
         if correction.name_hash is not None:
             self._histories.save_source(correction.name_hash, history.source_id, 0, manifest.last_sequence)
+
+
+def _has_corrections(history: SampleHistory, other: SampleHistory, task: str) -> bool:
+    """Return whether the relabellings of `task` in `history` begin with those in `other`."""
+    return history.corrections.get(task, [])[: len(other.corrections[task])] == other.corrections[task]
+
+
+def _is_later(history: SampleHistory, record: SampleHistory, file_versions: Mapping[int, int]) -> bool:
+    """Return whether the store has corrected the sample after `record`, whose file lacks that correction.
+
+    Release 0.5.0 records no time. It differs from a record of the same stored sample only after a return to it.
+    """
+    if not history.lineage:
+        is_same_sample = history.get_record_id() == record.get_record_id()
+        return is_same_sample and not (history.has_unknown_labels or record.is_restored)
+    is_unknown = history.correction_version > file_versions.get(history.lineage, 0)
+    return is_unknown and history.correction_unix_microseconds > record.correction_unix_microseconds
 
 
 def _merge_labels(history: SampleHistory, record: SampleHistory, tasks: Iterable[str]) -> None:

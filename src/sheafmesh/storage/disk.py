@@ -20,6 +20,7 @@ import os
 import secrets
 import shutil
 import sqlite3
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
@@ -282,13 +283,19 @@ class DiskStore(Store):
 
     def _recover_lineage(self, file: CorrectionFile) -> None:
         """Release 0.5.0 drops `lineage_versions`, and corrects without the file. Its store then replaces the file."""
-        with self._begin_transaction():
-            latest = HistoryTable(self._connection).load_source(_LATEST_LINEAGE_KEY)
-        if latest and schema.Manifest("", lineage_versions=dict([latest])).has_corrections_of(file.parameters):
-            self._write_with_reserve(
-                partial(self._update_manifest, lineage_versions=dict([latest]), correction_version=latest[1])
-            )
-            file.version, file.parameters = 0, schema.Manifest(self.manifest.owner)
+        with self._begin_transaction() as manifest:
+            latest = (table := HistoryTable(self._connection)).load_source(_LATEST_LINEAGE_KEY)
+            if not (
+                latest and schema.Manifest("", lineage_versions=dict([latest])).has_corrections_of(file.parameters)
+            ):
+                return
+            histories = table.iterate_originals(0, manifest.last_sequence)
+            absent = {
+                item.get_record_id(): item.is_missing for item in histories if item.is_imported or item.is_missing
+            }
+        file.discard_records(kept_ids=filter(absent.get, absent))  # Only they have the labels of missing samples.
+        fields = {"lineage_versions": dict([latest]), "correction_version": latest[1]}
+        self._write_with_reserve(partial(self._update_manifest, has_absent_corrections=bool(absent), **fields))
 
     def _import_corrections(self, file: CorrectionFile) -> None:
         initial, class_lists = self.manifest, file.parameters.class_lists
@@ -313,12 +320,12 @@ class DiskStore(Store):
         other_tasks = {task for task, name, _ in file_keys - keys if (task, name) in named_classes}
         with self._begin_transaction() as manifest:
             sequences = CorrectionWriter(self._connection, manifest).map_id_hashes()
-        is_disk_full = False
+        is_disk_full, file_versions = False, file.parameters.lineage_versions
 
         def apply_records(records: Sequence[Correction]) -> None:
             with self._begin_write() as manifest:
                 CorrectionWriter(self._connection, manifest).apply_corrections(
-                    records, sequences, self._class_names, other_tasks, imports_absent=not is_disk_full
+                    records, sequences, self._class_names, other_tasks, file_versions, imports_absent=not is_disk_full
                 )
 
         def finish_import() -> None:
@@ -656,6 +663,7 @@ class DiskStore(Store):
         """Assign the block's corrections to this opening's lineage."""
         with super()._begin_write() as manifest:
             initial_versions, manifest.writer_lineage = manifest.lineage_versions, self._lineage
+            manifest.writer_unix_microseconds = time.time_ns() // 1000
             yield manifest
             manifest.class_key_id = manifest.class_key_id or self._lineage
             if manifest.correction_version > max(manifest.lineage_versions.values(), default=0):

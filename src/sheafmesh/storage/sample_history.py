@@ -56,6 +56,7 @@ class SampleHistory(msgspec.Struct, array_like=True):
     correction_version: int = 0
     has_assigned_lineage: bool = False  # Release 0.5.0 made that correction, so its lineage differs between stores.
     had_digest_id: bool = False  # It is removed, and had the id that a release before 0.5.0 gave a row without one.
+    correction_unix_microseconds: int = 0  # It orders only corrections of stores that lacked each other's.
 
     @property
     def is_deleted(self) -> bool:
@@ -70,6 +71,7 @@ class SampleHistory(msgspec.Struct, array_like=True):
         """Identify the latest correction with that of `record`."""
         self.lineage, self.correction_version = record.lineage, record.correction_version
         self.has_assigned_lineage = record.has_assigned_lineage
+        self.correction_unix_microseconds = record.correction_unix_microseconds
 
     def add_id_hashes(self, id_hashes: Iterable[int]) -> None:
         """Extend `other_id_hashes`."""

@@ -162,7 +162,7 @@ class SampleWriter:
         manifest = self._manifest
         manifest.record_correction(history.sequence, history.sequence)
         history.lineage, history.correction_version = manifest.writer_lineage, manifest.correction_version
-        history.has_assigned_lineage = False
+        history.has_assigned_lineage, history.correction_unix_microseconds = False, manifest.writer_unix_microseconds
         self._histories.save_history(history)
 
     def _insert_row(self, history: SampleHistory, sample_id: str, value: bytes) -> None:

@@ -116,6 +116,7 @@ class Manifest(msgspec.Struct):
     # By lineage, the `correction_version` up to which the store has its corrections. Each opening draws a lineage.
     lineage_versions: dict[int, int] = {}
     writer_lineage: int = 0  # Of the opening that writes this transaction.
+    writer_unix_microseconds: int = 0  # The time of this transaction.
     # While a full disk postpones the records of samples that the store lacks, its `lineage_versions` before the import.
     postponed_lineage_versions: dict[int, int] | None = None
     class_key_id: int = 0  # Random. The keys in `class_lists` are comparable only between stores that share it.

@@ -253,5 +253,5 @@ def test_node_without_a_privacy_budget_learns_as_well_as_a_node_without_peers():
         for seed in range(2, 14)
     ]
 
-    # Rounding alone moves one gain by 0.3, and their mean of -0.27 by 0.09. Without the outer optimizer it is -2.
+    # Rounding alone moves one gain by 0.4, and their mean of -0.04 by 0.1. Without the outer optimizer it is -2.
     assert np.mean(gains) >= -0.5

@@ -4,6 +4,8 @@ import http.client
 import multiprocessing
 import socket
 from contextlib import ExitStack, closing, suppress
+from itertools import chain
+from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,11 +19,12 @@ _port_reservations = ExitStack()
 
 
 def find_free_address():
-    """Return an address that no other test process gets, below the ephemeral ports that clients draw from.
+    """Return an address that no other test process gets, outside the ephemeral ports that clients draw from.
 
     An abstract Unix socket with the port's name reserves it until this process ends.
     """
-    for port in range(20_000, 32_768):
+    first_port, last_port = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+    for port in chain(range(20_000, first_port), range(last_port + 1, 2**16)):
         with suppress(OSError), ExitStack() as sockets:
             sockets.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0sheafmesh-test-port-{port}")
             with socket.create_server(("127.0.0.1", port)), socket.socket(type=socket.SOCK_DGRAM) as udp_socket:

@@ -238,7 +238,7 @@ class Downloader:
             key = flood.announcements[peer_id].key
             if self._state.role is not Role.RELAY or key in demand or self._channel.is_flood_cheap(head):
                 requests.append((peer_id, key))
-            elif flood.list_uninformed_peers(key) or self._are_other_links_down():
+            elif flood.list_uninformed_peers(key) or self._must_store_head(flood.announcements[peer_id]):
                 # A holder of another branch needs the entry itself, and its request would cross each link twice more.
                 is_rejoining = key[1] != head.term_id and not flood.announcements[peer_id].origin
                 is_rejoining = (is_rejoining or time < self._rejoin_end_time) and not head.fields.is_large_fleet
@@ -251,9 +251,13 @@ class Downloader:
             if peer_id in self._position.upstream or not flood.announcements[peer_id].fetch_depth
         ]
 
-    def _are_other_links_down(self) -> bool:
-        """Return whether only one of several links is up. The next one may return only after that one has failed."""
-        return len(self._channel.port.get_live_peers()) < 2 <= self._channel.port.count_peers()
+    def _must_store_head(self, announcement: Announcement) -> bool:
+        """Return whether only one of several links is up. Another may return only after that one has failed.
+
+        The links of a new log may not have come up yet, and its head is soon outranked.
+        """
+        port = self._channel.port
+        return not announcement.origin and len(port.get_live_peers()) < 2 <= port.count_peers()
 
     def _update_head_request(self, demand: dict[ObjectKey, int], time: float) -> float:
         requests, current = self._list_head_requests(demand, time), self._head_request

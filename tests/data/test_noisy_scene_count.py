@@ -266,9 +266,26 @@ def test_all_sets_of_scenes_in_mixed_units_count_once():
     assert all(count_mixed_unit_scenes(seed) <= 40 for seed in range(40))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-noisy-road-counts-as-few-scenes.md")
 def test_static_users_that_stand_evenly_along_a_line_count_once():
     rng, scenes = np.random.default_rng(0), np.arange(800) % 16
     readings = rng.normal(0.1 * scenes[:, None] * rng.choice([-1, 1], 12), 0.3)
 
     assert count_position_scenes(readings, np.eye(16)[scenes]) <= 40
+
+
+def count_users_along_a_road(user_count, fading_db, seed):
+    rng = np.random.default_rng(seed)
+    offsets = np.linspace(-1, 1, user_count)[rng.integers(user_count, size=(1000, 1))]
+    readings = rng.normal(np.tanh(offsets * rng.normal(size=16)), 0.3)
+    powers = np.exp(-np.square((16 + 12 * offsets - np.arange(32)) / 2.5))
+    return count_position_scenes(readings, powers * 10 ** rng.normal(0, fading_db / 10, powers.shape))
+
+
+@pytest.mark.parametrize("user_count", [12, 16, 24])
+def test_static_users_along_a_road_whose_sweeps_repeat_count_once(user_count):
+    assert max(count_users_along_a_road(user_count, 0.2, seed) for seed in range(3)) <= 40
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-noisy-road-counts-as-few-scenes.md")
+def test_static_users_along_a_road_whose_sweeps_fade_into_each_other_count_once():
+    assert max(count_users_along_a_road(24, 2, seed) for seed in range(3)) <= 40

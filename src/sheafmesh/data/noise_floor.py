@@ -10,6 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.cluster.hierarchy import fcluster, linkage
 from scipy.spatial.distance import pdist, squareform
+from scipy.special import polygamma
 
 from sheafmesh.data import overlap
 from sheafmesh.data.dependence import Matrix
@@ -35,6 +36,10 @@ class NoiseFloorParameters:
     max_route_gap: float = 0.15
     group_size: int = 16
     min_route_fraction: float = 0.9
+    interval_count: int = 128  # Several for each of `max_scene_count` scenes.
+    label_ridge: float = 0.02  # Of the greatest eigenvalue. Without it, the labels' noise blurs the scenes.
+    max_clustering_ratio: float = 1.7  # Roads reach 1.5.
+    min_spread_score: float = 4.0
 
 
 PARAMETERS = NoiseFloorParameters()
@@ -60,7 +65,41 @@ def count_short_scenes(points: Matrix, labels: Matrix, max_row_count: int) -> fl
     count = min(_count_scenes_above_floor(values, label_basis) for values in views)
     if count > min(PARAMETERS.max_scene_count, row_count / 2):
         return np.inf
-    return np.inf if _compute_relative_gap(points, labels, row_count) <= PARAMETERS.max_route_gap else count
+    is_path = _compute_relative_gap(points, labels, row_count) <= PARAMETERS.max_route_gap
+    return np.inf if is_path and _is_continuous(points, labels) else count
+
+
+def _is_continuous(points: Matrix, labels: Matrix) -> bool:
+    """Return whether the rows fill their path, as those of a route do and those of static users along it do not.
+
+    Either their labels do, or the rows with equal labels, such as an index, spread along the path beyond their noise.
+    """
+    points, centred = points - points.mean(axis=0), labels - labels.mean(axis=0, dtype=np.float64)
+    gram = centred.T @ centred
+    gram += (PARAMETERS.label_ridge * np.linalg.eigvalsh(gram)[-1] + 1e-12) * np.eye(len(gram))
+    fitted = centred @ np.linalg.solve(gram, centred.T @ points)
+    scales = np.maximum((points - fitted).std(axis=0), 1e-3 * points.std(axis=0))
+    axes = np.linalg.eigh(np.cov((points / scales).T)).eigenvectors / scales[:, None]
+    components, predictions = points @ axes, fitted @ axes[:, -1]
+    if _compute_clustering_ratio(predictions) <= PARAMETERS.max_clustering_ratio:
+        return True
+    return _compute_spread_score(components, labels) >= PARAMETERS.min_spread_score
+
+
+def _compute_clustering_ratio(values: Matrix) -> float:
+    """Return the variance of the log ratios of adjacent quantile intervals, over that for a smooth density."""
+    stride = max(len(values) // PARAMETERS.interval_count, 1)
+    widths = np.diff(np.sort(values)[::stride]).clip(min=1e-9 * np.ptp(values) + 1e-30)
+    return float(np.square(np.diff(np.log(widths))).mean() / (2 * polygamma(1, stride)))
+
+
+def _compute_spread_score(components: Matrix, labels: Matrix) -> float:
+    """Return the last column's excess variance among rows with equal `labels`, in standard errors."""
+    classes = np.unique(labels, axis=0, return_inverse=True)[1].ravel()
+    counts = np.bincount(classes)
+    variances = [np.var(item - (np.bincount(classes, item) / counts)[classes]) for item in components.T]
+    noise_variance = max(float(np.median(variances)), 1e-12)
+    return float((variances[-1] / noise_variance - 1) * np.sqrt((len(classes) - len(counts)) / 2))
 
 
 def _compute_relative_gap(points: Matrix, labels: Matrix, row_count: int) -> float:

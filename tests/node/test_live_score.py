@@ -70,6 +70,23 @@ def test_deleted_rows_leave_the_window_and_reloaded_rows_do_not_enter(node):
     assert (status.live_task_scores["beam"].row_count, status.live_score_drop) == (32, 0)
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(("withdrawn_count", "has_drop"), [(620, False), (20, True)])
+def test_reference_ends_with_the_deletion_of_most_samples(node, withdrawn_count, has_drop, is_restarted):
+    rng = np.random.default_rng(1)
+    node._batches = []
+    for row_count in (600, 32, 32, 32):
+        points = rng.random((row_count, 2))
+        beams = np.where(rng.random(row_count) < 0.3, 4 * points[:, 1], rng.integers(8, size=row_count)).astype(int)
+        node.add_samples({"position": points, "beam": beams})
+        if row_count == 600:
+            node._batches = [replace(node._batches[0], is_replacement=True, withdrawn_count=withdrawn_count)]
+            node.restart_node() if is_restarted else node._node.add_samples(node._batches[0])
+        node.run_rounds(2)
+
+    assert (node.get_status().live_score_drop > 0) == has_drop
+
+
 def test_shift_makes_the_node_unhealthy_and_exceeds_the_limit_of_the_alert(node):
     status = msgspec.to_builtins(node.get_status())
     alert = re.search(r"sheafmesh_(live_score_drop) > (\d+)", ALERTS_PATH.read_text())

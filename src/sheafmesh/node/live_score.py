@@ -46,6 +46,7 @@ MAX_ROUND_ROW_COUNT = 32
 # A prediction expires after as many rounds as the node had served, within this range, since a young model changes fast.
 LIFETIME_ROUND_RANGE = (4, 360)
 REFERENCE_LIFETIME_ROUNDS = 8_640
+MAX_WITHDRAWN_RATIO = 0.5  # Of the rows that one job finds deleted or relabelled, to those that the task then has.
 # The previous frame of a row's user is among this many rows, if those are this much nearer to it than random ones.
 MAX_INTERLEAVED_USER_COUNT = 8
 MAX_INTERLEAVED_STEP = 0.5
@@ -104,6 +105,7 @@ class _Window(msgspec.Struct, frozen=True):
     score: TaskScore | None = None
     has_input_shift: bool = False
     unchecked_row_count: int = 0
+    withdrawn_row_count: int | None = None  # That of the previous job. Release 0.5.0 did not store it.
 
 
 class LiveScorer:
@@ -123,7 +125,7 @@ class LiveScorer:
         """
         outputs_by_rows: dict[bytes, dict[str, FloatArray]] = {}  # Tasks with the same new rows share one pass.
         for name, previous in self._windows.items():
-            window = previous
+            window = _discard_withdrawn_reference(previous, rows, name)
             if model is not None and window.first_round is None:
                 window = replace(window, first_round=round_number)
             lifetime = int(np.clip(round_number - (window.first_round or 0), *LIFETIME_ROUND_RANGE))
@@ -182,6 +184,16 @@ class LiveScorer:
             for key, values in zip(keys[indices].tolist(), outputs, strict=False)
             if np.isfinite(values).all()
         ]
+
+
+def _discard_withdrawn_reference(window: _Window, rows: TrainingRows, name: str) -> _Window:
+    """Return `window` without its reference if an edit has withdrawn much of the data that the reference describes."""
+    if window.withdrawn_row_count == rows.withdrawn_row_count:
+        return window
+    count = 0 if window.withdrawn_row_count is None else rows.withdrawn_row_count - window.withdrawn_row_count
+    if count > MAX_WITHDRAWN_RATIO * find_labelled_rows(rows.buffered.samples.labels[name]).sum():
+        window = replace(window, reference=None, unchecked_row_count=0)
+    return replace(window, withdrawn_row_count=rows.withdrawn_row_count)
 
 
 def _start_reference(window: _Window, estimate: TaskScore | None, round_number: int) -> _Window:

@@ -129,6 +129,36 @@ def test_angles_and_differences_need_a_declaration_but_stop_no_running_node(kind
         verify_declarations(fleet)
 
 
+DROPOUT_FUNCTIONS = {
+    "values": lambda values, is_active: nn.functional.dropout(values, 0.1, is_active),
+    "channels": lambda values, is_active: nn.functional.dropout1d(values, 0.1, is_active),
+    "attention": lambda values, is_active: nn.functional.scaled_dot_product_attention(
+        values, values, values, dropout_p=0.1 * is_active
+    ),
+}
+
+
+class FunctionalDropout(Plain):
+    def __init__(self, input_shape, embedding_size, kind, follows_mode):
+        super().__init__(input_shape, embedding_size)
+        self.kind, self.follows_mode = kind, follows_mode
+
+    def forward(self, readings):
+        return self.last(
+            DROPOUT_FUNCTIONS[self.kind](self.first(readings), self.training or not self.follows_mode)[:, 0]
+        )
+
+
+@pytest.mark.parametrize("follows_mode", [False, True])
+@pytest.mark.parametrize("kind", DROPOUT_FUNCTIONS)
+def test_dropout_in_evaluation_mode_is_refused_but_stops_no_running_node(kind, follows_mode):
+    fleet = build_config(FunctionalDropout, arguments={"kind": kind, "follows_mode": follows_mode}).fleet
+    get_prototype(fleet, "sensor")
+
+    with nullcontext() if follows_mode else pytest.raises(ValueError, match="applies dropout in evaluation mode"):
+        verify_declarations(fleet)
+
+
 @pytest.mark.parametrize("kind", UNIT_FREE_FUNCTIONS)
 def test_constant_without_a_unit_needs_no_declaration(kind):
     assert get_definition(FeatureEncoder, shape=(16, 4), arguments={"kind": kind}).get_scaling().is_normalized

@@ -247,6 +247,32 @@ def _check_scale(values: Tensor) -> dict[Dependence, str]:
     return {Dependence.GAIN if is_gain else Dependence.SHIFT_OR_DIVISION: detail}
 
 
+def verify_dropout(module: nn.Module, example: Tensor) -> None:
+    """Raise `DeclarationError` if the encoder applies dropout in evaluation mode, so that its answers are random."""
+    module, tracker = copy_module(module), _DropoutTracker()  # type: ignore[no-untyped-call]
+    with suppress(*USER_ERRORS), torch.no_grad(), torch.random.fork_rng(devices=[]), tracker:
+        module(example.clone())
+    if tracker.has_dropout:
+        raise DeclarationError(
+            "factory: the encoder applies dropout in evaluation mode, so equal requests would get different answers; "
+            "use nn.Dropout, or pass training=self.training, or a dropout_p of 0 unless self.training"
+        )
+
+
+class _DropoutTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
+    """On the CPU, every form of dropout draws its mask with `bernoulli_`."""
+
+    has_dropout = False
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        self.has_dropout |= func.overloadpacket.__name__ == "bernoulli_"
+        return func(*args, **(kwargs or {}))
+
+
 def verify_output_layer(module: nn.Module, example: Tensor) -> None:
     """Raise `DeclarationError` if a weight of zeros keeps the encoder from training."""
     if name := find_zero_weight(module, example)[0]:

@@ -21,7 +21,7 @@ from sheafmesh.config.schema import FLEET_FORMAT_VERSION
 from sheafmesh.data.module_copy import copy_module, get_layer
 from sheafmesh.data.stage import copy_tensor
 from sheafmesh.model.cnn import build_image_encoder
-from sheafmesh.model.declarations import has_changed, verify_normalization
+from sheafmesh.model.declarations import has_changed, verify_dropout, verify_normalization
 from sheafmesh.model.dense import is_plain_mlp
 from sheafmesh.model.device import Vector, download_vector, move_prototype
 from sheafmesh.model.layout import split_complex_tensor
@@ -212,9 +212,11 @@ def verify_declarations(fleet: FleetDefinition) -> None:
     try:
         for sensor, definition in fleet.encoders.items():
             prototype = get_prototype(fleet, sensor)
-            if prototype.is_user_code and not prototype.is_inherited and definition.has_default_normalization():
+            if prototype.is_user_code and not prototype.is_inherited:
                 with (source := EncoderSource(sensor, definition, fleet.embedding_size, fleet.seed)).guard_build():
-                    verify_normalization(prototype.module, source.create_example(), is_strict=True)
+                    verify_dropout(prototype.module, example := source.create_example())
+                    if definition.has_default_normalization():
+                        verify_normalization(prototype.module, example, is_strict=True)
     except ValueError as error:
         raise InputError(str(error)) from error
 

@@ -1,0 +1,23 @@
+# An encoder with dropout in evaluation mode is enrolled, and answers at random
+
+- State: fixed
+- Rank: 3
+- Scripts: none
+- Found by: an independent model that tested models, as a lead
+- Tests: `tests/model/test_required_declarations.py::test_dropout_in_evaluation_mode_is_refused_but_stops_no_running_node`
+
+## How it showed
+
+An encoder called `F.dropout` without `training=self.training`. It passed `enroll`, and one model version gave different answers to one request.
+
+## Cause
+
+Every probe of an encoder restores the random generator, so its passes agreed.
+
+## Fix
+
+`enroll` and `publish` refuse an encoder that draws a dropout mask in evaluation mode, also in an attention. Other random numbers stay allowed.
+
+## Cost
+
+A fleet with such an encoder keeps running, but must correct it before its next `enroll` or `publish`. An encoder from before 0.5.0 is not checked.

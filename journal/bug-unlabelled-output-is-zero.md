@@ -1,10 +1,11 @@
 # A regression output without any label is answered with 0
 
-- State: open
+- State: fixed
 - Rank: 3
+- Promises: C102
 - Scripts: none
 - Found by: an independent model that tested learning, as a lead
-- Expected to fail: `tests/tasks/test_unlabelled_output.py`
+- Tests: `tests/tasks/test_unlabelled_output.py`
 
 ## How it showed
 
@@ -14,7 +15,11 @@ A task has two outputs, and all samples have NaN for the second. The node answer
 
 The output's mean and deviation are taken as 0.
 
-## What a fix needs
+## Fix
 
-The answer should be NaN. The predictor and the server's programs take any NaN for a failed encoder, so each would need the set of unlabelled outputs.
-Refusing the request would end the answers for the labelled outputs. Neither was built.
+The model's private parameters name its unlabelled outputs (`model/unlabelled_outputs.py`). The server and an export answer those with NaN.
+They do so after the model has run, since a NaN within it means that an encoder has failed. The earlier test expected the NaN from the predictor; its replacement asks a real node and its export.
+
+## Cost
+
+A JSON answer has `null` for such an output. A model that an earlier release has saved answers 0 until its heads are fitted again.

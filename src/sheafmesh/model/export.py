@@ -26,6 +26,7 @@ from sheafmesh.model.branches import trace_branches
 from sheafmesh.model.network import NodeModel, copy_encoder
 from sheafmesh.model.prototype import DEFAULT_EXAMPLE_LENGTH
 from sheafmesh.model.state import ModelState
+from sheafmesh.model.unlabelled_outputs import find_unlabelled_outputs
 from sheafmesh.storage.files import write_output_file
 from sheafmesh.tasks.guard import GuardedTask
 from sheafmesh.tasks.isolation import USER_ERRORS
@@ -47,6 +48,7 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
         raise ValueError(f"the model has no head for {' or '.join(config.tasks)}; it needs labelled samples")
     encoders = {sensor: copy_encoder(config, sensor, model.encoders[sensor]) for sensor in config.sensors}
     module = _ExportedModel(config, encoders, model.private, config.tasks, model.members)
+    module.unlabelled_outputs = {task: find_unlabelled_outputs(model.private, task) for task in module.tasks}
     module.eval().requires_grad_(False)
     _wrap_script_modules(module)
     _convert_sparse_attributes(module)
@@ -67,7 +69,7 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
         probes = [
             (probe, outputs)
             for probe, outputs in probes
-            if all(map(Tensor.equal, module(probe).values(), outputs.values()))
+            if all(values.nan_to_num().equal(outputs[task].nan_to_num()) for task, values in module(probe).items())
         ]
         _wrap_user_calls(module)
 
@@ -142,13 +144,21 @@ def _draw_readings(example: Tensor, stage: Any) -> Tensor:
 
 
 class _ExportedModel(NodeModel):
-    """Adds what `convert_readings` does to a request's readings of variable length."""
+    """Adds what `convert_readings` does to a request's readings of variable length, and the server to its outputs."""
+
+    unlabelled_outputs: Mapping[str, list[bool]]
 
     def forward(self, inputs: dict[str, Tensor]) -> dict[str, Tensor]:  # type: ignore[override]
         flags = zip(self.sensors, self.variable_length_flags, strict=True)
-        return super().forward(
+        outputs = super().forward(
             {name: _mark_missing_points(inputs[name]) if flag else inputs[name] for name, flag in flags}
         )
+        return {
+            task: values.masked_fill(torch.tensor(mask), torch.nan)
+            if (mask := self.unlabelled_outputs[task])
+            else values
+            for task, values in outputs.items()
+        }
 
 
 def _mark_missing_points(readings: Tensor) -> Tensor:

@@ -28,6 +28,7 @@ from sheafmesh.model.sensor_choice import (
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.subset_fitting import create_subset_rows, fit_subset_heads
 from sheafmesh.model.subset_heads import encode_outranked_sensors
+from sheafmesh.model.unlabelled_outputs import encode_unlabelled_outputs
 from sheafmesh.model.validation import ALL_SENSORS, Residuals, ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Task, get_tasks
@@ -200,7 +201,7 @@ class HeadTrainer:
             arrays, subsets = self._fit_subset_heads(
                 name, head, rows, labels[name][rows], subset_features[name], fusion, is_unfused
             )
-            heads |= arrays
+            heads |= arrays | encode_unlabelled_outputs(name, self._tasks[name], labels[name][rows])
             row_errors[rows] += np.square(head.fit.held_out_outputs - head.fit.targets).sum(axis=1)
             held_out = validation.list_blocks(self._is_held_out[rows])
             blocks = [(block, head.predict_without_block(block)) for block in held_out]

@@ -28,6 +28,7 @@ from sheafmesh.model.compiler import Inputs, ModelCompiler
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.subset_heads import list_trained_sensors
+from sheafmesh.model.unlabelled_outputs import find_unlabelled_outputs
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.driver import POLL_INTERVAL_SECONDS, NodeDriver
 from sheafmesh.runtime.daemon.link_service import LinkService
@@ -334,6 +335,7 @@ def describe_served_model(
         awaits_programs,
         served.pinned_round,
         msgspec.to_builtins({"served_sources": served.sources, "earlier_models": served.earlier_models}),
+        {task: flags for task in config.tasks if (flags := find_unlabelled_outputs(model.private, task))},
     )
 
 

@@ -93,6 +93,7 @@ class PredictionService:
                 for submission in submissions:
                     self.submit_request(submission, may_use_row_format=False)
                 continue
+            values = model.description.mask_outputs(request.task, values)
             is_in_sync = now <= model.description.in_sync_deadline
             bodies, headers = tensors.encode_row_responses(request, values, model.description.round, is_in_sync)
             for submission, body in zip(submissions, bodies, strict=True):
@@ -157,6 +158,7 @@ class PredictionService:
         compute_advice = request.advice_request and self._prepare_advice(schema, model, request)
         if entry:
             self._feedback.record_prediction(entry, task, values)
+        values = description.mask_outputs(task, values)
         is_in_sync = read_node_seconds() <= description.in_sync_deadline
 
         def encode_reply() -> Reply | BaseException:

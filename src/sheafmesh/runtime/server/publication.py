@@ -13,7 +13,7 @@ from sheafmesh.executor.program import InputFormat, Program, ProgramCode, Signat
 from sheafmesh.runtime.server.channels import FRAME_HEADER
 from sheafmesh.serving.advice import TaskSchema
 from sheafmesh.serving.outliers import Matrix
-from sheafmesh.storage.types import Readings
+from sheafmesh.storage.types import FloatArray, Readings
 
 # Several rows run in chunks of this many. A program of 16 rows adds no throughput (journal/serving-throughput.md).
 BATCH_CAPACITY = 4
@@ -33,6 +33,12 @@ class ModelDescription(NamedTuple):
     awaits_programs: bool = False  # A first model is published while the trainer compiles them.
     pinned_round: int | None = None
     status_fields: Mapping[str, Any] = {}  # The JSON values of the status that describe this model.
+    unlabelled_outputs: Mapping[str, list[bool]] = {}  # For each task that has any.
+
+    def mask_outputs(self, task: str, values: FloatArray) -> FloatArray:
+        """Return the (rows, outputs) `values` with NaN for each output that no sample has labelled."""
+        flags = self.unlabelled_outputs.get(task)
+        return np.where(flags, np.float32("nan"), values) if flags else values
 
     def count_flops(self, inputs: Mapping[str, Readings]) -> float:
         """Return the cost of a forward pass."""

@@ -165,3 +165,42 @@ def test_altitude_that_differs_between_drives_is_not_translated(altitude_slope):
     samples = SampleBatch({"sensor": np.column_stack([positions, altitudes])}, samples.labels)
 
     assert not list_translations(fit_input_state(config, "sensor", samples))
+
+
+def draw_road(row_count, seed, start, vector, noise=1.0, beam_range=(4, 28)):
+    rng = np.random.default_rng(seed)
+    offsets = rng.random((row_count, 1))
+    beams = beam_range[0] + np.ptp(beam_range) * offsets
+    powers = np.exp(-np.square(np.arange(32) - beams) / 8).astype(np.float32)
+    noises = rng.normal(0, noise, (row_count, 1)) * np.flip(vector) * (-1, 1) / np.hypot(*vector)
+    return SampleBatch({"sensor": start + offsets * vector + noises}, {"beam": powers})
+
+
+LONG_ROAD = ((0, 0), (2000, 0), 3.0)
+ROAD_LAYOUTS = {
+    "five roads": [((200 * index, 20), (50, 0)) for index in range(5)],
+    "twelve roads": [((200 * index, 20), (50, 0)) for index in range(12)],
+    "side road": [LONG_ROAD, ((1000, 40), (100, 0))],
+    "side road first": [((1000, 40), (100, 0)), LONG_ROAD],
+    "junction": [LONG_ROAD, ((1000, 10), (0, 100))],
+    "continuation": [LONG_ROAD, ((2000, 0), (100, 0))],
+}
+
+
+@pytest.mark.parametrize("layout", ROAD_LAYOUTS)
+def test_all_roads_in_one_unit_keep_training(layout):
+    row_count = 400 if len(ROAD_LAYOUTS[layout]) == 2 else 150
+    batches = [draw_road(row_count, seed, *road) for seed, road in enumerate(ROAD_LAYOUTS[layout])]
+
+    assert len(list_training_sequences(*batches)) == row_count * len(batches)
+
+
+@pytest.mark.parametrize(
+    "roads",
+    [ROAD_LAYOUTS["twelve roads"], [((0, 20), (100, 0)), ((20_000, 20), (100, 0), 1.0, (4, 16))]],
+    ids=["twelve roads", "remote road with other beams"],
+)
+def test_each_distant_road_is_answered(roads):
+    model = train_batches(join_batches(*(draw_road(150, seed, *road) for seed, road in enumerate(roads))))
+
+    assert min(score_model(CONFIG, model, draw_road(300, 99, *road)).points for road in roads) > 75

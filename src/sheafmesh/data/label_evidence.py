@@ -30,6 +30,10 @@ class LabelEvidence:
         matches = units.list_label_matches(self._sketches, self._task_labels, later, earlier)
         return bool(matches) and all(len(item.covering_rows) for item in matches)
 
+    def needs_own_readings(self, later: Indices, earlier: Indices) -> bool:
+        """Return whether the readings at `later` explain their labels, and those at `earlier` do not."""
+        return bool(units.list_label_matches(self._sketches, self._task_labels, later, earlier))
+
     def has_other_scale(self, narrow: Indices, wide: Indices) -> bool:
         """Return the result of `units.has_other_scale`."""
         return units.has_other_scale(self._sketches, self._task_labels, narrow, wide)

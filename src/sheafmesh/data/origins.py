@@ -21,10 +21,11 @@ from sheafmesh.data.stage import Translation, translate_readings
 
 AXIS_COUNT = 2
 MIN_CLUSTER_ROW_COUNT = 16
-MIN_SPLIT_FRACTION = 1 / 8  # Of the extent of the rows. A narrower empty interval separates no clusters.
+MIN_SPLIT_FRACTION = 1 / 32  # Of the extent of the rows. A narrower empty interval separates no clusters.
 MIN_LATER_SPLIT_FRACTION = 1 / 2  # The same for the features after the first two.
 # These are in standard deviations of the wider cluster.
 MIN_GAP, MIN_DISTANCE = 1.0, 6.0
+MIN_REMOTE_DISTANCE = 200.0  # One frame resolves neither of two such clusters, so other labels are translated too.
 PLACEMENT_DISTANCE = 3.0  # Times the sum of a cluster's deviation and of that along the step.
 MAX_STEP_RATIO = 1.4  # A translation is kept within this factor of that distance, since the encoder has adapted to it.
 UNBOUNDED = 1e30
@@ -99,6 +100,10 @@ def _fit_on_points(
             for cluster in clusters[1:]
             if any(_covers_cluster(item, cluster) for item in current)
             or evidence.repeats_labels(cluster.rows, clusters[0].rows)
+            or (
+                _are_distant(cluster, clusters[0], MIN_REMOTE_DISTANCE)
+                and evidence.needs_own_readings(cluster.rows, clusters[0].rows)
+            )
         ]
 
     partitions = _list_partitions(points, np.arange(len(points)), build_cluster)
@@ -176,10 +181,10 @@ def _list_partitions(
     ]
 
 
-def _are_distant(first: _Cluster, second: _Cluster) -> bool:
+def _are_distant(first: _Cluster, second: _Cluster, min_distance: float = MIN_DISTANCE) -> bool:
     deviation = max(first.compute_deviation(), second.compute_deviation())
     distance = np.linalg.norm((first.statistics.mean - second.statistics.mean).ravel()[:AXIS_COUNT])
-    return bool(_compute_gap(first, second) > MIN_GAP * deviation > 0 and distance > MIN_DISTANCE * deviation)
+    return bool(_compute_gap(first, second) > MIN_GAP * deviation > 0 and distance > min_distance * deviation)
 
 
 def _compute_gap(first: _Cluster, second: _Cluster) -> float:

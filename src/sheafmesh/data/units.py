@@ -31,11 +31,14 @@ CENTRE_ROW_COUNT = 15
 # The newest rows cover this fraction of the earlier labels' variance that as many earlier rows cover.
 MIN_LABEL_COVERAGE = 0.8
 _MAX_OUTLIER_FRACTION = 1 / 16  # A frame ignores so few distant rows, so they can train.
-_SPACING_QUANTILE = 1 / 6  # More pairs than these lie on one road, with up to five roads.
+_SPACING_QUANTILE = 1 / 6  # Of the pairs of rows. Only the nearest are compared.
 _MIN_TESTED_ROW_COUNT = 16
 _MAX_TESTED_ROW_COUNT = 512
 _FIRST_ROW_COUNTS = (64, 128, 256, 512)
 _NEARBY_ROW_COUNT = 16
+_MAX_POSITION_SIZE = 3
+_MIN_GAP_RATIO = 3.0  # To the median distance between neighbours.
+_MAX_GAP_RATIO = 2.0  # To the extent of the narrower part.
 _MAX_CLASS_COUNT = 8  # So few labels cover each other by chance.
 _MAX_DETAIL_RATIO = 500.0  # Of the site's extent to a small area's. No sensor resolves a smaller one.
 _BLOCK_COUNT = 8  # Consecutive rows are correlated, so a row's neighbour is taken from another block.
@@ -75,7 +78,10 @@ def find_outdated_readings(
             and _differ_in_scale(compute_statistics(match.covering_rows), compute_statistics(match.earlier_rows))
             for match in matches
         ):
-            is_outdated[earlier] = True
+            is_position = readings[0].size <= _MAX_POSITION_SIZE
+            is_outdated[earlier] = not (
+                is_position and _lie_side_by_side(sketches, earlier, np.setdiff1d(rows, earlier))
+            )
             break
     return is_outdated
 
@@ -244,13 +250,30 @@ def _explain_better(labels: Matrix, own: Matrix, other: Matrix) -> bool:
     return bool(is_better and own_products.sum() > MIN_GAIN_Z * np.linalg.norm(own_products))
 
 
+def _sort_by_variance(points: Matrix, *parts: Indices) -> list[Indices]:
+    return sorted(parts, key=lambda rows: points[rows].var(axis=0).sum())
+
+
+def _lie_side_by_side(points: Matrix, *parts: Indices) -> bool:
+    """Return whether the narrower of two `parts` lies outside the wider one, but too near to it for `magnification.py`.
+
+    Its labels then contradict none, and one frame resolves both, as for a side road.
+    """
+    narrow, wide = _sort_by_variance(points, *(subsample_rows(rows, _MAX_TESTED_ROW_COUNT) for rows in parts))
+    distances = _compute_distances(points, wide, wide)
+    spacing = np.median(distances[np.arange(len(wide)), _find_neighbors(distances)])
+    gap = np.median(_compute_distances(points, narrow, wide).min(axis=1))
+    extent = np.median(_compute_distances(points, narrow, narrow).max(axis=1))
+    return bool(_MIN_GAP_RATIO**2 * spacing < gap < _MAX_GAP_RATIO**2 * extent)
+
+
 def _may_be_detail(points: Matrix, match: LabelMatch) -> bool:
     """Return whether the narrower part of `match` may be a small area of the site, in the same unit.
 
     At the edge of an obstacle, such an area has all labels of the site, and only its own readings resolve them.
     """
     labels = match.labels
-    narrow, wide = sorted((match.later_rows, match.earlier_rows), key=lambda rows: points[rows].var(axis=0).sum())
+    narrow, wide = _sort_by_variance(points, match.later_rows, match.earlier_rows)
     narrow_extent, wide_extent = (
         np.quantile(
             np.linalg.norm(points[rows] - np.median(points[rows], axis=0), axis=1), frames.PARAMETERS.outlier_quantile
@@ -300,13 +323,21 @@ def _shows_other_scale(points: Matrix, match: LabelMatch) -> bool:
 
 
 def _differ_in_spacing(points: Matrix, match: LabelMatch) -> bool:
-    """Compare a low quantile of the distances within each part. Unlike a variance, it ignores that between roads."""
-    spacings = []
+    """Compare the distances within each part over which its labels differ equally. They ignore those between roads."""
+    curves = []
     for rows in (match.covering_rows, match.earlier_rows):
-        if len(distinct := np.unique(points[rows], axis=0)) < 2:
+        if len(rows := rows[np.unique(points[rows], axis=0, return_index=True)[1]]) < 2:
             return False
-        distances = compute_squared_distances(distinct - distinct[0], np.arange(len(distinct)))
-        spacings.append(np.quantile(distances[np.triu_indices(len(distinct), 1)], _SPACING_QUANTILE))
+        pairs = np.triu_indices(len(rows), 1)
+        distances, differences = (
+            compute_squared_distances(values[rows] - values[rows[0]], np.arange(len(rows)))[pairs]
+            for values in (points, match.labels)
+        )
+        order = distances.argsort()[: math.ceil(_SPACING_QUANTILE * len(distances))]
+        means = differences[order].cumsum() / np.arange(1, len(order) + 1) / max(differences.mean(), 1e-30)
+        curves.append((distances[order], means))
+    level = min(means[-1] for _, means in curves)
+    spacings = [distances[np.flatnonzero(means <= level).max(initial=0)] for distances, means in curves]
     return bool(max(spacings) > (frames.PARAMETERS.outlier_ratio / 2) ** 2 * min(spacings))
 
 

@@ -20,7 +20,7 @@ A second burst after the obstacle's end could also restore the correction, since
 
 ## Fix
 
-Only rows near the labels that have moved vote, from the end of the change's own burst on. Each weighs inversely to the density of the voters around it.
+Only rows near the labels that have moved vote, from the end of the change's own burst on. A dense area [no longer outvotes the others](bug-later-labels-undo-correction.md#the-remaining-obstacles).
 The script now observes 100 throughout.
 
 ## Cost

@@ -1,10 +1,10 @@
 # Later labels from another area undo the correction of an obstacle or a rotation
 
-- State: fixed for rotations and most obstacles; open for the rest
+- State: fixed for labels from other areas; open for some obstacles whose edge the later labels reach
 - Rank: 1
 - Scripts: `labels_elsewhere_undo_obstacle`, `labels_of_one_area_undo_rotation`
 - Found by: an independent model that tested the core
-- Tests: `tests/tasks/test_earlier_changes.py`; expected to fail: `::test_labels_up_to_the_edge_of_an_obstacle_undo_no_correction`
+- Tests: `tests/tasks/test_earlier_changes.py`; expected to fail: `::test_few_labels_within_an_ended_obstacle_always_end_its_correction`
 
 ## How it showed
 
@@ -30,19 +30,36 @@ Each set of the table has 600 shuffled rows of one of four DeepSense sites, 150 
 | an obstacle is corrected at all | 1 | 28 | 30 |
 | any site in the order of its drives, without a change, has 1% of its labels moved | 0 | 0 | |
 
+## The remaining obstacles
+
+That fix still forgot 1 in 15 obstacles, and more if the later labels reached their edge. There were four causes:
+
+- A correction extends beyond its obstacle, and the dense later rows there outvoted it. Now only rows within the central three quarters of the moved ones vote,
+  and each for the nearest measured label that shows the change. Four of those labels, and most of those with votes, must be contradicted.
+- A few rows beside the obstacle looked like its end. The filter now runs again on the rows up to that end, and all later rows decide.
+- At a noisy site, errors of 4 beams were too frequent for a burst to show. Errors of 8 are searched too.
+- A false burst could end at the true one's start, whose own rows then voted as later ones, and kept an obstacle that had gone.
+
+The real sets are like those above, with a shift of 16 beams in a quarter of the rows. A set is wrong if half of that area's old labels are, or a fifth in a synthetic one.
+
+| wrong sets | before | now |
+| --- | --- | --- |
+| 32 real, later labels from far away | 3 | 0 |
+| 32 real, later labels up to the edge | 14 | 4 |
+| 32 real, the same after the obstacle has gone and 60 labels of the whole road | 4 | 0 |
+| 32 real, no later labels | 2 | 3 |
+| 48 synthetic, later labels up to the edge | 4 | 0 |
+| 48 synthetic, the same after the obstacle has gone and 40 labels of the whole road | 7 | 3 |
+| 128 real without a change, in the order of their drives (wrong: 1% of the labels move) | 0 | 0 |
+
 ## Cost
 
-An estimate takes two to three times as long. Some obstacles are still forgotten:
-
-| sets | forgotten | cause |
-| --- | --- | --- |
-| The table's 30 obstacles that 150 labels show | 2 | Of the table's 4 misses, the filter takes the burst for invalid labels in 3, and later rows oppose the correction in 1. |
-| 25 synthetic obstacles, with 2,500 later labels that reach their edge | 3 | The correction extends beyond that edge. The later rows there contradict it, and no others vote. |
-
-A few stray later rows [no longer undo a correction](bug-ended-obstacle-returns.md).
+An estimate takes two to three times as long. Later labels from one point of an obstacle's area, or from its rim, end its correction only there.
+[Thousands of later labels](bug-history-drops-obstacle.md) still displace the rows that show it.
 
 ## Attempts that failed
 
 - Weighting rows by their blocks hid the burst: beside a dense area, the whole road's rows merge into a few blocks.
 - One definition of an unexpected label missed either small rotations or obstacles, so three distances are searched.
 - Trusting the filter's verdict that a change has ended let it replace an obstacle's correct labels. That verdict now needs four later labels from the area.
+- Restricting the votes to the centre, without counting by measured label, left 8 of the 32 real sets wrong at the edge.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import torch
 
+from sheafmesh.data.retention import compute_recent_fraction, select_rows
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks.drift.reports import RotationPrior
 from sheafmesh.tasks.drift.tracking import estimate_correction
@@ -89,6 +90,28 @@ def test_stray_later_rows_undo_no_correction(seed):
     assert measure_old_labels("obstacle", (0, 0.38), 2500, seed) > 0.8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-later-labels-undo-correction.md")
 def test_labels_up_to_the_edge_of_an_obstacle_undo_no_correction():
     assert min(measure_old_labels("obstacle", (0, 0.56), 2500, seed) for seed in (4, 19, 20)) > 0.8
+
+
+@pytest.mark.parametrize("seed", [15, 33, 41, 42])
+def test_labels_up_to_the_edge_of_an_ended_obstacle_do_not_outvote_those_within_it(seed):
+    assert measure_old_labels("obstacle", (0, 0.56), 1000, seed, True, 40) > 0.8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-history-drops-obstacle.md")
+def test_history_keeps_the_rows_that_show_an_obstacle():
+    rng, rows = np.random.default_rng(0), np.arange(12_000)
+    positions = np.r_[rng.random(OLD_ROW_COUNT + 100), rng.uniform(0.5, 1, len(rows) - OLD_ROW_COUNT - 100)]
+    beams = 4 + 16 * positions + 10 * (positions < 0.3)
+    labels = create_powers(rng.normal(np.where(rows < OLD_ROW_COUNT, 4 + 16 * positions, beams), 0.2))
+    kept = select_rows(np.zeros_like(rows), rows, rows, 4096, compute_recent_fraction(labels))
+
+    result = correct_labels(positions[kept], labels[kept])
+
+    assert compute_accuracy(result.labels[positions[kept] < 0.3], beams[kept][positions[kept] < 0.3]) > 0.8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-later-labels-undo-correction.md")
+def test_few_labels_within_an_ended_obstacle_always_end_its_correction():
+    assert min(measure_old_labels("obstacle", (0, 0.56), 1000, seed, True, 40) for seed in (3, 24, 26)) > 0.8

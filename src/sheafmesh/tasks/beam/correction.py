@@ -51,11 +51,10 @@ def _correct_full_sweeps(history: LabelHistory, prior: RotationPrior, is_numbere
     order = order if is_index.all() else estimate_beam_order(labels.astype(np.float64), order)
     ordered = labels[:, order]
 
-    def create_model(row_count: int) -> OutcomeModel:
-        rows = np.arange(row_count)
+    def create_model(rows: NDArray[np.intp]) -> OutcomeModel:
         part = history._replace(labels=ordered).select_rows(rows)
-        weights = {row: weight for row, weight in prior.report_weights.items() if row < row_count}
-        part_prior = prior if row_count == len(labels) else prior._replace(report_weights=weights).select_rows(rows)
+        weights = {row: weight for row, weight in prior.report_weights.items() if row <= rows[-1]}
+        part_prior = prior if len(rows) == len(labels) else prior._replace(report_weights=weights).select_rows(rows)
         return _create_outcome_model(part, part_prior, is_numbered_by_angle)
 
     result = filter_history(create_model, history._replace(labels=ordered))

@@ -14,6 +14,7 @@ ADJACENT_FRACTION = 1 / 8  # Rows this close in time may be frames of one user.
 AREA_WIDTH = 0.4  # In standard deviations of the site's best beams.
 MIN_AREA_COUNT = 3
 MAX_FEW_ROW_COUNT = 8  # So few rows need one area less, since two of them may be near by chance.
+MIN_COVERED_FRACTION = 2 / 3  # Of the old rows, within an area's width of more than a few rows that show a rotation.
 
 
 def compute_change_ratio(
@@ -34,6 +35,7 @@ def is_rotation_widespread(features: FloatArray, powers: FloatArray, rotated: Fl
     """Return whether the rows after a rotation show it in several areas, or in as many as the site has.
 
     A reflection displaces the beams of a standing user just as a rotation does, however many frames it lasts.
+    So does an obstacle for all users behind it, so many rows must also cover most of the site.
     """
     peaks, rotated_peaks, beam_count = find_peaks(powers), find_peaks(rotated), powers.shape[1]
     shifts = _compute_distances(peaks, rotated_peaks, beam_count)
@@ -45,6 +47,9 @@ def is_rotation_widespread(features: FloatArray, powers: FloatArray, rotated: Fl
     # The change point is inexact, so a few earlier rows of other areas may be among the new ones.
     is_near = _compute_distances(peaks[new_rows, None], peaks[new_rows], beam_count) <= width
     is_supporting = is_near @ np.sign(errors[0] - errors[1]) > 0
+    distances = _compute_distances(rotated_peaks[old_rows, None], peaks[new_rows[is_supporting]], beam_count)
+    if len(new_rows) > MAX_FEW_ROW_COUNT and (distances <= width).any(axis=1).mean() < MIN_COVERED_FRACTION:
+        return False
     min_count = min(MIN_AREA_COUNT - (len(new_rows) <= MAX_FEW_ROW_COUNT), _count_areas(peaks[old_rows], width))
     return _count_areas(peaks[new_rows[is_supporting]], width) >= min_count
 

@@ -24,6 +24,7 @@ from numpy.typing import NDArray
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import LabelHistory
 from sheafmesh.tasks.drift.changepoints import MIN_OLD_ROWS, SEGMENT_GROWTH
+from sheafmesh.tasks.drift.familiarity import are_rows_familiar
 from sheafmesh.tasks.drift.hypotheses import Hypothesis, HypothesisSearch, Kind
 from sheafmesh.tasks.drift.neighbors import Indices, NeighborModel, compute_log_ratios, fit_neighbor_model
 from sheafmesh.tasks.drift.reports import RotationPrior
@@ -108,11 +109,11 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
     provisional: list[tuple[FloatArray, FloatArray]] = []  # The labels before and after each doubtful replacement.
     for _ in range(MAX_CHANGE_COUNT if len(labels) > MIN_OLD_ROWS else 0):
         previous = aligned = labels
+        neighbors = fit_neighbor_model(history, model.find_outcomes(labels), model.confusions, ~is_invalid)
         if model.rotation and not is_rotated:
             estimate, probability = model.rotation.estimate_rotation(labels)
-            aligned = _discard_small_change(model, None, labels, estimate)
+            aligned = _discard_small_change(model, neighbors, None, labels, estimate)
             rotation_probability = probability if aligned is estimate else 0.0
-        neighbors = fit_neighbor_model(history, model.find_outcomes(labels), model.confusions, ~is_invalid)
         search, best = _find_best_hypothesis(model, neighbors, is_rotated, is_estimated=aligned is not labels)
         if aligned is not labels and not _refutes_estimate(search, best, model.find_outcomes(aligned)):
             labels, is_rotated = aligned, True
@@ -121,7 +122,7 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
         elif model.rotation and best.rotation_probabilities is not None:
             rotated = model.rotation.rotate_labels(labels[: best.start], best.rotation_probabilities)
             rotated = np.vstack([rotated, labels[best.start :]])
-            labels = _discard_small_change(model, best, labels, rotated)
+            labels = _discard_small_change(model, neighbors, best, labels, rotated)
             is_rotated |= labels is rotated
         elif (verdict := _judge_labels(model, best, neighbors)) is _Verdict.CURRENT:
             replaced = _replace_outdated_labels(search, best.start, labels)
@@ -129,10 +130,10 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
             is_stuck = _is_constant_run(model, neighbors.outcomes[best.start :]) and _has_common_replacement(
                 neighbors.outcomes, model.find_outcomes(replaced[: best.start])
             )
-            labels = labels if is_stuck else _discard_small_change(model, best, labels, replaced)
+            labels = labels if is_stuck else _discard_small_change(model, neighbors, best, labels, replaced)
         else:
             replaced = _replace_invalid_labels(search, best.start, best.stop, labels)
-            labels = _discard_small_change(model, best, labels, replaced)
+            labels = _discard_small_change(model, neighbors, best, labels, replaced)
             is_invalid[best.start : best.stop] = True
             if verdict is _Verdict.DOUBTFUL:
                 provisional.append((previous, labels))
@@ -146,18 +147,39 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
 
 
 def _discard_small_change(
-    model: OutcomeModel, change: Hypothesis | None, labels: FloatArray, corrected: FloatArray
+    model: OutcomeModel, neighbors: NeighborModel, change: Hypothesis | None, labels: FloatArray, corrected: FloatArray
 ) -> FloatArray:
-    """Return `corrected`, or `labels` if the `change` is within their scatter or a rotation of one area.
+    """Return `corrected`, or `labels` if the `change` is within their scatter, a rotation of one area, or elsewhere.
 
     A `change` of None is the task's own rotation.
     """
     kind, consistent = (change.kind, labels[: change.start]) if change else (Kind.ROTATION, corrected)
-    if model.compute_change_ratio is None or kind not in MIN_CHANGE_RATIOS or np.array_equal(labels, corrected):
+    if np.array_equal(labels, corrected):
+        return corrected
+    if not _is_among_other_rows(neighbors, change, model.find_outcomes(corrected)):
+        return labels
+    if model.compute_change_ratio is None or kind not in MIN_CHANGE_RATIOS:
         return corrected
     if kind is Kind.ROTATION and model.rotation and not model.rotation.is_widespread(labels, corrected):
         return labels
     return corrected if model.compute_change_ratio(labels, corrected, consistent) > MIN_CHANGE_RATIOS[kind] else labels
+
+
+def _is_among_other_rows(neighbors: NeighborModel, change: Hypothesis | None, corrected: Indices) -> bool:
+    """Return whether the rows of a `change` have the readings of those that they contradict."""
+    rows, distances = np.arange(len(corrected)), np.abs(corrected - neighbors.outcomes)
+    if not distances.any():
+        return True
+    moved_rows = rows[2 * distances >= np.median(distances[distances > 0])]
+    if change is None or change.kind is Kind.ROTATION:
+        # If an antenna has turned back, the rows before its first turn stay.
+        first_rows, new_rows = rows[: moved_rows[0]], rows[change.start if change else moved_rows[-1] + 1 :]
+        return are_rows_familiar(neighbors, new_rows, moved_rows) and are_rows_familiar(
+            neighbors, moved_rows, first_rows
+        )
+    if moved_rows[0] >= change.start:
+        return are_rows_familiar(neighbors, moved_rows, np.r_[: change.start, change.stop : len(rows)])
+    return are_rows_familiar(neighbors, rows[change.start :], rows[: change.start], moved_rows)
 
 
 def _judge_labels(model: OutcomeModel, change: Hypothesis, neighbors: NeighborModel) -> _Verdict:

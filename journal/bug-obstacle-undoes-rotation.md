@@ -1,0 +1,37 @@
+# An obstacle in a busy area counts as a rotation, and undoes an earlier one
+
+- State: fixed; open for some obstacles within about 40 labels of a rotation
+- Rank: 1
+- Promises: C92, C93
+- Scripts: `obstacle_undoes_rotation`
+- Found by: an independent model that tested the core
+- Tests: `tests/tasks/test_consecutive_changes.py::test_obstacle_in_a_busy_area_moves_no_label_elsewhere`, `::test_obstacle_in_a_busy_area_undoes_no_rotation`; expected to fail: `::test_obstacle_soon_after_a_rotation_never_undoes_it`
+
+## How it showed
+
+A node had followed a rotation from 40 labels. After 100 labels from 30% of the road, behind an obstacle, the rest of the road fell from 100 to 0. The same happened without the rotation.
+
+## Cause
+
+Three areas, which a quarter of a road has, sufficed for a rotation. The two changes also formed one burst, so the search for earlier changes did not see the first alone.
+
+## Fix
+
+More than 8 rows show a rotation only if they cover two thirds of the earlier best beams (`tasks/beam/extent.py`).
+If the filter finds a change but no rotation, it also runs on the rows up to each burst's 16th observation. Later rows end that rotation only if they oppose it around most old rows,
+and a row that neither version predicts has no vote.
+
+| wrong outside the obstacle, of 12 synthetic sets | before | now |
+| --- | --- | --- |
+| No rotation | 12 | 0 |
+| A rotation with 200 labels | 9 | 0 |
+| A rotation with 40 labels, and an obstacle before 15% of the road | 6 | 0 |
+| The same before 30% | 12 | 2 |
+| The same, and the obstacle's shift cancels the rotation | 11 | 11 |
+
+The last row's later labels are also those of an antenna that has turned back.
+
+## Cost
+
+A rotation whose labels all come from under about two fifths of the site is corrected only there, until other labels arrive. An obstacle gives the same labels.
+An estimate that finds a change runs the filter up to six more times.

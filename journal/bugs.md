@@ -12,9 +12,13 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | rank | bug | state |
 | --- | --- | --- |
-| 1 | [Later labels from another area undo the correction of an obstacle or a rotation](bug-later-labels-undo-correction.md) | fixed for rotations and most obstacles; open for the rest |
+| 1 | [Later labels from another area undo the correction of an obstacle or a rotation](bug-later-labels-undo-correction.md) | fixed for labels from other areas; open for some obstacles whose edge the later labels reach |
+| 1 | [An obstacle in a busy area counts as a rotation, and undoes an earlier one](bug-obstacle-undoes-rotation.md) | fixed; open for some obstacles within about 40 labels of a rotation |
 | 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bug-deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
+| 2 | [An obstacle that returns is followed only in part](bug-returning-obstacle.md) | fixed for most sets; open for about a sixth |
+| 2 | [Independent samples of a noisy road count as a few scenes](bug-noisy-road-counts-as-few-scenes.md) | fixed, and no release had it; open, as in 0.5.0, for static users along a line whose labels do not tell them apart |
+| 2 | [Thousands of later labels displace those that show an obstacle](bug-history-drops-obstacle.md) | open |
 | 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for drives in recorded order; open for some shuffled drives, and for masks with about 100 labels |
 | 2 | [A heal across several failing links in series can miss its bound](bug-heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, 7% of the forks outlast the bound, from 20%. |
 | 2 | [A machine that is reinstalled while its neighbour is down spends a second privacy budget](bug-cut-off-reinstall-renews-budget.md) | fixed; open if no reachable neighbour has the total |
@@ -28,7 +32,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bug-restore-after-wipe-returns-class-samples.md) | fixed, except for the cases under Limit; the rest is open |
 | 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed; the rest is open |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | fixed for copies that have agreed, apart from the unlimited entries below. [The heal itself can still be late](bug-heal-across-failing-links.md) across several failing links in series; the rest is open |
-| 2 | [Independent samples of a noisy road count as a few scenes](bug-noisy-road-counts-as-few-scenes.md) | fixed, and no release had it; open for static users along a line, as in 0.5.0 |
 | 2 | [Most positions with an offset are not out of distribution](bug-shifted-positions-are-not-flagged.md) | open: `is_out_of_distribution` flags only 27 to 51% of the positions that are shifted by one standard deviation, at three of four real sites. |
 | 2 | [Neighbours refuse each other's updates after their fast clocks are corrected](bug-corrected-clocks-refuse-updates.md) | fixed; open if the sender has lost its `identity.key.state`, or either end runs 0.5.0 |
 | 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | fixed from about 60 frames on; open for fewer, for scenes that differ by less than about half their noise, and for an eighth of the sets in mixed units |
@@ -45,7 +48,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A new fleet whose labels arrive as a stream misses its target at round 20](bug-streamed-labels-close-gap-late.md) | open: A new fleet of small nodes whose labels arrive as a stream closes 59 to 74% of its gap to central training by round 20, against a target of 90%. |
 | 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | fixed for a replaced file whose predecessor had only equal rows; no fix is possible for a file that is truncated in place; the rest is open |
 | 3 | [A node without earlier files skips the comparison of an encoder from before the upgrade](bug-return-to-first-encoder-is-forced.md) | open |
-| 3 | [A regression output without any label is answered with 0](bug-unlabelled-output-is-zero.md) | open |
 | 3 | [A restored node exits on a full disk if samples were deleted after its backup](bug-restored-node-exits-on-full-disk.md) | fixed, except for the case under Limit; the rest is open |
 | 3 | [A saved model keeps a deleted position as its normalisation offset](bug-saved-model-keeps-position.md) | open |
 | 3 | [A small node's score dips while a fleet of 0.1.0 is upgraded](bug-score-dips-in-upgrade-from-first-release.md) | open only while a node still runs 0.1.0; the part after its own upgrade is within the limit of 2 points |
@@ -119,6 +121,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [A run of equal labels, or two interleaved users, discard the history](bug-constant-labels-discard-history.md) | fixed |
 | 1 | [A running client reads the scores of reordered classes as its own](bug-predict-returns-other-class-order.md) | fixed |
 | 1 | [A sequencer with three leaves sends 7% of its sections](bug-entries-starve-sections.md) | fixed |
+| 1 | [A short road near a long one stops the earlier of the two from training](bug-side-road-counts-as-unit.md) | fixed |
 | 1 | [A slowly drifting altitude ruins the model for later drives](bug-drifting-altitude.md) | fixed |
 | 1 | [A small sensor that alone shows a rare class is not fused](bug-small-sensor-of-rare-class.md) | fixed; no release had it |
 | 1 | [A standing user on a reflected beam rotates all labels](bug-standing-user-rotates-site.md) | fixed |
@@ -157,6 +160,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [Class and horizon columns are stored in another order](bug-columns-in-wrong-order.md) | fixed |
 | 1 | [Commands send a token in clear text, or to another host](bug-token-in-clear-text.md) | fixed |
 | 1 | [Copies of an encoder ran the original's layers, or could not be made](bug-module-copies-share-closures.md) | fixed |
+| 1 | [Correct labels of a second lane count as a rotation](bug-second-lane-counts-as-rotation.md) | fixed |
 | 1 | [Deleted labels count again in a fork once a node has trained on others](bug-refilled-node-wins-fork.md) | fixed |
 | 1 | [Deleted labels that never trained a log are subtracted from the other holders' labels](bug-withdrawals-exceed-contributions.md) | fixed |
 | 1 | [Eight labels without the position undo a corrected rotation](bug-rows-without-sensor-undo-rotation.md) | fixed |
@@ -167,6 +171,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [Heads serve without one of the sensors for which they were fitted](bug-unfitted-heads-serve.md) | fixed |
 | 1 | [Holders keep their own log although a trained one is three relays away](bug-fetch-of-winning-branch-restarts.md) | fixed |
 | 1 | [Independent readings with heavy tails count as one static scene](bug-heavy-tails-count-as-scene.md) | fixed |
+| 1 | [Labels from a fifth road stop the first four from training](bug-fifth-road-discards-earlier-roads.md) | fixed |
 | 1 | [Labels from the edge of an obstacle stop the whole site from training](bug-small-area-counts-as-new-unit.md) | fixed |
 | 1 | [Linear labels without their marker are read as dB](bug-linear-labels-read-as-decibels.md) | fixed |
 | 1 | [MATLAB struct matrices lose samples, and flat rows are permuted](bug-matlab-order-and-count.md) | fixed |
@@ -235,6 +240,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A deleted row is skipped although its missing reading has been filled in](bug-corrected-reading-is-skipped.md) | fixed |
 | 2 | [A deletion moves the held-out blocks onto trained rows](bug-deletion-inflates-score.md) | fixed |
 | 2 | [A disk fault during a reordering of classes ends the node, and prevents every start](bug-failed-reordering-ends-node.md) | fixed |
+| 2 | [A distant second road with only part of the beams costs the first road 50 points](bug-remote-road-blurs-first.md) | fixed |
 | 2 | [A failed `publish` or `rollout` command changes what the next one does](bug-failed-rollout-command-takes-effect.md) | fixed |
 | 2 | [A failed erasure makes an answer false, is not retried, or holds up a start](bug-erasure-failures.md) | fixed |
 | 2 | [A false turn after a report outlasts the next labels](bug-outlier-outlasts-next-label.md) | fixed |
@@ -318,6 +324,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A reversed `round_seconds` leaves marks that block a link](bug-marks-of-another-round-length.md) | fixed |
 | 2 | [A reverted trial leaves the labels of a task without class names permuted](bug-reverted-trial-permutes-unnamed-labels.md) | fixed |
 | 2 | [A rollout ends on weaker evidence than in release 0.4.0](bug-rollout-rule-is-weaker.md) | fixed |
+| 2 | [A rotation that directly follows random labels is taken for more of them](bug-rotation-after-faulty-labels.md) | fixed |
 | 2 | [A row of 0.1.0 that 0.3.0 extended and then corrected returns after the upgrade](bug-rounded-part-is-not-recognised.md) | fixed |
 | 2 | [A row without readings gets two answers from one mixture](bug-mixture-prior-depends-on-row-count.md) | fixed |
 | 2 | [A running client's class indices are stored as other classes if they are strings](bug-text-indices-skip-class-order.md) | fixed |
@@ -335,6 +342,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A store whose class list precedes the manifest's history gives a removed class's labels to an added one](bug-list-before-history-takes-other-class.md) | fixed |
 | 2 | [A stored peer list returns after it has ended, or prevents the start](bug-stored-peer-lists.md) | fixed |
 | 2 | [A stream of correct labels makes a healthy fleet revert its log](bug-healthy-stream-reverts-log.md) | fixed |
+| 2 | [A stuck receiver undoes a corrected rotation](bug-stuck-receiver-undoes-rotation.md) | fixed |
 | 2 | [A substitute keeps its own rollout open after the fleet's has ended](bug-finished-rollout-reopens.md) | fixed |
 | 2 | [A survey counts a smaller deletion twice](bug-survey-counts-deletion-twice.md) | fixed |
 | 2 | [A suspended machine's clock stands still, and sets a neighbour's round back](bug-suspended-clock.md) | fixed |
@@ -524,6 +532,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A column of only empty labels is refused for a task with several values](bug-empty-label-column-refused.md) | fixed |
 | 3 | [A deeply nested label, or an invalid code point, gets 500](bug-nested-label-gets-500.md) | fixed |
 | 3 | [A deleted corrections file blocks each erasure until a restart](bug-deleted-corrections-file-blocks-erasure.md) | fixed |
+| 3 | [A deleted ingest stays the reference of the live score](bug-deleted-samples-keep-reference.md) | fixed |
 | 3 | [A deletion during a rollout lowers a small node's score](bug-deletion-in-rollout-lowers-score.md) | fixed |
 | 3 | [A deletion of many ids fails for good if a later id is already deleted](bug-large-deletion-cannot-be-repeated.md) | fixed |
 | 3 | [A factory that is added to an imported module is never found](bug-updated-factory-is-never-retried.md) | fixed |
@@ -578,6 +587,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A program counts a negative index from the end, where PyTorch raises](bug-program-wraps-negative-index.md) | fixed |
 | 3 | [A promotion times out in the client, and applies later](bug-timed-out-promotion-applies.md) | fixed |
 | 3 | [A published port moves the default `http_address` only in the fleet directory](bug-published-port-moves-http-address.md) | fixed |
+| 3 | [A regression output without any label is answered with 0](bug-unlabelled-output-is-zero.md) | fixed |
 | 3 | [A relabelling exceeds the sample limit, and a stopped node refuses where a running one evicts](bug-sample-limit-not-applied.md) | fixed |
 | 3 | [A reload reads the wall clock again](bug-reload-reads-wall-clock.md) | fixed |
 | 3 | [A removed peer stays linked to a node that accepts no guests](bug-removed-peer-returns-as-guest.md) | fixed |
@@ -638,6 +648,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [An encoder whose time is not in matrix products made the node skip commits](bug-uncounted-cost-skips-commits.md) | fixed |
 | 3 | [An encoder with a trainable complex or float64 layer never serves](bug-complex-layers-never-serve.md) | fixed |
 | 3 | [An encoder with an attribute dictionary is refused, and a weak reference points at the original](bug-module-copy-fails-on-options.md) | fixed |
+| 3 | [An encoder with dropout in evaluation mode is enrolled, and answers at random](bug-dropout-in-evaluation-mode.md) | fixed |
 | 3 | [An export refuses long readings if its encoder uses `int` as a dtype](bug-export-limits-length-with-int-dtype.md) | fixed |
 | 3 | [An exported file accepts only the sizes of its example](bug-export-fixes-sizes.md) | fixed |
 | 3 | [An infinite buffer or a reentrant checkpoint stops training, and a sparse buffer is refused](bug-encoder-state-stops-training.md) | fixed |

@@ -75,8 +75,8 @@ These are no fix's cost. Each promise still stands, and is not kept.
 | C41 | After the deletion of a wrong ingest that outnumbers its other samples, a node can stay [up to 7 points lower](bug-deleted-ingest-leaves-lower-score.md). | `test_deleted_ingest.py` |
 | C66 | Other holders' steps can [overwrite](bug-deletion-erases-spent-holders.md) the part of the shared encoder that holders with spent budgets have taught (was: it stays). | `test_spent_holders.py` |
 | I49 | A saved model keeps its normalisation mean, which is [a parked vehicle's deleted position](bug-saved-model-keeps-position.md). | `test_saved_offsets.py` |
-| C102 | A regression output without any label is [answered with 0](bug-unlabelled-output-is-zero.md). | `test_unlabelled_output.py` |
-| C93 | After many labels from elsewhere, [1 in 8 to 15 corrections of an obstacle lapse](bug-later-labels-undo-correction.md). | `test_earlier_changes.py` |
+| C93 | An obstacle's correction can lapse if later labels [reach its edge](bug-later-labels-undo-correction.md) or [number thousands](bug-history-drops-obstacle.md). One that [returns](bug-returning-obstacle.md) may be followed in part. | `test_earlier_changes.py` |
+| C92 | A rotation needs labels from over two fifths of the site, [among the earlier readings](bug-second-lane-counts-as-rotation.md#cost). That is [a fix's cost](bug-obstacle-undoes-rotation.md#cost). An obstacle soon after it can undo it. | `test_consecutive_changes.py` |
 | I13 | If a trainer is [killed before its model has programs](bug-trainer-stops-before-programs.md), predictions wait for the next one. | `test_late_programs.py` |
 | I99 | A peer whose name has only an IPv6 address needs `listen_address = "[::]:PORT"`. | None |
 

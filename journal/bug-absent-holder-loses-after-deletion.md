@@ -19,6 +19,7 @@ for 100 rounds. `local` was better, but trained so rarely that the node selected
 
 While such a model is significantly better than the retrained log, `local` takes up to 16 updates in each round. The usual comparison can then select it in the round in which
 the earlier model leaves. In the test's fleet the holder now goes from 92.3 to 91.5, and ends at 90.7.
+If `local` is not significantly better then, [a snapshot of it](bug-deletion-lowers-present-holder.md#fix) takes the slot. Without that, the holder ended at 87.9 under some roundings.
 
 Selecting `local` at once displaced the better snapshot, and gave 90.3 while the earlier models could still serve. Keeping those until the log is as good would serve the deleted labels without a time limit.
 Only a holder that [has used its privacy budget](bug-deletion-erases-spent-holders.md) does that.

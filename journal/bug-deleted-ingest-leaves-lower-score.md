@@ -25,4 +25,6 @@ That is not the whole cause, since a full erasure also ends lower. The node's sn
 
 Erasing all of the weights gave losses of 0 to 3 points with the stable link, and 0 to 4 with the other. It would also erase all that absent holders have taught.
 
+[A snapshot of `local`](bug-deletion-lowers-present-holder.md) after the retraining got no weight. On seeds 2 and 3 it scored 66.7 and 61.6, against 70.6 and 63.6 for the served model.
+
 Not tried: keeping a snapshot that predates all deleted rows. A node cannot tell that its own deletion was the only reason for a retraining, and the snapshot may have learned another holder's deleted labels.

@@ -14,7 +14,7 @@ from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.comparison import compare_candidates, compute_task_errors, select_trained_source
 from sheafmesh.mixture.pool import create_direction
 from sheafmesh.mixture.records import decode_selection
-from sheafmesh.mixture.selection import Case, Observation, Origin, Selection, Slot, Source
+from sheafmesh.mixture.selection import LARGE_LABEL_COUNT, Case, Observation, Origin, Selection, Slot, Source
 from sheafmesh.mixture.stacking import ErrorModel
 from sheafmesh.model.state import ModelState, TrainingResult
 from sheafmesh.model.validation import ALL_SENSORS
@@ -71,11 +71,12 @@ class CandidateTrainer:
         self._frozen: dict[int, TrainingResult] = {}
         self._baseline_gain: Comparison | None = None
         self._local_reliability = 0.0
+        self._local_model: ModelState | None = None  # This round's, unless it stands in for a weak log.
         self._cache = IdentityCache()
         self._validation: ValidationSet | None = None
         self._awaits_local, self._awaited_round_count = False, 0
         self._lost_choice = LocalChoice(0)
-        self._expiring_comparisons: list[Comparison] = []
+        self._expiring_comparisons: dict[int, Comparison] = {}
 
     def recover_local_model(self, choice: LocalChoice, is_awaited: bool) -> None:
         """Retrain the lost LOCAL of `choice`. If it `is_awaited`, nothing may serve before it is trained."""
@@ -100,7 +101,9 @@ class CandidateTrainer:
         replaced_digests = slots.replaced.slot.digests if slots.replaced else None
         if self._validation and self._validation.set_replaced_digests(replaced_digests):
             self._frozen = {}
-        source, current, records = self._train_current_model(selection, shared)
+        expiring_ids = _list_expiring_snapshots(selection, shared)
+        expiring_ids += [key for key, item in self._expiring_comparisons.items() if item.is_negative]
+        source, current, records = self._train_current_model(selection, shared, bool(expiring_ids))
         may_retain_local = slots.replaced and (slots.replaced.is_private or slots.replaced.slot.is_fetched)
         if shared.is_serving and not may_retain_local:
             logs.local_row_count = 0
@@ -112,6 +115,13 @@ class CandidateTrainer:
         has_added_task = source is Source.LOCAL and 0 < local_task_count < len(self._local.list_fitted_tasks())
         freezable = replace(current.model, private={}) if is_retraining else current.model
         slots.update_slots(selection, source, freezable, shared, has_added_task)
+        if (
+            source is Source.SHARED
+            and self._local_model
+            and expiring_ids
+            and slots.models.keys().isdisjoint(expiring_ids)
+        ):
+            slots.freeze_local_model(self._local_model, shared)
         # New encoders may be too untrained to detect a drift.
         drift, frozen, gains = None if slots.replaced else current.drift, {}, RoundCandidates().rollout_gains
         replayed_private: Mapping[str, FloatArray] = {}
@@ -129,7 +139,7 @@ class CandidateTrainer:
                 gains = tuple(compare_candidates(self._tasks, current, frozen[key], flag) for flag in (False, True))
         self._frozen = frozen
         observation = self._create_observation(source, current, shared, gains[0])
-        self._expiring_comparisons = _list_expiring_comparisons(observation, shared)
+        self._expiring_comparisons = _get_expiring_comparisons(observation, shared)
         return RoundCandidates(
             current,
             frozen,
@@ -164,16 +174,18 @@ class CandidateTrainer:
         return compare_candidates(self._tasks, current, self._apply_validation(other)).points < 0
 
     def _train_current_model(
-        self, selection: Selection, shared: SharedRound
+        self, selection: Selection, shared: SharedRound, has_expiring_slot: bool
     ) -> tuple[Source, TrainingResult, dict[str, bytes]]:
         """Return the choice of SHARED or LOCAL, that model, and the records of LOCAL if it must survive a restart."""
         result, was_log_weaker = self._apply_validation(shared.result), bool(self._local.required_evidence)
         previous = Source.LOCAL if self._awaits_local else selection.trained_source
         is_chosen, is_scored = previous is Source.LOCAL, bool(result.task_scores)
         is_trial = self._trial.start_round(shared, result) and not (self.slots.replaced or self._local.lost_row_count)
-        is_urgent = is_trial or any(item.is_negative for item in self._expiring_comparisons)
+        is_urgent = is_trial or has_expiring_slot
         previous_update_count = self._local.update_count
-        if not (local := self._local.train_round(shared, is_chosen, is_scored, is_urgent)):
+        local = self._local.train_round(shared, is_chosen, is_scored, is_urgent)
+        self._local_model = local.model if local and not self._local.required_evidence else None
+        if not local:
             return Source.SHARED, result, {}
         local, is_log_weaker = self._apply_validation(local), bool(self._local.required_evidence)
         gain = self._compare_models(Source.LOCAL, result, local)
@@ -193,7 +205,7 @@ class CandidateTrainer:
         if is_idle and source is Source.LOCAL and self._trails_snapshots(selection, result, gain):
             source = Source.SHARED
         is_relearning = any(log.is_relearning for log in shared.plan.evidence.values())
-        if self._expiring_comparisons and is_relearning and not is_log_weaker:
+        if (has_expiring_slot or self._expiring_comparisons) and is_relearning and not is_log_weaker:
             source = previous  # The slot still serves, and a switch would displace the other one.
         if self._awaits_local:
             # New samples do not extend the wait. Failing steps give no update, so a round also counts as one.
@@ -289,7 +301,24 @@ def _count_varying_labels(labels: FloatArray) -> int:
     return len(rows) if len(rows) and (np.fmax.reduce(rows) > np.fmin.reduce(rows)).any() else 0
 
 
-def _list_expiring_comparisons(observation: Observation, shared: SharedRound) -> list[Comparison]:
+def _list_expiring_snapshots(selection: Selection, shared: SharedRound) -> list[int]:
+    """Return the weighted snapshots of a node with many labels that leave once a retrained log has relearned.
+
+    They offset what the log memorises, and its later snapshots cannot. So LOCAL must be ready to take their place.
+    """
+    logs = shared.plan.evidence.items()
+    if selection.is_rollout_open or any(log.is_budget_spent and log.is_relearning_incomplete for _, log in logs):
+        return []
+    return [
+        key
+        for key, slot in selection.slots.items()
+        if slot.origin.is_snapshot and slot.has_weight and slot.label_count >= LARGE_LABEL_COUNT
+        if not slot.is_overdue
+        if any(slot.unlearning_ids.get(sensor, log.unlearning_id) != log.unlearning_id for sensor, log in logs)
+    ]
+
+
+def _get_expiring_comparisons(observation: Observation, shared: SharedRound) -> dict[int, Comparison]:
     """Return the comparisons with the slots from before a retraining that the node has missed.
 
     Those have learned deleted labels, and leave soon. The log may never regain their score, so LOCAL must be ready.
@@ -303,4 +332,4 @@ def _list_expiring_comparisons(observation: Observation, shared: SharedRound) ->
             for sensor, log in shared.plan.evidence.items()
         )
 
-    return [item for key, item in observation.comparisons.items() if is_expiring(observation.slots[key])]
+    return {key: item for key, item in observation.comparisons.items() if is_expiring(observation.slots[key])}

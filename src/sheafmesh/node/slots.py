@@ -4,6 +4,7 @@
     in its 6th and 12th round of training       once the node's labels have doubled
     before a lost fork or a switch of source    when a further one is frozen, if it has the least weight
     before a log retrains after a deletion      once that log has relearned this node's labels
+    from LOCAL, when those models then leave    like a snapshot
 
 Each also leaves once it has learned many of this node's labels that were since deleted, and once a log has relearned
 after another holder's deletion, or has undone its weights on an operator's order. A node that has used its privacy
@@ -24,7 +25,7 @@ from sheafmesh.data.buffer import SampleBuffer, TrainingRows
 from sheafmesh.data.sketches import compute_row_digests
 from sheafmesh.mixture.records import decode_selection, get_slot_keys
 from sheafmesh.mixture.selection import Origin, RowBlock, Selection, Slot, Source
-from sheafmesh.model.state import LogEvidence, ModelState
+from sheafmesh.model.state import LogEvidence, ModelState, TrainingPlan
 from sheafmesh.model.stepped import has_stepped_weights
 from sheafmesh.node.checkpoint import ServingState, decode_serving_state
 from sheafmesh.node.definition import ModelDefinition
@@ -134,6 +135,12 @@ class SlotTable:
         for item in self.models.values():
             is_due = item.slot.is_overdue and item is not self.replaced
             item.distill_encoders(self._get_retrained_logs(item.slot, shared) if is_due else {}, shared)
+
+    def freeze_local_model(self, model: ModelState, shared: SharedRound) -> None:
+        """Make a snapshot of the LOCAL `model`, which is not the current one, if a slot is free."""
+        if model.private and len(self.models) < SLOT_COUNT:
+            shared = shared._replace(plan=TrainingPlan())  # It has none of the logs' evidence.
+            self._freeze_model(_Round(Source.LOCAL, model, shared, shared.buffer.get_rows()), Origin.FIRST_SNAPSHOT)
 
     def _record_encoders(self, current: _Round) -> None:
         """Extend the next snapshot's `encoder_history`, which may hold only weights that the mesh has shared."""

@@ -578,6 +578,7 @@ class Node:
         self._rounds.record_commit(self._commit.round, model is not None)
         self._uncommitted_records.clear()
         self._engine.confirm_records()
+        self._readiness.confirm_records()
         self._stored_logs.apply_changes(self._commit.records)
         self._snapshots.add_snapshots(result.snapshots, time)
         self._snapshots.set_required_logs(result.get_candidates().required_logs, time)
@@ -659,7 +660,8 @@ class Node:
                 sensor: structs.replace(
                     status,
                     is_private=sensor in private_sensors,
-                    is_in_sync=status.is_in_sync and not self._has_commit_failed,
+                    is_in_sync=status.is_in_sync
+                    and not (self._has_commit_failed or self._readiness.is_verification_pending(sensor)),
                 )
                 for sensor, status in self._readiness.get_encoder_statuses(now).items()
             },

@@ -137,6 +137,7 @@ class Readiness:
         self._stored_states = decode_encoder_states(records, sensors)
         self._fingerprints = {name: item for name in sensors if (item := get_prototype(config.fleet, name).fingerprint)}
         self._contradicted_sensors: set[str] = set()
+        self._uncommitted_sensors: set[str] = set()  # Those that the disk may still have as unverified.
         self._contradiction_times: dict[str, float] = {}
         self._is_disk_new = checkpoint.decode_serving_state(records) is checkpoint.ServingState.NEVER_SERVED
         self._timeout_seconds = READINESS.timeout_rounds * config.fleet.round_seconds
@@ -357,6 +358,7 @@ class Readiness:
         self.is_disk_outdated &= self.is_catching_up
         self._is_overdue = now >= self._outdated_deadline
         statuses = self._engine.get_status()
+        self._uncommitted_sensors.update(self._list_unverified_sensors())
         for sensor in self._list_unverified_sensors():
             if sensor in self._contradicted_sensors and self._states[sensor] is EncoderState.EMPTY:
                 continue
@@ -377,6 +379,14 @@ class Readiness:
             checkpoint.OUTDATED_RECORD: b"1" if is_waiting else None,
             JOINING_RECORD: self._joining.encode_record(),
         }
+
+    def confirm_records(self) -> None:
+        """Note that the last result of `encode_records` is durable."""
+        self._uncommitted_sensors.clear()
+
+    def is_verification_pending(self, sensor: str) -> bool:
+        """Return whether a restart could still send the encoder back into a catch-up."""
+        return sensor in self._uncommitted_sensors and self._has_peers()
 
     def _compare_constants(self, time: float) -> None:
         fingerprints = self._fingerprints.items()

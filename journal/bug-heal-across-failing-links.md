@@ -39,7 +39,7 @@ The checker's bound is unchanged.
 
 Before, 18 of the 90 runs on seeds 0 to 29 were late. In all, 12 of 180 are now.
 
-A relay also fetched no head while its only live neighbour had it, so it had nothing to pass on when another link returned after that one had failed. It now fetches the head while its other links are down.
+A relay also fetched no head while its only live neighbour had it, so it had nothing to pass on when another link returned after that one had failed. It now fetches the head while its other links are down, except in a log's first entries: there it made a fork across slow links last 17 rounds, against a bound of 16.
 
 | relays, on seeds 0 to 29 | mean rounds to heal, before | after | late before | after |
 | --- | --- | --- | --- | --- |

@@ -537,6 +537,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A deletion during a rollout lowers a small node's score](bug-deletion-in-rollout-lowers-score.md) | fixed |
 | 3 | [A deletion of many ids fails for good if a later id is already deleted](bug-large-deletion-cannot-be-repeated.md) | fixed |
 | 3 | [A factory that is added to an imported module is never found](bug-updated-factory-is-never-retried.md) | fixed |
+| 3 | [A node reports its encoders in sync, restarts, and catches up again](bug-sync-reported-before-commit.md) | fixed |
 | 3 | [A fast clock that restarts during a conflict moves its neighbours](bug-restarted-fast-clock-moves-fleet.md) | fixed |
 | 3 | [A file of 3.5 kB takes 1.4 GiB of the trainer's memory](bug-long-sample-id.md) | fixed |
 | 3 | [A filtered log that grows brings its deleted rows back](bug-filtered-log-restores-deleted-rows.md) | fixed |

@@ -49,6 +49,7 @@ Changes and the log:
 - From reading: a second or batched deletion evades the limit of two thirds for keeping an earlier model. That model is now distilled after each retraining, but its required lead does not apply in an open rollout. The status calls a snapshot from before a retraining `shared`.
 - A hub's leaves lag by up to 9 entries for up to 10 rounds when its overload starts, also at 2bb62d82.
 - `test_no_node_falls_below_its_best_in_fault_free_fleets[34]` is close to its limit: under 1 of 7 roundings the node `near` loses 2.0 points, as at 2bb62d82.
+- Across links of 1.5 s, a relay that asks for a rival branch's whole entry from a neighbour with only its header once took 8 rounds to change the branch.
 - A late survey can count a small holder's labels twice for one entry.
 
 Serving:

@@ -1,10 +1,11 @@
 # A store whose class list precedes the manifest's history gives a removed class's labels to an added one
 
-- State: fixed
+- State: fixed, except for the cases under Limit
 - Rank: 2
-- Scripts: `list_before_history_takes_other_class`
+- Scripts: `list_before_history_takes_other_class`, `missed_removal_takes_added_class`
 - Found by: an independent model that tested the operator's tools
 - Tests: `tests/storage/test_restored_classes.py::test_labels_follow_the_history_from_a_list_that_it_lacks`
+- Expected to fail: `tests/storage/test_restored_classes.py::test_labels_follow_the_history_from_an_earlier_list_that_it_repeats`
 
 ## How it showed
 
@@ -16,9 +17,14 @@ The history starts with the last list of 0.5.0. A store with another list ignore
 
 ## Fix
 
-A list that the history lacks counts as an edit of the published one with the most of its names, and the history applies from there. A revert takes the same steps back.
-If no list shares more names than the other end of the change, the store infers one edit as before.
+A list that the history lacks counts as an edit of the first published one with the most of its names, and the history applies from there. A revert takes the same steps back.
+A first version gave a tie to the configured list. A removal and a later addition always tie, as an independent model that tested the fix found.
 
 ## Cost
 
-None. Several changes that only 0.5.0 has published still count as one.
+None.
+
+## Limit
+
+Nothing records the lists from before the history. Several missed changes from then count as one, and a later list with the same names counts as the store's own.
+Of 12,000 random sequences, 87 mislabelled a store and 32 stopped some labels from training, against 185 and 54 with the first version. Each had a list from before the history.

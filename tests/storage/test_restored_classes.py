@@ -82,10 +82,11 @@ def test_labels_without_names_ignore_the_lists_that_preceded_them(config):
     [
         ((REORDERED_NAMES, (*REORDERED_NAMES, "tram"), ("car", "van", "tram")), ["car", "bus", "van"]),
         ((("auto", "bus", "van"), ("auto", "coach", "van"), ("coach", "auto", "van")), ["auto", "coach", "van"]),
-        ((("x", "y", "z"), ("z", "y", "x")), ["z", "y", "x"]),
+        ((("x", "y", "z"), ("z", "y", "x")), ["x", "y", "z"]),
+        ((("car", "bus"), ("car", "bus", "tram")), ["car", "bus", "van"]),
         ((("car", "bus", "tram"), ("car", "bus"), ("bus", "car", "van")), ["car", "bus", "van"]),
     ],
-    ids=["removed", "renamed and moved", "draft that renames the last list", "unpublished draft"],
+    ids=["removed", "renamed and moved", "all renamed", "removed before the history", "unpublished draft"],
 )
 def test_labels_follow_the_history_from_a_list_that_it_lacks(config, class_lists, expected):
     add_labels(first := config, list(FIRST_NAMES))
@@ -99,6 +100,18 @@ def test_labels_follow_the_history_from_a_list_that_it_lacks(config, class_lists
     reverted = replace(first, class_histories=config.class_histories)
     with DiskStore(reverted) as store:
         assert load_training_samples(reverted, store).labels["kind"].argmax(axis=1).tolist() == [0, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-list-before-history-takes-other-class.md")
+def test_labels_follow_the_history_from_an_earlier_list_that_it_repeats(config):
+    """The history lacks the first list, so `publish` takes the return to it for a renaming of `tram` to `bus`."""
+    load_class_indices(config)
+    for names in (("car", "van"), ("car", "tram")):
+        load_class_indices(config := publish_classes(config, names))
+    add_labels(config, ["tram"])
+
+    with DiskStore(config := publish_classes(config, FIRST_NAMES)) as store:
+        assert load_training_samples(config, store).labels["kind"].argmax(axis=1).tolist() == [FIRST_NAMES.index("van")]
 
 
 @pytest.mark.parametrize("lose_store", [restore_backup, wipe_store])

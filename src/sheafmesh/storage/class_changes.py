@@ -44,15 +44,14 @@ def update_class_lists(class_lists: list[ClassList], names: tuple[str, ...], his
 def _translate_keys(class_lists: list[ClassList], names: tuple[str, ...], history: ClassHistory) -> list[str] | None:
     """Return the stored keys of the classes that `history` gives to `names`, or None if it lacks both lists.
 
-    A list that it lacks counts as an edit of the published one that has the most of its names.
+    A list that it lacks counts as an edit of the first published one that has the most of its names.
     """
     indices = {version.names: index for index, version in enumerate(history)}
     if not class_lists or indices.keys().isdisjoint(pair := (class_lists[-1].names, names)):
         return None
-    published, other = pair if pair[0] in indices else pair[::-1]
-    if other not in indices:
+    for other in (item for item in pair if item not in indices):
         class_lists = list(class_lists)
-        closest = max((published, *indices), key=lambda item: len({*item} & {*other}))
+        closest = max(indices, key=lambda item: len({*item} & {*other}))
         update_class_lists(class_lists, closest, history if other == names else ())
         if other == names:
             return _assign_keys(class_lists, names)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from sheafmesh.mixture.pool import pool_gains
 from sheafmesh.mixture.selection import (
+    SETTLING_ROUND_COUNT,
     MeshState,
     Origin,
     Selection,
@@ -13,7 +14,7 @@ from sheafmesh.mixture.selection import (
     evaluate_rollout,
     select_mixture,
 )
-from tests.mixture.test_selection import MESH, NEW, NEW_RADAR, OLD, is_finished, observe, run_rounds
+from tests.mixture.test_selection import MESH, NEW, NEW_RADAR, OLD, OLD_RADAR, is_finished, observe, run_rounds
 
 
 @pytest.mark.parametrize(("error_ratio", "gain_points"), [(1, -9), (1.3**0.5, -2)], ids=["score", "error"])
@@ -91,6 +92,34 @@ def test_rollback_of_one_sensor_does_not_force_an_unmeasured_encoder_of_another(
     selection = change_encoders(Selection(), NEW, observation.slots[1], True, ("radar",))
 
     assert select_mixture(selection, replace(observation, slots=selection.slots), MESH).is_rollout_open
+
+
+@pytest.mark.parametrize(
+    ("restored_evidence", "growth_factor", "mesh", "is_ended"),
+    [
+        (None, 1, MESH, True),
+        ({}, 1, MESH, True),
+        (None, 1.05, MESH, False),
+        (None, 0, MESH, False),
+        (None, 1, MESH._replace(is_in_sync=False), False),
+        ({"radar": 900}, 1, MESH, False),
+    ],
+    ids=["wiped", "migrated", "still learning", "untrained", "cut off", "known evidence"],
+)
+def test_rollback_to_a_log_of_unknown_evidence_ends_once_that_stops_growing(
+    restored_evidence, growth_factor, mesh, is_ended
+):
+    observation = observe(200, 2, NEW_RADAR, OLD_RADAR)
+    history = () if restored_evidence is None else ((OLD_RADAR, restored_evidence),)
+    slot = replace(observation.slots[1], evidence={"radar": 1000})
+    selection = change_encoders(Selection(history=history), OLD_RADAR, slot, is_withdrawal=True)
+
+    for round_number in range(1, SETTLING_ROUND_COUNT + 2):
+        assert selection.is_rollout_open
+        evidence = {"radar": round(200 * growth_factor**round_number)}
+        selection = select_mixture(selection, replace(observation, slots=selection.slots, evidence=evidence), mesh)
+
+    assert selection.is_rollout_open != is_ended
 
 
 def test_new_encoders_get_no_weight_for_a_gain_within_its_standard_error():

@@ -90,7 +90,7 @@ def upgrade_mixture(config: NodeConfig, stored: Mapping[str, bytes]) -> dict[str
         snapshot_age=list(SNAPSHOT_ORIGINS)[count - 1] if (count := len(_decode_members(stored))) else 0,
         pending_slots=decode(stored["ensemble/pending"], type=dict[int, int]) if "ensemble/pending" in stored else {},
         is_promoted=old.is_promoted,
-        history=tuple((item, old.evidence) for index, item in enumerate(chain) if item not in chain[:index]),
+        history=tuple((item, {}) for index, item in enumerate(chain) if item not in chain[:index]),
         rollback_evidence=old.evidence if old.is_rollout_open and old.is_trial_undone else None,
         final_gains={} if old.is_rollout_open else _convert_final_gains(stored, replaced, digests, config.tasks),
     )

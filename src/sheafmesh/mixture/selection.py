@@ -39,6 +39,7 @@ LABEL_GROWTH_EXPONENT = 16
 MIN_REPORTED_ROW_COUNT = 5  # Outside a rollout, a node reports no statistic of fewer held-out rows.
 MIN_BASELINE_ROW_COUNT = 25  # Fewer rows leave SHARED chosen whatever LOCAL scores.
 SETTLING_ROUND_COUNT = 10  # A slot leaves once it has been unnecessary for this many consecutive rounds.
+MAX_SETTLED_EVIDENCE_RATIO = 1.02  # A log whose evidence grows by less in a round is within 15% of its limit.
 FINAL_ROW_COUNT = 200.0  # Of a gain that has ended a rollout. It suffices for a neighbour that has few rows.
 MAX_ECHO_RATIO = 1.9  # Pooled rows up to this multiple of a node's own may be those own rows, returned by relays.
 MAX_HISTORY_LENGTH = 8
@@ -272,7 +273,7 @@ def select_mixture(previous: Selection, observation: Observation, mesh: MeshStat
         gains={key: gain for key, gain in decayed.items() if gain.row_count >= 1} | _list_own_gains(observation),
     )
     if selection.replaced_id is not None:
-        selection = _advance_rollout(selection, selection.replaced_id, observation, mesh)
+        selection = _advance_rollout(selection, selection.replaced_id, observation, mesh, previous.evidence)
     is_open = selection.is_rollout_open
     had_current = previous.is_rollout_open and previous.has_current_model
     has_current = not is_open or (observation.has_readings and (had_current or not mesh.is_catching_up))
@@ -323,7 +324,7 @@ def change_encoders(
         weights.setdefault(task, {})[subset] = 1 - sum(item.get(task, {}).get(subset, 0) for item in others)
     slots[replaced_id] = replace(slots[replaced_id], weights=weights)
     slot = slots[replaced_id]
-    evidence = history[index][1] if index < len(history) else slot.evidence
+    evidence = (history[index][1] if index < len(history) else None) or slot.evidence
     if is_withdrawal or slot.digests == digests:
         history = history[:index]
     elif not history or history[-1][0] != slot.digests:  # An undone change has removed it.
@@ -461,16 +462,24 @@ def _reset_rollout(selection: Selection) -> Selection:
     )
 
 
-def _advance_rollout(selection: Selection, slot_id: int, observation: Observation, mesh: MeshState) -> Selection:
+def _advance_rollout(
+    selection: Selection, slot_id: int, observation: Observation, mesh: MeshState, previous_evidence: Mapping[str, int]
+) -> Selection:
     """Return `selection` with the round counted, and without the slots of other encoders if the rollout ends."""
     slot, verdict = selection.slots[slot_id], evaluate_rollout(selection, observation, mesh)
-    passed_round_count = selection.passed_round_count + 1 if verdict.has_passed else 0
+    pairs = _list_rollout_gains(slot_id, observation, mesh)
+    may_lose = any(_may_lose_alone(sensor, pairs, observation) for sensor in selection.unproven_sensors)
+    # A node that lacks the restored log's evidence has the withdrawn one's, which a weaker encoder may never approach.
+    is_settled = selection.rollback_evidence == slot.evidence and all(
+        0 < count <= MAX_SETTLED_EVIDENCE_RATIO * previous_evidence.get(sensor, 0)
+        for sensor, count in observation.evidence.items()
+        if count < 0.5 * slot.evidence.get(sensor, 0)
+    )
+    passed_round_count = selection.passed_round_count + 1 if verdict.has_passed or (is_settled and not may_lose) else 0
     has_served = selection.has_served_in_rollout or not (mesh.is_catching_up or mesh.has_missed_rollout)
     is_proved = mesh.is_in_sync and passed_round_count >= (SETTLING_ROUND_COUNT if has_served else 1)
     # The logs of a restored definition may be lost, or on holders that the node cannot reach.
     evidence = slot.evidence if slot.digests == observation.digests else selection.rollback_evidence
-    pairs = _list_rollout_gains(slot_id, observation, mesh)
-    may_lose = any(_may_lose_alone(sensor, pairs, observation) for sensor in selection.unproven_sensors)
     is_restored = evidence is not None and _has_evidence(observation, evidence, 0.5) and not may_lose
     if mesh.is_catching_up or not (observation.current_tasks and (selection.is_promoted or is_proved or is_restored)):
         return replace(selection, passed_round_count=passed_round_count, has_served_in_rollout=has_served)

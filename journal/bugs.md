@@ -29,6 +29,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](bug-score-dips-in-label-stream.md#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). |
 | 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
 | 2 | [A removed link ends although its replacement has never been up](bug-kept-link-ends-too-early.md) | fixed; the rest is open |
+| 2 | [A store whose class list precedes the manifest's history gives a removed class's labels to an added one](bug-list-before-history-takes-other-class.md) | fixed, except for the cases under Limit; the rest is open |
 | 2 | [A wiped node with few labels scores less than before](bug-wipe-loses-stepped-weights.md) | fixed, except for snapshots that release 0.5.0 took, whose earlier rounds no node has kept; the rest is open |
 | 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bug-restore-after-wipe-returns-class-samples.md) | fixed, except for the cases under Limit; the rest is open |
 | 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed; the rest is open |
@@ -324,6 +325,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A retired node that still runs returns to its installed settings](bug-retired-node-loses-published-keys.md) | fixed |
 | 2 | [A reversed `round_seconds` leaves marks that block a link](bug-marks-of-another-round-length.md) | fixed |
 | 2 | [A reverted trial leaves the labels of a task without class names permuted](bug-reverted-trial-permutes-unnamed-labels.md) | fixed |
+| 2 | [A rollback never ends on a node that lacks the restored log's evidence](bug-rollback-never-ends-after-wipe.md) | fixed |
 | 2 | [A rollout ends on weaker evidence than in release 0.4.0](bug-rollout-rule-is-weaker.md) | fixed |
 | 2 | [A rotation that directly follows random labels is taken for more of them](bug-rotation-after-faulty-labels.md) | fixed |
 | 2 | [A row of 0.1.0 that 0.3.0 extended and then corrected returns after the upgrade](bug-rounded-part-is-not-recognised.md) | fixed |
@@ -340,7 +342,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A smaller `input_shape` removes the programs](bug-changed-shape-disables-programs.md) | fixed |
 | 2 | [A start migrates copies of the database before the database itself](bug-start-migrates-database-repeatedly.md) | fixed |
 | 2 | [A store that misses the naming and a reordering of its classes mislabels its samples](bug-missed-class-names-mislabel-samples.md) | fixed for published changes |
-| 2 | [A store whose class list precedes the manifest's history gives a removed class's labels to an added one](bug-list-before-history-takes-other-class.md) | fixed |
 | 2 | [A stored peer list returns after it has ended, or prevents the start](bug-stored-peer-lists.md) | fixed |
 | 2 | [A stream of correct labels makes a healthy fleet revert its log](bug-healthy-stream-reverts-log.md) | fixed |
 | 2 | [A stuck receiver undoes a corrected rotation](bug-stuck-receiver-undoes-rotation.md) | fixed |
@@ -753,6 +754,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [`held_out_score` stays too high after an upgrade from 0.1.0 through a later release](bug-score-after-indirect-upgrade.md) | fixed |
 | 3 | [`holder_count` stays up to 2 too high after holders leave](bug-holder-count-stays-high.md) | fixed |
 | 3 | [`ingest` prints a file's terminal escape sequences](bug-ingest-prints-escape-sequences.md) | fixed |
+| 3 | [`is_fleet_large` fills the manifest of an upgraded fleet of 12,000 nodes](bug-large-upgraded-fleet-cannot-publish.md) | fixed |
 | 3 | [`publish` does not say that its node has not stored the revocations](bug-publish-ignores-unstored-revocation.md) | fixed |
 | 3 | [`publish` through a node whose key was reissued reaches no other](bug-reissue-through-own-node.md) | fixed |
 | 3 | [`samples export --url` refuses labels of an earlier size](bug-remote-export-refuses-earlier-sizes.md) | fixed |

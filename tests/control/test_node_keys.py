@@ -1,6 +1,7 @@
 """A node's published keys depend only on its id and the latest manifest."""
 
 import errno
+import json
 import math
 import random
 import shutil
@@ -28,6 +29,7 @@ from sheafmesh.model.encoders import build_mlp_encoder
 from sheafmesh.node.limits import compute_healing_budget_bytes
 from sheafmesh.runtime.daemon.overlay_trials import MAX_TRIAL_START_COUNT, OverlayTrials
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
+from sheafmesh.runtime.fleet.baselines import HAS_ALL_KEYS
 from sheafmesh.runtime.fleet.revisions import PUBLISHED_NODE_KEYS, list_node_keys
 
 EVICTING = {"storage": {"sample_overflow": "evict_oldest", "sample_limit_bytes": 2**20}}
@@ -462,6 +464,23 @@ def test_keys_of_12000_nodes_with_long_ids_and_different_uplinks_fit(offline_fle
 
     keys = list_node_keys(signed.decode_content(), tables)
     assert all(table.items() <= keys[node_id].items() for node_id, table in tables.items())
+
+
+def test_is_fleet_large_of_an_upgraded_fleet_needs_no_ids_in_a_manifest_at_its_limit(offline_fleet, monkeypatch):
+    fleet, path = offline_fleet, Path("fleet/baselines.json")
+    fleet.install_nodes()
+    baselines = json.loads(path.read_text())  # An earlier release has enrolled the nodes.
+    path.write_text(json.dumps({i: {k: v for k, v in baselines[i].items() if k != HAS_ALL_KEYS} for i in baselines}))
+    monkeypatch.setattr("sheafmesh.runtime.fleet.enrollment.LARGE_FLEET_NODE_COUNT", 3)
+    fleet.enroll_nodes()
+    monkeypatch.setattr(FleetManifest, "is_oversized", lambda manifest: len(manifest.nodes) > 1)
+
+    for expected in ([True] * 3, [True, False, True], [True, False, True]):
+        fleet.publish_fleet()
+
+        assert not fleet.get_manifest().decode_content().is_oversized()
+        assert [fleet.get_config(node_id).is_fleet_large for node_id in "abc"] == expected
+        fleet.edit_node("b", is_fleet_large=None)
 
 
 def enroll_line(fleet, rng, port=7400, sensors="position"):

@@ -101,13 +101,13 @@ class EnrolledNodes:
         group, and so gets only those that have changed. Links above `MAX_LINK_BYTES` are in no group either.
         """
         nodes, default_keys, grouped = dict(previous.nodes), dict(previous.default_keys), previous.index_node_groups()
+        partial = previous.index_node_groups(is_partial=True)
         for node_id, table in self.tables.items():
             baseline, tag = self.baselines[node_id], compute_node_tag(node_id)
-            earlier_keys = {*nodes.get(node_id, ()), *baseline.get(CHANGED_KEYS, ())}
+            published_keys = {*nodes.get(node_id, ()), *partial.get(tag, ())}
+            earlier_keys = {*published_keys, *baseline.get(CHANGED_KEYS, ())}
             earlier_defaults = default_keys.pop(node_id, {})
-            if tag not in grouped and (
-                defaults := _select_defaults(baseline, nodes.get(node_id, ()), earlier_defaults)
-            ):
+            if tag not in grouped and (defaults := _select_defaults(baseline, published_keys, earlier_defaults)):
                 default_keys[node_id] = defaults
             if keys := [
                 key

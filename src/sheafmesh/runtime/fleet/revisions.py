@@ -48,10 +48,11 @@ def list_node_keys(manifest: FleetManifest, node_ids: Iterable[str]) -> dict[str
 
     A node that was enrolled after the manifest is in none of its groups, and keeps its own keys.
     """
-    grouped, tables = manifest.index_node_groups(), {}
+    grouped, partial, tables = manifest.index_node_groups(), manifest.index_node_groups(is_partial=True), {}
     for node_id in node_ids:
-        keys = grouped.get(compute_node_tag(node_id))
-        table = ({} if keys is None else dict.fromkeys(GROUPED_KEYS) | keys) | manifest.nodes.get(node_id, {})
+        tag = compute_node_tag(node_id)
+        table = dict.fromkeys(GROUPED_KEYS) | grouped[tag] if tag in grouped else partial.get(tag, {})
+        table = table | manifest.nodes.get(node_id, {})
         if node_id in manifest.stable_keys and node_id not in manifest.canary_ids:
             table |= manifest.stable_keys[node_id]
         tables[node_id] = {key: value for key, value in table.items() if key in PUBLISHED_NODE_KEYS}

@@ -35,3 +35,12 @@ The last row's later labels are also those of an antenna that has turned back.
 
 A rotation whose labels all come from under about two fifths of the site is corrected only there, until other labels arrive. An obstacle gives the same labels.
 An estimate that finds a change runs the filter up to six more times.
+
+The table has the cost of this fix and [that for lanes](bug-second-lane-counts-as-rotation.md) on the streams of `benchmarks.task_study.changes`: four DeepSense sites and ten seeds, with radial basis functions as features.
+
+| corrected, of 40 sets | before | now |
+| --- | --- | --- |
+| A rotation, after 12, 16, 32 and 64 labels | 38, 38, 40, 40 | 36, 38, 40, 40 |
+| A rotation, after 4 and 8 drives | 14, 31 | 14, 30 |
+| An obstacle, after 12, 16, 32 and 64 labels | 21, 21, 37, 38 | the same |
+| An obstacle, after 4 and 8 drives | 18, 27 | 19, 26 |

@@ -23,3 +23,6 @@ No rule for a single row can flag such a position. It needs the distribution of 
 ## Attempts that failed
 
 Flagging a row if any of the last 16 or 64 was an outlier flags 37% or 82% of the test's shifted positions. That misses the test's 90%, and one user off the road would flag every other user's requests.
+
+Flagging all rows while a tenth of the last 256 are outliers, and a tenth of the samples are far from all of those, flags 94% of the shifted positions and none of the unshifted.
+But it flags every valid request if the traffic uses three quarters of the road and a fifth of it is off the road, since that gives the same two fractions.

@@ -26,7 +26,7 @@ Labels and models:
 
 - A rotation among two interleaved real users was corrected after 350 labels, and not after 200 (real processes). With two translated roads, one took 80 labels against 20.
 - In-process, `tasks/beam/extent.py` missed a rotation on 1 or 2 of 4 seeds, across the ends of the beam axis and at a site with one stop. A very noisy second sensor can hide a rotation.
-- After a local change, rows outside the head's history train the encoders with their old labels.
+- After a local change, rows outside the head's history train the encoders with their old labels. With 3,000 and 7,500 old rows of a position, the changed area still scored 99 to 100 in-process; a camera was not tried.
 - Two drives of a stuck receiver cost up to 24 points more than unlabelled ones ([figures](drift-filter.md#abstaining)).
 - 150 to 1,500 independent array snapshots count as 1 to 6 scenes; one set fell from 384 to 51 with the rule for few frames. `rare-events` gained 0.11 in one run of the privacy review.
 - Real rows that are sorted by beam get false corrections in-process; in 4 of 64 sets, 1 to 15% of the labels move. Their runs of one beam look like a stuck receiver, and their order like a gradual rotation. A rotation that is undone is not followed from the labels of one stop.

@@ -178,7 +178,8 @@ def draw_road(row_count, seed, start, vector, noise=1.0, beam_range=(4, 28)):
 
 LONG_ROAD = ((0, 0), (2000, 0), 3.0)
 ROAD_LAYOUTS = {
-    "five roads": [((200 * index, 20), (50, 0)) for index in range(5)],
+    "five roads": [((1000 * index, 20), (50, 0)) for index in range(5)],
+    "six roads": [((1000 * index, 20), (50, 0)) for index in range(6)],
     "twelve roads": [((200 * index, 20), (50, 0)) for index in range(12)],
     "side road": [LONG_ROAD, ((1000, 40), (100, 0))],
     "side road first": [((1000, 40), (100, 0)), LONG_ROAD],

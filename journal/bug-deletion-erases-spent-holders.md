@@ -35,12 +35,18 @@ fell from 85 to 63, and now goes from 89 to 87.5.
 | --- | --- |
 | Continue a private log from the earlier encoder, on the pole's own labels | The deleted site's probe fell from 84 to 17, but the pole from 82 to 67. From the initial weights it reached 61. |
 | The same from half of the earlier weights | 65 |
+| A firmer anchor, with a training fraction of 0.1, and no erasure | The shared encoder's probe keeps the poles' site (76 to 71), but also the deleted one (85 to 81), and learns the new one only to 36 |
+| The same with 0.4 | It loses both, at 36 and 38, and learns the new one to 80 |
 
-The anchor holds the deleted labels and the poles' in the same weights, so a firmer one would keep both, on every node. It was not tried.
+## Why the shared encoder cannot keep their site
+
+Take two fleets in which the roof's and the poles' sites are swapped, and whose logs have reached the same weights. Entries hold only sums, the roof's samples are erased, and spent holders may release nothing.
+So all that can retrain the log is equal in both, yet one must keep the site that the other must unlearn. A fix needs a further release by the poles, beyond their budget or from a part of it that is reserved,
+or state that separates each holder's part of the weights. Both change the protocol. On the poles themselves their readings separate the sites, which [the distillation](bug-earlier-model-serves-deleted-labels.md#distillation) uses.
 
 ## Cost
 
-- Such a holder keeps serving a frozen model that has learned the deleted labels, without a time limit, if that is clearly better on its rows. The shared encoder unlearns as before.
+- Such a holder keeps serving a frozen model without a time limit, if that is better on its rows. Its encoder is distilled, and keeps what the deleted labels have taught about the holder's own readings. The shared encoder unlearns as before.
 - A protected slot is refitted and stored even without weight.
 - These still end on the retrained log or on `local`: holders after a deletion that erases over two thirds, nodes that never contributed, holders without a budget beside spent ones, and a holder that has itself withdrawn a fifth of its rows since the last retraining.
   The model from just before the retraining is not in the backup, so a wipe loses it.

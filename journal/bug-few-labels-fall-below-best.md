@@ -125,3 +125,13 @@ Three of these four nodes have 10 to 85 blockage labels. Their best F1 that we s
 | Index targets spread over beams with similar features | not run | not run | not run | not run | 0 |
 
 None was kept. The first two leave the largest losses. [The third](bug-score-dips-in-label-stream.md#spreading-the-targets) concerns only beam indices, so it would pass the expected failure without helping the blockage nodes.
+
+## 200 further fleets
+
+At 0c5019ad, 3 of 200 fresh fault-free fleets fail. These are their runs at a8a60b4d, where no change was aimed at them:
+
+| fleet | loss | node |
+| --- | --- | --- |
+| 4120158 | 3.0 | 11 distinct labels, stored many times. It scores 48.7 in round 5, before its first snapshot, and 39 to 43 from then on. |
+| 4120159 | passes; it had lost 2.3 | Its run has probably only taken another course. |
+| 4120180 | 2.3 | 12 labels at first. It peaks at 72.8 in round 50, and falls steadily to 70.0 in round 100. |

@@ -30,7 +30,7 @@ Labels and models:
 - Two drives of a stuck receiver cost up to 24 points more than unlabelled ones ([figures](drift-filter.md#abstaining)).
 - 150 to 1,500 independent array snapshots count as 1 to 6 scenes; one set fell from 384 to 51 with the rule for few frames. `rare-events` gained 0.11 in one run of the privacy review.
 - Real rows that are sorted by beam get false corrections in-process; in 4 of 64 sets, 1 to 15% of the labels move. Their runs of one beam look like a stuck receiver, and their order like a gradual rotation. A rotation that is undone is not followed from the labels of one stop.
-- A node that was stopped while it retrained `local` after a deletion scored 77 in place of 88 for about 35 rounds (real processes, once).
+- A node that was stopped while it retrained `local` after a deletion scored 77 in place of 88 for about 35 rounds (real processes, once). A simulated kill in that retraining cost nothing.
 - A site with 1% of blockages kept a rollout open once. A site without any may never leave `local` for an equally good `shared`.
 - If under 90% of a wiped node's samples return, each restart may retrain `local`. `LocalTrial` counts empty entries as a log's age.
 

@@ -17,7 +17,7 @@ from sheafmesh.storage.correction_file import Correction
 from sheafmesh.storage.fingerprints import ClassNames, Fingerprint, hash_bytes, hash_values
 from sheafmesh.storage.reference_rows import list_reference_readings, save_reference_readings
 from sheafmesh.storage.sample_encoding import StoredArray, decode_sample
-from sheafmesh.storage.sample_history import SampleHistory
+from sheafmesh.storage.sample_history import SampleHistory, hash_timestamp
 from sheafmesh.storage.sample_ids import NO_SOURCE, is_digest_id
 from sheafmesh.storage.sample_writer import SampleWriter
 from sheafmesh.storage.types import ClassList
@@ -83,9 +83,13 @@ class CorrectionWriter(SampleWriter):
             self._histories.save_history(history)
 
     def map_id_hashes(self) -> dict[int, int]:
-        """Return the sequences of the rows of `samples`, by the hashes of their ids."""
-        rows = self._execute("SELECT rowid, id FROM samples")
-        return {hash_bytes(sample_id.encode()): sequence for sequence, sample_id in rows}
+        """Return the sequences of the rows of `samples`, by the hashes of their ids and by `hash_timestamp`."""
+        return {
+            id_hash: sequence
+            for sequence, sample_id in self._execute("SELECT rowid, id FROM samples")
+            for id_hash in (hash_bytes(sample_id.encode()), hash_timestamp(sample_id))
+            if id_hash is not None
+        }
 
     def apply_corrections(
         self,
@@ -199,8 +203,8 @@ class CorrectionWriter(SampleWriter):
         self, correction: Correction, sequences: Mapping[int, int], incomparable_tasks: Collection[str]
     ) -> SampleHistory | None:
         """Return the history of the record's sample: preferably a stored one, and last an evicted one."""
-        histories = []
-        for id_hash in correction.list_id_hashes():
+        histories, id_hashes = [], correction.list_id_hashes()
+        for id_hash in [*id_hashes, *filter(None, [correction.history.timestamp_hash])]:
             stored = [self._histories.load_history(sequences[id_hash])] if id_hash in sequences else []
             for history in stored + self._histories.find_by_id_hash(id_hash):
                 while history.original_sequence and self._histories.has_history(history.original_sequence):

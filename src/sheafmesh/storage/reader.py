@@ -316,7 +316,8 @@ class StoreReader:
 
     def _find_rowid(self, sample_id: str) -> int:
         query = f"SELECT rowid FROM samples WHERE id = ? AND {schema.IS_STORED}"
-        if (row := self._connection.execute(query, (sample_id,)).fetchone()) is None:
+        stored_id = HistoryTable(self._connection).resolve_timestamp(sample_id)
+        if (row := self._connection.execute(query, (stored_id,)).fetchone()) is None:
             raise UnknownSampleError(sample_id)
         return int(row[0])
 

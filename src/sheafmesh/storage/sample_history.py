@@ -16,7 +16,7 @@ from sheafmesh.storage.fingerprints import (
     hash_bytes,
     hash_values,
 )
-from sheafmesh.storage.sample_ids import NO_SOURCE, is_digest_id, list_spellings
+from sheafmesh.storage.sample_ids import NO_SOURCE, is_digest_id, list_spellings, normalize_timestamp
 
 _ANCHOR_INTERVAL = 4
 _MAX_ZERO_COUNT = 9  # After the decimal point of an id, as in a time with nanoseconds.
@@ -57,6 +57,7 @@ class SampleHistory(msgspec.Struct, array_like=True):
     has_assigned_lineage: bool = False  # Release 0.5.0 made that correction, so its lineage differs between stores.
     had_digest_id: bool = False  # It is removed, and had the id that a release before 0.5.0 gave a row without one.
     correction_unix_microseconds: int = 0  # It orders only corrections of stores that lacked each other's.
+    timestamp_hash: int | None = None  # Of its id in any unit, if the store knew no other unit when it was added.
 
     @property
     def is_deleted(self) -> bool:
@@ -149,6 +150,11 @@ def _compute_index_keys(sensors: tuple[str, ...], inputs: Mapping[str, int]) -> 
     return [sensors_hash ^ inputs[name] for name in sensors if inputs.get(name)]
 
 
+def hash_timestamp(sample_id: str) -> int | None:
+    """Return a hash that a timestamp id has in all units, and that is the hash of no id. Return None for other ids."""
+    return hash_values("timestamp", text) if (text := normalize_timestamp(sample_id)) else None
+
+
 def is_anchor(rounded_hash: int) -> bool:
     """Return whether the table `readings` has this value of `rounded_inputs`."""
     return rounded_hash % _ANCHOR_INTERVAL == 0
@@ -204,6 +210,10 @@ class HistoryTable:
     def resolve_id(self, sample_id: str) -> str:
         """Return `sample_id`, or another spelling of its number if only that is known."""
         return sample_id if self.find_all(sample_id) else next(iter(self.list_known_spellings(sample_id)), sample_id)
+
+    def resolve_timestamp(self, sample_id: str) -> str:
+        """Like `resolve_id`, but only for a timestamp, whose spellings are one id whatever a row's content."""
+        return self.resolve_id(sample_id) if normalize_timestamp(sample_id) else sample_id
 
     def list_known_spellings(self, sample_id: str, id_formats: Collection[str] = ()) -> list[str]:
         """Return the other spellings of `sample_id` that a sample has or had. One query excludes all of a new id's."""

@@ -26,6 +26,12 @@ def is_digest_id(sample_id: str) -> bool:
     return bool(_DIGEST_ID.fullmatch(sample_id))
 
 
+def normalize_timestamp(sample_id: str) -> str | None:
+    """Return the form that a timestamp has in all units, or None if `sample_id` is no timestamp."""
+    match = _TIMESTAMP_ID.fullmatch(sample_id)
+    return match and f"{match[1]}.{(match[2] or '').rstrip('0')}{match[3]}"
+
+
 def list_spellings(sample_id: str, max_zero_count: int, id_formats: Collection[str] = ()) -> list[str]:
     """Return 12 for 12.0, 12.0, 12.00, ... for 12, and `sample_id` in each format string of `id_formats` that applies.
 

@@ -27,7 +27,7 @@ from sheafmesh.storage.fingerprints import (
 from sheafmesh.storage.rounded_copies import RowHashes, find_rounded_copy
 from sheafmesh.storage.row_digests import find_digested_samples, is_digest_of
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample, encode_samples
-from sheafmesh.storage.sample_history import SampleHistory
+from sheafmesh.storage.sample_history import SampleHistory, hash_timestamp
 from sheafmesh.storage.sample_ids import is_digest_id, parse_source_id
 from sheafmesh.storage.sample_writer import SampleWriter
 from sheafmesh.storage.types import SampleBatch
@@ -138,7 +138,7 @@ class SampleInserter(SampleWriter):
         if has_derived_ids:
             self.extend_reading_index(self._manifest.last_sequence)
             self._check_rounded_digests(sample_ids)
-        for sample_id, row in zip(sample_ids, self.iterate_rows(), strict=True):
+        for sample_id, row in zip(map(self._histories.resolve_timestamp, sample_ids), self.iterate_rows(), strict=True):
             histories = self._histories.find_all(sample_id) or [
                 history
                 for spelling in self._histories.list_known_spellings(sample_id, self._manifest.id_formats)
@@ -274,6 +274,7 @@ class SampleInserter(SampleWriter):
         history = self._create_history(sample_id)
         # A client of 0.1.0 rounds to float32, and a later client sends the same file in its own precision.
         history.is_rounded = is_digest_id(sample_id) and all(item.dtype != "<f8" for item in row.sample.inputs.values())
+        history.timestamp_hash = hash_timestamp(sample_id)
         history.add_row(row.fingerprints[history.is_rounded])
         if history.source_id:
             history.rounded_inputs = hash_rounded_readings(row.sample)

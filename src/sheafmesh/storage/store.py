@@ -302,6 +302,7 @@ class Store(StoreReader):
         return write(step_fraction)
 
     def _is_deleted(self, sample_id: str) -> bool:
+        sample_id = HistoryTable(self._connection).resolve_timestamp(sample_id)
         row = self._connection.execute(f"SELECT {schema.IS_STORED} FROM samples WHERE id = ?", (sample_id,)).fetchone()
         if row is not None:
             return not row[0]

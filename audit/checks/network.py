@@ -15,6 +15,7 @@ IP_UDP_HEADER_BYTES = 28
 MAX_DATAGRAM_BYTES = 1200
 MIN_ENTROPY_BITS = 7.9  # Per byte, over all datagrams of a node. Only the headers are not ciphertext.
 ENTROPY_MIN_DATAGRAM_BYTES = 500
+MAX_ENTRY_LAG_ROUNDS = 2
 
 
 def check_budget(history: History) -> Result:
@@ -120,14 +121,42 @@ def check_reconvergence(history: History) -> Result:
     return result
 
 
+def _find_local_reply(history: History, export: Record) -> Record | None:
+    """Return the first status from the round of `export` on, if its `served_sources` has `local`."""
+    replies = (status["reply"] for status in history.get_replies("status", export["node"]))
+    reply = next((item for item in replies if (item["round"] or 0) >= export["round"]), None)
+    return reply if reply and "local" in reply.get("served_sources", ()) else None
+
+
+def _has_shared_entry(history: History, node_id: str, reply: Record, sensor: str) -> bool:
+    """Return whether another holder has reported the entry of `reply`, within `MAX_ENTRY_LAG_ROUNDS` of its round."""
+    return any(
+        abs((status["reply"]["round"] or 0) - reply["round"]) <= MAX_ENTRY_LAG_ROUNDS
+        and status["reply"]["encoders"].get(sensor, {}).get("entry_hash") == reply["encoders"][sensor]["entry_hash"]
+        for status in history.get_replies("status")
+        if status["node"] != node_id
+    )
+
+
 def check_disagreement(history: History) -> Result:
-    """At the bound, each copy's RMS distance from the mean embedding is within the threshold times the RMS spread."""
+    """At the bound, each copy's RMS distance from the mean embedding is within the threshold times the RMS spread.
+
+    The export of a node that serves `local` has its private encoders in place of its copies. Each of its copies must
+    be at an entry that another holder has at that time.
+    """
     result = Result()
     for name, exports in itertools.groupby(history.get_records("export"), lambda export: export["name"]):
         copies = defaultdict(dict)
         for export in exports:
+            node_id, local_reply = export["node"], _find_local_reply(history, export)
             for sensor, embeddings in export["embeddings"].items():
-                copies[sensor][export["node"]] = np.array(embeddings)
+                if local_reply:
+                    result.add_observation(
+                        _has_shared_entry(history, node_id, local_reply, sensor),
+                        f"{node_id} in export '{name}': no other holder has its {sensor} entry",
+                    )
+                else:
+                    copies[sensor][node_id] = np.array(embeddings)
         disagreements = {}
         for sensor, node_copies in copies.items():
             mean = np.mean(list(node_copies.values()), axis=0)
@@ -138,5 +167,5 @@ def check_disagreement(history: History) -> Result:
                 disagreement <= history.fleet["disagreement_threshold"],
                 f"{node_id} in export '{name}': {sensor} disagrees by {disagreement:.3f}",
             )
-        result.notes.append(f"{name}: at most {max(disagreements.values()):.4f}")
+        result.notes.append(f"{name}: at most {max(disagreements.values(), default=0):.4f}")
     return result

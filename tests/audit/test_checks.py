@@ -401,3 +401,19 @@ def test_catch_up_during_changes_may_last_for_the_fleets_bound(
     select_records(records, "heal", None, 24, 24)[0]["deadline"] = 24 + bound_rounds
     select_records(records, "predict", "b", 24, 24.35)[0]["status"] = 503
     assert bool(CLIENT_CHECKS["availability"](History(records)).violations) == is_found
+
+
+@pytest.mark.parametrize(
+    ("sources", "entry_hash", "violation_count"),
+    [
+        (["local", "retained"], "hash-28", 0),
+        (["local"], "fork", 1),
+        (["local"], "hash-25", 1),
+        (["shared", "retained"], "hash-28", 2),
+    ],
+)
+def test_disagreement_compares_the_log_entry_of_a_node_that_serves_local(records, sources, entry_hash, violation_count):
+    (export,), (status,) = (select_records(records, kind, "a", 28, 29) for kind in ("export", "status"))
+    export["embeddings"] = {"radar": (np.eye(3) + 0.1).tolist()}
+    status["reply"]["served_sources"], status["reply"]["encoders"]["radar"]["entry_hash"] = sources, entry_hash
+    assert len(FLEET_CHECKS["disagreement"](History(records)).violations) == violation_count

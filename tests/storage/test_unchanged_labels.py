@@ -10,7 +10,9 @@ from sheafmesh.runtime.backup import write_backup
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.samples.batches import validate_labels
 from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.types import SampleBatch
 from tests.storage.test_corrections import restore_backup
 from tests.storage.test_repeated_ingest import build_class_config
 from tests.storage.test_restored_classes import FIRST_NAMES, add_labels, publish_classes
@@ -70,3 +72,14 @@ def test_repeated_index_without_a_name_trains_again_and_is_not_withdrawn(tmp_pat
     add_labels(build_class_config(tmp_path / "data", list(FIRST_NAMES)) if had_names else build_config(3), [0, 1, 2])
     assert relabel_all(config := build_config(4), [0, 3, 2]) == (3, 1)
     assert load_training_classes(config) == [0, 3, 2]
+
+
+@pytest.mark.parametrize(
+    ("label", "withdrawn_count"),
+    [([1, 0, 1], 0), ([1, 0, np.nan], 0), ([0, 0, 1], 1), ([np.nan, 0, 1], 1), ([np.nan] * 3, 1)],
+)
+def test_relabelling_that_only_fills_missing_values_withdraws_nothing(label, withdrawn_count):
+    store, partial_labels = MemoryStore(), {"blockage": np.array([[1, np.nan, np.nan]], np.float32)}
+    store.add_samples(["frame"], SampleBatch({"position": np.ones((1, 2), np.float32)}, partial_labels))
+    assert store.relabel_samples(["frame"], {"blockage": np.array([label], np.float32)}) == 1
+    assert store.manifest.withdrawn_sample_count == withdrawn_count

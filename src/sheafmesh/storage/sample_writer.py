@@ -9,6 +9,7 @@ import sqlite3
 from collections.abc import Mapping, Sequence
 
 import msgspec
+import numpy as np
 
 from sheafmesh.config import StorageSettings
 from sheafmesh.storage import schema
@@ -47,6 +48,14 @@ def select_changed_labels(
 def _is_resized(old: StoredArray | None, new: StoredArray | None, class_lists: Sequence[ClassList]) -> bool:
     """Return whether `new` is `old` for another number of classes."""
     return bool(old and new and old.shape != new.shape and resize_label(old, new.shape[0], class_lists) == new)
+
+
+def _is_completed(old: StoredArray, new: StoredArray | None) -> bool:
+    """Return whether `new` differs from `old` only where that is NaN, as for a missing horizon."""
+    if new is None or new.shape != old.shape:
+        return False
+    old_values = old.decode_values()
+    return bool(np.all(np.isnan(old_values) | (old_values == new.decode_values())))
 
 
 class SampleWriter:
@@ -102,7 +111,7 @@ class SampleWriter:
         is_replaced = any(
             task not in class_names or not _is_resized(old, labels[task], self._manifest.class_lists.get(task, ()))
             for task, old in sample.labels.items()
-            if task in labels
+            if task in labels and not _is_completed(old, labels[task])
         )
         if is_withdrawal and is_replaced:  # Without `is_withdrawal`, nothing has used the replaced labels.
             self._manifest.count_withdrawals(1, history.sequence)

@@ -221,6 +221,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [2 MB of gRPC messages without a token take 800 MiB](bug-grpc-messages-exhaust-memory.md) | fixed |
 | 2 | [A CSV file that is saved again with 15 digits brings back its deleted rows](bug-rounded-copy-restores-deleted-rows.md) | fixed |
 | 2 | [A Parquet file that is saved with another time unit is stored twice](bug-timestamp-id-depends-on-unit.md) | fixed |
+| 2 | [A relabelling that fills missing horizons counts as a withdrawal](bug-filled-horizons-count-as-withdrawn.md) | fixed |
 | 2 | [A backup from before a finished rollout cannot start](bug-restore-after-finished-rollout-prevents-start.md) | fixed |
 | 2 | [A backup on a new machine gives a removed class's labels to another](bug-replaced-machine-renames-removed-class.md) | fixed |
 | 2 | [A backup returns a reading that a sample was restored without](bug-backup-returns-removed-reading.md) | fixed |

@@ -21,7 +21,7 @@ The high-water marks outlive a restart, and were at the fast time. A mark is dro
 ## Fix
 
 Both nodes have reported the fast rounds, so their own round numbers lead mesh time and never go back. A node with such a lead says in its reports when it ends.
-While a mark is ahead of mesh time, the receiver orders that peer's updates by the peer's round numbers. It does so too if it has no mark and leads mesh time itself. Their age still counts in mesh time.
+While a mark is ahead of mesh time, the receiver orders that peer's updates by the peer's round numbers. It does so too if it has no mark, and started with a confirmed round that is ahead of mesh time. Their age still counts in mesh time.
 A node without a model now also takes a new number in each round.
 
 In a line of four real nodes, the corrected pair refused no update in 30 rounds, and the rounds in both tables of applied updates increased.
@@ -34,8 +34,12 @@ A node without a model now needs eight rounds for each round of its lead, like a
 ## What stays open
 
 A sender that has lost its round numbers has no lead, and release 0.5.0 neither sends nor reads one. Those updates are refused while their mark is ahead of mesh time. If that mark was dropped, they are applied.
+So are those of a stream whose mark was dropped, and that stays idle until the receiver's next restart. A node that was fast beside one neighbour also orders the updates of another one with a lead by that one's numbers.
 
 ## Attempts that failed
+
+At first, any lead of its own counted as a dropped mark. An independent model that tested the fix showed that two nodes which were fast only while alone then created marks ahead of mesh time,
+and refused each other after a reinstallation (`::test_neighbors_that_were_fast_only_while_alone_get_no_marks_ahead_of_mesh_time`). Only a confirmed clock exchanges updates, so only that counts now.
 
 While a mark was more than a round in the future, the peer's updates formed a further stream, whose name ended in `+`. That broke the second promise, and the checkers missed it, since they compare within a stream.
 An independent model that tested the log ran a pair of real nodes 60 rounds fast, and restarted them with the fleet's time. One applied its neighbour's updates of rounds 75 to 88, then of rounds 39 to 74, and then of most rounds from 75 to 86 again.

@@ -23,6 +23,7 @@ It also notes whether a budget was charged before such a report. The node then r
 and is replaced, like that of a node without peers.
 
 The first report used to decide, so at a heal a neighbour without the total could win a race against one with it. The node now waits for the reports of all its links, for up to 2.2 rounds after the first.
+That wait at first restarted with each contact. An independent model that tested it showed that a bus with only short contacts then never joined its log (`::test_holder_that_starts_isolated_joins_the_log_although_each_contact_is_short`). A process now waits once.
 
 Waiting for a report before the first update was rejected without a trial: a new node looks the same, and a restored one does not have an empty account.
 

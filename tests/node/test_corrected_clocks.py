@@ -76,6 +76,25 @@ def test_corrected_pair_applies_updates_in_the_order_of_their_senders_rounds(clo
     assert 0 <= sender.get_status().round - sums[-1][1] <= 3
 
 
+def test_neighbors_that_were_fast_only_while_alone_get_no_marks_ahead_of_mesh_time():
+    recorder = UpdateRecorder()
+    simulation = create_line(["radar"] * 4, sample_count=0, observer=recorder)
+    run_round(simulation, 8)
+    cut_link(simulation, 1, 2)
+    cut_link(simulation, 2, 3)
+    for end_round, clock_errors in ((14, (100, 1000)), (40, (0, 0))):
+        for index, error_rounds in zip((2, 3), clock_errors, strict=True):
+            host = simulation.hosts[index]
+            host.kill_process()
+            host.clock_offset_seconds = error_rounds * simulation.deployment.fleet.round_seconds
+            host.start_process()
+        run_round(simulation, end_round)
+        simulation.blocked_links.clear()
+
+    assert 0 < simulation.hosts[2].get_status().round_lead < simulation.hosts[3].get_status().round_lead
+    assert 35 <= max(update.update_round for _, update in recorder.updates[2]) <= 41
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-corrected-clocks-refuse-updates.md")
 def test_corrected_node_refuses_no_update_of_a_reinstalled_neighbor():
     simulation = create_corrected_pair(1000, sample_count=0)

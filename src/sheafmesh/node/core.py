@@ -166,7 +166,7 @@ class Node:
         if predecessor and predecessor._config.fleet.authority_key == fleet.authority_key:
             self.revocations.add_revocations(predecessor.revocations.list_revocations(), now)
         self._refusals = RefusalLog(config.id)
-        self._ledger = UpdateLedger(fleet.max_stale_rounds, select_marks(fleet, stored))
+        self._ledger = UpdateLedger(fleet.max_stale_rounds, select_marks(fleet, stored), self._clock.confirmed_round)
         self._exchange = Exchange(self._transport, self._clock, self._ledger, self._refusals, now)
         context = SyncContext(
             config,
@@ -753,7 +753,6 @@ class Node:
             peer_ids = self._transport.link_table.get_expected_ids()
             are_reports_pending = is_contact_new and not self._reports.compute_radius(peer_ids, time)
             self.log_engine.restore_exposure_totals(report.receiver_exposures, are_reports_pending)
-        self._ledger.has_own_lead = self._rounds.compute_lead_end_round(self._clock.get_seconds(time)) > 0
         self._ledger.set_lead_end_round(peer_id, report.lead_end_round)
 
     def _prepare_reports(self, now: float) -> Callable[[str], bytes]:

@@ -40,13 +40,16 @@ def select_marks(fleet: FleetDefinition, records: Mapping[str, bytes]) -> bytes 
 
 
 class UpdateLedger:
-    """The high-water marks, by stream and peer."""
+    """The high-water marks, by stream and peer.
 
-    def __init__(self, max_stale_rounds: int, record: bytes | None) -> None:
+    `confirmed_round` is the disk's last round with a confirmed clock, up to which dropped marks may have reached.
+    """
+
+    def __init__(self, max_stale_rounds: int, record: bytes | None, confirmed_round: int = 0) -> None:
         self._max_stale_rounds = max_stale_rounds
         self._marks = _MARKS_DECODER.decode(record) if record else {}
         self._uncommitted: deque[AppliedUpdate] = deque(maxlen=_MAX_UNCOMMITTED_UPDATES)
-        self.has_own_lead = False  # A mark that this node has dropped may then be ahead of mesh time.
+        self._confirmed_round = confirmed_round
         self._lead_end_rounds: dict[str, int] = {}
         # The mesh round of the last update that had a lead, by stream and peer. Its duplicate may get another lead.
         self._mesh_marks: dict[tuple[str, str], int] = {}
@@ -65,7 +68,7 @@ class UpdateLedger:
             raise RefusalError("stale", f"{subject} is out of range in round {current_round}")
         marks = self._marks.setdefault(stream, {})
         mark, mesh_mark = marks.get(peer_id, -inf), self._mesh_marks.get((stream, peer_id), -inf)
-        is_mark_ahead = mark > current_round + 1 if peer_id in marks else self.has_own_lead
+        is_mark_ahead = marks.get(peer_id, self._confirmed_round) > current_round + 1
         has_lead = is_mark_ahead and update_round > mesh_mark
         lead = compute_lead(self._lead_end_rounds.get(peer_id, 0), update_round) if has_lead else 0
         if update_round + lead <= mark:

@@ -27,13 +27,11 @@ class PeerExposures:
         stored = records.get(PEER_EXPOSURES_RECORD)
         self._totals = msgspec.msgpack.decode(stored, type=_Totals) if stored else {}
         self._has_changed = False
-        self._first_report_time = self._last_report_time = -inf
+        self._first_report_time = inf
 
     def record_report(self, time: float) -> bool:
-        """Note a report, and return whether it is so soon after an isolation that live links may not have had one."""
-        if abs(time - self._last_report_time) >= LINK_TIMEOUT_ROUNDS:
-            self._first_report_time = time
-        self._last_report_time = time
+        """Note a report, and return whether it is so soon after the first that live links may not have had one."""
+        self._first_report_time = min(self._first_report_time, time)
         return time < self._first_report_time + LINK_TIMEOUT_ROUNDS
 
     def add_totals(self, peer_id: str, totals: Mapping[int, ExposureTotal]) -> None:

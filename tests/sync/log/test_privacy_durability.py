@@ -185,6 +185,22 @@ def test_updates_without_a_neighbor_wait_for_the_report_of_a_second_one(fault, d
     assert get_chain(wiped_neighbor).tip == get_chain(host).tip
 
 
+def test_holder_that_starts_isolated_joins_the_log_although_each_contact_is_short():
+    simulation = create_fleet(10, SAMPLE_COUNT, 10)
+    host = simulation.hosts[1]
+    cut_link(simulation, 1, 2)
+    for round_number in range(24):
+        simulation.blocked_links -= {(0, 1), (1, 0)}
+        if round_number < 12 or round_number % 6 >= 2:
+            cut_link(simulation, 0, 1)
+        run_round(simulation, round_number)
+        if round_number == 11:
+            assert host.node.log_engine._holders["camera"].ledger.has_unverified_charges
+
+    assert not host.node.log_engine._holders["camera"].ledger.has_unverified_charges
+    assert get_chain(simulation.hosts[0]).tip.fields.progress.step_count > 0  # Only that holder sends updates.
+
+
 def test_restore_of_a_private_log_does_not_renew_the_budget(released_snrs, exposure_limit):
     simulation = create_fleet(UNLIMITED_SAMPLE_COUNT, SAMPLE_COUNT)
     neighbor, host = simulation.hosts[0], simulation.hosts[1]

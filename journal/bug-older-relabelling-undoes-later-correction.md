@@ -1,10 +1,11 @@
 # An older relabelling in the corrections file undoes a later correction of the same sample
 
-- State: fixed
+- State: fixed, except for the case under Limit
 - Rank: 2
-- Scripts: `older_relabelling_undoes_later_correction`, also with `--machine`
+- Scripts: `older_relabelling_undoes_later_correction`, also with `--machine`; `relabelling_undoes_earlier_release_deletion --labels`; `restored_sample_stays_deleted_after_restore` shows the limit
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/storage/test_corrections.py::test_later_relabelling_of_two_machines_stays_and_so_does_a_deletion`, `tests/storage/test_corrections.py::test_older_relabelling_undoes_no_correction_of_a_copy_under_release_0_5_0`
+- Tests: `tests/storage/test_corrections.py::test_later_relabelling_of_two_machines_stays_and_so_does_a_deletion`, `tests/storage/test_corrections.py::test_older_relabelling_undoes_no_correction_of_a_copy_under_release_0_5_0`, `tests/storage/test_corrections.py::test_later_relabelling_on_a_spare_machine_stays_if_the_first_had_replaced_that_label`
+- Expected to fail: `tests/storage/test_corrections.py::test_relabelled_sample_that_release_0_5_0_has_restored_returns_to_an_earlier_backup`
 
 ## How it showed
 
@@ -21,4 +22,9 @@ Only a restoration ends a deletion. Each correction has its time, which decides 
 ## Cost
 
 A history has 1 more byte, or 9 after a correction. The order of two machines' corrections depends on their clocks, and an ingest after a wipe renews the time of those that it repeats.
-A sample that 0.5.0 restored after a backup stays deleted when that backup returns, until `--restore-deleted`. The record of a sample that was restored, or ingested after a wipe, still replaces a correction by 0.5.0.
+The record of a sample that was restored, or ingested after a wipe, still replaces a correction by 0.5.0.
+
+## Limit
+
+A sample that 0.5.0 restored after a backup stays deleted when that backup returns, until `--restore-deleted`. Before this fix, a later relabelling brought it back.
+Release 0.5.0 marks no restoration, so the store and the record equal those of a deletion after a return to that release. Keeping the deletion loses nothing that the file does not have.

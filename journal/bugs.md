@@ -32,6 +32,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A store whose class list precedes the manifest's history gives a removed class's labels to an added one](bug-list-before-history-takes-other-class.md) | fixed, except for the cases under Limit; the rest is open |
 | 2 | [A wiped node with few labels scores less than before](bug-wipe-loses-stepped-weights.md) | fixed, except for snapshots that release 0.5.0 took, whose earlier rounds no node has kept; the rest is open |
 | 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bug-restore-after-wipe-returns-class-samples.md) | fixed, except for the cases under Limit; the rest is open |
+| 2 | [An older relabelling in the corrections file undoes a later correction of the same sample](bug-older-relabelling-undoes-later-correction.md) | fixed, except for the case under Limit; the rest is open |
 | 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed; the rest is open |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | fixed for copies that have agreed, apart from the unlimited entries below. [The heal itself can still be late](bug-heal-across-failing-links.md) across several failing links in series; the rest is open |
 | 2 | [Most positions with an offset are not out of distribution](bug-shifted-positions-are-not-flagged.md) | open: `is_out_of_distribution` flags only 27 to 51% of the positions that are shifted by one standard deviation, at three of four real sites. |
@@ -221,6 +222,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [2 MB of gRPC messages without a token take 800 MiB](bug-grpc-messages-exhaust-memory.md) | fixed |
 | 2 | [A CSV file that is saved again with 15 digits brings back its deleted rows](bug-rounded-copy-restores-deleted-rows.md) | fixed |
 | 2 | [A Parquet file that is saved with another time unit is stored twice](bug-timestamp-id-depends-on-unit.md) | fixed |
+| 2 | [A backup in which a sample is relabelled ignores its deletion by 0.5.0](bug-relabelling-undoes-earlier-release-deletion.md) | fixed |
 | 2 | [A relabelling that fills missing horizons counts as a withdrawal](bug-filled-horizons-count-as-withdrawn.md) | fixed |
 | 2 | [A backup from before a finished rollout cannot start](bug-restore-after-finished-rollout-prevents-start.md) | fixed |
 | 2 | [A backup on a new machine gives a removed class's labels to another](bug-replaced-machine-renames-removed-class.md) | fixed |
@@ -404,7 +406,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [An encoder's threshold in physical units is applied to normalised readings](bug-threshold-gets-normalised.md) | fixed |
 | 2 | [An ingest across a slow link always times out](bug-slow-link-ingest.md) | fixed |
 | 2 | [An input shift quarantines a healthy node](bug-input-shift-quarantines-healthy-node.md) | fixed |
-| 2 | [An older relabelling in the corrections file undoes a later correction of the same sample](bug-older-relabelling-undoes-later-correction.md) | fixed |
 | 2 | [An output without recent labels is answered as 0](bug-output-without-recent-labels.md) | fixed |
 | 2 | [An unchanged site's labels are rotated by half a beam](bug-narrow-confusion-rotates-labels.md) | fixed |
 | 2 | [An unusable pin of release 0.2.0 prevents the start after the upgrade](bug-legacy-pin-prevents-start.md) | fixed |

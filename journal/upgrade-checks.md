@@ -22,6 +22,9 @@ model's outputs, grows and repeats the files, and compares the rows. All 20 case
 
 `--user-code` follows the manual of 0.4.0, so 0.1.0 and 0.5.0 refuse its fleet at `enroll`. With seed 101, to commit 51c4ee09, the drops were 0.1 to 1.7, also with user code from 0.2.0 and 0.4.0.
 
+To commit 0c5019ad, all checks passed from 0.5.0, 0.4.0, 0.3.0 and 0.2.0 with seeds 401 to 404, with drops of 0.1, 0.2, 0.9 and 1.2.
+From 0.1.0, with the nodes upgraded in reverse order as the changelog advises, seeds 201 and 203 passed with 1.1 and 0.8.
+
 ## Unpinned answers
 
 The directory of a real node of 0.4.0 was started alone, under 0.4.0 and then under this release. The outputs reach about 1.

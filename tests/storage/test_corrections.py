@@ -909,6 +909,53 @@ def test_later_relabelling_of_two_machines_stays_and_so_does_a_deletion(config, 
     verify_corrections(config, expected)
 
 
+def relabel_on_spare_machine(config, label):
+    """Restore the backup on a machine without corrections, relabel its first sample, and return with that store."""
+    load_beams(config)
+    first_file = move_to_machine(config, None)
+    restore_backup(config)
+    with open_node(config) as node:
+        node.relabel_samples(SAMPLE_IDS[:1], {"beam": label})
+    move_to_machine(config, first_file)
+
+
+def test_relabelling_on_a_spare_machine_undoes_no_deletion_by_release_0_5_0(config):
+    with open_with_release_0_5_0(config) as store:
+        store.delete_samples(SampleSelection(ids=SAMPLE_IDS[:1]))
+
+    relabel_on_spare_machine(config, NEW_LABEL)
+
+    assert list(load_beams(config)) == SAMPLE_IDS[1:10]
+
+
+def test_later_relabelling_on_a_spare_machine_stays_if_the_first_had_replaced_that_label(config):
+    with open_node(config) as node:
+        for label in (NEW_LABEL, NEW_LABEL[:, ::-1]):
+            node.relabel_samples(SAMPLE_IDS[:1], {"beam": label})
+
+    relabel_on_spare_machine(config, NEW_LABEL)
+
+    assert load_beams(config)[SAMPLE_IDS[0]] == NEW_LABEL[0].tolist()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-older-relabelling-undoes-later-correction.md"
+)
+def test_relabelled_sample_that_release_0_5_0_has_restored_returns_to_an_earlier_backup(config, tmp_path):
+    with open_with_release_0_5_0(config) as store:
+        store.delete_samples(SampleSelection(ids=SAMPLE_IDS[:1]))
+    shutil.copytree(config.data_directory, tmp_path / "backup", dirs_exist_ok=True)
+    with open_with_release_0_5_0(config) as store:
+        store.add_samples(SAMPLE_IDS[:1], SAMPLES.select_rows([0]), restores_deleted=True)
+    with open_node(config) as node:
+        node.relabel_samples(SAMPLE_IDS[:1], {"beam": NEW_LABEL})
+
+    restore_backup(config)
+    add_rows(config, SAMPLE_IDS[:10], slice(10))
+
+    assert SAMPLE_IDS[0] in load_beams(config)
+
+
 def test_store_that_release_0_5_0_has_corrected_since_is_no_old_copy(config):
     correct_samples(config, [0], [1])
     with open_with_release_0_5_0(config) as store:

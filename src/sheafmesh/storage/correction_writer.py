@@ -246,6 +246,8 @@ class CorrectionWriter(SampleWriter):
         if not all(_has_corrections(history, record, task) for task in record.corrections):
             return False
         state = history.is_restored, history.is_deleted or self._is_pending(history)
+        if record.is_deleted and not any(state):  # Only a restoration can follow a deletion.
+            return False
         return history.corrections != record.corrections or state > (record.is_restored, record.is_deleted)
 
     def _correct_sample(
@@ -254,6 +256,8 @@ class CorrectionWriter(SampleWriter):
         """The sample keeps a deletion that no restoration has followed, and its own corrections if it `is_later`."""
         record = correction.history
         own_tasks = [task for task in history.corrections if is_later and not _has_corrections(record, history, task)]
+        if is_later and history.lineage and not (own_tasks or history.is_restored):  # It has a label of the record's.
+            own_tasks = list(history.corrections)
         is_deleted = history.is_deleted or self._is_pending(history)
         history.record_id = record.get_record_id()
         history.add_id_hashes(correction.list_id_hashes())

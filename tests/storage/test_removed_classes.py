@@ -67,3 +67,13 @@ def test_backup_gets_the_relabelling_of_a_replaced_machine_to_a_removed_class(co
     load_class_indices(config)
     add_labels(config := publish_classes(config, (*names, "bus")), ROW_LABELS)
     assert load_class_names(config) == ["bus", "van"]
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+def test_added_class_takes_no_labels_of_a_removed_one_if_an_earlier_list_had_its_size(tmp_path, is_published):
+    config = build_class_config(tmp_path / "data", ["car", "bus"])
+    for names in (("car", "bus"), ("car", "bus", "van"), ("bus", "tram")):
+        config = publish_classes(config, names) if is_published else build_class_config(tmp_path / "data", list(names))
+        if names == ("car", "bus"):
+            add_labels(config, ["car", "bus"])
+        assert load_class_names(config) == ["car", "bus"]

@@ -73,12 +73,11 @@ def _iterate_new_keys(class_lists: list[ClassList]) -> Iterator[str]:
 
 
 def _assign_keys(class_lists: list[ClassList], names: tuple[str, ...]) -> list[str]:
-    """A new name renames a class of the last list: one that left the list of the same size, or that at its index."""
+    """A new name renames a class that left the last list: any if that has the same size, or else that at its index."""
     known_keys = {name: key for item in class_lists for name, key in zip(item.names, item.keys, strict=True)}
-    previous = next((item for item in class_lists if len(item.names) == len(names)), None)
     last_keys = dict(enumerate(class_lists[-1].keys)) if class_lists else {}
     renamed_keys = set(last_keys.values()).difference(map(known_keys.get, names))
-    free_keys = [key for key in previous.keys if key in renamed_keys] if previous else []
+    free_keys = [key for key in last_keys.values() if key in renamed_keys and len(last_keys) == len(names)]
     new_keys = _iterate_new_keys(class_lists)
     keys: list[str] = []
     for index, name in enumerate(names):

@@ -63,7 +63,7 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
     rows, skipped_rows = list(table.rows), []
     if rows and _is_unit_row(rows[0][1], types):
         skipped_rows.append(rows.pop(0))
-        if rows and _is_index_name_row(rows[0][1], types):
+        if rows and _is_index_name_row(rows[0][1], table.headings):
             skipped_rows.append(rows.pop(0))
     summary_labels = find_summary_labels(rows, types) | find_summary_labels(rows[::-1], types)
     while rows and (_is_footer(rows[-1][1]) or rows[-1][0] in summary_labels):
@@ -148,9 +148,10 @@ def _is_unit_row(cells: Sequence[str], types: Mapping[int, ColumnType]) -> bool:
     return not any(map(_NUMBER_START.match, words.values())) and (has_word or {*words.values()} <= {"", "-"})
 
 
-def _is_index_name_row(cells: Sequence[str], types: Mapping[int, ColumnType]) -> bool:
-    """Return whether a row has only text without digits, in ignored columns. pandas writes one as a third header."""
-    return not any(cell and (index in types or re.search("[0-9]", cell)) for index, cell in enumerate(cells))
+def _is_index_name_row(cells: Sequence[str], headings: Sequence[str]) -> bool:
+    """Return whether a row has only text without digits, before the first heading, as pandas' third header has."""
+    index_count = next(index for index, heading in enumerate(headings) if heading)
+    return not any(cells[index_count:]) and not re.search("[0-9]", "".join(cells))
 
 
 def _is_footer(cells: Sequence[str]) -> bool:

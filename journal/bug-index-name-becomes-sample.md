@@ -16,7 +16,8 @@ Only the first row below the header could be skipped.
 
 ## Fix
 
-A row directly below the units is skipped too if it has only text without digits, in columns that are not read.
+A row directly below the units is skipped too if it has only text without digits, in the columns before the first heading.
+The first fix allowed any column that is not read. An independent tester showed that it skipped a log's row `no fix,,,`, so that a rolling log was refused. An index name below named levels thus stays an empty sample, which does not train.
 
 ## Cost
 

@@ -26,3 +26,4 @@ Each backup is 512 KiB larger. After such a start, the first ingest imports the 
 ## Limit
 
 Each relabelled sample of the backup grows by its new hashes, and by the labels that it lacked. A node that has no space for those does not start, since it would train on the replaced labels.
+A reserve that covers every label that a backup lacks would only move the failure to the copy, and to restores that need none of it. Keeping the labels in memory would need a second source for every read. Neither was implemented.

@@ -17,4 +17,7 @@ The input stage subtracts the mean of the readings. For a parked vehicle that me
 ## Options
 
 The linear heads need the offset, so it can only be erased with the whole file. Deleting every saved model at each deletion would leave none to pin after a wrong ingest.
-The erasure does not have the deleted readings, so it cannot tell which offsets are among them. No fix was tried.
+The erasure does not have the deleted readings, so it cannot tell which offsets are among them.
+
+By reading, replacing the offset of constant features would pass the test and hide nothing: a constant latitude and longitude get one pooled offset and scale, from which both follow, and a noisy position is not constant.
+Deleting only the models whose samples are all deleted would remove the one to pin after `samples delete --all`. Neither was implemented.

@@ -21,7 +21,8 @@ Before a reload or an exit, the trainer waits for up to 20 s for the programs of
 ## What is open
 
 After a kill, no process has those programs. The earlier model has ended or holds deleted labels, so the alternative to the early publication is 503 for the whole compilation, also under a healthy trainer.
-Compiling the general program before the others would only shorten that time; we did not try it.
+We timed the general program alone, against it and two others, with default encoders. A first compilation took 0.09 against 0.23 s of CPU with one sensor, and 0.19 against 0.53 s with three. A refit's took 8 to 17 against 15 to 31 ms.
+Compiling it first would thus only shorten that time, and not at a first start, which has no demand for others. We left the order.
 
 ## Cost
 

@@ -146,6 +146,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [After a turned antenna is turned back, the correction rewrites the right labels](bug-repaired-antenna.md) | fixed |
 | 1 | [An adapter or encoder that works in place changed the node's own readings](bug-user-code-writes-to-readings.md) | fixed |
 | 1 | [An adapter that pads with NaN fails every request](bug-padding-adapter-fails-requests.md) | fixed |
+| 1 | [An added class takes a removed one's labels if an earlier list had that size](bug-earlier-list-size-renames-class.md) | fixed |
 | 1 | [An earlier client's rows without ids are dropped, doubled or restored](bug-earlier-client-loses-rows.md) | fixed |
 | 1 | [An empty node with slow jobs never becomes ready](bug-slow-empty-node-never-ready.md) | fixed |
 | 1 | [An encoder gets raw readings that it cannot learn from, or normalised tokens](bug-encoder-gets-wrong-input-scale.md) | fixed |

@@ -21,7 +21,7 @@ Each run had 200 s of the default faults, rounds of 2.5 s, and four cores that t
 2. The rule takes two ready statuses of one round for one ready period. The node was stopped and started between them, and a restarted node may report its stored round again. With such pairs left out, it passes.
    No run had a 503 between two consecutive ready statuses that were under 2 s apart.
 3. The trainer hung for 5 s and was killed, a few rounds after a reload and several deletions. Predictions waited 13 s for the next trainer, so the model had no programs, and the log names no refusal.
-   A refit after a deletion waits only 2 s for its programs, as the manual says. The earlier model may not answer any more, so nothing else can. Compiling the general program before the others would shorten that time; we did not try it.
+   A refit after a deletion waits only 2 s for its programs, as the manual says. The earlier model may not answer any more, so nothing else can. Compiling the general program before the others would [only shorten that time](bug-trainer-stops-before-programs.md#what-is-open).
 4. The whole node was paused for 6 rounds, while its model lacked a relabelling from 4 rounds earlier. The server resumed before it heard from the trainer, and refused the waiting requests, as the manual says.
    The checker allows that only near a reload or a kill. The model should have been replaced before the pause, which is [fixed](bug-correction-waits-for-earlier-compilation.md).
 5. A restored node was paused for 14 rounds at the end of its catch-up. It then became ready with the entries 59 and 54, which two of the holders had when the pause began. The checker compares it with their entries at the pause's end.
@@ -39,3 +39,13 @@ Probably it was [published early](bug-first-model-waits-for-programs.md), and th
 
 - **No large regression (1 of 519): product.** During an unpin, a status had the pinned model's round and sources with `pinned_round` null. The checker so took the score of the pinned model of round 12 for a regression. [That status is fixed](bug-status-mixes-two-pins.md).
 - **Under a tenth of ordinary rows are flagged (13 of 120): product.** [A model without programs had no references](bug-model-without-programs-has-no-references.md).
+
+## Seeds 70541 and 70542
+
+Both ran on three cores of a busy machine, at half the traffic, and exited with 1. No rule on samples or model versions failed.
+
+- **70541, a ready status means answers (1 of 239): checker,** as in 2 above.
+- **70541, under a tenth of ordinary rows are flagged (14 of 101): checker.** They followed two starts, and the manual has the flag true until the first commit.
+- **70542, a serving node keeps serving (74 of 223).** We traced the two that it printed. One followed a kill of the server after a correction's deadline, on a node whose job took over 5 rounds; that is [a fix's cost](bug-ended-model-answers-after-reload.md#cost).
+  The other fits 1 above, or [a silent trainer](bug-ended-model-answers-after-pause.md).
+- **70542, commands succeed (1 of 9).** A revert was refused, since that node had no restore point yet.

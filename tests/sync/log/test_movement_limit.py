@@ -295,3 +295,10 @@ def test_city_with_late_confirmations_moves_by_a_constant_share_of_the_budget(ha
     assert min(movements) > THRESHOLD / 3
     assert max(map(sum, pairwise(movements))) < THRESHOLD
     assert not fleet.defer_snapshot(silent_ids={f"n-{index}" for index in range(2000)})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-city-stops-learning.md")
+def test_silent_holders_of_a_city_stay_within_the_threshold():
+    fleet = ScriptedFleet(3000)
+    fleet.append_entries(8, {f"n-{index}" for index in range(900)}, mean_holder_count=3000)
+    assert fleet.get_distance("n-0") < THRESHOLD

@@ -74,12 +74,12 @@ def config(backup_directory, tmp_path):
 
 
 @asynccontextmanager
-async def run_driver(config):
+async def run_driver(config, predecessor=None):
     identity = AUTHORITY.issue_identity(config.id, bytes(32))
     with (
         DiskStore(config) as store,
         closing(DatagramSocket(config.listen_address)) as udp_socket,
-        closing(NodeDriver(config, identity, store, udp_socket)) as driver,
+        closing(NodeDriver(config, identity, store, udp_socket, predecessor)) as driver,
     ):
         task = asyncio.create_task(driver.run_until_stopped())
         async with asyncio.timeout(TIMEOUT_SECONDS):

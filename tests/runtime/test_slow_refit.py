@@ -1,5 +1,6 @@
 """The fit of the heads has no deadline, unlike the encoders' steps."""
 
+import asyncio
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -9,9 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import TaskDefinition
+from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.types import SampleSelection
 from sheafmesh.tasks.beam.task import BeamTask
 from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config, wait_until
+from tests.runtime.test_erasure import run_driver
+from tests.runtime.test_reload import wait_for_condition
 from tests.support import CONFIG, create_samples
 
 WAITED_ROUND_COUNT = 8  # The audit allows 2.5 without a commit.
@@ -73,3 +77,39 @@ def test_restarted_node_awaits_the_refit_unless_a_model_is_pinned(refitting_node
         assert not refitting_node.client.get_status()["is_ready"]
         (tmp_path / "slow").unlink()
     refitting_node.wait_until_ready()
+
+
+def test_reload_during_the_first_job_still_awaits_the_refit(refitting_node, tmp_path):
+    async def restart_and_reload():
+        async with run_driver(refitting_node.config) as restarted:
+            assert restarted.node.served is None
+        async with run_driver(refitting_node.config, restarted.node) as driver:
+            await asyncio.sleep(WAITED_ROUND_COUNT * CONFIG.fleet.round_seconds)
+            is_serving = driver.node.served is not None
+            (tmp_path / "slow").unlink()
+            await wait_for_condition(lambda: driver.manifest.fitted_withdrawn_count == 50 and driver.node.served)
+        assert not is_serving
+
+    refitting_node.kill_process()
+    asyncio.run(restart_and_reload())
+
+
+@pytest.mark.parametrize("is_reload", [False, True])
+def test_only_a_reload_serves_deleted_samples_within_the_stored_round(tmp_path, is_reload):
+    """After a reload, the server has the deadline of that model."""
+    fleet = replace(CONFIG.fleet, round_seconds=600.0, epoch_unix_seconds=int(time.time()) - 6010)
+    with DiskStore(config := build_config(tmp_path, fleet=fleet)) as store:
+        store.add_samples(*create_samples(50))
+
+    async def delete_and_restart():
+        async with run_driver(config) as first:
+            await wait_for_condition(lambda: first.node.served)
+        with DiskStore(config) as store:
+            store.begin_deletion(SampleSelection(ids=create_samples(5)[0]))
+        async with run_driver(config, first.node if is_reload else None) as driver:
+            assert (driver.node.served is not None) == is_reload
+            await wait_for_condition(lambda: driver.node.served)
+            assert driver.manifest.fitted_withdrawn_count == (0 if is_reload else 5)
+            assert (driver.node.served.round > first.node.served.round) != is_reload
+
+    asyncio.run(delete_and_restart())

@@ -111,8 +111,8 @@ class Node:
     `external_record` is the last result of `create_external_record` that an earlier incarnation made durable.
     Incarnations with the same `host_boot_id` read `now` from the same clock. A snapshot's download continues from the
     blocks in `snapshot_store`. After a reload, the stopped `predecessor` supplies the mesh time and the revocations.
-    With `has_unfitted_withdrawals`, the stored model has learned withdrawn samples, so it does not serve in place of a
-    late first job unless it is pinned.
+    With `has_unfitted_withdrawals`, the stored model has learned withdrawn samples, so it serves before the first job's
+    commit only if it is pinned or a commit fails.
     """
 
     def __init__(
@@ -253,7 +253,8 @@ class Node:
         self._has_commit_failed = False
         awaits_refit = has_unfitted_withdrawals and self._selector.selection.pinned_round is None
         self._fallback_deadline = inf if awaits_refit else now + _FIRST_JOB_TIMEOUT_ROUNDS * fleet.round_seconds
-        if checkpoint and checkpoint.round == floor(wall_time) and is_unchanged and not history.has_later_commit:
+        is_stored_model_current = is_unchanged and not history.has_later_commit and not awaits_refit
+        if checkpoint and checkpoint.round == floor(wall_time) and is_stored_model_current:
             # An engine's first round gives its stored weights, and the engine keeps the replay for the next round.
             encoders = self._engine.start_training(wall_time)()
             self._engine.finish_training({}, wall_time)

@@ -152,8 +152,9 @@ class NodeDriver:
                 read_host_boot_id(),
                 BlobDirectory(Path(config.data_directory, "snapshots")),
                 predecessor,
-                # Only after a reload is it certain that the server knows whether that model has ended.
-                predecessor is None and store.manifest.fitted_withdrawn_count < store.manifest.withdrawn_sample_count,
+                # The server knows whether that model has ended only if the predecessor has served it.
+                not (predecessor and predecessor.served)
+                and store.manifest.fitted_withdrawn_count < store.manifest.withdrawn_sample_count,
             )
             self.node.restore_slots(self._slot_file.read_slots())
             keep_replaced_definition(config, checkpoint.records if checkpoint else {})

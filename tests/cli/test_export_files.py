@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import stat
 from pathlib import Path
 from unittest.mock import Mock
@@ -9,6 +10,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from sheafmesh.config import load_node_config
 from sheafmesh.model.export import export_model
 from tests.cli.test_credentials import ENROLL, ROWS, write_inventory
 from tests.model.support import build_config, render_samples, train_model
@@ -29,6 +31,24 @@ def test_failed_sample_export_keeps_the_earlier_file(run_command, monkeypatch):
     assert "No space left on device" in run_command(command, 1)
 
     assert (path.read_bytes(), stat.S_IMODE(path.stat().st_mode)) == (content, 0o600)
+
+
+def test_export_of_a_moved_file_is_refused_until_its_copies_are_skipped(run_command):
+    write_inventory(*ROWS)
+    run_command(ENROLL)
+    path, (position, beam) = Path("fleet/nodes/a/node.toml"), (np.c_[:6, :6] / 8, np.arange(6))
+    np.savez("drive.npz", position=position, beam=beam)
+    run_command(f"ingest {path} drive.npz")
+    run_command(f"samples export {path} --output export.npz")
+    shutil.rmtree(load_node_config(path).data_directory)
+    np.savez("moved.npz", position=position[:4], beam=beam[:4])
+    run_command(f"ingest {path} moved.npz")
+
+    assert "--columns id=, and --equal-rows skip" in run_command(f"ingest {path} export.npz", 2)
+    run_command(f"ingest {path} export.npz --columns id= --equal-rows skip")
+
+    run_command(f"samples export {path} --output all.npz")
+    assert np.array_equal(np.load("all.npz")["position"], position)
 
 
 def test_failed_model_export_keeps_the_earlier_file(tmp_path, monkeypatch):

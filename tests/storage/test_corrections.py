@@ -1114,12 +1114,37 @@ def remove_correction_versions(config):
         store._connection.commit()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-export-after-moved-file-duplicates.md")
 def test_export_from_before_a_wipe_repeats_no_row_of_the_moved_file(tmp_path):
     add_rows(config := build_config(tmp_path), Source("drive"))
     exported_ids = list(load_beams(config))
     wipe_store(config)
     add_rows(config, Source("moved"))
-    with suppress(AmbiguousSampleError):
+    with pytest.raises(AmbiguousSampleError, match=r"row 1: .* --columns id=, and --equal-rows skip"):
         add_rows(config, exported_ids)
     assert len(load_beams(config)) == len(SAMPLES)
+
+
+@pytest.mark.parametrize("has_first_lap", [False, True])
+def test_export_with_exact_laps_is_stored_after_a_wipe(tmp_path, has_first_lap):
+    add_rows(config := build_config(tmp_path), Source("first"))
+    add_rows(config, Source("second", equal_rows="store", is_declared=True))
+    exported_ids, row_count = list(load_beams(config)), len(SAMPLES)
+    correct_samples(config, relabelled_rows=[3])  # Its record names the first source.
+    wipe_store(config)
+    if has_first_lap:
+        add_rows(config, Source("first", first_row_index=0))
+        add_rows(config, exported_ids, np.tile(np.arange(row_count), 2))
+    else:
+        add_rows(config, exported_ids[:row_count])
+        add_rows(config, exported_ids[row_count:])
+    assert list(load_beams(config)) == exported_ids
+
+
+@pytest.mark.parametrize("rows", [[0, 0, 5], [0, 2, 1]], ids=["same stop", "other indices"])
+def test_export_of_another_recording_may_share_readings_with_a_stored_file(tmp_path, rows):
+    add_rows(config := build_config(tmp_path), Source("drive"), np.array(rows))
+    exported_ids = list(load_beams(config))
+    wipe_store(config)
+    add_rows(config, Source("other"), np.array([0, 0, 2, 1]))
+    add_rows(config, exported_ids, np.array(rows))
+    assert len(load_beams(config)) == 7

@@ -14,6 +14,7 @@ import numpy as np
 from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import resize_label
 from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
+from sheafmesh.storage.exported_copies import find_exported_copy
 from sheafmesh.storage.fingerprints import (
     MISSING_LABEL,
     NO_CLASSES,
@@ -138,6 +139,8 @@ class SampleInserter(SampleWriter):
         if has_derived_ids:
             self.extend_reading_index(self._manifest.last_sequence)
             self._check_rounded_digests(sample_ids)
+        if has_exported_ids := any(map(parse_source_id, sample_ids)):
+            self._check_exported_copies(sample_ids)
         for sample_id, row in zip(map(self._histories.resolve_timestamp, sample_ids), self.iterate_rows(), strict=True):
             histories = self._histories.find_all(sample_id) or [
                 history
@@ -151,7 +154,7 @@ class SampleInserter(SampleWriter):
             if not histories and has_derived_ids and is_digest_id(sample_id):
                 self._check_digest_id(sample_id, row)
             yield self._insert_known_key(sample_id, row, histories) if histories else self._add_sample(sample_id, row)
-        if any(map(parse_source_id, sample_ids)):  # The record of a source's row says whether its readings recur.
+        if has_exported_ids:  # The record of a source's row says whether its readings recur.
             self.extend_reading_index(self._manifest.last_sequence)
 
     def _check_exported_id(self, sample_id: str, row: Row, histories: Sequence[SampleHistory]) -> None:
@@ -163,6 +166,17 @@ class SampleInserter(SampleWriter):
             return
         if not any(history.matches_readings(row.get_fingerprint(history)) for history in histories):
             raise SampleConflictError(row.number, sample_id, _OTHER_RECORDING_REMEDY)
+
+    def _check_exported_copies(self, sample_ids: Sequence[str]) -> None:
+        """Refuse an export's rows that the store has from their file under another name."""
+        rows = (row.fingerprints[False] for row in self.iterate_rows())
+        if (row_index := find_exported_copy(self._histories, self._manifest.sensor_sets, sample_ids, rows)) is not None:
+            raise AmbiguousSampleError(
+                row_index,
+                f"id {sample_ids[row_index]!r} is new, but another source has this row and an earlier one at the same "
+                "indices; ingest the export with --columns id=, and --equal-rows skip if they are copies, or "
+                "--equal-rows store with --source NAME if they are new measurements",
+            )
 
     def _check_rounded_digests(self, sample_ids: Sequence[str]) -> None:
         """Refuse new digest ids for a source's rows in float32, which a client of 0.1.0 sends."""

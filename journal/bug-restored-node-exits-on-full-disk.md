@@ -26,4 +26,7 @@ Each backup is 512 KiB larger. After such a start, the first ingest imports the 
 ## Limit
 
 Each relabelled sample of the backup grows by its new hashes, and by the labels that it lacked. A node that has no space for those does not start, since it would train on the replaced labels.
-A reserve that covers every label that a backup lacks would only move the failure to the copy, and to restores that need none of it. Keeping the labels in memory would need a second source for every read. Neither was implemented.
+It starts with all labels once the disk has space.
+
+A larger reserve was tried with 6,000 relabelled samples, both with labels that the backup lacked (a database of 1,462 KiB) and with replaced ones (1,752 KiB). Both failed with 1 MiB and started with 2 MiB.
+Such a reserve would double each backup, and a restore that needs none of it would fail on a disk that has room for the data. Keeping the labels in memory would need a second source for every read, and was not tried.

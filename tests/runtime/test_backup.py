@@ -200,8 +200,9 @@ def restore_many_corrections_on_a_full_disk(directory):
 
 
 def restore_many_relabelled_samples_on_a_full_disk(directory):
+    """The file of corrections is on another disk, since the small one has no room for all its records."""
     sample_ids, batch = create_samples(6000)
-    with open_node(config := build_config(directory)) as node:
+    with open_node(config := build_config(directory, identity_file=str(directory.parent / "identity.key"))) as node:
         node.add_samples(sample_ids, SampleBatch(batch.inputs, {"beam": batch.labels["beam"] * np.nan}))
         write_backup(config, directory.parent / "copy")
         node.relabel_samples(sample_ids, batch.labels)
@@ -210,6 +211,7 @@ def restore_many_relabelled_samples_on_a_full_disk(directory):
     fill_disk(directory)
     with DiskStore(config) as store:
         store.attach_corrections(get_external_path(config, "corrections"))
+        assert np.array_equal(store.load_samples().labels["beam"], batch.labels["beam"])
 
 
 @pytest.mark.parametrize(

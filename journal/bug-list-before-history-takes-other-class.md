@@ -5,7 +5,7 @@
 - Scripts: `list_before_history_takes_other_class`, `missed_removal_takes_added_class`
 - Found by: an independent model that tested the operator's tools
 - Tests: `tests/storage/test_restored_classes.py::test_labels_follow_the_history_from_a_list_that_it_lacks`
-- Expected to fail: `tests/storage/test_restored_classes.py::test_labels_follow_the_history_from_an_earlier_list_that_it_repeats`
+- Expected to fail: `tests/storage/test_restored_classes.py::test_labels_follow_the_history_from_an_earlier_list_that_it_repeats`, `tests/storage/test_restored_classes.py::test_labels_of_an_installed_draft_follow_the_renaming_of_its_added_class`
 
 ## How it showed
 
@@ -22,7 +22,8 @@ A first version gave a tie to the configured list. A removal and a later additio
 
 ## Cost
 
-None.
+If a node has an unpublished list with an added class, and that class is published under another name, its labels stop training. They stay stored, and train again once the old name is added.
+The store then has the same list and history as after a missed removal and a later addition, so no rule can serve both. Only this choice gives no label another class. Publishing the draft before the renaming avoids it.
 
 ## Limit
 

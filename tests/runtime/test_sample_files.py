@@ -199,6 +199,15 @@ def test_parquet_timestamps_are_ids(tmp_path):
     ("header", "row", "expected_count"),
     [
         pytest.param(",position_0,position_1,beam\n,m,m,\n", "frame,,,", 1, id="index name"),
+        pytest.param(
+            "quantity,position_0,position_1,beam\nunit,m,m,\n",
+            "frame,,,",
+            1,
+            id="named levels",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-index-name-becomes-sample.md"
+            ),
+        ),
         pytest.param("status,position_0,position_1,beam\n,m,m,\n", "no fix,,,", 2, id="named column"),
         pytest.param(",position_0,position_1,beam\n,m,m,\n", "6,,,", 2, id="numbered empty sample"),
         pytest.param(",position_0,position_1,beam\n,m,m,\n", "frame,,,2", 2, id="label only"),

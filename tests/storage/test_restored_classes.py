@@ -114,6 +114,28 @@ def test_labels_follow_the_history_from_an_earlier_list_that_it_repeats(config):
         assert load_training_samples(config, store).labels["kind"].argmax(axis=1).tolist() == [FIRST_NAMES.index("van")]
 
 
+@pytest.mark.parametrize(
+    "is_draft_published",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-list-before-history-takes-other-class.md"
+            ),
+        ),
+    ],
+)
+def test_labels_of_an_installed_draft_follow_the_renaming_of_its_added_class(config, is_draft_published):
+    draft_names = (*FIRST_NAMES, "tram")
+    add_labels(build_class_config(config.data_directory, list(draft_names)), ["car", "tram"])
+    config = publish_classes(config, FIRST_NAMES)
+    config = publish_classes(config, draft_names) if is_draft_published else config
+
+    with DiskStore(config := publish_classes(config, (*FIRST_NAMES, "streetcar"))) as store:
+        assert load_training_samples(config, store).labels["kind"].argmax(axis=1).tolist() == [0, 3]
+
+
 @pytest.mark.parametrize("lose_store", [restore_backup, wipe_store])
 def test_relabelling_keeps_its_class_whose_former_name_a_new_class_has(config, tmp_path, lose_store):
     add_labels(config := publish_classes(config, FIRST_NAMES), ["car", "car"])

@@ -34,6 +34,7 @@ from sheafmesh.storage.fingerprints import (
     Layout,
     get_class_names,
     hash_bytes,
+    hash_values,
     list_class_names,
 )
 from sheafmesh.storage.reader import StoreReader, connect_reader, open_reader, read_format_version
@@ -290,7 +291,9 @@ class _SampleMigration:
                 self._histories.save_history(history)
         for id_hash, eviction_index in tombstones.items():
             if not self._execute("SELECT 1 FROM histories WHERE id_hash = ?", (id_hash,)).fetchone():
-                self._append_history(SampleHistory(0, 0.0, has_unknown_id=True), id_hash, eviction_index)
+                # Another copy of the store gives the same `sequence` to another tombstone.
+                history = SampleHistory(0, 0.0, has_unknown_id=True, record_id=hash_values("tombstone", id_hash))
+                self._append_history(history, id_hash, eviction_index)
                 manifest.unhashed_deletion_count += eviction_index is None
                 manifest.digest_layouts, manifest.has_unknown_ids = sorted(self._layouts), True
         for task, size in sorted(self._label_sizes):

@@ -1,7 +1,9 @@
 """Pinned, retained and saved models outlive the files, the paths and the samples with which they were stored."""
 
+import shutil
 import zlib
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,8 +15,9 @@ from sheafmesh.config.loading import list_earlier_fleet_paths, load_fleet_defini
 from sheafmesh.migrations.early_records import PIN_FILENAME
 from sheafmesh.mixture.records import PINNED_RECORD
 from sheafmesh.model.mlp import build_mlp_encoder
-from sheafmesh.node.definition import compute_encoder_digests
+from sheafmesh.node.definition import compute_encoder_digests, describe_model
 from sheafmesh.runtime.daemon.model_archive import LIMITS
+from sheafmesh.runtime.daemon.weights_copies import update_weights_copies
 from sheafmesh.runtime.evaluation import load_durable_model
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.types import Commit
@@ -29,13 +32,17 @@ def build_pretrained_config(directory):
     return change_encoder(config, "radar", pretrained_weights=str(directory / "radar.safetensors"))
 
 
-@pytest.fixture
-def pinned_node(tmp_path):
-    (directory := tmp_path / "first").mkdir()
-    config = build_pretrained_config(directory)
+def save_pretrained_weights(config):
     radar = config.fleet.encoders["radar"]
     module = build_mlp_encoder(radar.input_shape, config.fleet.embedding_size, **radar.arguments)
     safetensors.torch.save_file(module.state_dict(), radar.pretrained_weights)
+    return Path(radar.pretrained_weights)
+
+
+@pytest.fixture
+def pinned_node(tmp_path):
+    (directory := tmp_path / "first").mkdir()
+    save_pretrained_weights(config := build_pretrained_config(directory))
     with NodeProcess(config) as node:
         node.train_model()
         node.client.pin_model()
@@ -116,3 +123,15 @@ def test_models_are_saved_under_a_steady_stream_of_corrections(tmp_path):
             assert node.client.get_status()["round"] < due_round + 2 * LIMITS.interval_rounds
 
         assert saved_round < due_round + LIMITS.interval_rounds
+
+
+@pytest.mark.parametrize(("free_fraction", "copy_count"), [(1.1, 0), (1.6, 1)])
+def test_copy_of_a_weights_file_leaves_half_of_its_size_free(tmp_path, monkeypatch, free_fraction, copy_count):
+    config = build_pretrained_config(tmp_path)
+    free_bytes = free_fraction * save_pretrained_weights(config).stat().st_size
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=free_bytes))
+    (directory := Path(config.data_directory)).mkdir()
+
+    update_weights_copies(config, [describe_model(config, compute_encoder_digests(config.fleet))], list)
+
+    assert len(list(directory.iterdir())) == copy_count

@@ -20,6 +20,12 @@ from sheafmesh.storage.files import replace_file, sync_path
 logger = logging.getLogger(__name__)
 
 
+def verify_free_space(directory: Path, required_bytes: int) -> None:
+    """Raise `OSError` if less is free. On a full disk the node would store no sample, and no manifest."""
+    if (free_bytes := shutil.disk_usage(directory).free) < required_bytes:
+        raise OSError(errno.ENOSPC, f"the weights file would leave too little of the {free_bytes} free bytes")
+
+
 class PublishedFiles(BlobDirectory):
     """A failed write raises `OSError`. The directory is created by the first one."""
 
@@ -33,7 +39,7 @@ class PublishedFiles(BlobDirectory):
     def write_block(self, blob_id: bytes, index: int, block: bytes) -> None:
         """A blob that is larger than any manifest takes at most half of the free space."""
         if (stored_bytes := index * BLOCK_BYTES) > 2 * MAX_CONTENT_BYTES:
-            self._verify_free_space(stored_bytes)
+            verify_free_space(self._identity_path.parent, stored_bytes)
         super().write_block(blob_id, index, block)
 
     def sync_blob(self, info: BlobInfo) -> None:
@@ -89,7 +95,7 @@ class PublishedFiles(BlobDirectory):
         """Write the content of a complete blob where an overlay expects it, unless that file is intact."""
         path, content = self._directory / get_weights_filename(blob.info), b"".join(blob.iterate_content())
         if not path.exists() or path.read_bytes() != content:
-            self._verify_free_space(len(content) * 3 // 2)
+            verify_free_space(self._identity_path.parent, len(content) * 3 // 2)
             self._write_durably(path, content)
 
     def has_weights_file(self, info: BlobInfo) -> bool:
@@ -105,15 +111,7 @@ class PublishedFiles(BlobDirectory):
 
     def has_space_for(self, infos: Iterable[BlobInfo]) -> bool:
         """Return whether the blocks, the weights files and the data directory's copies of `infos` would fit."""
-        return self._get_free_bytes() >= 3 * sum(info.size_bytes for info in infos)
-
-    def _get_free_bytes(self) -> int:
-        return shutil.disk_usage(self._identity_path.parent).free
-
-    def _verify_free_space(self, required_bytes: int) -> None:
-        """On a full disk the node would store no sample, and not the manifest that undoes the change."""
-        if (free_bytes := self._get_free_bytes()) < required_bytes:
-            raise OSError(errno.ENOSPC, f"the weights file would leave too little of the {free_bytes} free bytes")
+        return shutil.disk_usage(self._identity_path.parent).free >= 3 * sum(info.size_bytes for info in infos)
 
     def _write_durably(self, path: Path, content: bytes) -> None:
         self._directory.mkdir(exist_ok=True)

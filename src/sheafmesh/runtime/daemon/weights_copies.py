@@ -7,6 +7,7 @@ from pathlib import Path
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.node.definition import ModelDefinition, apply_definition, get_weights_copy_path
+from sheafmesh.runtime.daemon.published_files import verify_free_space
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.files import PRIVATE_MODE, replace_file, sync_path
 
@@ -30,7 +31,9 @@ def update_weights_copies(
             with suppress(ValueError):  # The original is lost, which the model's use reports.
                 encoder = apply_definition(config, definition).fleet.encoders.get(sensor)
                 if encoder and encoder.pretrained_weights:
-                    replace_file(path, Path(encoder.pretrained_weights).read_bytes(), PRIVATE_MODE)
+                    content = Path(encoder.pretrained_weights).read_bytes()
+                    verify_free_space(directory, len(content) * 3 // 2)
+                    replace_file(path, content, PRIVATE_MODE)
         sync_path(directory)
     except (OSError, StorageError) as error:
         logger.warning("stored models need their pretrained_weights files until the next start: %s", error)

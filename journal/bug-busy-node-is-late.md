@@ -50,3 +50,17 @@ The two releases ran on different cores of a shared machine. In the stack dumps 
 - A pin or an unpin needs a commit, so it waited for the job, and then for up to 20 s of compilation. [The wait for the job is fixed](bug-pin-waits-for-job.md); the table is from before that.
 - A status waits for the compilation for at most 3 s. In three recorded runs of five nodes on four shared cores, 89 of 5,623 statuses took about that long.
 - No prediction took 5 s unless its trainer was paused while the model had no programs. [The recorded runs](load-checker.md) have that case.
+
+## The audits of 0c5019ad
+
+Six runs on 8 idle cores each failed. `progress` failed as at 48160976. We traced these further failures in the histories and the logs.
+
+| run | failure | cause |
+| --- | --- | --- |
+| `operate` 4105 | east-roof answered 503 in rounds 363.4 to 364.4 | Late jobs. With three sensors and 3,700 samples, they took 3 to 4 rounds. Its reload ended in round 353.6 with round 345 on disk, which counts as outdated. The catch-up took three commits and 11 rounds, and the earlier model ends after 10. |
+| `operate` 4105 | `reconvergence` | The check needs one entry that all holders report in sync. The two nodes with three sensors committed 2 to 4 entries behind the head. |
+| `operate` 4105 | west-pole fell by 2.8 points from round 56 | No fault. With about 470 labels, it fell from 89.8 to 86.8 between the entries 21 and 25, and was back at 89.3 in round 78. That is [a known loss](bug-few-labels-fall-below-best.md); one sample was deleted in round 53. |
+| `operate` 4105 | west-bus stayed up to 3.9 points lower | [A promotion had deleted its `local`](bug-rollback-starts-no-local-trial.md). |
+| `run` 4106 | `disagreement` of up to 1.24 | The checker. West-bus selected `local` in round 74, and rightly: its beam score rose from 84.8 to 87.2 at once, and to 91.8 later. Its export so had private encoders, which promise 4 does not cover. The other copies differed by at most 0.029. |
+
+`disagreement` now compares the weights of the nodes that do not serve `local`. One that does must report a log entry that another holder reports within two rounds. No command exports its copy, which `simulate` and `cluster` read from the checkpoint.

@@ -1,5 +1,7 @@
 """The client takes no scores from a node that runs with another order of classes."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
@@ -29,6 +31,23 @@ def test_evaluate_refuses_a_node_with_an_appended_class(tmp_path):
 
         with pytest.raises(NodeRequestError, match="more classes"):
             client.evaluate(ARRAYS)
+
+
+def test_probabilities_of_a_client_without_an_appended_class_are_stored(tmp_path):
+    config = build_config(tmp_path, fleet=build_class_config(tmp_path, [*CLASSES, "appended"]).fleet, tasks=("kind",))
+    client = create_client(replace(config, fleet=build_class_config(tmp_path, CLASSES).fleet))
+    label, inputs = [0.25, 0.75, 0], {"position": [[0.5, 0.8]]}
+    with NodeProcess(config) as node:
+        node.client.ingest(ARRAYS)
+        node.wait_until_ready()
+        rows = {"id": ["a", "b", "c"], "position": [[1, 2], [3, 4], [5, 6]], "kind": [label, label, [math.nan] * 3]}
+        client.ingest(rows)
+        client.relabel_samples(["b"], {"kind": [[0, 0, 1]]})
+        client.predict("kind", inputs, "request")
+        client.send_feedback("request", {"kind": [label]})
+
+        labels = [sample["labels"].get("kind") for sample in client.list_samples()[-4:]]
+        assert labels == [[*label, 0], [0, 0, 1, 0], None, [*label, 0]]
 
 
 @pytest.fixture(scope="module")

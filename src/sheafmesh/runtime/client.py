@@ -232,17 +232,19 @@ class NodeClient:
         With `is_converted`, the tasks of `config` have converted them, so the node must have the same definitions.
         """
         arrays = _convert_arrays({"id": sample_ids, **labels})
+        class_order = encode_class_order(self.config, arrays, is_converted)
         if _count_request_rows(_measure_rows(arrays), MAX_SAMPLE_ROWS, SLOW_LINK_REQUEST_SIZE_BYTES) < len(sample_ids):
             # A refusal of a later request would leave the earlier ones applied.
             with _convert_input_errors():
                 check_unique("id", arrays["id"].tolist())
-            self._check_relabelling(arrays)
-        path = f"/v1/samples?{urlencode(encode_class_order(self.config, arrays, is_converted))}".removesuffix("?")
+            self._check_relabelling(arrays, class_order)
+        path = f"/v1/samples?{urlencode(class_order)}".removesuffix("?")
         return self._send_rows("PATCH", path, arrays)["changed_count"]
 
-    def _check_relabelling(self, arrays: Mapping[str, NDArray[Any]]) -> None:
+    def _check_relabelling(self, arrays: Mapping[str, NDArray[Any]], class_order: dict[str, str]) -> None:
         """Raise if the node would refuse any request of a relabelling. One of 0.5.0 reports no sizes."""
-        send_part = partial(self._send_part, "PATCH", "/v1/samples?dry_run=true", is_stored=False)
+        path = f"/v1/samples?{urlencode({'dry_run': 'true'} | class_order)}"
+        send_part = partial(self._send_part, "PATCH", path, is_stored=False)
         total_bytes = 0
         for counts in _send_in_parts(send_part, arrays, MAX_SAMPLE_ROWS):
             total_bytes += (added_bytes := counts.get("added_bytes", 0))

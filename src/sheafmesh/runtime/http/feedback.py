@@ -16,7 +16,7 @@ from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.arrays import convert_column
-from sheafmesh.runtime.samples.class_order import check_class_order
+from sheafmesh.runtime.samples.class_order import check_class_order, pad_probabilities
 from sheafmesh.runtime.samples.normalized_powers import NORMALIZED_SUFFIX, list_beam_tasks
 from sheafmesh.runtime.server.feedback import decode_arrays, encode_arrays
 from sheafmesh.storage.errors import SampleConflictError, StorageFullError
@@ -34,7 +34,7 @@ class FeedbackRoutes:
         self._get_write_slot = get_write_slot
 
     async def add_feedback(self, request: web.Request) -> web.Response:
-        check_class_order(self._config, request.query.get("class_order", ""))
+        class_counts = check_class_order(self._config, request.query.get("class_order", ""))
         table, inputs = decode_arrays(await read_body(request))
         labels, all_sample_ids = table["labels"], table["sample_ids"]
         for name, task in list_beam_tasks(self._config).items():
@@ -46,7 +46,7 @@ class FeedbackRoutes:
         converted_labels: dict[str, FloatArray] = {}
 
         def store_samples(store: Store) -> tuple[dict[str, Any], SampleBatch | None]:
-            batch = _convert_feedback(self._config, inputs, labels)
+            batch = _convert_feedback(self._config, inputs, labels, class_counts)
             if table["includes_best_beam"]:
                 batch = _convert_single_beams(self._config, batch)
             is_labelled = np.any(list(map(find_labelled_rows, batch.labels.values())), axis=0)
@@ -75,7 +75,9 @@ class FeedbackRoutes:
         return web.Response(body=encode_arrays(answer, converted_labels))
 
 
-def _convert_feedback(config: NodeConfig, inputs: Mapping[str, Any], labels: Mapping[str, Any]) -> SampleBatch:
+def _convert_feedback(
+    config: NodeConfig, inputs: Mapping[str, Any], labels: Mapping[str, Any], class_counts: Mapping[str, int]
+) -> SampleBatch:
     tasks, row_count = get_tasks(config), len(next(iter(inputs.values())))
     columns: dict[str, list[NDArray[Any]]] = {}
     for name, rows in labels.items():
@@ -86,7 +88,8 @@ def _convert_feedback(config: NodeConfig, inputs: Mapping[str, Any], labels: Map
         if len(rows) != row_count:
             raise InputError(f"labels.{name}: {len(rows)} items, expected one for each of the {row_count} request rows")
         expanded = [_expand_row(f"{name}: row {index}", row, tasks[name]) for index, row in enumerate(rows)]
-        columns[name] = [convert_column(name, form_rows) for form_rows in _split_forms(expanded)]
+        forms = (convert_column(name, form_rows) for form_rows in _split_forms(expanded))
+        columns[name] = [pad_probabilities(config, name, array, class_counts) for array in forms]
     # A reload may have removed a sensor since the request.
     readings = {name: inputs[name] for name in config.sensors if name in inputs}
     # Measured powers are never the normalised labels of an export.

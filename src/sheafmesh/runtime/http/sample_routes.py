@@ -106,13 +106,13 @@ class SampleRoutes:
 
     async def add_samples(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
-        check_class_order(self._config, query.class_order)
+        class_counts = check_class_order(self._config, query.class_order)
         source = query.build_source(request)
         if has_source := query.derive_ids or source != Source():
             await self._complete_reading_index(request)
 
         def store_samples(store: Store) -> tuple[dict[str, int], Any]:
-            keys, batch = batches.decode_samples(self._config, body, source if has_source else None)
+            keys, batch = batches.decode_samples(self._config, body, source if has_source else None, class_counts)
             settings = self._config.settings.storage
             receipt = store.add_samples(
                 keys, batch, settings, time.time(), query.restore_deleted, has_given_ids=query.has_given_ids
@@ -140,11 +140,11 @@ class SampleRoutes:
 
     async def relabel_samples(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _RelabellingQuery, has_json_body=False), await read_body(request)
-        check_class_order(self._config, query.class_order)
+        class_counts = check_class_order(self._config, query.class_order)
         settings = self._config.settings.storage
         if query.dry_run:
             added_bytes = await self._read_store(
-                lambda store: store.measure_relabelling(*batches.decode_labels(self._config, body))
+                lambda store: store.measure_relabelling(*batches.decode_labels(self._config, body, class_counts))
             )
             manifest = self._driver.manifest
             counts = {"changed_count": 0, "sample_count": manifest.sample_count, "added_bytes": added_bytes}
@@ -155,7 +155,7 @@ class SampleRoutes:
         async def relabel_and_erase() -> dict[str, object]:
             await self._driver.wait_for_readers()
             changed_count = await self._driver.correct_samples(
-                lambda store: store.relabel_samples(*batches.decode_labels(self._config, body), settings)
+                lambda store: store.relabel_samples(*batches.decode_labels(self._config, body, class_counts), settings)
             )
             try:
                 await self._driver.erase_old_copies(waits_for_readers=True)
@@ -175,12 +175,12 @@ class SampleRoutes:
 
     async def compare_rows(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
-        check_class_order(self._config, query.class_order)
+        class_counts = check_class_order(self._config, query.class_order)
         source = replace(query.build_source(request), may_be_later_part=not query.is_first_part)
         await self._complete_reading_index(request)
 
         def compare_part(store: Store) -> RowComparison:
-            return store.compare_rows(source, batches.decode_samples(self._config, body, source)[1])
+            return store.compare_rows(source, batches.decode_samples(self._config, body, source, class_counts)[1])
 
         return build_json_response((await self._read_store(compare_part))._asdict())
 

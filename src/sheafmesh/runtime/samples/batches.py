@@ -18,7 +18,7 @@ from sheafmesh.data.readings import find_trainable_rows
 from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.runtime.samples.archives import VALUES_SUFFIX, read_npz, unpack_arrays, write_npz
 from sheafmesh.runtime.samples.arrays import convert_readings, pad_missing_rows
-from sheafmesh.runtime.samples.class_order import apply_class_order, encode_class_comment
+from sheafmesh.runtime.samples.class_order import apply_class_order, encode_class_comment, pad_probabilities
 from sheafmesh.runtime.samples.normalized_powers import (
     NORMALIZED_SUFFIX,
     convert_beam_labels,
@@ -83,20 +83,25 @@ def encode_export(
     return buffer.getvalue()
 
 
-def decode_samples(config: NodeConfig, body: bytes, source: Source | None = None) -> tuple[SampleKeys, SampleBatch]:
+def decode_samples(
+    config: NodeConfig, body: bytes, source: Source | None = None, class_counts: Mapping[str, int] = {}
+) -> tuple[SampleKeys, SampleBatch]:
     """Parse and validate the body of a `POST /v1/samples` request, or raise `InputError`. It needs ids or `source`."""
-    arrays = _decode_body(config, body)
+    arrays = _decode_body(config, body, class_counts)
     if source is None:
         _check_id_array(arrays)
     return validate_samples(config, arrays, source)
 
 
-def decode_labels(config: NodeConfig, body: bytes) -> tuple[list[str], dict[str, FloatArray]]:
+def decode_labels(
+    config: NodeConfig, body: bytes, class_counts: Mapping[str, int] = {}
+) -> tuple[list[str], dict[str, FloatArray]]:
     """Parse and validate the body of a `PATCH /v1/samples` request, or raise `InputError`."""
-    return validate_labels(config, _decode_body(config, body))
+    return validate_labels(config, _decode_body(config, body, class_counts))
 
 
-def _decode_body(config: NodeConfig, body: bytes) -> dict[str, NDArray[Any]]:
+def _decode_body(config: NodeConfig, body: bytes, class_counts: Mapping[str, int]) -> dict[str, NDArray[Any]]:
+    """`class_counts` is the result of `check_class_order`."""
     members = read_npz(io.BytesIO(body), MAX_BODY_BYTES)
     for name, array in members.items():
         if array.ndim and len(array) > MAX_SAMPLE_ROWS and not name.endswith(VALUES_SUFFIX):
@@ -114,7 +119,7 @@ def _decode_body(config: NodeConfig, body: bytes) -> dict[str, NDArray[Any]]:
             row_size = array[get_lengths(array).argmax()].size if is_ragged(array) else 0
             if len(array) * max(row_size, math.prod(row_shape)) > MAX_BODY_BYTES:
                 raise SizeLimitError(f"{name:.80}: {len(array)} rows expand to over {MAX_BODY_BYTES} values")
-    return arrays
+    return {name: pad_probabilities(config, name, array, class_counts) for name, array in arrays.items()}
 
 
 def summarize_receipt(config: NodeConfig, batch: SampleBatch, receipt: SampleReceipt) -> dict[str, int]:

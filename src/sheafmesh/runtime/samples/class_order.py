@@ -54,12 +54,18 @@ def _has_only_names(labels: NDArray[Any], names: Sequence[str]) -> bool:
     return not any((value := parse_number(text)) is not None and value >= 0 for text in texts.difference(names))
 
 
-def check_class_order(config: NodeConfig, class_order: str) -> None:
-    """Raise `InputError` unless the client's classes are the first of the node's, and it converts labels alike."""
-    items = {item.partition(":")[0]: item for item in class_order.split(",")}
+def check_class_order(config: NodeConfig, class_order: str) -> dict[str, int]:
+    """Raise `InputError` unless the client's classes are the first of the node's, and it converts labels alike.
+
+    Return the client's number of classes, for each task in `class_order`.
+    """
+    items, class_counts = {item.partition(":")[0]: item for item in class_order.split(",")}, {}
     for task, names in get_class_names(config).items():
-        prefixes = (_describe_classes(task, names[:count]) for count in range(len(names), 0, -1))
-        if names and task in items and items[task] not in prefixes:
+        if not names or task not in items:
+            continue
+        counts = (count for count in range(len(names), 0, -1) if _describe_classes(task, names[:count]) == items[task])
+        class_counts[task] = next(counts, 0)
+        if not class_counts[task]:
             raise InputError(
                 f"{task}: the node runs with the classes {list(names)!s:.200}, but the client has others; "
                 "restart whichever has the earlier fleet.toml"
@@ -70,6 +76,18 @@ def check_class_order(config: NodeConfig, class_order: str) -> None:
                 f"{task}: the node runs with the arguments {config.fleet.tasks[task].arguments!s:.200}, but the client "
                 "has converted the labels with another definition; give it the fleet.toml that the node runs"
             )
+    return class_counts
+
+
+def pad_probabilities(
+    config: NodeConfig, name: str, labels: NDArray[Any], class_counts: Mapping[str, int]
+) -> NDArray[Any]:
+    """Return the array `name` with the probability 0 for each class beyond the client's `class_counts`."""
+    count = class_counts.get(name, 0)
+    if count < 2 or labels.shape[1:] != (count,) or labels.dtype.kind not in "biuf":  # One column has indices.
+        return labels
+    zeros = np.where(np.isnan(labels[:, :1]), labels[:, :1], False)  # A missing label stays missing.
+    return np.hstack([labels, zeros.repeat(len(get_class_names(config)[name]) - count, axis=1)])
 
 
 def encode_class_comment(

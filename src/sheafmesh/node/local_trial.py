@@ -24,11 +24,13 @@ LARGE_LOSS_POINTS = 10.0
 class LocalTrial:
     """The last trial has ended with `row_count` samples, or it `is_early` and has yet to end.
 
-    The next is due at `ROW_GROWTH_FACTOR` times as many samples.
+    The next is due at `ROW_GROWTH_FACTOR` times as many samples, or after a rollback, since the restored encoders'
+    LOCAL has been deleted.
     """
 
     def __init__(self, selection: Selection) -> None:
-        self.row_count, self.is_early = selection.trial_row_count, selection.has_early_trial
+        self.row_count = selection.trial_row_count if selection.rollback_evidence is None else 0
+        self.is_early = selection.has_early_trial
         self._update_count = 0
 
     def start_round(self, shared: SharedRound, result: TrainingResult) -> bool:

@@ -225,6 +225,8 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A Parquet file that is saved with another time unit is stored twice](bug-timestamp-id-depends-on-unit.md) | fixed |
 | 2 | [A backup in which a sample is relabelled ignores its deletion by 0.5.0](bug-relabelling-undoes-earlier-release-deletion.md) | fixed |
 | 2 | [A relabelling that fills missing horizons counts as a withdrawal](bug-filled-horizons-count-as-withdrawn.md) | fixed |
+| 2 | [Deletions of two copies of an old store share one record](bug-tombstones-share-record.md) | fixed |
+| 2 | [After the rollback of a promoted encoder, a node that needs `local` stays without it](bug-rollback-starts-no-local-trial.md) | fixed |
 | 2 | [A backup from before a finished rollout cannot start](bug-restore-after-finished-rollout-prevents-start.md) | fixed |
 | 2 | [A backup on a new machine gives a removed class's labels to another](bug-replaced-machine-renames-removed-class.md) | fixed |
 | 2 | [A backup returns a reading that a sample was restored without](bug-backup-returns-removed-reading.md) | fixed |
@@ -523,6 +525,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [`upgrade` turns normalisation off because one node needed none](bug-well-scaled-node-declares-raw-readings.md) | fixed |
 | 2 | [enroll undoes a revocation](bug-enroll-forgets-revocation.md) | fixed |
 | 2 | [status --fleet calls healthy nodes late while others time out](bug-slow-poll-reports-late.md) | fixed |
+| 3 | [After a class is appended, a running client's probabilities get 400](bug-appended-class-refuses-probabilities.md) | fixed |
 | 3 | [--external-partitions puts two areas on one machine](bug-external-partition-shares-host.md) | fixed |
 | 3 | [A CSV row with a surplus cell is stored shifted if its last cell is empty](bug-empty-last-cell-hides-shift.md) | fixed |
 | 3 | [A MATLAB file of single points can become one sample](bug-matlab-single-points-become-one-cloud.md) | fixed |

@@ -57,7 +57,7 @@ Serving:
 - A program does not notice a generator inside a C extension.
 - A local user can reach grpcio's own socket, outside the descriptor limit.
 - The check on constant frames may refuse a sound encoder whose readings are tiny. After a slow reload, a node was once not ready for 3 rounds.
-- `audit operate` failed `progress` and `reconvergence` on three shared cores. It has not run on idle ones. [The load checker](load-checker.md) has its own page.
+- `audit operate` fails `progress` and `reconvergence` [also on idle cores](bug-busy-node-is-late.md#the-audits-of-0c5019ad). [The load checker](load-checker.md) has its own page.
 
 Not tried: an upgrade during a fork's blend or with a fetched substitute, `cluster --resume` of an old run, wrong blocks from a peer with a valid key, publishing in an earlier `format_version`, a real power loss, a revert or deletion while movement is withheld, 16 to 31 holders with churn, and a holder of 0.5.0 that replays make-up entries.
 
@@ -76,6 +76,8 @@ Not tried: an upgrade during a fork's blend or with a fetched substitute, `clust
 | An evicted sample's corrected label stays in `identity.key.corrections` | reading | it is the current label, which a backup needs |
 | `PUT /v1/peers` cannot end a kept link | reading | true, and now in the manual: a corrected address would otherwise end the link that connects the mesh |
 | An encoder that is worse only in combination passes with another sensor's rollback | reading | [a recorded limit](bug-rollback-forces-other-sensor.md#cost): no model has the restored encoder beside the replaced one, so the loss may be the rollback's |
+| Repeated restarts of the trainer renew an earlier model's 10 rounds | real processes, 7 kills in a row | it ended 10 rounds after the first new trainer's start, or 2 after a deletion, and stayed ended |
+| A node whose clock is 40 s ahead commits late | three real nodes | under libfaketime it stalled also at an offset of 0; with the offset in Python alone, it committed every round in sync |
 | An upgrade changes a small node's answers | real processes of 0.4.0 | equal accuracy after a restart and an upgrade |
 
 At 0f94cc6d, none of the fault seeds 2710000 to 2710299 failed.

@@ -100,6 +100,31 @@ def test_rotation_within_one_lane_is_followed():
         assert compute_accuracy(result.labels[:600], labels[:600].argmax(axis=1) + 4) > 0.9
 
 
+@pytest.mark.parametrize(("lanes", "row_counts"), [((0, 1), (30, 60)), ((0, 1), (30, 300)), ((1, 0), (60, 30))])
+def test_labels_of_a_new_lane_undo_no_rotation(lanes, row_counts):
+    row_lanes = np.repeat([0, *lanes], [600, *row_counts])
+    for rng in map(np.random.default_rng, range(3)):
+        offsets = rng.random(len(row_lanes))
+        readings = np.c_[offsets, rng.normal(0.04 * row_lanes, 0.005)].astype(np.float32)
+        beams = 5 + 16 * offsets
+        labels = create_powers(rng.normal(beams + 5 * (np.arange(len(beams)) >= 600), 0.2))
+
+        result = TASK.correct_labels(build_history(offsets, labels)._replace(sketches=readings), RotationPrior())
+
+        assert compute_accuracy(result.labels[:600], beams[:600] + 5) > 0.9
+
+
+def test_rotation_is_followed_after_a_parked_user_has_left():
+    for rng in map(np.random.default_rng, range(3)):
+        positions = np.r_[rng.permutation(np.r_[rng.random(450), rng.uniform(1.5, 1.53, 300)]), rng.random(60)]
+        beams, is_on_road = 8 + 14 * positions, positions <= 1
+        labels = create_powers(rng.normal(beams - 4 * (np.arange(len(beams)) >= 750), 0.2))
+
+        result = correct_labels(rng.normal(positions, 0.005), labels)
+
+        assert compute_accuracy(result.labels[is_on_road], beams[is_on_road] - 4) > 0.9
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-obstacle-undoes-rotation.md")
 def test_obstacle_soon_after_a_rotation_never_undoes_it():
     parts = [(40, WHOLE_ROAD, 5), (200, BUSY_AREA, 0)]

@@ -14,7 +14,7 @@ ADJACENT_FRACTION = 1 / 8  # Rows this close in time may be frames of one user.
 AREA_WIDTH = 0.4  # In standard deviations of the site's best beams.
 MIN_AREA_COUNT = 3
 MAX_FEW_ROW_COUNT = 8  # So few rows need one area less, since two of them may be near by chance.
-MIN_COVERED_FRACTION = 2 / 3  # Of the old rows, within an area's width of more than a few rows that show a rotation.
+MIN_COVERED_FRACTION = 2 / 3  # Of the old rows or beams, within an area's width of the rows that show a rotation.
 
 
 def compute_change_ratio(
@@ -48,7 +48,11 @@ def is_rotation_widespread(features: FloatArray, powers: FloatArray, rotated: Fl
     is_near = _compute_distances(peaks[new_rows, None], peaks[new_rows], beam_count) <= width
     is_supporting = is_near @ np.sign(errors[0] - errors[1]) > 0
     distances = _compute_distances(rotated_peaks[old_rows, None], peaks[new_rows[is_supporting]], beam_count)
-    if len(new_rows) > MAX_FEW_ROW_COUNT and (distances <= width).any(axis=1).mean() < MIN_COVERED_FRACTION:
+    is_covered = (distances <= width).any(axis=1)
+    # A parked user can have most of the rows, and an outlier has a beam of its own.
+    beam_rows = np.unique(rotated_peaks[old_rows].round(), return_index=True)[1]
+    covered_fraction = max(is_covered.mean(), is_covered[beam_rows].mean())
+    if len(new_rows) > MAX_FEW_ROW_COUNT and covered_fraction < MIN_COVERED_FRACTION:
         return False
     min_count = min(MIN_AREA_COUNT - (len(new_rows) <= MAX_FEW_ROW_COUNT), _count_areas(peaks[old_rows], width))
     return _count_areas(peaks[new_rows[is_supporting]], width) >= min_count

@@ -24,7 +24,7 @@ from numpy.typing import NDArray
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import LabelHistory
 from sheafmesh.tasks.drift.changepoints import MIN_OLD_ROWS, SEGMENT_GROWTH
-from sheafmesh.tasks.drift.familiarity import are_rows_familiar
+from sheafmesh.tasks.drift.familiarity import are_rows_familiar, has_familiar_run
 from sheafmesh.tasks.drift.hypotheses import Hypothesis, HypothesisSearch, Kind
 from sheafmesh.tasks.drift.neighbors import Indices, NeighborModel, compute_log_ratios, fit_neighbor_model
 from sheafmesh.tasks.drift.reports import RotationPrior
@@ -174,8 +174,9 @@ def _is_among_other_rows(neighbors: NeighborModel, change: Hypothesis | None, co
     if change is None or change.kind is Kind.ROTATION:
         # If an antenna has turned back, the rows before its first turn stay.
         first_rows, new_rows = rows[: moved_rows[0]], rows[change.start if change else moved_rows[-1] + 1 :]
-        return are_rows_familiar(neighbors, new_rows, moved_rows) and are_rows_familiar(
-            neighbors, moved_rows, first_rows
+        return all(
+            are_rows_familiar(neighbors, *pair) or has_familiar_run(neighbors, *pair, corrected)
+            for pair in ((new_rows, moved_rows), (moved_rows, first_rows))
         )
     if moved_rows[0] >= change.start:
         return are_rows_familiar(neighbors, moved_rows, np.r_[: change.start, change.stop : len(rows)])

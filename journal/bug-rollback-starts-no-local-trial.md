@@ -13,11 +13,11 @@ In a simulation with 400 labels, a node that had scored 79 stayed at 44 for 30 r
 
 ## Cause
 
-The end of a rollout deletes the replaced model, and with it `local`. The restored log is not new, and the samples have not doubled, so no trial was due. An idle `local` trains once in up to 32 rounds.
+The end of a rollout deletes the replaced model, and with it `local`. The restored log is not new, and the samples have not doubled, so at most the canary's early trial was due, which selects `local` only for a lead of over 10 points. An idle `local` trains once in up to 32 rounds.
 
 ## Fix
 
-A rollback makes a trial due. With 30 held-out rows, that simulated node needed a further comparison, and was back after under 20 rounds.
+A rollback makes a full trial due. With 30 held-out rows, that simulated node needed a further comparison, and was back after under 20 rounds.
 
 ## Cost
 

@@ -1,11 +1,11 @@
 # Correct labels of a second lane count as a rotation
 
-- State: fixed
+- State: fixed for lanes 8 times the position noise apart; open at 4 times
 - Rank: 1
 - Promises: C94
-- Scripts: `second_lane_rotates_first_lane`
+- Scripts: `second_lane_rotates_first_lane`, `new_lane_undoes_rotation`
 - Found by: an independent model that tested the core
-- Tests: `tests/tasks/test_consecutive_changes.py::test_second_lane_with_other_beams_changes_no_label`, `::test_rotation_within_one_lane_is_followed`
+- Tests: `tests/tasks/test_consecutive_changes.py::test_second_lane_with_other_beams_changes_no_label`, `::test_rotation_within_one_lane_is_followed`, `::test_labels_of_a_new_lane_undo_no_rotation`; expected to fail: `::test_second_lane_at_four_times_the_position_noise_changes_no_label`
 
 ## How it showed
 
@@ -19,6 +19,11 @@ The kernels' widths are relative to the whole site, so both lanes were one posit
 
 A change applies only if most of its rows lie among the rows that they contradict (`tasks/drift/familiarity.py`).
 A row does if its nearest such row is at most twice as far as that row's fourth neighbour from another observation.
+
+An independent model showed that this undid a real rotation: after 30 rotated labels, 60 correct ones of a new lane were the majority, and the first lane fell from 100 to 0. No release had that.
+A rotation now also applies if most of 16 consecutive rows are familiar and show it. Of over 256 later rows, only the first and the last 128 count for that.
+
+With and without that rule, 0 of 24 synthetic pairs of lanes count as a rotation at a distance of 8 times the position noise, and all 24 at 4 times.
 
 ## Cost
 

@@ -164,7 +164,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [Class and horizon columns are stored in another order](bug-columns-in-wrong-order.md) | fixed |
 | 1 | [Commands send a token in clear text, or to another host](bug-token-in-clear-text.md) | fixed |
 | 1 | [Copies of an encoder ran the original's layers, or could not be made](bug-module-copies-share-closures.md) | fixed |
-| 1 | [Correct labels of a second lane count as a rotation](bug-second-lane-counts-as-rotation.md) | fixed |
+| 1 | [Correct labels of a second lane count as a rotation](bug-second-lane-counts-as-rotation.md) | fixed for lanes 8 times the position noise apart; open at 4 times |
 | 1 | [Deleted labels count again in a fork once a node has trained on others](bug-refilled-node-wins-fork.md) | fixed |
 | 1 | [Deleted labels that never trained a log are subtracted from the other holders' labels](bug-withdrawals-exceed-contributions.md) | fixed |
 | 1 | [Eight labels without the position undo a corrected rotation](bug-rows-without-sensor-undo-rotation.md) | fixed |

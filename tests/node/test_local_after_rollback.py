@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from sheafmesh.mixture.selection import Source
+from sheafmesh.node import local_trial
 from tests.node.test_unexplained_site import SCORED_ROUND, SITE_LATENT_INDEX, start_new_node
 from tests.sync.log.radar_fleet import measure_accuracy
 from tests.sync.log.support import run_round
@@ -15,7 +16,8 @@ def restart_with_fleet(simulation, host, fleet):
     simulation.deployment.fleet = original
 
 
-def test_node_regains_its_score_after_the_rollback_of_a_promoted_encoder():
+def test_node_regains_its_score_after_the_rollback_of_a_promoted_encoder(monkeypatch):
+    monkeypatch.setattr(local_trial, "LARGE_LOSS_POINTS", 100.0)  # An early trial then ignores the lead of `local`.
     simulation, host = start_new_node()
     run_round(simulation, SCORED_ROUND)
     fleet, expected_score = simulation.deployment.fleet, measure_accuracy(host, SITE_LATENT_INDEX)

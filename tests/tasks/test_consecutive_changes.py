@@ -76,11 +76,11 @@ def test_obstacle_that_returns_is_always_followed():
     assert all(measure_returned_obstacle(seed) > 0.85 for seed in range(24))
 
 
-def correct_two_lanes(row_counts, seed, rotation=0):
+def correct_two_lanes(row_counts, seed, rotation=0, position_noise=0.005):
     """Return the labels, and the result for them, of two lanes in turn. The last rows have the `rotation`."""
     rng, lanes = np.random.default_rng(seed), np.repeat(np.arange(len(row_counts)) % 2, row_counts)
     offsets, rows = rng.random(len(lanes)), np.arange(len(lanes))
-    readings = np.c_[offsets, rng.normal(0.04 * lanes, 0.005)].astype(np.float32)
+    readings = np.c_[offsets, rng.normal(0.04 * lanes, position_noise)].astype(np.float32)
     labels = create_powers(rng.normal(5 + 16 * offsets + 4 * lanes + rotation * (rows >= sum(row_counts[:-1])), 0.2))
     return labels, TASK.correct_labels(build_history(offsets, labels)._replace(sketches=readings), RotationPrior())
 
@@ -91,6 +91,14 @@ def test_second_lane_with_other_beams_changes_no_label(row_counts):
         labels, result = correct_two_lanes(row_counts, seed)
 
         assert compute_accuracy(result.labels, labels.argmax(axis=1)) > 0.97
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-second-lane-counts-as-rotation.md")
+def test_second_lane_at_four_times_the_position_noise_changes_no_label():
+    for seed in range(3):
+        labels, result = correct_two_lanes((600, 60), seed, position_noise=0.01)
+
+        assert compute_accuracy(result.labels, labels.argmax(axis=1)) > 0.9
 
 
 def test_rotation_within_one_lane_is_followed():

@@ -48,7 +48,7 @@ def is_rotation_widespread(features: FloatArray, powers: FloatArray, rotated: Fl
     is_near = _compute_distances(peaks[new_rows, None], peaks[new_rows], beam_count) <= width
     is_supporting = is_near @ np.sign(errors[0] - errors[1]) > 0
     distances = _compute_distances(rotated_peaks[old_rows, None], peaks[new_rows[is_supporting]], beam_count)
-    is_covered = (distances <= width).any(axis=1)
+    is_covered = np.asarray((distances <= width).any(axis=1))
     # A parked user can have most of the rows, and an outlier has a beam of its own.
     beam_rows = np.unique(rotated_peaks[old_rows].round(), return_index=True)[1]
     covered_fraction = max(is_covered.mean(), is_covered[beam_rows].mean())

@@ -175,8 +175,8 @@ def _is_among_other_rows(neighbors: NeighborModel, change: Hypothesis | None, co
         # If an antenna has turned back, the rows before its first turn stay.
         first_rows, new_rows = rows[: moved_rows[0]], rows[change.start if change else moved_rows[-1] + 1 :]
         return all(
-            are_rows_familiar(neighbors, *pair) or has_familiar_run(neighbors, *pair, corrected)
-            for pair in ((new_rows, moved_rows), (moved_rows, first_rows))
+            are_rows_familiar(neighbors, later, earlier) or has_familiar_run(neighbors, later, earlier, corrected)
+            for later, earlier in ((new_rows, moved_rows), (moved_rows, first_rows))
         )
     if moved_rows[0] >= change.start:
         return are_rows_familiar(neighbors, moved_rows, np.r_[: change.start, change.stop : len(rows)])

@@ -3,9 +3,9 @@
 - State: fixed; open for some obstacles within about 40 labels of a rotation
 - Rank: 1
 - Promises: C92, C93
-- Scripts: `obstacle_undoes_rotation`, `parked_user_hides_rotation`
+- Scripts: `obstacle_undoes_rotation`, `parked_user_hides_rotation`, `partial_rotation_corrects_nothing`
 - Found by: an independent model that tested the core
-- Tests: `tests/tasks/test_consecutive_changes.py::test_obstacle_in_a_busy_area_moves_no_label_elsewhere`, `::test_obstacle_in_a_busy_area_undoes_no_rotation`, `::test_rotation_is_followed_after_a_parked_user_has_left`; expected to fail: `::test_obstacle_soon_after_a_rotation_never_undoes_it`
+- Tests: `tests/tasks/test_consecutive_changes.py::test_obstacle_in_a_busy_area_moves_no_label_elsewhere`, `::test_obstacle_in_a_busy_area_undoes_no_rotation`, `::test_rotation_is_followed_after_a_parked_user_has_left`, `::test_shift_in_under_half_of_the_site_is_corrected_there`; expected to fail: `::test_obstacle_soon_after_a_rotation_never_undoes_it`
 
 ## How it showed
 
@@ -19,6 +19,7 @@ Three areas, which a quarter of a road has, sufficed for a rotation. The two cha
 
 More than 8 rows show a rotation only if they cover two thirds of the earlier best beams (`tasks/beam/extent.py`).
 Those count by rows or by distinct beams. By rows alone, a parked user with two fifths of them hid every rotation after leaving, as an independent model showed; no release had that.
+It also showed that a refused rotation ended the search, so that nothing was corrected. The filter now takes a lasting local change in its place, if that is the best other hypothesis.
 If the filter finds a change but no rotation, it also runs on the rows up to each burst's 16th observation. Later rows end that rotation only if they oppose it around most old rows,
 and a row that neither version predicts has no vote.
 
@@ -34,7 +35,7 @@ The last row's later labels are also those of an antenna that has turned back.
 
 ## Cost
 
-A rotation whose labels all come from under about two fifths of the site is corrected only there, until other labels arrive. An obstacle gives the same labels.
+A rotation whose labels all come from under two fifths of the site, or about 55% at one end, is corrected only there, until other labels arrive. An obstacle gives the same labels.
 An estimate that finds a change runs the filter up to six more times.
 
 The table has the cost of this fix and [that for lanes](bug-second-lane-counts-as-rotation.md) on the streams of `benchmarks.task_study.changes`: four DeepSense sites and ten seeds, with radial basis functions as features.

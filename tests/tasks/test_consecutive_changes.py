@@ -122,6 +122,18 @@ def test_labels_of_a_new_lane_undo_no_rotation(lanes, row_counts):
         assert compute_accuracy(result.labels[:600], beams[:600] + 5) > 0.9
 
 
+@pytest.mark.parametrize(("row_count", "extent"), [(30, 0.45), (100, 0.45), (30, 0.33)])
+def test_shift_in_under_half_of_the_site_is_corrected_there(row_count, extent):
+    for rng in map(np.random.default_rng, range(3)):
+        positions = np.r_[rng.random(OLD_ROW_COUNT), rng.uniform(0, extent, row_count)]
+        beams, is_inside = 5 + 18 * positions, positions < 0.9 * extent
+        labels = create_powers(rng.normal(beams + 5 * (np.arange(len(beams)) >= OLD_ROW_COUNT), 0.2))
+
+        result = correct_labels(rng.normal(positions, 0.005), labels)
+
+        assert compute_accuracy(result.labels[is_inside], beams[is_inside] + 5) > 0.8
+
+
 def test_rotation_is_followed_after_a_parked_user_has_left():
     for rng in map(np.random.default_rng, range(3)):
         positions = np.r_[rng.permutation(np.r_[rng.random(450), rng.uniform(1.5, 1.53, 300)]), rng.random(60)]

@@ -115,13 +115,16 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
             aligned = _discard_small_change(model, neighbors, None, labels, estimate)
             rotation_probability = probability if aligned is estimate else 0.0
         search, best = _find_best_hypothesis(model, neighbors, is_rotated, is_estimated=aligned is not labels)
+        if aligned is labels and _is_partial_rotation(model, best, labels):
+            other_search, other = _find_best_hypothesis(model._replace(rotation=None), neighbors, is_rotated, False)
+            if other.kind is Kind.LOCAL and other.stop == len(labels):
+                search, best = other_search, other
         if aligned is not labels and not _refutes_estimate(search, best, model.find_outcomes(aligned)):
             labels, is_rotated = aligned, True
         elif best.log_odds <= 0:
             break
         elif model.rotation and best.rotation_probabilities is not None:
-            rotated = model.rotation.rotate_labels(labels[: best.start], best.rotation_probabilities)
-            rotated = np.vstack([rotated, labels[best.start :]])
+            rotated = _rotate_earlier_labels(model.rotation, best, labels)
             labels = _discard_small_change(model, neighbors, best, labels, rotated)
             is_rotated |= labels is rotated
         elif (verdict := _judge_labels(model, best, neighbors)) is _Verdict.CURRENT:
@@ -144,6 +147,20 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
         labels = np.where(is_restored[:, None], before, labels)
     labels = history.labels if np.array_equal(labels, history.labels) else labels
     return FilteredLabels(labels, is_rotated, rotation_probability, is_invalid)
+
+
+def _rotate_earlier_labels(rotation: RotationModel, change: Hypothesis, labels: FloatArray) -> FloatArray:
+    assert change.rotation_probabilities is not None
+    rotated = rotation.rotate_labels(labels[: change.start], change.rotation_probabilities)
+    return np.vstack([rotated, labels[change.start :]])
+
+
+def _is_partial_rotation(model: OutcomeModel, change: Hypothesis, labels: FloatArray) -> bool:
+    """Return whether `change` is a probable rotation that too little of the site shows. It may be a local change."""
+    if not model.rotation or change.rotation_probabilities is None or change.log_odds <= 0:
+        return False
+    rotated = _rotate_earlier_labels(model.rotation, change, labels)
+    return not np.array_equal(rotated, labels) and not model.rotation.is_widespread(labels, rotated)
 
 
 def _discard_small_change(

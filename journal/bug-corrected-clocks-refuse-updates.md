@@ -1,11 +1,11 @@
 # Neighbours refuse each other's updates after their fast clocks are corrected
 
-- State: fixed; open if the sender has lost its `identity.key.state`, or either end runs 0.5.0
+- State: fixed; open if the sender has lost its `identity.key.state`, either end runs 0.5.0, or `encoder.sync` is not `log`
 - Rank: 2
 - Promises: C12
 - Scripts: none
 - Found by: [the attempt to let the larger side's time win](bug-fast-clocks-move-round.md#attempts-that-failed)
-- Tests: `tests/node/test_corrected_clocks.py`; expected to fail: `::test_corrected_node_refuses_no_update_of_a_reinstalled_neighbor`
+- Tests: `tests/node/test_corrected_clocks.py`; expected to fail: `::test_corrected_node_refuses_no_update_of_a_reinstalled_neighbor`, `::test_corrected_pair_refuses_no_update_under_gossip`
 
 ## How it showed
 
@@ -44,3 +44,8 @@ and refused each other after a reinstallation (`::test_neighbors_that_were_fast_
 While a mark was more than a round in the future, the peer's updates formed a further stream, whose name ended in `+`. That broke the second promise, and the checkers missed it, since they compare within a stream.
 An independent model that tested the log ran a pair of real nodes 60 rounds fast, and restarted them with the fleet's time. One applied its neighbour's updates of rounds 75 to 88, then of rounds 39 to 74, and then of most rounds from 75 to 86 again.
 Their contents were new, but the promise is about round numbers, and outranks the pair's contributions. The change was undone.
+
+## Other engines
+
+The lead travels in the readiness report, which only `log` sends. Under `gossip`, an independent model saw a real pair refuse each other's projections, or apply round 125 after 675 once the mark had been dropped.
+No fix has been tried. It needs a report under every engine.

@@ -8,6 +8,7 @@ from sheafmesh.mesh.refusals import RefusalError
 from sheafmesh.node.ledger import UpdateLedger
 from sheafmesh.testbed.record.monitors import OrderingMonitor
 from sheafmesh.testbed.simulator.observer import Observer
+from tests.sync.log import support
 from tests.sync.log.conftest import random_updates  # noqa: F401
 from tests.sync.log.support import create_line, cut_link, get_encoder_statuses, run_round
 
@@ -105,6 +106,18 @@ def test_corrected_node_refuses_no_update_of_a_reinstalled_neighbor():
     run_round(simulation, 40)
 
     assert not simulation.hosts[4].get_status().refusals.get("order")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-corrected-clocks-refuse-updates.md")
+def test_corrected_pair_refuses_no_update_under_gossip(monkeypatch):
+    create_simulation = support.create_simulation
+    monkeypatch.setattr(
+        support, "create_simulation", lambda _, **keys: create_simulation(["encoder.sync=gossip"], **keys)
+    )
+    simulation = create_corrected_pair(1000, sample_count=100)
+    run_round(simulation, 40)
+
+    assert not any(host.get_status().refusals.get("order") for host in simulation.hosts.values())
 
 
 @pytest.mark.parametrize("current_round", [40, 98, 99, 100])

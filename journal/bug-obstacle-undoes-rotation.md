@@ -19,7 +19,7 @@ Three areas, which a quarter of a road has, sufficed for a rotation. The two cha
 
 More than 8 rows show a rotation only if they cover two thirds of the earlier best beams (`tasks/beam/extent.py`).
 Those count by rows or by distinct beams. By rows alone, a parked user with two fifths of them hid every rotation after leaving, as an independent model showed; no release had that.
-It also showed that a refused rotation ended the search, so that nothing was corrected. The filter now takes a lasting local change in its place, if that is the best other hypothesis.
+It also showed that a refused rotation ended the search, so that nothing was corrected. The filter now takes a lasting local change in its place, if that is the best other hypothesis and no labels are invalid.
 If the filter finds a change but no rotation, it also runs on the rows up to each burst's 16th observation. Later rows end that rotation only if they oppose it around most old rows,
 and a row that neither version predicts has no vote.
 

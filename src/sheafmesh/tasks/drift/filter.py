@@ -115,7 +115,7 @@ def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
             aligned = _discard_small_change(model, neighbors, None, labels, estimate)
             rotation_probability = probability if aligned is estimate else 0.0
         search, best = _find_best_hypothesis(model, neighbors, is_rotated, is_estimated=aligned is not labels)
-        if aligned is labels and _is_partial_rotation(model, best, labels):
+        if aligned is labels and not is_invalid.any() and _is_partial_rotation(model, best, labels):
             other_search, other = _find_best_hypothesis(model._replace(rotation=None), neighbors, is_rotated, False)
             if other.kind is Kind.LOCAL and other.stop == len(labels):
                 search, best = other_search, other

@@ -19,5 +19,7 @@ The input stage subtracts the mean of the readings. For a parked vehicle that me
 The linear heads need the offset, so it can only be erased with the whole file. Deleting every saved model at each deletion would leave none to pin after a wrong ingest.
 The erasure does not have the deleted readings, so it cannot tell which offsets are among them.
 
-By reading, replacing the offset of constant features would pass the test and hide nothing: a constant latitude and longitude get one pooled offset and scale, from which both follow, and a noisy position is not constant.
-Deleting only the models whose samples are all deleted would remove the one to pin after `samples delete --all`. Neither was implemented.
+Rounding the saved offsets was tried on 400 rows of a drive with a deviation of 0.0003°. The model's top-1 accuracy fell from 37% to 8% at steps of 0.001°, and to 4% at 0.01°, so it would be of no use as a pin.
+Replacing only the offset of constant features would pass the test and hide little. The constant (33.42, -111.93) got one pooled offset and scale, -39.255 and 72.75, whose sum and difference are within 0.1° of it.
+With a noise of 0.00003°, no feature is constant, and the offsets were within 0.00002° of the position.
+Deleting only the models whose samples are all deleted would remove the one to pin after `samples delete --all`. That was not tried.

@@ -113,3 +113,26 @@ def test_only_a_reload_serves_deleted_samples_within_the_stored_round(tmp_path, 
             assert (driver.node.served.round > first.node.served.round) != is_reload
 
     asyncio.run(delete_and_restart())
+
+
+@pytest.mark.parametrize("has_reload", [False, True])
+def test_unpin_after_a_restart_awaits_the_refit(refitting_node, tmp_path, has_reload):
+    async def restart_and_unpin():
+        predecessor = None
+        if has_reload:
+            async with run_driver(refitting_node.config) as restarted:
+                await wait_for_condition(lambda: restarted.node.served)
+            predecessor = restarted.node
+        async with run_driver(refitting_node.config, predecessor) as driver:
+            await wait_for_condition(lambda: driver.node.served)
+            unpin = asyncio.create_task(driver.remove_pin())
+            await asyncio.sleep(WAITED_ROUND_COUNT * CONFIG.fleet.round_seconds)
+            is_pinned = driver.node.served.pinned_round is not None
+            (tmp_path / "slow").unlink()
+            await unpin
+            assert driver.node.served.pinned_round is None
+        assert is_pinned and driver.manifest.fitted_withdrawn_count == 50
+
+    refitting_node.client.pin_model()
+    refitting_node.kill_process()
+    asyncio.run(restart_and_unpin())

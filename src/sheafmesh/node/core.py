@@ -248,7 +248,8 @@ class Node:
         self._fallback = (
             Checkpoint(durable_round or 0, stored) if is_unchanged and was_serving and history.is_disk_intact else None
         )
-        self._stored_records = stored if self._fallback else None  # For an unpin, until the first job's commit.
+        # For an unpin, until the first job's commit.
+        self._stored_records = stored if self._fallback and not has_unfitted_withdrawals else None
         self._pin_deadline, self._job_round = inf, 0
         self._has_commit_failed = False
         awaits_refit = has_unfitted_withdrawals and self._selector.selection.pinned_round is None

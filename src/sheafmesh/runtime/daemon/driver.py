@@ -153,7 +153,7 @@ class NodeDriver:
                 BlobDirectory(Path(config.data_directory, "snapshots")),
                 predecessor,
                 # The server knows whether that model has ended only if the predecessor has served it.
-                not (predecessor and predecessor.served)
+                not (predecessor and predecessor.served and predecessor.served.pinned_round is None)
                 and store.manifest.fitted_withdrawn_count < store.manifest.withdrawn_sample_count,
             )
             self.node.restore_slots(self._slot_file.read_slots())

@@ -56,7 +56,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A restored node exits on a full disk if samples were deleted after its backup](bug-restored-node-exits-on-full-disk.md) | fixed, except for the case under Limit; the rest is open |
 | 3 | [A saved model keeps a deleted position as its normalisation offset](bug-saved-model-keeps-position.md) | open |
 | 3 | [A small node's score dips while a fleet of 0.1.0 is upgraded](bug-score-dips-in-upgrade-from-first-release.md) | open only while a node still runs 0.1.0; the part after its own upgrade is within the limit of 2 points |
-| 3 | [An export stores rows again that the node has under another source](bug-export-after-moved-file-duplicates.md) | open |
+| 3 | [An export stores rows again that the node has under another source](bug-export-after-moved-file-duplicates.md) | fixed |
 | 3 | [Independent frames with one background and one label count as one scene](bug-independent-rows-count-as-scene.md) | open |
 | 3 | [Predictions wait for the next trainer if one stops before its model's programs are compiled](bug-trainer-stops-before-programs.md) | open: A model is published before its programs at a first start, and if their compilation is late. If its trainer is killed or hangs in that time, predictions wait for the next one, which took 13 s on overloaded cores. A reload and a SIGTERM are fixed. |
 | 3 | [A small holder's deletion during a partition never retrains the fleet's branch](bug-partition-loses-small-deletion.md) | open |
@@ -729,7 +729,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [The report page hides a small breach, and names the wrong cause or budget](bug-report-hides-small-breach.md) | fixed |
 | 3 | [The report page shows figures that were not measured](bug-report-page-misleads.md) | fixed |
 | 3 | [The rollout of a node with few labels and a rare set of sensors never ends](bug-small-node-rollout-never-ends.md) | fixed |
-| 3 | [The row with pandas' index name becomes an empty sample](bug-index-name-becomes-sample.md) | fixed |
+| 3 | [The row with pandas' index name becomes an empty sample](bug-index-name-becomes-sample.md) | fixed; open below named column levels |
 | 3 | [The status after a reload is the stopped driver's](bug-status-after-reload.md) | fixed |
 | 3 | [The status has `served_sources` `["pinned"]` without a `pinned_round`](bug-status-mixes-two-pins.md) | fixed |
 | 3 | [The status names the earlier manifest while the rejected one still runs](bug-reverted-manifest-status.md) | fixed |

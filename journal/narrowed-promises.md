@@ -8,7 +8,10 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | --- | --- |
 | C92, I116 | A reported rotation needs 4 labels (was 2 to 4), indices 4 to 6 (3 to 6); "many reflections" is a new exception. drift-filter.md measures only 57 points at 4 labels. |
 | C93 | One constant beam is never an obstacle (was: from 56 observations). A rotation under 1.25 times the labels' scatter, or in fewer than 2 or 3 areas, is not corrected. |
-| C28, I118 | A slow first job delays a restart's answers if the stored model has learned samples that are deleted or relabelled. That is [a fix's cost](bug-ended-model-answers-after-restart.md). |
+| C28, I118 | A slow first job delays a restart's answers, or an unpin, if the stored model has learned samples that are deleted or relabelled. That is [a fix's cost](bug-ended-model-answers-after-restart.md). |
+| I13 | After a pause of the trainer or the server beyond a deletion's deadline, predictions get 503 until the refit commits. That is [a fix's cost](bug-ended-model-answers-after-pause.md#cost). |
+| I46 | An export that repeats a stored file's rows at their indices is refused, also if it is an exact lap. That is [a fix's cost](bug-export-after-moved-file-duplicates.md#cost). |
+| I62 | The labels of an unpublished class stop training if it is published under another name. That is [a fix's cost](bug-list-before-history-takes-other-class.md#cost). |
 | I103, I9 | The status `round` can be null again after a commit, "while a first model is being published". |
 | I13 | New exception: everything needs the trainer while a compilation lasts over 20 s, over 2 s after a deletion, or into the earlier model's last round after a reload or a restart. |
 | I49 | "Live predictions" now remain after a deletion too; `identity.key.corrections` holds relabelled samples' current labels. |

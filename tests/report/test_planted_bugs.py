@@ -130,7 +130,7 @@ def test_stale_fails_if_the_age_of_an_update_is_not_checked(count_violations, wr
 
     wrap_method(Exchange, "send_projections", send_late)
     assert count_violations() == {}
-    wrap_method(UpdateLedger, "__init__", lambda initialize, ledger, _, record: initialize(ledger, 1000, record))
+    wrap_method(UpdateLedger, "__init__", lambda initialize, ledger, _, *others: initialize(ledger, 1000, *others))
     assert count_violations().keys() == {"stale"}
 
 

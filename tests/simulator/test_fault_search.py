@@ -200,7 +200,12 @@ def test_second_model_under_one_round_number_is_found(run_events, monkeypatch):
     events = (create_event("partition", 3, 14), create_event("clock_step", 5, 5, factor=3600))
     assert run_events(*events) == set()
     record_commit = RoundCounter.record_commit
-    monkeypatch.setattr(RoundCounter, "record_commit", lambda counter, number, _: record_commit(counter, number, False))
+
+    def leave_number_unused(counter, number, _):
+        record_commit(counter, number, False)
+        counter._durable_mesh_round = None  # A later mesh round would take the next number, even without a model.
+
+    monkeypatch.setattr(RoundCounter, "record_commit", leave_number_unused)
     assert run_events(*events) == {"version"}
 
 

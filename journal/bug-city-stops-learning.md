@@ -12,9 +12,9 @@
 
 Each row is one run of 12,000 real nodes. The figures are the shares of the gap to central training that the mesh has closed.
 
-| scenario, seed | code | round 15 | 30 | 60 | 90 | rounds to the target | worst disagreement from round 20 on, outside faults |
+| scenario, seed | code | round 15 | 30 | 60 | 90 | rounds to the target | worst disagreement from round 20 on, without the stream's rounds 40 to 66 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Stream, 801 | 0c5019ad | 62% | 62% | 61% | 61% | none | 0.027 |
+| Stream, 801 | 0c5019ad | 62% | 62% | 61% | 61% | none | 0.043 |
 | | fixed, 2c9be50f | 63% | 65% | 73% | 74% | none | 0.027 |
 | Stream, 501 | release 0.5.0 | | 79% | 88% | 91% | 75 | |
 | Archive, 802 | 0c5019ad | 84% | 86% | | | over 30 | 0.028 |

@@ -20,6 +20,8 @@ Six cameras follow nightfall 10 to 20 rounds later than in release 0.5.0. Each c
 
 Of three real nodes, one gets 15 labels a round for 100 rounds, and one is absent for 12 of every 20 rounds until round 160. The third scores 45 in round 100 and 87 in round 220. In release 0.5.0 it had 94 in both.
 
+12,000 real nodes with arriving labels [close 74% of their gap by round 90](where-the-time-goes.md), with 83.3 points. With another seed, release 0.5.0 had 91% and 86.8.
+
 ## Cause
 
 [The movement limit](bug-copies-disagree-at-bound.md) lets the served outputs move by 0.04 for each entry that all holders confirm. After nightfall, the gap to the training weights grows to 1.4.

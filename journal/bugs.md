@@ -16,6 +16,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [An obstacle in a busy area counts as a rotation, and undoes an earlier one](bug-obstacle-undoes-rotation.md) | fixed; open for some obstacles within about 40 labels of a rotation |
 | 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bug-deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
+| 1 | [A city's served encoders stop learning after their first 16 entries](bug-city-stops-learning.md) | fixed for the stop; open for the threshold in a city's outage |
 | 2 | [A node that is enrolled with an unpublished renaming loses its labels of that class](bug-draft-renaming-loses-labels.md) | open |
 | 2 | [After `enroll`, a fleet of 12,000 nodes with host names can publish nothing](bug-host-name-fleet-cannot-publish.md) | open |
 | 2 | [An obstacle that returns is followed only in part](bug-returning-obstacle.md) | fixed for most sets; open for about a sixth |
@@ -772,3 +773,5 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [`sys.exit` in an encoder stopped the node for one request](bug-encoder-exit-stops-node.md) | fixed |
 | 3 | [grpcio's log blocks predictions, and quotes the token](bug-grpc-log.md) | fixed |
 | 3 | [status --fleet calls a node cut off in an intact mesh](bug-false-cut-off.md) | fixed |
+| 3 | [`local` learns with smaller entries than a node without peers](bug-local-log-has-small-entries.md) | fixed |
+| 3 | [A power cut of a node that has fetched a snapshot ends the testbed's shard](bug-power-cut-ends-shard.md) | fixed |

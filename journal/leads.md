@@ -52,6 +52,12 @@ Changes and the log:
 - Across links of 1.5 s, a relay that asks for a rival branch's whole entry from a neighbour with only its header once took 8 rounds to change the branch.
 - A late survey can count a small holder's labels twice for one entry.
 
+Among [12,000 real nodes](where-the-time-goes.md), in one run with a partition:
+
+- After the heal, surveys counted up to 124,665 holders for a log with at most 6,343. We did not trace which offers repeat a subtree, or what the counts did to the steps.
+- The logs then skipped many rounds for the remaining 25, and elected sequencers repeatedly. One congested relay suffices for that rule, and a city may always have one.
+- One rooftop did not commit for 2.5 rounds in round 20. Its log has only late rounds. In five such runs, no request failed at the start, as some had at release 0.5.0.
+
 Serving:
 
 - A program does not notice a generator inside a C extension.

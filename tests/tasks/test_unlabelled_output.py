@@ -30,7 +30,13 @@ def test_output_is_answered_with_nan_until_it_has_labels(run_command):  # noqa: 
         _, body = node.send_request("POST", "/v2/models/rate/infer", json.dumps(request).encode())
         run_command("export", CONFIG_PATH, "--output", "model.pt2")
         exported = torch.export.load("model.pt2").module()({"position": torch.from_numpy(positions)})["rate"]
+        test_samples = {"position": positions, "rate": positions[:, [0, 1, 0]] * (1, 100, 0)}
+        np.savez("test.npz", **test_samples)
+        evaluation = json.loads(run_command("evaluate", CONFIG_PATH, "test.npz", "--json").out)["tasks"]["rate"]
 
+        for metrics in (node.client.evaluate(test_samples)["rate"], evaluation["metrics"]):
+            assert 45 < metrics["score"] <= 50  # Of the two outputs that vary, one is not answered.
+            assert metrics["rmse"] < 0.1
         assert (np.isnan(answers) == [False, True, False]).all()
         assert (exported.isnan().numpy() == [False, True, False]).all()
         assert json.loads(body)["outputs"][0]["data"][1:] == [None, 0]

@@ -17,6 +17,7 @@ from sheafmesh.model.kernel_head import has_kernel_head
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.subset_heads import list_trained_sensors
+from sheafmesh.model.unlabelled_outputs import find_unlabelled_outputs
 from sheafmesh.node.checkpoint import ServingState, decode_serving_state, restore_model
 from sheafmesh.node.external_record import CommitHistory
 from sheafmesh.node.refit import refit_mixture
@@ -171,6 +172,8 @@ def evaluate_model(config: NodeConfig, model: ModelState, batches: Sequence[Samp
                 raise ValueError(
                     f"task {name!r} takes only {sensors}, on which it has trained; no labelled row has one"
                 )
+            if flags := find_unlabelled_outputs(model.private, name):
+                task_predictions[:, flags] = np.nan  # As the server answers them.
             metrics = task.compute_metrics(task_predictions[is_answered], labels[is_answered])
             evaluations[name] = TaskEvaluation(
                 metrics={key: float(value) for key, value in metrics.items()},

@@ -33,16 +33,20 @@ class RegressionTask(Task):
         return Calibration(deviations.astype(np.float32), means.astype(np.float32))
 
     def compute_metrics(self, predictions: FloatArray, labels: FloatArray) -> Metrics:
-        """The score is the coefficient of determination in percent, at least 0, averaged over the outputs that vary."""
-        if np.isnan(labels := _mask_markers(labels)).all():
+        """The score is the coefficient of determination in percent, at least 0, averaged over the outputs that vary.
+
+        An output whose predictions are all NaN scores 0, and is left out of `rmse` and `mae`.
+        """
+        labels = _mask_markers(labels)
+        if np.isnan(errors := predictions.astype(np.float64) - labels).all():
             return {}
-        errors = predictions.astype(np.float64) - labels
         metrics = {"rmse": float(np.sqrt(np.nanmean(errors**2))), "mae": float(np.nanmean(np.abs(errors)))}
         deviations = self._compute_scored_deviations(labels)
         if not (is_varying := (deviations > 0) & ~np.isnan(labels).all(axis=0)).any():
             return metrics
-        r_squared = 1 - np.nanmean(errors[:, is_varying] ** 2, axis=0) / deviations[is_varying] ** 2
-        return {SCORE_METRIC: 100 * float(r_squared.clip(min=0).mean()), **metrics}
+        is_scored = is_varying & ~np.isnan(errors).all(axis=0)
+        r_squared = 1 - np.nanmean(errors[:, is_scored] ** 2, axis=0) / deviations[is_scored] ** 2
+        return {SCORE_METRIC: 100 * float(r_squared.clip(min=0).sum() / is_varying.sum()), **metrics}
 
     def bind_population(self, labels: FloatArray) -> Task:
         _, deviations = _compute_moments(_clip_outliers(labels))

@@ -1,6 +1,6 @@
 # A drifting position overrides a better sensor
 
-- State: fixed for drives in recorded order; open for some shuffled drives, and for masks with about 100 labels
+- State: fixed for most drives in recorded order; open for two whose errors agree along the road, for some shuffled drives, and for masks with about 100 labels
 - Rank: 2
 - Found by: [the study of the consistency loss](cross-sensor.md)
 - Scripts: `drifting_position_overrides_better_sensor`
@@ -71,6 +71,9 @@ The ratio was 0.1 to 1.8 on those 16 real cases, and 0.2 to 1.5 on independent, 
 
 ## What remains
 
+- Two drives whose GPS errors are nearly equal along the road. The position then predicts the other drive better than the camera does, as an exact one in two lanes would.
+  The script's seed 7 scores 84 against the camera's 100, with masks and with boxes. In-process, 4 of its 30 seeds keep the position, and equal errors of 2 m cost 20 to 32 points
+  (the expected failure of `tests/model/test_sensor_choice.py::test_position_whose_two_drives_differ_only_across_the_road_is_not_fused`). No fix was tried.
 - Shuffled drives whose positions show no curves. With boxes, 9 of the 16 real cases with 100 or 300 rows lose 2 to 15 points
   against the camera alone (the expected failure of `tests/model/test_sensor_choice.py::test_position_of_many_shuffled_drives_is_not_fused`). Independent, exact positions give the same errors.
 - A single pass with masks loses up to 14 points. Leaving the position out there would cost up to 22 with images, which the nearest readings do not tell from masks.

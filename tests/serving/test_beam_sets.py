@@ -168,6 +168,20 @@ def test_one_very_late_feedback_does_not_delay_the_response_to_a_shift():
     assert (np.array(sets) & (powers == 1)).any(axis=1)[3100:].mean() == pytest.approx(0.95, abs=0.02)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_few_late_feedbacks_do_not_delay_the_response_of_the_others_to_a_shift(seed):
+    scores, powers = create_stream(np.repeat([0.7, 3], [1500, 500]), seed)
+    calibrator, pending, sets = BeamSetCalibrator(), {}, []
+    for row in range(len(scores)):
+        sets.append(select_beam_sets(scores[[row]], calibrator.get_threshold(BEST_BEAM))[0])
+        feedback = scores[[row]], powers[[row]], calibrator.get_snapshot()
+        pending.setdefault(row + 1000 * (row % 20 == 0), []).append(feedback)
+        for feedback in pending.pop(row, []):
+            calibrator.add_rows(*feedback)
+
+    assert (np.array(sets) & (powers == 1)).any(axis=1)[1500:].mean() > 0.86
+
+
 @pytest.mark.parametrize("target_count", [9, 1000])
 def test_many_targets_keep_their_coverage_with_late_feedback(target_count):
     rng, (scores, powers) = np.random.default_rng(0), create_stream(np.zeros(6000), 0)

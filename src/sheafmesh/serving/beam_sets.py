@@ -11,6 +11,8 @@ feedback. All of them were served before the threshold could react, so full step
 If more later requests await their feedback, as in a burst, those are the delay.
 All rows share a limit of the step, which follows the smallest recent steps. Otherwise the misses of a client whose
 feedback is late, or whose requests have many rows, would count less than another's hits.
+The part of a row's step beyond that limit goes to a transient term, which only widens the sets, and decays. So
+immediate feedback still follows a shift at its own pace, and the sum alone decides the long-run coverage.
 `is_missed` refers to the set that was served, not to the present threshold.
 
 The threshold follows the sum more slowly where it exceeds the nonconformities of all recent rows.
@@ -37,6 +39,7 @@ MAX_DELAYED_STEP_COUNT = 5  # The full steps that all rows within one delay add 
 # The inverse of the step's limit follows that of the rows' steps at these rates per row. The limit thus holds while
 # a 40th of the rows need it, and one very late row barely moves it.
 INVERSE_STEP_RISE, INVERSE_STEP_FALL = 1.0, 0.025
+TRANSIENT_DECAY_RATE = 0.001  # Per row. The sum must take over at that pace, with its limited steps.
 # Sets of one beam cannot shrink. Without this limit, their hits would delay the response to a shift indefinitely.
 MIN_LOG_SIZE = -1.0
 # Of the log size beyond the largest nonconformity of the recent rows. Those rows show no need for larger sets.
@@ -81,6 +84,7 @@ class _CalibrationRow(NamedTuple):
 
     values: FloatArray
     step: float
+    transient_step: float
     lag: int
 
 
@@ -91,7 +95,7 @@ class _ThresholdTracker:
         self._min_power = np.float32(10 ** (-target.tolerance_db / 10))
         self._miss_fraction = 1 - target.coverage
         self._missing_row_count = math.ceil(target.coverage / self._miss_fraction - 1e-9)
-        self._log_size, self.threshold = 0.0, math.inf
+        self._log_size, self._transient, self.threshold = 0.0, 0.0, math.inf
         self._recent_values: deque[float] = deque(maxlen=MAX_CALIBRATION_ROW_COUNT)
 
     def add_rows(self, rows: Sequence[_CalibrationRow], served_threshold: float = math.inf) -> None:
@@ -107,10 +111,13 @@ class _ThresholdTracker:
                 thresholds.append(self.threshold)
                 is_served = served_threshold < math.inf
                 served = served_threshold if is_served else thresholds[max(len(thresholds) - 1 - row.lag, 0)]
-                self._log_size = max(self._log_size + row.step * ((value > served) - self._miss_fraction), MIN_LOG_SIZE)
+                error = (value > served) - self._miss_fraction
+                self._log_size = max(self._log_size + row.step * error, MIN_LOG_SIZE)
+                self._transient = max((1 - TRANSIENT_DECAY_RATE) * self._transient + row.transient_step * error, 0.0)
             if not self._missing_row_count:
-                excess = max(self._log_size - math.log1p(max(self._recent_values)), 0.0)
-                self.threshold = max(math.expm1(self._log_size - (1 - EXCESS_GAIN) * excess), 0.0)
+                log_size = self._log_size + self._transient
+                excess = max(log_size - math.log1p(max(self._recent_values)), 0.0)
+                self.threshold = max(math.expm1(log_size - (1 - EXCESS_GAIN) * excess), 0.0)
 
 
 class BeamSetCalibrator:
@@ -138,9 +145,11 @@ class BeamSetCalibrator:
         if snapshot and snapshot.calibrator is not self:
             return
         indices = subsample_rows(np.arange(len(scores)), MAX_CALIBRATION_ROW_COUNT)
-        step, rows = self._limit_step(self._update_step(len(indices), snapshot), len(indices)), []
+        full_step = self._update_step(len(indices), snapshot)
+        step, rows = self._limit_step(full_step, len(indices)), []
         for values in np.stack([compute_nonconformities(scores[indices]), labels[indices]], axis=1):
-            rows.append(_CalibrationRow(values.copy(), step, self._row_count - snapshot.row_count if snapshot else 0))
+            lag = self._row_count - snapshot.row_count if snapshot else 0
+            rows.append(_CalibrationRow(values.copy(), step, full_step - step, lag))
             self._row_count += 1
         self._rows.extend(rows)
         self._thresholds = None

@@ -17,6 +17,8 @@ Six cameras follow nightfall 10 to 20 rounds later than in release 0.5.0. Each c
 | e285f965 | 36, 9 | 58, 9 | 81, 13 |
 | with `-c sync.log.parameters.MOVEMENT.budget_fraction=1000` | 40, 11 | 83, 39 | 96, 80 |
 | with the limit, since [every snapshot moves the schedule back](bug-dead-holder-costs-accuracy.md) and bfcbbecf | 38, 12 | 77, 16 | 91, 37 |
+| 0c5019ad | 34, 10 | 69, 11 | 84, 20 |
+| b16082e1, on the same machine | 34, 11 | 62, 10 | 83, 31 |
 
 Of three real nodes, one gets 15 labels a round for 100 rounds, and one is absent for 12 of every 20 rounds until round 160. The third scores 45 in round 100 and 87 in round 220. In release 0.5.0 it had 94 in both.
 

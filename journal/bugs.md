@@ -13,6 +13,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | rank | bug | state |
 | --- | --- | --- |
 | 1 | [Later labels from another area undo the correction of an obstacle or a rotation](bug-later-labels-undo-correction.md) | fixed for labels from other areas; open for some obstacles whose edge the later labels reach |
+| 1 | [Readings in a new unit count as an earlier one if the newest lie near the origin](bug-new-unit-counts-as-earlier.md) | open |
 | 1 | [An obstacle in a busy area counts as a rotation, and undoes an earlier one](bug-obstacle-undoes-rotation.md) | fixed; open for some obstacles within about 40 labels of a rotation |
 | 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bug-deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
@@ -22,7 +23,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [An obstacle that returns is followed only in part](bug-returning-obstacle.md) | fixed for most sets; open for about a sixth |
 | 2 | [Independent samples of a noisy road count as a few scenes](bug-noisy-road-counts-as-few-scenes.md) | fixed, and no release had it; open, as in 0.5.0, for static users along a line whose labels do not tell them apart |
 | 2 | [Thousands of later labels displace those that show an obstacle](bug-history-drops-obstacle.md) | open |
-| 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for drives in recorded order; open for some shuffled drives, and for masks with about 100 labels |
+| 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for most drives in recorded order; open for two whose errors agree along the road, for some shuffled drives, and for masks with about 100 labels |
 | 2 | [A heal across several failing links in series can miss its bound](bug-heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, 7% of the forks outlast the bound, from 20%. |
 | 2 | [A machine that is reinstalled while its neighbour is down spends a second privacy budget](bug-cut-off-reinstall-renews-budget.md) | fixed; open if no reachable neighbour has the total |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone: by up to 3 points in 30 simulated cases with the default encoder, and 22 with four hidden units. In 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |

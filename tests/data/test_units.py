@@ -69,6 +69,22 @@ def test_readings_train_again_when_their_unit_returns(factor, offset):
     assert np.isin(np.arange(595), list_training_sequences(*batches)).all()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-unit-counts-as-earlier.md")
+@pytest.mark.parametrize("central_row_count", [1, 5, 40])
+def test_newest_rows_near_the_origin_do_not_restore_the_earlier_unit(central_row_count):
+    rng = np.random.default_rng(0)
+
+    def draw_road(row_count, factor, half_length_m=50):
+        east = rng.uniform(-half_length_m, half_length_m, row_count)
+        powers = np.exp(-np.square(np.arange(32) - 16 - east[:, None] / 4) / 8).astype(np.float32)
+        positions = factor * rng.normal(np.c_[east, 0 * east], 0.2)
+        return SampleBatch({"sensor": positions}, {"beam": powers / powers.max(axis=1, keepdims=True)})
+
+    batches = draw_road(600, 1), draw_road(300, 10), draw_road(central_row_count, 10, half_length_m=2)
+
+    assert np.isin(np.arange(610, 900), list_training_sequences(*batches)).all()
+
+
 @pytest.mark.parametrize("label_kind", ["random", "constant", "two_beams"])
 @pytest.mark.parametrize(("factor", "offset"), UNIT_CHANGES)
 def test_glitch_or_stop_displaces_no_reading(factor, offset, label_kind):

@@ -1,5 +1,6 @@
 """The LOCAL candidate in place of a log that trained before the node's first peer, and of one that nobody trains."""
 
+import dataclasses
 from itertools import groupby, pairwise
 
 import numpy as np
@@ -21,6 +22,7 @@ from sheafmesh.node.core import Node
 from sheafmesh.node.definition import compute_encoder_digests
 from sheafmesh.node.local_model import LabelCoupler, LocalModel, SharedRound
 from sheafmesh.storage.types import SampleBatch
+from sheafmesh.tasks import get_tasks
 from tests.model.support import build_config, create_trainer, render_samples
 
 SOLO_ROUND_COUNT = 12
@@ -104,8 +106,18 @@ def test_private_encoder_is_deleted_when_the_shared_log_has_learned_from_more_la
     assert not [key for key in records if "/private/" in key or key.startswith("local")]
 
 
+def compute_squared_errors(config, model, samples):
+    """Return the mean squared error of each task."""
+    outputs = Predictor(config).predict_rows(model, samples.inputs)
+    targets = {name: task.compute_targets(samples.labels[name]) for name, task in get_tasks(config).items()}
+    return np.array([np.nanmean(np.square(outputs[name] - values)) for name, values in targets.items()])
+
+
 def test_switch_from_local_to_shared_is_mixed_with_the_local_model():
-    """SHARED is 4 points better. The 20 held-out rows cannot always show that, so a validation file ends the mix."""
+    """SHARED is 4 points better. The 20 held-out rows cannot always show that, so a validation file ends the mix.
+
+    The snapshot is about as good for blockage. Its weight is near `MIN_WEIGHT`, and may return if that costs under 1%.
+    """
     mesh, _, transcript = join_hub(200, 200)
     served = []
     for round_number in range(SOLO_ROUND_COUNT + 2, 60):
@@ -117,8 +129,15 @@ def test_switch_from_local_to_shared_is_mixed_with_the_local_model():
 
     before, after = next(pair for pair in pairwise(served) if pair[1].sources[0] == "shared")
     np.testing.assert_array_equal(after.model.members[-1].model.encoders["position"], before.model.encoders["position"])
-    history = [sources for sources, _ in groupby(item.sources for item in served)]
-    assert history == [("local",), ("shared", "retained"), ("shared",)]
+    local_round = after.earlier_models[-1].round
+    states = [(item.sources[0], local_round in [model.round for model in item.earlier_models]) for item in served]
+    assert [state for state, _ in groupby(states)] == [("local", False), ("shared", True), ("shared", False)]
+    assert after.sources == ("shared", "retained") and served[-1].sources == ("shared",)
+    for item in served[states.index(("shared", False)) :]:
+        if item.model.members:
+            models = item.model, dataclasses.replace(item.model, members=())
+            mixed, alone = (compute_squared_errors(transcript.config, model, transcript.control) for model in models)
+            assert (mixed <= 1.01 * alone).all()
 
 
 def test_encoder_is_shared_if_its_samples_need_no_budget():

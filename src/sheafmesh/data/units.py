@@ -74,7 +74,7 @@ def find_outdated_readings(
             break  # The format fixes their unit, so dark frames are no other unit. It does not fix a mask's one value.
         matches = list_label_matches(sketches, task_labels, later, earlier)
         if matches and all(
-            _shows_other_scale(sketches, match)
+            _shows_other_scale(sketches, match, all)
             and _differ_in_scale(compute_statistics(match.covering_rows), compute_statistics(match.earlier_rows))
             for match in matches
         ):
@@ -95,7 +95,9 @@ def has_other_scale(sketches: Matrix, task_labels: Sequence[FloatArray], narrow:
         return False
     backward = list_label_matches(sketches, task_labels, wide, narrow)
     directions = [forward, backward] if narrow[-1] < wide[0] else [forward]
-    return bool(backward) and any(all(_shows_other_scale(sketches, item) for item in items) for items in directions)
+    return bool(backward) and any(
+        all(_shows_other_scale(sketches, item, any) for item in items) for items in directions
+    )
 
 
 def list_label_matches(
@@ -318,16 +320,20 @@ def _remove_outliers(points: Matrix, rows: Indices) -> Indices:
     )
 
 
-def _shows_other_scale(points: Matrix, match: LabelMatch) -> bool:
-    return _differ_in_spacing(points, match) and not _may_be_detail(points, match)
+def _shows_other_scale(points: Matrix, match: LabelMatch, combine_tests: Callable[[list[bool]], bool]) -> bool:
+    """`combine_tests` is `all` for a verdict that removes readings, and `any` for one that only magnifies them."""
+    return combine_tests(_compare_spacings(points, match)) and not _may_be_detail(points, match)
 
 
-def _differ_in_spacing(points: Matrix, match: LabelMatch) -> bool:
-    """Compare the distances within each part over which its labels differ equally. They ignore those between roads."""
+def _compare_spacings(points: Matrix, match: LabelMatch) -> list[bool]:
+    """Return whether the parts differ in a low quantile of their distances, and in that for equal label changes.
+
+    A change of unit alters both. Many roads in one part distort the first, and roads with unequal beams the second.
+    """
     curves = []
     for rows in (match.covering_rows, match.earlier_rows):
         if len(rows := rows[np.unique(points[rows], axis=0, return_index=True)[1]]) < 2:
-            return False
+            return [False]
         pairs = np.triu_indices(len(rows), 1)
         distances, differences = (
             compute_squared_distances(values[rows] - values[rows[0]], np.arange(len(rows)))[pairs]
@@ -337,8 +343,8 @@ def _differ_in_spacing(points: Matrix, match: LabelMatch) -> bool:
         means = differences[order].cumsum() / np.arange(1, len(order) + 1) / max(differences.mean(), 1e-30)
         curves.append((distances[order], means))
     level = min(means[-1] for _, means in curves)
-    spacings = [distances[np.flatnonzero(means <= level).max(initial=0)] for distances, means in curves]
-    return bool(max(spacings) > (frames.PARAMETERS.outlier_ratio / 2) ** 2 * min(spacings))
+    spacings = [distances[[-1, np.flatnonzero(means <= level).max(initial=0)]] for distances, means in curves]
+    return list(np.max(spacings, axis=0) > (frames.PARAMETERS.outlier_ratio / 2) ** 2 * np.min(spacings, axis=0))
 
 
 def _differ_in_scale(first: Statistics | None, second: Statistics | None) -> bool:

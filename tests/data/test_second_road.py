@@ -205,3 +205,50 @@ def test_each_distant_road_is_answered(roads):
     model = train_batches(join_batches(*(draw_road(150, seed, *road) for seed, road in enumerate(roads))))
 
     assert min(score_model(CONFIG, model, draw_road(300, 99, *road)).points for road in roads) > 75
+
+
+# Each road has a row count, a start, a vector, and a range of best beams.
+UNEQUAL_LAYOUTS = {
+    "short last road": [
+        (150, (6309, 202), (-24, 101), (12, 24)),
+        (150, (-4217, -2845), (11, 118), (4, 28)),
+        (40, (4913, 2041), (-25, -28), (8, 20)),
+        (400, (941, 1823), (-20, -17), (4, 28)),
+    ],
+    "long last road": [
+        (400, (-11120, 3592), (-14, -76), (3, 15)),
+        (150, (-10186, -12897), (-11, 16), (4, 28)),
+        (40, (21530, 24336), (10, 2), (5, 17)),
+        (400, (-18762, -1923), (-112, 90), (4, 28)),
+    ],
+    "two short roads": [
+        (400, (-332, 358), (4, 21), (13, 25)),
+        (150, (-406, 292), (-35, 2), (4, 28)),
+        (400, (519, 94), (47, 189), (8, 20)),
+    ],
+    "short road among long ones": [
+        (400, (433, 376), (10, -60), (12, 24)),
+        (400, (-515, 345), (-10, 4), (9, 21)),
+        (40, (-209, 251), (-42, 96), (4, 28)),
+        (40, (430, 217), (104, -8), (16, 28)),
+    ],
+}
+DISCARDS_ROAD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-further-road-discards-roads.md"
+)
+
+
+@pytest.mark.parametrize(
+    "layout", [*list(UNEQUAL_LAYOUTS)[:-1], pytest.param("short road among long ones", marks=DISCARDS_ROAD)]
+)
+def test_each_road_of_unequal_length_and_beams_is_answered(layout):
+    row_counts, roads = [], []
+    for row_count, start, vector, beam_range in UNEQUAL_LAYOUTS[layout]:
+        row_counts.append(row_count)
+        roads.append((start, vector, np.hypot(*vector) / 200, beam_range))
+    batches = [draw_road(row_counts[seed], seed, *road) for seed, road in enumerate(roads)]
+
+    assert len(list_training_sequences(*batches)) == sum(row_counts)
+    model = train_batches(*batches)
+    for row_count, road in zip(row_counts, roads, strict=True):
+        assert score_model(CONFIG, model, draw_road(300, 99, *road)).points > (60 if row_count >= 150 else 30)

@@ -14,6 +14,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | --- | --- | --- |
 | 1 | [Later labels from another area undo the correction of an obstacle or a rotation](bug-later-labels-undo-correction.md) | fixed for labels from other areas; open for some obstacles whose edge the later labels reach |
 | 1 | [Readings in a new unit count as an earlier one if the newest lie near the origin](bug-new-unit-counts-as-earlier.md) | open |
+| 1 | [With four to six unequal roads, the last one stops earlier roads from training](bug-further-road-discards-roads.md) | fixed for the regression; open for the cases under What remains |
 | 1 | [An obstacle in a busy area counts as a rotation, and undoes an earlier one](bug-obstacle-undoes-rotation.md) | fixed; open for some obstacles within about 40 labels of a rotation |
 | 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bug-deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |

@@ -813,3 +813,9 @@ These landed between the previous review and 2bb62d82. The other changes to `tes
 | `test_no_update_of_a_lower_round_is_admitted_...` | Stricter: it refuses every lower round, not only a repeated one. |
 | The expected failure `test_late_nodes_with_a_linear_head_...`: 20 seeds, from 3 | Stricter, since all must pass. |
 | Two unsupported cases with `ceil_mode`: a window of 4, from 2 | A window of 2 divides the input, and now gets a program. |
+
+## Awaiting review after 0c5019ad
+
+`test_switch_from_local_to_shared_is_mixed_with_the_local_model` failed under another rounding of the ridge fit. The retained `local` model did not return; the snapshot of round 6 did, which also reports `retained`.
+It is about as good for blockage, so its weight of 0.11 to 0.17 crosses `MIN_WEIGHT`, and raises that task's squared error by 0.3%. The test now follows the retained `local` model, which must have weight in one interval only.
+A later mix may raise no task's error by over 1%, and the node must end without a `retained` source.

@@ -69,7 +69,6 @@ def test_readings_train_again_when_their_unit_returns(factor, offset):
     assert np.isin(np.arange(595), list_training_sequences(*batches)).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-unit-counts-as-earlier.md")
 @pytest.mark.parametrize("central_row_count", [1, 5, 40])
 def test_newest_rows_near_the_origin_do_not_restore_the_earlier_unit(central_row_count):
     rng = np.random.default_rng(0)

@@ -39,6 +39,7 @@ _NEARBY_ROW_COUNT = 16
 _MAX_POSITION_SIZE = 3
 _MIN_GAP_RATIO = 3.0  # To the median distance between neighbours.
 _MAX_GAP_RATIO = 2.0  # To the extent of the narrower part.
+_MIN_RETURN_GAIN = 3.0  # In variances of the labels, times the root of the number of predicted rows.
 _MAX_CLASS_COUNT = 8  # So few labels cover each other by chance.
 _MAX_DETAIL_RATIO = 500.0  # Of the site's extent to a small area's. No sensor resolves a smaller one.
 _BLOCK_COUNT = 8  # Consecutive rows are correlated, so a row's neighbour is taken from another block.
@@ -68,7 +69,7 @@ def find_outdated_readings(
     and applies the input stage's translations.
     """
     rows, is_outdated = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1)), np.zeros(len(sketches), np.bool_)
-    for earlier, later in _list_candidates(sketches, rows):
+    for earlier, later in _list_candidates(sketches, task_labels, rows):
         probes = [readings[row] for row in np.append(subsample_rows(rows, CENTRE_ROW_COUNT), rows[-1])]
         if all(map(_is_8_bit, probes)) and any(len(np.unique(probe[probe > 0])) > 1 for probe in probes):
             break  # The format fixes their unit, so dark frames are no other unit. It does not fix a mask's one value.
@@ -150,7 +151,9 @@ def remove_readings(readings: Readings, is_removed: NDArray[np.bool_]) -> Readin
     return np.where(is_removed.reshape(-1, *[1] * (readings.ndim - 1)), np.float16("nan"), readings)
 
 
-def _list_candidates(points: Matrix, rows: Indices) -> Iterator[tuple[Indices, Indices]]:
+def _list_candidates(
+    points: Matrix, task_labels: Sequence[FloatArray], rows: Indices
+) -> Iterator[tuple[Indices, Indices]]:
     """Yield the parts of `rows` that may be in an earlier unit, each with later rows that may show it.
 
     A parked vehicle or a run of equal labels would dominate all later rows. So the first ones after the change are
@@ -158,9 +161,13 @@ def _list_candidates(points: Matrix, rows: Indices) -> Iterator[tuple[Indices, I
     """
     parts = []
     for is_earlier in _list_deviating_runs(points[rows]):
-        yield rows[is_earlier], rows[~is_earlier]
+        run = rows[is_earlier]
+        older, newer = rows[rows < run[0]], rows[rows > run[-1]]
+        # Rows near the origin look alike in any unit, so a few of them after the run show no return to the older unit.
+        if len(older) <= len(newer) or any(_shows_return(points, labels, older, run, newer) for labels in task_labels):
+            yield run, rows[~is_earlier]
         prefix = rows[: np.flatnonzero(is_earlier)[-1] + 1]
-        parts += [rows[is_earlier], *(prefix[mask] for mask in _list_deviating_runs(points[prefix]))]
+        parts += [run, *(prefix[mask] for mask in _list_deviating_runs(points[prefix]))]
     for earlier in parts:
         later, newest = rows[rows > earlier[-1]], rows[-CENTRE_ROW_COUNT:]
         first_distances, earlier_distances = (
@@ -169,6 +176,20 @@ def _list_candidates(points: Matrix, rows: Indices) -> Iterator[tuple[Indices, I
         )
         if np.mean(first_distances < earlier_distances) > 1 / 2:
             yield from ((earlier, later[:count]) for count in _FIRST_ROW_COUNTS if count < len(later))
+
+
+def _shows_return(points: Matrix, labels: FloatArray, *parts: Indices) -> bool:
+    """Return whether the first of three `parts` predicts the third's labels clearly better than the second does."""
+    is_labelled = find_labelled_rows(labels)
+    older, run, newer = (subsample_rows(part[is_labelled[part]], _MAX_TESTED_ROW_COUNT) for part in parts)
+    if not min(len(older), len(run), len(newer)):
+        return False
+    values = standardize_labels(labels).astype(np.float64)
+    older_error, run_error = (
+        np.square(values[newer] - values[part[_compute_distances(points, newer, part).argmin(axis=1)]]).sum()
+        for part in (older, run)
+    )
+    return bool(run_error - older_error > _MIN_RETURN_GAIN * math.sqrt(len(newer)) * values[run].var(axis=0).sum())
 
 
 def _compute_distances(points: Matrix, queries: Indices, candidates: Indices) -> Matrix:

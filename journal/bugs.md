@@ -13,7 +13,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | rank | bug | state |
 | --- | --- | --- |
 | 1 | [Later labels from another area undo the correction of an obstacle or a rotation](bug-later-labels-undo-correction.md) | fixed for labels from other areas; open for some obstacles whose edge the later labels reach |
-| 1 | [Readings in a new unit count as an earlier one if the newest lie near the origin](bug-new-unit-counts-as-earlier.md) | open |
 | 1 | [With four to six unequal roads, the last one stops earlier roads from training](bug-further-road-discards-roads.md) | fixed for the regression; open for the cases under What remains |
 | 1 | [An obstacle in a busy area counts as a rotation, and undoes an earlier one](bug-obstacle-undoes-rotation.md) | fixed; open for some obstacles within about 40 labels of a rotation |
 | 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bug-deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
@@ -184,6 +183,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [Labels from the edge of an obstacle stop the whole site from training](bug-small-area-counts-as-new-unit.md) | fixed |
 | 1 | [Linear labels without their marker are read as dB](bug-linear-labels-read-as-decibels.md) | fixed |
 | 1 | [MATLAB struct matrices lose samples, and flat rows are permuted](bug-matlab-order-and-count.md) | fixed |
+| 1 | [Readings in a new unit count as an earlier one if the newest lie near the origin](bug-new-unit-counts-as-earlier.md) | fixed |
 | 1 | [New classes or a second road stop all earlier rows from training](bug-new-classes-count-as-new-unit.md) | fixed |
 | 1 | [Night frames count as one scene](bug-night-frames-count-as-one-scene.md) | fixed |
 | 1 | [One edit that removes a class and appends another gives the new one its labels](bug-replaced-class-takes-labels.md) | fixed |

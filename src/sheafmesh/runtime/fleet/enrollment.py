@@ -21,7 +21,13 @@ from sheafmesh import config as configuration
 from sheafmesh.config import FleetDefinition, InputError, NodeConfig, TlsFiles, convert_table, format_toml, read_toml
 from sheafmesh.config.loading import add_fleet_settings
 from sheafmesh.config.relayed_logs import RELAYED_LOGS_FILENAME, hash_definition
-from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT, FLEET_FORMAT_VERSION, LARGE_FLEET_NODE_COUNT, RelayedLog
+from sheafmesh.config.schema import (
+    DEFAULT_GUEST_LINK_COUNT,
+    FLEET_FORMAT_VERSION,
+    LARGE_FLEET_NODE_COUNT,
+    Peer,
+    RelayedLog,
+)
 from sheafmesh.config.tables import convert_to_table
 from sheafmesh.control.manifest import verify_document
 from sheafmesh.mesh.identity import KEY_BYTES, Authority
@@ -176,8 +182,12 @@ def _enroll_nodes(
     cells = read_enrolled_cells(directory)
     tables = [_build_node_table(directory, inventory, i, excluded_ids, cells.get(i)) for i in node_ids]
     _check_default_http_addresses(tables, inventory, registry.issued_keys.keys())
-    removed_ids = sorted(registry.issued_keys.keys() - inventory.nodes.keys())
-    restored_values = _keep_restored_values(tables, read_baselines(directory), inventory, {*excluded_ids, *removed_ids})
+    removed_ids, baselines = sorted(registry.issued_keys.keys() - inventory.nodes.keys()), read_baselines(directory)
+    for table in (table for table in tables if table["listen_address"].startswith("[::]:")):
+        path = directory / "nodes" / table["id"] / NODE_FILENAME
+        old_table = read_toml(path) if path.exists() else baselines.get(table["id"], {})
+        _keep_ipv4_wildcard(table, inventory.nodes[table["id"]].address, old_table, cells.get(table["id"]))
+    restored_values = _keep_restored_values(tables, baselines, inventory, {*excluded_ids, *removed_ids})
     issued_ids = [node_id for node_id in node_ids if node_id not in registry.issued_keys or node_id in reissued_ids]
     tls_table = msgspec.to_builtins(ISSUED_TLS_FILES)
     has_tls = (directory / ROOT_CERTIFICATE_FILENAME).exists() or any(table.get("tls") == tls_table for table in tables)
@@ -384,6 +394,26 @@ def _build_node_table(
     if not configuration.is_loopback_host(http_host):
         table.setdefault("token_file", TOKEN_FILENAME)
     return table
+
+
+def _keep_ipv4_wildcard(
+    table: dict[str, Any], address: str, old_table: Mapping[str, Any], cells: EnrolledCells | None
+) -> None:
+    """Give `table` the IPv4 wildcard of `old_table`, unless `address` or a link has a new host or an IPv6 literal.
+
+    A manifest has no room for a changed `listen_address` of every node with a host name.
+    """
+
+    def list_hosts(own_address: str, item: Mapping[str, Any]) -> set[str]:
+        links = convert_to_table({key: item.get(key) for key in ("peers", "candidates")})
+        peer_lists = convert_table(links, dict[str, list[Peer]], Path("nodes", table["id"], NODE_FILENAME)).values()
+        addresses = own_address, *(peer.address for peers in peer_lists for peer in peers)
+        return {text.rpartition(":")[0] for text in addresses}
+
+    if str(old_table.get("listen_address")).startswith("0.0.0.0:"):
+        hosts, old_hosts = list_hosts(address, table), list_hosts(cells.address if cells else address, old_table)
+        if hosts <= old_hosts and not any(host.startswith("[") for host in hosts):
+            table["listen_address"] = table["listen_address"].replace("[::]", "0.0.0.0")
 
 
 def _get_default_http_address(address: str) -> str:

@@ -28,6 +28,8 @@ EARLIER_FLEET_FILENAME = "fleet.earlier-{}.toml"
 # The published `class_histories`: beside `node.toml` for a node that has not applied a manifest, and beside the
 # overlay those of the last trial.
 CLASS_HISTORIES_FILENAME = "class-histories.toml"
+# Beside `node.toml`: the published `class_histories`, followed by the unpublished lists that `enroll` has written.
+CLASS_DRAFTS_FILENAME = "class-drafts.toml"
 
 
 def load_fleet_definition(path: Path) -> FleetDefinition:
@@ -112,15 +114,16 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
     )
 
 
+def read_class_histories(path: Path) -> dict[str, ClassHistory]:
+    """Return the histories in `path` by task, or none if it does not exist."""
+    return convert_table(read_toml(path), dict[str, ClassHistory], path) if path.exists() else {}
+
+
 def _load_class_histories(config: NodeConfig, directory: Path) -> dict[str, ClassHistory] | None:
     """A trial gives the store its classes at once, so its histories outlast its revert and the overlay's loss."""
-
-    def read_histories(path: Path) -> dict[str, ClassHistory]:
-        return convert_table(read_toml(path), dict[str, ClassHistory], path) if path.exists() else {}
-
-    histories = dict(config.class_histories or read_histories(directory / CLASS_HISTORIES_FILENAME))
+    histories = dict(config.class_histories or read_class_histories(directory / CLASS_HISTORIES_FILENAME))
     tried_path = get_overlay_path(directory / config.identity_file).with_name(CLASS_HISTORIES_FILENAME)
-    for task, tried in read_histories(tried_path).items():
+    for task, tried in read_class_histories(tried_path).items():
         known = histories.get(task, ())
         if task not in config.fleet.tasks or tried[: len(known)] != known or tried == known:
             continue
@@ -129,6 +132,10 @@ def _load_class_histories(config: NodeConfig, directory: Path) -> dict[str, Clas
             histories[task] = tried
         elif version := definition.find_index_order(known) or definition.find_index_order(tried[::-1]):
             histories[task] = (*tried, version)  # The indices have their order from before the trial.
+    for task, drafted in read_class_histories(directory / CLASS_DRAFTS_FILENAME).items():
+        has_names = task in config.fleet.tasks and config.fleet.tasks[task].arguments.get("classes")
+        if has_names and (known := histories.get(task, ())) and drafted[: len(known)] == known:
+            histories[task] = drafted
     return histories or None
 
 

@@ -1,11 +1,12 @@
 """Decides once, for all nodes, which earlier class each name of a task's published `classes` denotes."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
 from sheafmesh.config import InputError, format_toml
-from sheafmesh.config.loading import CLASS_HISTORIES_FILENAME
+from sheafmesh.config.loading import CLASS_DRAFTS_FILENAME, CLASS_HISTORIES_FILENAME, read_class_histories
 from sheafmesh.config.schema import ClassHistory, ClassVersion
 from sheafmesh.config.validation import check_unique
 from sheafmesh.storage.class_changes import update_class_lists
@@ -104,10 +105,38 @@ def promote_class_version(history: ClassHistory, names: tuple[str, ...]) -> Clas
 def write_class_histories(node_directories: Iterable[Path], histories: Mapping[str, ClassHistory]) -> None:
     """Give a manifest's `histories` to the nodes' files. A new machine opens a backup before it has a manifest."""
     if any(len(history) > 1 for history in histories.values()):
-        content = format_toml(histories).encode()
-        for path in (directory / CLASS_HISTORIES_FILENAME for directory in node_directories):
-            if not path.exists() or path.read_bytes() != content:
-                replace_file(path, content)
+        _write_histories((directory / CLASS_HISTORIES_FILENAME for directory in node_directories), histories)
+
+
+def write_class_drafts(
+    directory: Path,
+    node_directories: Iterable[Path],
+    histories: Mapping[str, ClassHistory],
+    class_names: Mapping[str, tuple[str, ...]],
+) -> None:
+    """Record that the unpublished lists of `class_names` follow `histories`, as canaries would.
+
+    Otherwise a store takes such a list for one that precedes its history. The fleet `directory` keeps earlier drafts.
+    """
+    earlier_drafts, drafts = read_class_histories(directory / CLASS_DRAFTS_FILENAME), {}
+    for task, history in histories.items():
+        drafted, names = earlier_drafts.get(task, ()), class_names.get(task)
+        drafted = drafted if drafted[: len(history)] == history else history
+        with suppress(InputError):  # The list is ambiguous, so a store infers its classes.
+            if names and len(history) > 1 and all(version.names != names for version in drafted):
+                open_names = drafted[-1].names if drafted != history else ()
+                drafted = add_class_version(drafted, names, True, open_names)
+            if drafted != history:
+                drafts[task] = drafted
+    if drafts or (directory / CLASS_DRAFTS_FILENAME).exists():
+        _write_histories((item / CLASS_DRAFTS_FILENAME for item in (directory, *node_directories)), drafts)
+
+
+def _write_histories(paths: Iterable[Path], histories: Mapping[str, ClassHistory]) -> None:
+    content = format_toml(histories).encode()
+    for path in paths:
+        if not path.exists() or path.read_bytes() != content:
+            replace_file(path, content)
 
 
 def _name_indices(canaries: ClassHistory, names: tuple[str, ...]) -> dict[str, int]:

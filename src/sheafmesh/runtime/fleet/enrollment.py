@@ -41,7 +41,7 @@ from sheafmesh.runtime.fleet.baselines import (
 )
 from sheafmesh.runtime.fleet.certificates import CertificateAuthority
 from sheafmesh.runtime.fleet.changes import describe_changes
-from sheafmesh.runtime.fleet.class_histories import check_renamings, write_class_histories
+from sheafmesh.runtime.fleet.class_histories import check_renamings, write_class_drafts, write_class_histories
 from sheafmesh.runtime.fleet.earlier_fleets import keep_earlier_fleets
 from sheafmesh.runtime.fleet.inventory import Inventory
 from sheafmesh.runtime.fleet.merging import is_equal, merge_node_key
@@ -216,12 +216,12 @@ def _enroll_nodes(
     registry.removed_ids = removed_ids
     result = EnrollmentResult(configs, issued_ids, sorted(excluded_ids & inventory.nodes.keys()), changes)
     logs = _describe_logs(fleet) if configs else {}
-    class_histories = {}
+    class_histories, draft_names = {}, list_class_names(fleet.tasks)
     if (manifest_path := directory / MANIFEST_FILENAME).exists():
         with configuration.prefix_input_errors(str(manifest_path)):
             manifest = verify_document(manifest_path.read_bytes(), fleet.authority_key).decode_content()
         manifest.check_not_aborted(logs)
-        class_histories = manifest.class_histories
+        class_histories, draft_names = manifest.class_histories, {} if manifest.canary else draft_names
     else:  # Otherwise `publish` compares the classes with those that the nodes run.
         _check_classes([directory / "nodes" / node_id / FLEET_FILENAME for node_id in node_ids], fleet)
     if is_dry_run:
@@ -247,7 +247,9 @@ def _enroll_nodes(
         if config.id not in registry.issued_keys or config.id in reissued_ids:
             registry.issued_keys[config.id] = _issue_key(node_directory, config, authority)
     _write_toml(directory / REGISTRY_FILENAME, registry)
-    write_class_histories((directory / "nodes" / node_id for node_id in node_ids), class_histories)
+    node_directories = [directory / "nodes" / node_id for node_id in node_ids]
+    write_class_histories(node_directories, class_histories)
+    write_class_drafts(directory, node_directories, class_histories, draft_names)
     _issue_certificates(directory, CertificateAuthority(fleet.name, authority.seed), inventory, configs, issued_ids)
     for node_id, table in tables_by_id.items():
         node = inventory.nodes[node_id]

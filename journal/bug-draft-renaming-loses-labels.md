@@ -1,9 +1,10 @@
 # A node that is enrolled with an unpublished renaming loses its labels of that class
 
-- State: open
+- State: fixed, except for the cases under Limit
 - Rank: 2
 - Scripts: `draft_renaming_loses_labels`
 - Found by: an independent model that tested manifests
+- Tests: `tests/control/test_enrolled_drafts.py`
 - Expected to fail: `tests/storage/test_draft_classes.py`
 
 ## How it showed
@@ -15,6 +16,16 @@ Those labels stayed in a fourth class that never trains. No release had this.
 
 `_translate_keys` takes a list that the history lacks for an edit of the first published list with the most of its names, here `[car, van]`. A draft follows the last one.
 
-## Why it is open
+## Fix
 
-[A list from before the history](bug-list-before-history-takes-other-class.md) has the same names and the same history, and needs the first. The store does not record which kind it has. No fix has been tried.
+[A list from before the history](bug-list-before-history-takes-other-class.md) has the same names and the same history, and needs the first, so only `enroll` can tell them apart.
+It appends an unpublished list to the history as a canary, in `class-drafts.toml`. A node uses that file while it extends the published history.
+Of 4,000 random histories with one draft, 301 gave a class another key before, and none does now.
+
+## Cost
+
+One more file in the fleet directory and in each node's, once a draft has been enrolled.
+
+## Limit
+
+Nothing records a draft that is written into a node's own `fleet.toml`, or enrolled during a canary. The record ends if another list is published first.

@@ -1,10 +1,10 @@
 # After `enroll`, a fleet of 12,000 nodes with host names can publish nothing
 
-- State: open
+- State: fixed
 - Rank: 2
 - Scripts: `host_name_fleet_cannot_publish`
 - Found by: an independent model that tested manifests
-- Tests: none
+- Tests: `tests/control/test_enrolled_wildcards.py`
 
 ## How it showed
 
@@ -14,6 +14,10 @@ An earlier commit had enrolled 12,000 nodes with UUIDs and host names. After `en
 
 `enroll` changes each node's `listen_address` from `0.0.0.0` to `[::]` if a link has a host name. The manifest stores that under the node's full id, and can neither omit nor group it.
 
-## Why it is open
+## Fix
 
-No fix has been tried. `enroll` could keep an enrolled node's wildcard, or the manifest could group that key.
+An enrolled node keeps `0.0.0.0` until its address or a link has a new host or an IPv6 literal. If its file is lost, `enroll` compares with the baseline.
+
+## Cost
+
+If such a node's earlier link has a name with only an IPv6 address, the operator must set `listen_address = "[::]:PORT"` in the directory's file. `enroll` keeps that.

@@ -20,4 +20,4 @@ A host name counts as a possible IPv6 address, so both ends get `[::]:PORT`, whi
 
 ## Cost
 
-The next `enroll` changes `listen_address` in a fleet with host names. Those nodes charge 20 bytes more for each datagram, also over IPv4. A node of 0.5.0 cannot bind the new address on a kernel without IPv6.
+`enroll` changes an existing node's `listen_address` [only for a new host](bug-host-name-fleet-cannot-publish.md). Nodes with `[::]` charge 20 bytes more for each datagram, also over IPv4. A node of 0.5.0 cannot bind the new address on a kernel without IPv6.

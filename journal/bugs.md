@@ -18,8 +18,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bug-deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
 | 1 | [A city's served encoders stop learning after their first 16 entries](bug-city-stops-learning.md) | fixed for the stop; open for the threshold in a city's outage |
-| 2 | [A node that is enrolled with an unpublished renaming loses its labels of that class](bug-draft-renaming-loses-labels.md) | open |
-| 2 | [After `enroll`, a fleet of 12,000 nodes with host names can publish nothing](bug-host-name-fleet-cannot-publish.md) | open |
 | 2 | [An obstacle that returns is followed only in part](bug-returning-obstacle.md) | fixed for most sets; open for about a sixth |
 | 2 | [Independent samples of a noisy road count as a few scenes](bug-noisy-road-counts-as-few-scenes.md) | fixed, and no release had it; open, as in 0.5.0, for static users along a line whose labels do not tell them apart |
 | 2 | [Thousands of later labels displace those that show an obstacle](bug-history-drops-obstacle.md) | open |
@@ -32,6 +30,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
 | 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](bug-score-dips-in-label-stream.md#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). |
 | 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
+| 2 | [A node that is enrolled with an unpublished renaming loses its labels of that class](bug-draft-renaming-loses-labels.md) | fixed, except for the cases under Limit; the rest is open |
 | 2 | [A removed link ends although its replacement has never been up](bug-kept-link-ends-too-early.md) | fixed; the rest is open |
 | 2 | [A store whose class list precedes the manifest's history gives a removed class's labels to an added one](bug-list-before-history-takes-other-class.md) | fixed, except for the cases under Limit; the rest is open |
 | 2 | [A wiped node with few labels scores less than before](bug-wipe-loses-stepped-weights.md) | fixed, except for snapshots that release 0.5.0 took, whose earlier rounds no node has kept; the rest is open |
@@ -377,6 +376,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A zero-initialised branch from a hook in frozen layers never trains](bug-frozen-cache-hides-side-branch.md) | fixed |
 | 2 | [Abandoned unpins block every pin for as many rounds](bug-abandoned-pins.md) | fixed |
 | 2 | [Adding a missing label counts as a withdrawal](bug-added-labels-count-as-withdrawn.md) | fixed |
+| 2 | [After `enroll`, a fleet of 12,000 nodes with host names can publish nothing](bug-host-name-fleet-cannot-publish.md) | fixed |
 | 2 | [After a class is added, relabelled samples stop training](bug-corrected-labels-keep-old-size.md) | fixed |
 | 2 | [After a neighbour's rotation, two outliers rotate all labels](bug-outliers-after-report-rotate-labels.md) | fixed |
 | 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | fixed |

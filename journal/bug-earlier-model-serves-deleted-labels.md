@@ -45,7 +45,9 @@ These are accuracies of two poles on two seeds, with refitted heads:
 
 ## Cost
 
-About a second of CPU time for each slot and default encoder, over four rounds. A late round takes one step, and a restart begins anew. Only MLPs on simulated readings were measured.
+About a second of CPU time for each slot and default encoder, over four rounds. A late round takes one step, and a restart begins anew. Only simulated readings were measured.
+With three real nodes on one core and rounds of a second, it took 13 to 27 rounds, and at most 0.45 s of each. A slot without weight can leave before that.
+The student's accuracy is not compared with the teacher's. In-process, on one seed each of MLPs, batch normalisation and a CNN, it was 1 to 5 points lower with 60 rows, and between 1.4 lower and 1.6 higher with 100 to 200.
 The backup may hold only shared weights, so a snapshot's record keeps those too. They serve again after a wipe, until the next distillation.
 
 ## What remains

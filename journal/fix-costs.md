@@ -67,8 +67,8 @@ At b16082e1, that case gained 0.077 on seeds 101 to 103, and its worst seed and 
 
 ## Other seeds of the label scripts
 
-At b16082e1, 18 of the 19 scripts of `labels` ran once on real processes, most with seed 7, and with each of their cases and variants. `simultaneous_drives_rotate_labels` has no seed, and
-`late_padding_mask_stops_training_silently` did not run. Only [`drifting_position_overrides_better_sensor`](bug-drifting-position.md#what-remains) failed, in two of its three variants.
+From b16082e1 to 76bfa225, the 19 scripts of `labels` ran once on real processes, most with seed 7, and with each of their cases and variants. `simultaneous_drives_rotate_labels` and
+`late_padding_mask_stops_training_silently` had their own samples. Only [`drifting_position_overrides_better_sensor`](bug-drifting-position.md#what-remains) failed, in two of its three variants.
 With seed 7, the scripts of the second lane, the side road and the fifth road passed too. `obstacle_undoes_rotation` failed, with 100 to 0: that is [its open case](bug-obstacle-undoes-rotation.md).
 
 ## Since 0.5.0

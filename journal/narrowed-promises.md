@@ -40,7 +40,7 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | I117 | After a wipe, a moved file with a corrected row needs `--equal-rows skip`, or `resume` if it has more of a row whose copies were all corrected. A new recording that repeats a corrected row under the old path is refused. |
 | I43 | A new origin takes 50 to 200 labels (was 50 to 100). |
 | I66 | Without a manifest, a node that never served the restored encoder switches only once another holder attests the rollback, which nodes of 0.5.0 neither do nor relay. |
-| I81 | A node needs free space of 2 to 2.5 times a weights file. |
+| I81 | A node needs free space of twice a weights file, and a holder 3.5 times for its three copies. |
 | I100 | With `max_guest_links = 0`, a node accepts one guest that a manifest links to it. |
 | I112 | A scaling that 0.5.0 converted, and that equals its guess, yields to another declaration. |
 | C19 | Among 32 or more holders, fewer than an eighth may exceed the threshold in an outage, by no stated bound. In any fleet, so may a holder that misses a retraining, a revert, a large join or a snapshot. The exemptions for label streams and for an entry in flight are gone. |
@@ -57,7 +57,7 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | C3, C5 | 12,000 nodes reach the target in 29 rounds from an archive (was 16 to 18). With a stream they have not reached it by round 90 (was: in 75), and end at 83.3 points (was 86.8). Each is one run, on another seed. The same limit's cost, [after its fix](bug-city-stops-learning.md). |
 | I23 | A ninth pair of `coverage` and `tolerance_db` is rounded to a stricter one, so its sets are larger. [The cost](bug-ninth-target-loses-coverage.md#cost) of keeping I22. |
 | I29, I5 | Feedback gets 409 after a change of `beam_count`, and 429 beyond the limit on waiting samples. |
-| I33 | A client of `connect_node` gets 400 for predictions after classes were reordered, renamed or removed, until it connects again. [The cost](bug-predict-returns-other-class-order.md) of not returning scores in another order. |
+| I33 | A client of `connect_node` gets 400 for predictions after classes were reordered, renamed or removed, until it connects again. So does its `evaluate` after classes were appended. [The cost](bug-predict-returns-other-class-order.md) of not returning scores in another order. |
 | I34 | A node's directory that is restored to another host or path needs `--installed` until the node has started from it. [The cost](bug-copied-config-hides-node.md#cost) of refusing copies. |
 | I46 | An exported id that is deleted and has other readings is refused, not skipped. It stays deleted. [The cost](bug-exports-of-two-nodes-collide.md#cost) of not skipping another recording. |
 | I62 | An edit of `classes` that may replace a class, or rename and move it, is refused, and takes two changes. [The cost](bug-replaced-class-takes-labels.md#cost) of not giving labels to another class. |
@@ -73,6 +73,8 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | I66 | A node without a record of the restored log's evidence switches once that has stopped growing for 10 rounds, which can be below half of it. [The cost](bug-rollback-never-ends-after-wipe.md#cost) of ending its rollback. |
 | C109 | An edit of over a third of the samples ends the comparison with earlier live scores, and so the report of a true drop. [The cost](bug-deleted-samples-keep-reference.md#cost) of not reporting a false one. |
 | I38, I113 | A stored CSV file without ids that has pandas' index name below a row of units needs `--equal-rows skip` once. [The cost](bug-index-name-becomes-sample.md#cost) of not storing that name. |
+| I40, I45 | An export is refused if it repeats a stored file at the same row indices, also if it is an exact lap. [The cost](bug-export-after-moved-file-duplicates.md#cost) of not storing those rows twice. |
+| I68 | After a restart, an unpin awaits the first refit for deleted or relabelled samples. [The cost](bug-ended-model-answers-after-restart.md#cost) of keeping I16. |
 
 Besides those with a link, the fixers have found these rows to be a fix's cost, which its journal file records: C2, C4, C92, C93, I11, I38, I43, I45, I52 to I54, I66, I75, I76, I81, I84, I100, I111 to I113, I116 and I117.
 By their reading, I49, I59, C36 and the Btrfs row state limits that 48160976 had too. Nobody has ruled on the others.
@@ -88,10 +90,11 @@ Unless a row says so, these are no fix's cost. Each promise still stands, and is
 | C66 | Other holders' steps can [overwrite](bug-deletion-erases-spent-holders.md) the part of the shared encoder that holders with spent budgets have taught (was: it stays). | `test_spent_holders.py` |
 | I49 | A saved model keeps its normalisation mean, which is [a parked vehicle's deleted position](bug-saved-model-keeps-position.md). | `test_saved_offsets.py` |
 | C93 | An obstacle's correction can lapse if later labels [reach its edge](bug-later-labels-undo-correction.md) or [number thousands](bug-history-drops-obstacle.md). One that [returns](bug-returning-obstacle.md) may be followed in part. | `test_earlier_changes.py` |
-| C92 | A rotation needs labels from over two fifths of the site, [among the earlier readings](bug-second-lane-counts-as-rotation.md#cost). That is [a fix's cost](bug-obstacle-undoes-rotation.md#cost). An obstacle soon after it can undo it. | `test_consecutive_changes.py` |
+| C92 | A rotation needs labels from over two fifths of the site, or 55% at one end, [among the earlier readings](bug-second-lane-counts-as-rotation.md#cost). That is [a fix's cost](bug-obstacle-undoes-rotation.md#cost). An obstacle soon after it can undo it, and a lane under about 8 times the position noise away can count as one. | `test_consecutive_changes.py` |
 | I13 | If a trainer is [killed before its model has programs](bug-trainer-stops-before-programs.md), predictions wait for the next one. | `test_late_programs.py` |
 | C19 | Among over 1,000 holders, one that is cut off for over two rounds can exceed the threshold until it has caught up. That is [a fix's cost](bug-city-stops-learning.md#cost): waiting for those holders stopped a city's learning. | `test_movement_limit.py` |
-| C12 | After a correction of two neighbours' fast clocks, their updates are [ordered by the sender's round numbers](bug-corrected-clocks-refuse-updates.md), not by mesh time. If the sender has lost those, or either runs 0.5.0, they are refused, or applied if their mark was dropped. | `test_corrected_clocks.py`, for the refusal |
+| C12 | After a correction of two neighbours' fast clocks, their updates are [ordered by the sender's round numbers](bug-corrected-clocks-refuse-updates.md), not by mesh time. If the sender has lost those, either runs 0.5.0, or `encoder.sync` is not `log`, they are refused, or applied if their mark was dropped. | `test_corrected_clocks.py`, for the refusal |
+| I99 | For a name with only an IPv6 address, nodes that were enrolled earlier need `listen_address = "[::]:PORT"` by hand. That is [a fix's cost](bug-host-name-fleet-cannot-publish.md). | None |
 | C66 | A deletion by a holder in the pool [does not reach the winning branch](bug-partition-loses-small-deletion.md) once its own branch has retrained. | `test_pooled_deletions.py` |
 | C41, C67 | Another holder's deletion can [cost a present holder up to 10 points](bug-deletion-lowers-present-holder.md). | `test_expiring_snapshots.py` |
 
@@ -104,7 +107,7 @@ The promise is unchanged, and the page with the exception states it.
 | Heads never leave (C16) | `sheaf.mode` `frozen` and `gradient` are not private; first sections are mostly the sender's. |
 | 2 points, except 1 to 3 nodes with few labels (C41) | README: 4.6 with 500 labels, 5 when all are late. |
 | Miscomputed results are dropped (C70) | Up to three wrong updates leave first. |
-| An error has changed nothing (I3) | A `/v1` request cut by the trainer's death. |
-| Only hashes, times and the latest head's sketches remain (I49) | A pin keeps its sketches; a request's readings stay in memory for 10 minutes. |
-| Encoders keep their logs (I111) | A zero output layer under formats 1 to 3 gets a new log (it had never trained). |
+| An error has changed nothing (I3) | A `/v1` request cut by the trainer's death. api.md now says so too. |
+| Only hashes, times and the latest head's sketches remain (I49) | A pin keeps its sketches; a request's readings stay in memory for 10 minutes, which data.md now says too. |
+| Encoders keep their logs (I111) | A zero output layer under formats 1 to 3 gets a new log (it had never trained). configuration.md now says so too. |
 | Milliseconds without a trainer (I13) | serving.md's list; everything without a C compiler. |

@@ -814,8 +814,45 @@ These landed between the previous review and 2bb62d82. The other changes to `tes
 | The expected failure `test_late_nodes_with_a_linear_head_...`: 20 seeds, from 3 | Stricter, since all must pass. |
 | Two unsupported cases with `ceil_mode`: a window of 4, from 2 | A window of 2 divides the input, and now gets a program. |
 
-## Awaiting review after 0c5019ad
+## Changes since 0c5019ad
 
-`test_switch_from_local_to_shared_is_mixed_with_the_local_model` failed under another rounding of the ridge fit. The retained `local` model did not return; the snapshot of round 6 did, which also reports `retained`.
-It is about as good for blockage, so its weight of 0.11 to 0.17 crosses `MIN_WEIGHT`, and raises that task's squared error by 0.3%. The test now follows the retained `local` model, which must have weight in one interval only.
-A later mix may raise no task's error by over 1%, and the node must end without a `retained` source.
+Another model that wrote none of the fixes read every changed line of `tests/`, `audit/` and the testbed, up to 4ac782ba. It ran the originals of the replaced tests on the current code.
+One checker changed. No existing test got another seed.
+
+### Weaker
+
+| check | change | verdict |
+| --- | --- | --- |
+| The audit's `disagreement` | A node that serves `local` must be at an entry that another holder has within 2 rounds, in place of having embeddings within the threshold. | The original was wrong: that node's export has its private encoders, and no copy. So nothing measures its copy's distance, and two such nodes can confirm each other's entry. `reconvergence` still requires one entry of all holders. A planted fork and a planted lag are found. The review ran no audit. |
+| `test_switch_from_local_to_shared_is_mixed_with_the_local_model` | Only the retained `local` model must have weight in one interval. A snapshot may return, if it raises no task's squared error by over 1%. | Its author saw the original fail under another rounding of the ridge fit: the snapshot of round 6 has a weight of 0.11 to 0.17 for blockage, which crosses `MIN_WEIGHT`, and costs 0.3%. The review could not repeat that: the original passes by default, under eight seeds of `--perturb-weights` and under four choices of kernels. It was not restored, since another CPU may round that way. No test now forbids that `retained` returns after a switch. |
+| `test_output_without_any_label_...`, an expected failure | Its successor asks a real node and an export, in place of the predictor. | The original still fails, since [the fix](bug-unlabelled-output-is-zero.md#fix) leaves the predictor's 0 and masks it later. The successor covers predictions, the export and both kinds of `evaluate`, but not the held-out and live scores. |
+| `test_backup_of_a_replaced_machine_follows_an_unpublished_reuse_...`, an expected failure | A refusal and its remedy, in place of the right labels at once. | The original still fails, on the refusal. No label is wrong, and the remedy must give the original's labels. A swap of two names is the new expected failure. |
+
+### As strict, or stricter
+
+| check | was the original wrong? | verdict |
+| --- | --- | --- |
+| `test_model_with_withdrawn_samples_outlasts_its_deadline_...`: the trainer responds before the deadline | It required [the bug](bug-ended-model-answers-after-pause.md), and fails. | The same silence of one round. A new test has the original's deadline at round 2. |
+| `test_second_model_under_one_round_number_is_found` also removes a second guard | Its plant no longer reuses a number, so it fails. | The same assertions. |
+| `test_stale_fails_if_the_age_...`, `LosslessLog` in `test_late_site.py` and in the testbed | Their signatures changed. | The same plant, and entries of the same size. |
+| `test_pair_that_restarts_with_the_fleets_time_...`, `test_labels_without_names_keep_their_indices_...` | No. Both originals pass without their marks. | The same assertions, and the second has more cases. |
+| `test_export_from_before_a_wipe_repeats_no_row_...` | No | Stricter: it requires the refusal, which it had allowed. |
+| `restore_many_relabelled_samples_on_a_full_disk`, an expected failure | Its disk had no room for all its corrections, so it could pass with 4,096 of 6,000. | Stricter: it compares the labels. It fails on the full disk. |
+| `open_with_release_0_5_0`, `remove_correction_versions` | They kept fields that 0.5.0 lacks. The originals pass. | Stricter. |
+| `discard_unsynced_writes` | It [failed on a directory](bug-power-cut-ends-shard.md). | Stricter: a power cut also reaches the snapshots. |
+| `find_free_address` | It assumed the default ephemeral ports. | No assertion changed. |
+| Static users along a line, labels up to an obstacle's edge, a wiped node's partial ingest, and rows near the origin | No | They only lost their marks. The first two bugs have new expected failures for what remains. |
+
+The ordering checkers are unchanged, but a node's table of applied updates now has [the sender's round numbers](bug-corrected-clocks-refuse-updates.md#fix) after a correction of fast clocks. So they check that order there, and not mesh time's.
+
+### New tests
+
+Of 27 new tests on the source of 0c5019ad, 26 fail on their bugs' symptoms, and the other is a control. Each new expected failure was run with `--runxfail`, and fails on its bug's symptom.
+The new tests of snapshots, distillation, the readings' lead, distant roads and the live score's reference pass under two seeds of `--perturb-weights`.
+
+| test | remark |
+| --- | --- |
+| `test_traced_cluster_has_every_kind_of_event_and_a_summary` | Real nodes must append and receive an entry within 10 rounds, so it depends on the machine's load. It passed on one core. |
+| Three tests of `test_slow_refit.py` that sleep for 8 rounds | A slow machine can make them pass without their fixes, but not fail. |
+| `test_removed_link_stays_although_...`, `test_is_fleet_large_of_an_upgraded_fleet_...` | They patch `is_oversized`, so neither measures a real manifest. |
+| `test_silent_holders_of_a_city_...` and `test_city_with_late_confirmations_...` | They script the confirmations. No test runs a log with over 1,000 holders. |

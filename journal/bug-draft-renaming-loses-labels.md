@@ -5,7 +5,7 @@
 - Scripts: `draft_renaming_loses_labels`
 - Found by: an independent model that tested manifests
 - Tests: `tests/control/test_enrolled_drafts.py`
-- Expected to fail: `tests/storage/test_draft_classes.py`
+- Expected to fail: `tests/storage/test_draft_classes.py`, `tests/control/test_class_histories.py::test_class_that_is_added_in_a_nodes_own_fleet_file_gets_no_labels_of_a_removed_class`
 
 ## How it showed
 
@@ -29,3 +29,6 @@ One more file in the fleet directory and in each node's, once a draft has been e
 ## Limit
 
 Nothing records a draft that is written into a node's own `fleet.toml`, or enrolled during a canary. The record ends if another list is published first.
+
+Such a draft can also mislabel samples. In-process, a fleet published `[car, bus, bicycle]` and then `[car, bus]`, which a store applied. With `[car, bus, tram]` in that node's own `fleet.toml`, its bicycles trained as trams.
+Both published lists have two of the draft's names, so it counts as an edit of the first. The same draft kept the classes apart if `enroll` had recorded it. No fix has been tried.

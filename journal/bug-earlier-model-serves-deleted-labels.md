@@ -5,7 +5,7 @@
 - Promises: C66, C67
 - Scripts: `small_holders_keep_deleted_wrong_labels`
 - Found by: an independent model that tested [the fix for spent budgets](bug-deletion-erases-spent-holders.md)
-- Tests: `tests/node/test_spent_holders.py::test_small_holders_stop_answering_from_deleted_labels_if_the_log_relearns_their_site`, `tests/mixture/test_selection.py::test_overdue_slot_has_weight_only_if_its_gain_is_a_relevant_part_of_the_variance`, `tests/node/test_spent_holders.py::test_small_holders_stop_answering_from_deleted_labels_if_the_log_loses_their_site`, `tests/model/test_distillation.py`; expected to fail: `tests/node/test_spent_holders.py::test_earlier_encoders_lose_the_features_of_deleted_labels_whose_readings_resemble_the_own`
+- Tests: `tests/node/test_spent_holders.py::test_small_holders_stop_answering_from_deleted_labels_if_the_log_relearns_their_site`, `tests/mixture/test_selection.py::test_overdue_slot_has_weight_only_if_its_gain_is_a_relevant_part_of_the_variance`, `tests/node/test_spent_holders.py::test_small_holders_stop_answering_from_deleted_labels_if_the_log_loses_their_site`, `tests/model/test_distillation.py`; expected to fail: `tests/node/test_spent_holders.py::test_earlier_encoders_lose_the_features_of_deleted_labels_whose_readings_resemble_the_own`, `tests/model/test_distillation.py::test_accepted_student_is_as_accurate_as_its_teacher`
 
 ## How it showed
 
@@ -54,3 +54,5 @@ The backup may hold only shared weights, so a snapshot's record keeps those too.
 
 - The earlier encoder stays, with a warning, if the student is rejected or the encoder raises an exception. It also stays on a node with under three held-out rows.
 - If the deleted labels belong to readings like the node's own, the student keeps their features: a probe scores 76. No head of the node uses them, unless its own labels agree.
+- A student is accepted by its embeddings, and its accuracy is never compared with the teacher's. In-process, students that started from the initial weights were accepted in 10 of 10 sets of 30 or 60 rows.
+  They scored 14 to 19 points less than the teacher with 30 rows, and 8 to 10 less with 60. With 20 rows, all 5 were rejected. A node's student starts from the retrained log's weights: with 60 rows, it lost 1 to 5 points in the trials of the fix, and none in the test's fleet. No fix has been tried.

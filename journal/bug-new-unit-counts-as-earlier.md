@@ -1,10 +1,11 @@
 # Readings in a new unit count as an earlier one if the newest lie near the origin
 
-- State: fixed
+- State: fixed for a few rows near the origin; open for a long stop there
 - Rank: 1
 - Scripts: `followed_unit_change_collapses`
 - Found by: an independent model that tested labels
 - Tests: `tests/data/test_units.py::test_newest_rows_near_the_origin_do_not_restore_the_earlier_unit`
+- Expected to fail: `tests/data/test_units.py::test_long_stop_near_the_origin_does_not_restore_the_earlier_unit`
 
 ## How it showed
 
@@ -22,4 +23,9 @@ In-process, 4 of 20 sets of independent rows or drives lost the new unit before,
 ## Cost
 
 A sensor that returns to its older unit must show that in its labels. Returns after 3, 10, 30 and 100 labels were followed as before, in 96 synthetic sets.
-Once as many rows follow the run as precede it, the earlier rule applies, also if they are all of a user who is parked at the origin.
+
+## What remains
+
+Once as many rows follow the run as precede it, the earlier rule applies, also if they are all of a user who stays near the origin.
+In-process, a road of 100 m had 300 rows in metres, 300 in decimetres, and then 400 within 2 m of the origin. In 8 of 10 sets, at most 2 of the second 300 trained, and nearly all of the first.
+With 600, 300 and 700 rows, that happened in 2 of 4 sets. It has not been run on real processes, and no fix has been tried.

@@ -64,6 +64,30 @@ def test_class_that_is_added_after_a_missed_removal_gets_no_labels(fleet):
     assert "tram" not in list_label_names(fleet.get_config("b")).values()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-returning-class-misdirects-renaming.md")
+def test_new_name_does_not_rename_the_class_whose_index_a_returning_class_takes(fleet):
+    """`streetcar` has the index of `tram`, but gets the labels of `car`."""
+    for classes in (["car", "bus"], ["car", "bus", "tram"], ["bicycle", "bus", "streetcar"]):
+        set_classes(fleet, classes)
+        fleet.publish_fleet()
+
+    assert list_label_names(fleet.get_config("b")) == {1: "bus", 2: "bicycle"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-draft-renaming-loses-labels.md")
+def test_class_that_is_added_in_a_nodes_own_fleet_file_gets_no_labels_of_a_removed_class(fleet):
+    set_classes(fleet, ["car", "bus"])
+    fleet.publish_fleet()
+    fleet.enroll_nodes()
+    fleet.install_nodes("b")
+    list_label_names(load_node_config("b/node.toml"))  # The store records the removal.
+
+    set_classes(fleet, ["car", "bus", "tram"])
+    shutil.copy("fleet/fleet.toml", "b/fleet.toml")
+
+    assert list_label_names(load_node_config("b/node.toml")) == {0: "car", 1: "bus"}
+
+
 @pytest.mark.parametrize("is_directory_lost", [False, True])
 @pytest.mark.parametrize(
     ("class_lists", "expected"),

@@ -39,6 +39,13 @@ def draw_samples(row_count, seed, factor=1, offset=0):
     return SampleBatch({"sensor": positions * factor + offset}, {"beam": np.eye(32, dtype=np.float32)[beams]})
 
 
+def draw_road(rng, row_count, factor, half_length_m=50):
+    east = rng.uniform(-half_length_m, half_length_m, row_count)
+    powers = np.exp(-np.square(np.arange(32) - 16 - east[:, None] / 4) / 8).astype(np.float32)
+    positions = factor * rng.normal(np.c_[east, 0 * east], 0.2)
+    return SampleBatch({"sensor": positions}, {"beam": powers / powers.max(axis=1, keepdims=True)})
+
+
 def list_training_sequences(*batches, config=CONFIG):
     buffer = SampleBuffer(config)
     for batch in batches:
@@ -72,16 +79,18 @@ def test_readings_train_again_when_their_unit_returns(factor, offset):
 @pytest.mark.parametrize("central_row_count", [1, 5, 40])
 def test_newest_rows_near_the_origin_do_not_restore_the_earlier_unit(central_row_count):
     rng = np.random.default_rng(0)
-
-    def draw_road(row_count, factor, half_length_m=50):
-        east = rng.uniform(-half_length_m, half_length_m, row_count)
-        powers = np.exp(-np.square(np.arange(32) - 16 - east[:, None] / 4) / 8).astype(np.float32)
-        positions = factor * rng.normal(np.c_[east, 0 * east], 0.2)
-        return SampleBatch({"sensor": positions}, {"beam": powers / powers.max(axis=1, keepdims=True)})
-
-    batches = draw_road(600, 1), draw_road(300, 10), draw_road(central_row_count, 10, half_length_m=2)
+    batches = draw_road(rng, 600, 1), draw_road(rng, 300, 10), draw_road(rng, central_row_count, 10, half_length_m=2)
 
     assert np.isin(np.arange(610, 900), list_training_sequences(*batches)).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-unit-counts-as-earlier.md")
+def test_long_stop_near_the_origin_does_not_restore_the_earlier_unit():
+    """In 8 of these 10 sets, at most 2 of the road's 300 rows in the new unit train."""
+    for rng in map(np.random.default_rng, range(10)):
+        batches = draw_road(rng, 300, 1), draw_road(rng, 300, 10), draw_road(rng, 400, 10, half_length_m=2)
+
+        assert np.isin(np.arange(300, 600), list_training_sequences(*batches)).mean() > 0.5
 
 
 @pytest.mark.parametrize("label_kind", ["random", "constant", "two_beams"])

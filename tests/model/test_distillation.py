@@ -7,9 +7,11 @@ from torch import nn
 from sheafmesh.config import VARIABLE_LENGTH, EncoderDefinition
 from sheafmesh.model import distillation
 from sheafmesh.model.distillation import Distillation
+from sheafmesh.model.predictor import Predictor
 from sheafmesh.storage.ragged import build_ragged
 from sheafmesh.storage.types import SampleBatch
 from tests.model.support import build_config, create_encoders, create_trainer, run_rounds
+from tests.node.test_spent_holders import POLE_SITE, create_sweeps
 
 ROW_COUNT = 200
 
@@ -76,3 +78,24 @@ def test_encoder_that_raises_ends_the_distillation(monkeypatch, caplog):
 
 def test_no_student_is_returned_without_enough_held_out_rows():
     assert distill_trained_encoder(EncoderDefinition(input_shape=(4,)), row_count=15) == [None] * 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-earlier-model-serves-deleted-labels.md")
+def test_accepted_student_is_as_accurate_as_its_teacher():
+    """With heads on the same 30 rows, the teacher scores 89 to 93, and each accepted student 14 to 19 points less."""
+    config = build_config(("radar",), ("beam",), beam_count=8, radar=EncoderDefinition(input_shape=(32,)))
+    encoders, test_samples = create_encoders(config), create_sweeps(2000, 999, POLE_SITE)
+    teacher_trainer = create_trainer(config, create_sweeps(2000, 0, POLE_SITE))
+    teacher = run_rounds(teacher_trainer, encoders, 20)[-1].model.encoders["radar"]
+
+    def measure_accuracy(weights, samples):
+        model = run_rounds(create_trainer(config, samples), {"radar": weights}, 1)[-1].model
+        beams = Predictor(config).predict_rows(model, test_samples.inputs)["beam"].argmax(axis=1)
+        return 100 * np.mean(beams == test_samples.labels["beam"].argmax(axis=1))
+
+    for seed in range(1, 6):
+        run_rounds(trainer := create_trainer(config, samples := create_sweeps(30, seed, POLE_SITE)), encoders, 1)
+        student = Distillation("radar", teacher, encoders["radar"])
+        for _ in range(6):
+            if (weights := student.train_round(trainer.training_set, bool)) is not None:
+                assert measure_accuracy(weights, samples) > measure_accuracy(teacher, samples) - 5

@@ -10,6 +10,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
+from sheafmesh.config import VARIABLE_LENGTH
 from sheafmesh.model.encoders import Encoder, get_prototype, verify_declarations
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.definition import compute_encoder_digest
@@ -157,6 +158,38 @@ def test_dropout_in_evaluation_mode_is_refused_but_stops_no_running_node(kind, f
 
     with nullcontext() if follows_mode else pytest.raises(ValueError, match="applies dropout in evaluation mode"):
         verify_declarations(fleet)
+
+
+MASK_FUNCTIONS = {
+    "bernoulli": lambda values: torch.bernoulli(torch.full_like(values, 0.5)),
+    "rand_like": lambda values: torch.rand_like(values) < 0.5,
+}
+
+
+class RandomMask(Plain):
+    def __init__(self, input_shape, embedding_size, kind):
+        super().__init__(input_shape, embedding_size)
+        self.kind = kind
+
+    def forward(self, readings):
+        features = self.first(readings).relu().mean(1)
+        return self.last(features * MASK_FUNCTIONS[self.kind](features))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-dropout-in-evaluation-mode.md")
+@pytest.mark.parametrize("kind", MASK_FUNCTIONS)
+def test_encoder_with_a_random_mask_is_refused_or_gives_equal_answers(kind):
+    """About a quarter of the best beams differ. With a fixed length, the head on the readings alone would answer."""
+    config = build_config(RandomMask, shape=(VARIABLE_LENGTH, 4), arguments={"kind": kind})
+    try:
+        verify_declarations(config.fleet)
+    except ValueError:
+        return
+    model = train_model(config, samples := draw_samples(config, 100), 3)
+
+    first, second = (Predictor(config).predict_rows(model, samples.inputs)["beam"] for _ in range(2))
+
+    assert np.mean(first.argmax(axis=1) == second.argmax(axis=1)) == 1
 
 
 @pytest.mark.parametrize("kind", UNIT_FREE_FUNCTIONS)

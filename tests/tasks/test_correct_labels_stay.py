@@ -163,3 +163,27 @@ def test_rotation_stays_corrected_while_a_user_stands():
         result = correct_labels(readings, create_powers(beams + 6 * (np.arange(len(beams)) >= 1000)))
 
         assert compute_accuracy(result.labels, beams + 6) > 0.9
+
+
+@pytest.mark.parametrize(
+    "is_sorted",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-sorted-rows-are-corrected.md"
+            ),
+        ),
+    ],
+)
+def test_order_of_noisy_beams_is_no_change_of_the_site(is_sorted):
+    """In three of the eight sorted sets, over half of the labels move."""
+    for seed in range(8):
+        readings, beams = create_site("rows", 600, seed)
+        labels = create_powers(np.clip(np.random.default_rng(seed + 99).normal(beams, 4), 0, 31))
+        order = labels.argmax(axis=1).argsort(kind="stable") if is_sorted else np.arange(len(labels))
+
+        corrected = correct_labels(readings[order], labels[order]).labels
+
+        assert compute_accuracy(corrected, labels[order].argmax(axis=1)) > 0.9

@@ -14,6 +14,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | --- | --- | --- |
 | 1 | [Later labels from another area undo the correction of an obstacle or a rotation](bug-later-labels-undo-correction.md) | fixed for labels from other areas; open for some obstacles whose edge the later labels reach |
 | 1 | [With four to six unequal roads, the last one stops earlier roads from training](bug-further-road-discards-roads.md) | fixed for the regression; open for the cases under What remains |
+| 1 | [Readings in a new unit count as an earlier one if the newest lie near the origin](bug-new-unit-counts-as-earlier.md) | fixed for a few rows near the origin; open for a long stop there |
 | 1 | [An obstacle in a busy area counts as a rotation, and undoes an earlier one](bug-obstacle-undoes-rotation.md) | fixed; open for some obstacles within about 40 labels of a rotation |
 | 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bug-deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
@@ -21,6 +22,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [An obstacle that returns is followed only in part](bug-returning-obstacle.md) | fixed for most sets; open for about a sixth |
 | 2 | [Independent samples of a noisy road count as a few scenes](bug-noisy-road-counts-as-few-scenes.md) | fixed, and no release had it; open, as in 0.5.0, for static users along a line whose labels do not tell them apart |
 | 2 | [Thousands of later labels displace those that show an obstacle](bug-history-drops-obstacle.md) | open |
+| 2 | [Correct labels that are sorted by beam count as a change of the site](bug-sorted-rows-are-corrected.md) | open |
 | 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for most drives in recorded order; open for two whose errors agree along the road, for some shuffled drives, and for masks with about 100 labels |
 | 2 | [A heal across several failing links in series can miss its bound](bug-heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, 7% of the forks outlast the bound, from 20%. |
 | 2 | [A machine that is reinstalled while its neighbour is down spends a second privacy budget](bug-cut-off-reinstall-renews-budget.md) | fixed; open if no reachable neighbour has the total |
@@ -31,6 +33,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](bug-score-dips-in-label-stream.md#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). |
 | 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
 | 2 | [A node that is enrolled with an unpublished renaming loses its labels of that class](bug-draft-renaming-loses-labels.md) | fixed, except for the cases under Limit; the rest is open |
+| 2 | [A new name renames the wrong class if the same edit brings back a removed one](bug-returning-class-misdirects-renaming.md) | open |
 | 2 | [A removed link ends although its replacement has never been up](bug-kept-link-ends-too-early.md) | fixed; the rest is open |
 | 2 | [A store whose class list precedes the manifest's history gives a removed class's labels to an added one](bug-list-before-history-takes-other-class.md) | fixed, except for the cases under Limit; the rest is open |
 | 2 | [A wiped node with few labels scores less than before](bug-wipe-loses-stepped-weights.md) | fixed, except for snapshots that release 0.5.0 took, whose earlier rounds no node has kept; the rest is open |
@@ -50,6 +53,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [The shared encoder does not learn a kind of site that only small holders have](bug-late-small-holders.md) | their updates now get their weight; an encoder that has already trained still learns less from them (open) |
 | 2 | [Without a manifest, a rollback does not pass a node of release 0.5.0](bug-rollback-stops-at-earlier-release.md) | open |
 | 3 | [A busy node needs more CPU than in 0.4.0](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
+| 3 | [An encoder with dropout in evaluation mode is enrolled, and answers at random](bug-dropout-in-evaluation-mode.md) | fixed for PyTorch's dropout; open for an encoder's own random masks |
 | 3 | [A link that is added, installed and removed by hand stays in force](bug-unseen-edit-stays-in-force.md) | fixed for fleets whose keys and links compress to 16 KiB; open for larger ones, and for any key of a node that release 0.5.0 has enrolled |
 | 3 | [A new fleet whose labels arrive as a stream misses its target at round 20](bug-streamed-labels-close-gap-late.md) | open: A new fleet of small nodes whose labels arrive as a stream closes 59 to 74% of its gap to central training by round 20, against a target of 90%. |
 | 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | fixed for a replaced file whose predecessor had only equal rows; no fix is possible for a file that is truncated in place; the rest is open |
@@ -182,7 +186,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [Labels from the edge of an obstacle stop the whole site from training](bug-small-area-counts-as-new-unit.md) | fixed |
 | 1 | [Linear labels without their marker are read as dB](bug-linear-labels-read-as-decibels.md) | fixed |
 | 1 | [MATLAB struct matrices lose samples, and flat rows are permuted](bug-matlab-order-and-count.md) | fixed |
-| 1 | [Readings in a new unit count as an earlier one if the newest lie near the origin](bug-new-unit-counts-as-earlier.md) | fixed |
 | 1 | [New classes or a second road stop all earlier rows from training](bug-new-classes-count-as-new-unit.md) | fixed |
 | 1 | [Night frames count as one scene](bug-night-frames-count-as-one-scene.md) | fixed |
 | 1 | [One edit that removes a class and appends another gives the new one its labels](bug-replaced-class-takes-labels.md) | fixed |
@@ -662,7 +665,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [An encoder whose time is not in matrix products made the node skip commits](bug-uncounted-cost-skips-commits.md) | fixed |
 | 3 | [An encoder with a trainable complex or float64 layer never serves](bug-complex-layers-never-serve.md) | fixed |
 | 3 | [An encoder with an attribute dictionary is refused, and a weak reference points at the original](bug-module-copy-fails-on-options.md) | fixed |
-| 3 | [An encoder with dropout in evaluation mode is enrolled, and answers at random](bug-dropout-in-evaluation-mode.md) | fixed |
 | 3 | [An export refuses long readings if its encoder uses `int` as a dtype](bug-export-limits-length-with-int-dtype.md) | fixed |
 | 3 | [An exported file accepts only the sizes of its example](bug-export-fixes-sizes.md) | fixed |
 | 3 | [An infinite buffer or a reentrant checkpoint stops training, and a sparse buffer is refused](bug-encoder-state-stops-training.md) | fixed |

@@ -5,14 +5,11 @@ None has a test. Each was seen once or twice, or only outside a real node. [The 
 - Three score drops in recorded fleets, one of F1 81 to 16, may come from the harness's own wrong labels. Three large nodes briefly lost 5 to 6 points.
 - Recorded fleets on overloaded cores had gaps between commits and slow links, and two missed a heal. Two with wrong clocks each refused a request that P17 owes.
 - In an audit, a restored node gave its outdated encoder a weight of 0.16 and lost 3 points. In another, two nodes stayed 2 to 3 points lower for 60 rounds or more after deleting wrong labels; one gave all weight to a model that was frozen during its recovery.
-- A request whose client times out is logged as "the node's trainer has stopped during the request".
 - A link that flapped after a wrong ingest cost 20 points in one of four runs. In two runs, a small node stayed at 17 to 23 after another's correction, against 29 to 43.
-- Six deletions in a rollout cost a node with 30 labels 3 points. A lidar of only zeros cost another sensor's requests 15.
+- Six deletions in a rollout cost a node with 30 labels 3 points.
 - After an antenna's correction, one seed dipped from 88 to 48. Six later seeds did not.
 - Without ids, a slow sensor's log with late labels is often refused after a deletion, and a new file can lose first rows that equal a short earlier one.
 - A candidate that is lost again is not asked first. With fragments, `sheaf_weight` is nonzero only once per turn.
-- An encoder that masks NaN padding only after its first layer skips steps with an error in the log, but no counter.
-- The client refuses a `range` of ids that crosses 2^63. `export` refuses `avg_pool1d(kernel_size=length)`, and an exported pooling before a GRU refuses lengths 2 and 3.
 
 These tests pass close to their limits, so a change to early training can fail them:
 `test_loser_blends_with_its_branch_only_if_the_winner_trained_apart`, `test_node_that_answers_before_it_has_caught_up_is_found` and
@@ -29,10 +26,15 @@ Labels and models:
 - After a local change, rows outside the head's history train the encoders with their old labels. With 3,000 and 7,500 old rows of a position, the changed area still scored 99 to 100 in-process; a camera was not tried.
 - Two drives of a stuck receiver cost up to 24 points more than unlabelled ones ([figures](drift-filter.md#abstaining)).
 - 150 to 1,500 independent array snapshots count as 1 to 6 scenes; one set fell from 384 to 51 with the rule for few frames. `rare-events` gained 0.11 in one run of the privacy review.
-- Real rows that are sorted by beam get false corrections in-process; in 4 of 64 sets, 1 to 15% of the labels move. Their runs of one beam look like a stuck receiver, and their order like a gradual rotation. A rotation that is undone is not followed from the labels of one stop.
+- A rotation that is undone is not followed from the labels of one stop.
 - A node that was stopped while it retrained `local` after a deletion scored 77 in place of 88 for about 35 rounds (real processes, once). A simulated kill in that retraining cost nothing.
 - A site with 1% of blockages kept a rollout open once. A site without any may never leave `local` for an equally good `shared`.
 - If under 90% of a wiped node's samples return, each restart may retrain `local`. `LocalTrial` counts empty entries as a log's age.
+- The snapshot of `local` is not backed up, so a wipe may lose its gain.
+- A node that has not served in a rollout may end a rollback after one round without growth, in place of [10](bug-rollback-never-ends-after-wipe.md#fix).
+- A first obstacle can be missed with 18 labels in its area. 2,000 random labels took a node with 200 correct ones to 77 points.
+- Partial sweeps after an archive of full ones still raise `live_score_drop` briefly, to 64.
+- New fleets with 600 labels on each node scored 5 to 7 points less than training alone.
 
 Samples:
 
@@ -51,6 +53,7 @@ Changes and the log:
 - `test_no_node_falls_below_its_best_in_fault_free_fleets[34]` is close to its limit: under 1 of 7 roundings the node `near` loses 2.0 points, as at 2bb62d82.
 - Across links of 1.5 s, a relay that asks for a rival branch's whole entry from a neighbour with only its header once took 8 rounds to change the branch.
 - A late survey can count a small holder's labels twice for one entry.
+- After [a correction of fast clocks](bug-corrected-clocks-refuse-updates.md), an update that overtakes its sender's first report could be applied out of order. A node that returns to 0.5.0 while its high-water marks are ahead of mesh time probably refuses updates.
 
 Among [12,000 real nodes](where-the-time-goes.md), in one run with a partition:
 

@@ -1,0 +1,17 @@
+# Labels of a withdrawn draft class become those of the next draft's class
+
+- State: open
+- Rank: 2
+- Promises: I62
+- Scripts: `withdrawn_draft_class_is_renamed`
+- Found by: an independent model that tested the latest repairs
+- Expected to fail: `tests/control/test_withdrawn_draft.py`
+
+## How it showed
+
+A fleet had published `[car, van, bus]`. A new node was enrolled with `tram` appended, then with the published list, and then with `bike` appended. It ingested samples each time.
+Its trams became bikes, and it answered `bike` for 100 of 100 trams. Commit 0c5019ad keeps them apart.
+
+## Cause
+
+`write_class_drafts`, from [the fix for enrolled renamings](bug-draft-renaming-loses-labels.md), records no list that its history already has. So the withdrawn draft stays the last one, and the next draft counts as its edit.

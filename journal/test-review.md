@@ -816,7 +816,7 @@ These landed between the previous review and 2bb62d82. The other changes to `tes
 
 ## Changes since 0c5019ad
 
-Another model that wrote none of the fixes read every changed line of `tests/`, `audit/` and the testbed, up to 4ac782ba. It ran the originals of the replaced tests on the current code.
+Another model that wrote none of the fixes read every changed line of `tests/`, `audit/` and the testbed, up to faa72748. It ran the originals of the replaced tests on the current code.
 One checker changed. No existing test got another seed.
 
 ### Weaker
@@ -841,7 +841,7 @@ One checker changed. No existing test got another seed.
 | `open_with_release_0_5_0`, `remove_correction_versions` | They kept fields that 0.5.0 lacks. The originals pass. | Stricter. |
 | `discard_unsynced_writes` | It [failed on a directory](bug-power-cut-ends-shard.md). | Stricter: a power cut also reaches the snapshots. |
 | `find_free_address` | It assumed the default ephemeral ports. | No assertion changed. |
-| Static users along a line, labels up to an obstacle's edge, a wiped node's partial ingest, and rows near the origin | No | They only lost their marks. The first two bugs have new expected failures for what remains. |
+| Static users along a line, labels up to an obstacle's edge, a wiped node's partial ingest, and rows near the origin | No | They only lost their marks. All but the third have new expected failures for what remains. |
 
 The ordering checkers are unchanged, but a node's table of applied updates now has [the sender's round numbers](bug-corrected-clocks-refuse-updates.md#fix) after a correction of fast clocks. So they check that order there, and not mesh time's.
 

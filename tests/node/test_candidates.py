@@ -5,25 +5,27 @@ import numpy as np
 import pytest
 import torch
 
+from sheafmesh.mixture.comparison import select_trained_source
 from sheafmesh.mixture.selection import Source
 from sheafmesh.model import served_head
 from sheafmesh.model.export import export_model
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.node import local_model
+from sheafmesh.node import candidates, local_model
 from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.node.saved_model import PinnedModel, save_model
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.sync.log.engine import LogEngine
+from sheafmesh.testbed.checkers.regression import MAX_LOSS_POINTS
 from sheafmesh.testbed.scoring import score_model
 from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.sync.log.support import is_agreed, run_round
 from tests.sync.log.test_forks import TRAINED_ROUND, create_fleet
 
 
-def create_line(*sample_counts):
+def create_line(*sample_counts, seed=0):
     common = {"node_count": 1, "sensor_sets": ["radar"], "task_sets": ["beam"]}
     groups = [common | {"name": f"g{i}", "sample_count_range": [count] * 2} for i, count in enumerate(sample_counts)]
-    return create_simulation(round_count=400, group=groups, topologies={"main-area": "line"})
+    return create_simulation(seed=seed, round_count=400, group=groups, topologies={"main-area": "line"})
 
 
 def render_samples(simulation, row_count):
@@ -76,28 +78,49 @@ def test_gain_is_reported_once_local_has_trained_and_is_positive_beside_a_rich_p
     assert host.node.served.sources == (Source.SHARED,)
 
 
-def test_gain_is_near_zero_for_a_node_that_trains_alone(monkeypatch):
-    monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(interval_round_range=(1, 1)))
-    simulation, local_results, train_round = create_line(500), [], local_model.LocalModel.train_round
+def train_lone_node(seed, monkeypatch):
+    """Return the node's last status, and the gains over LOCAL of its shared and its served model on new rows."""
+    simulation, local_results, comparisons = create_line(500, seed=seed), [], []
+    host, train_round = simulation.hosts[0], local_model.LocalModel.train_round
 
     def record_result(*arguments):
         local_results.append(train_round(*arguments))
         return local_results[-1]
 
-    monkeypatch.setattr(local_model.LocalModel, "train_round", record_result)
-    run_round(simulation, 45)
-    assert simulation.hosts[0].get_status().mesh_gain is None  # 500 rows need more than 45 updates.
-    run_round(simulation, 110)
+    def record_comparison(previous, gain, *arguments):
+        comparisons.append(gain)
+        return select_trained_source(previous, gain, *arguments)
 
-    status = simulation.hosts[0].get_status()
-    assert status.served_sources == (Source.SHARED,)
+    with monkeypatch.context() as patch:
+        patch.setattr(local_model.LocalModel, "train_round", record_result)
+        patch.setattr(candidates, "select_trained_source", record_comparison)
+        run_round(simulation, 45)
+        assert host.get_status().mesh_gain is None  # 500 rows need more than 45 updates.
+        run_round(simulation, 110)
+
     # The status has 45 held-out rows, each worth 2.2 points, so the gain itself is measured on new rows.
-    host, samples = simulation.hosts[0], render_samples(simulation, 2_000)
-    local_points = score_model(host.config, local_results[-1].model, samples).points
-    for model in host.node._committed_result.training.model, host.node.served.model:
-        gain = score_model(host.config, model, samples).points - local_points
-        assert abs(gain) < 3
-        assert max(abs(status.mesh_gain.points), abs(status.mesh_gain.points - gain)) < status.mesh_gain.margin
+    status, samples = host.get_status(), render_samples(simulation, 2_000)
+    models = local_results[-1].model, host.node._committed_result.training.model, host.node.served.model
+    local_points, shared_points, served_points = (score_model(host.config, model, samples).points for model in models)
+    if status.served_sources != (Source.SHARED,):
+        assert any(gain.points < -gain.margin for gain in comparisons)
+        assert served_points > shared_points - MAX_LOSS_POINTS
+    return status, np.array([shared_points, served_points]) - local_points
+
+
+def test_gain_is_near_zero_for_a_node_that_trains_alone(monkeypatch):
+    """Both candidates are equally good, so one draw may exceed its 95% margin, and select LOCAL, by chance."""
+    monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(interval_round_range=(1, 1)))
+
+    statuses, gains = zip(*(train_lone_node(seed, monkeypatch) for seed in range(5)), strict=True)
+
+    assert sum(Source.LOCAL not in status.served_sources for status in statuses) >= 3
+    assert np.abs(np.mean(gains, axis=0)).max() < 2
+    is_within_margin = [
+        np.abs(status.mesh_gain.points - np.array([0, *measured_gains])).max() < status.mesh_gain.margin
+        for status, measured_gains in zip(statuses, gains, strict=True)
+    ]
+    assert sum(is_within_margin) >= 4
 
 
 @pytest.mark.usefixtures("untrained_log")

@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from sheafmesh.model import served_head
 from sheafmesh.node.core import Node
 from sheafmesh.node.readiness import Readiness
 from sheafmesh.testbed.simulator import long_schedule
@@ -42,6 +43,9 @@ def test_node_that_answers_before_it_has_caught_up_is_found(run_episode, monkeyp
         schedule.add_event("wipe", start, end, "far")
 
     monkeypatch.setitem(EPISODES, "wipe", wipe_far_node)
+    assert run_episode("wipe", 35) == set()
+    # An untrained encoder loses 2 to 4 points with the kernel heads, around `MAX_LOSS_POINTS`, and over 10 without.
+    monkeypatch.setattr(served_head, "compute_source_weights", lambda *_: {})
     assert run_episode("wipe", 35) == set()
     monkeypatch.setattr(Readiness, "is_catching_up", False)
     monkeypatch.setattr(Readiness, "_is_disk_current", lambda readiness: True)

@@ -70,4 +70,17 @@ With the arithmetic that 48ebe7ee reverted, the last of those failed too, and tw
 | `test_small_node_scores_as_well_in_the_mesh_as_alone` | The strict expected failure passed. Its seed usually loses 11 to 13 points. | It must hold for three seeds. The two added ones lose 3 to 6. |
 | `test_node_that_answers_before_it_has_caught_up_is_found` | The control lost 2.8 points in round 35, by the same defect of a wiped node. | None. The test is right, and fails with that arithmetic until the defect is fixed. A review rejected ignoring the loss. |
 
+## OpenBLAS kernels
+
+NumPy's OpenBLAS selects its own kernels, which are a third source of rounding beside ATen's and MKL's. `OPENBLAS_CORETYPE` sets them.
+Two tests failed with `ATEN_CPU_CAPABILITY=default OPENBLAS_CORETYPE=Sandybridge`. Neither failure is a defect of the product.
+
+| test | cause | change |
+| --- | --- | --- |
+| `test_gain_is_near_zero_for_a_node_that_trains_alone` | Since 49e46632 `local` is as good as a lone node's log, and leads on its 45 held-out rows by chance. In 25 runs (five draws, five roundings), two ended with `local` and three with `shared` and `retained`. Those five served 0.2 points less to 4.9 more than the shared encoders, and at most 1 less than the same draw by default. The gain of one draw also reached 3.1 points, against a limit of 3. | Five draws, with the old one. A draw that does not serve `shared` alone needs a significant lead of `local`, and must lose under 2 points. Three must end without `local`, the mean gain must be under 2 points, and the 95% margin must hold in four. |
+| `test_node_that_answers_before_it_has_caught_up_is_found` | The planted bug does answer early, but the kernel heads score 54.5 on an untrained encoder. The baseline is 56.4 with these kernels and 58.8 by default, so the loss is 1.9 or 4.3 points against the checker's 2. | The planted bug runs without kernel heads, and loses 10.5 to 11.7 points in five roundings. It has a control of its own. The old control stays, and can still show the defect of a wiped node. |
+
+Both pass by default, with these kernels, with `ATEN_CPU_CAPABILITY=avx2 MKL_CBWR=COMPATIBLE OPENBLAS_CORETYPE=Haswell`, and under seeds 101 to 109 of `--perturb-weights`.
+The first fails if any lead selects `local`, or if the status adds 15 points to the gain. It remains a statistical test.
+
 Each new setting has so far exposed further tests, so more of them depend on rounding.

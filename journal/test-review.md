@@ -856,3 +856,12 @@ The new tests of snapshots, distillation, the readings' lead, distant roads and 
 | Three tests of `test_slow_refit.py` that sleep for 8 rounds | A slow machine can make them pass without their fixes, but not fail. |
 | `test_removed_link_stays_although_...`, `test_is_fleet_large_of_an_upgraded_fleet_...` | They patch `is_oversized`, so neither measures a real manifest. |
 | `test_silent_holders_of_a_city_...` and `test_city_with_late_confirmations_...` | They script the confirmations. No test runs a log with over 1,000 holders. |
+
+### Replacements that await review
+
+The originals [depended on rounding](test-kernels.md#openblas-kernels).
+
+| check | change | verdict |
+| --- | --- | --- |
+| `test_gain_is_near_zero_for_a_node_that_trains_alone` | Five draws in place of one. Their mean gain must be under 2 points, where the one draw's had to be under 3. The margin must hold in four. Two may serve `local`, after a significant lead and at a loss of under 2 points, where the one draw had to serve `shared` alone. | The replacement awaits review. |
+| `test_node_that_answers_before_it_has_caught_up_is_found` | The planted bug and a second control run without kernel heads. The first control, the seed and the checker are unchanged. | The replacement awaits review. |

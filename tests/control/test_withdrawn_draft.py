@@ -1,7 +1,6 @@
 """A class that `enroll` has withdrawn is not the one that a later draft appends."""
 
 import numpy as np
-import pytest
 
 from sheafmesh.config import load_node_config
 from sheafmesh.migrations.database import open_store
@@ -12,7 +11,6 @@ from tests.control.test_enrolled_drafts import enroll_classes
 PUBLISHED_CLASSES = ["car", "van", "bus"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-withdrawn-draft-class-is-renamed.md")
 def test_next_draft_gets_no_labels_of_a_withdrawn_class(offline_fleet):
     set_classes(fleet := offline_fleet, PUBLISHED_CLASSES[::-1])
     install_labelled_nodes(fleet)

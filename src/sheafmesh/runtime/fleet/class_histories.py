@@ -123,7 +123,10 @@ def write_class_drafts(
         drafted, names = earlier_drafts.get(task, ()), class_names.get(task)
         drafted = drafted if drafted[: len(history)] == history else history
         with suppress(InputError):  # The list is ambiguous, so a store infers its classes.
-            if names and len(history) > 1 and all(version.names != names for version in drafted):
+            known = next((version for version in drafted if version.names == names), None)
+            if known and drafted != history:  # This withdraws the last draft, so the next one is no edit of it.
+                drafted = _append_version(drafted, ClassVersion(known.names, known.keys, True))
+            elif names and not known and len(history) > 1:
                 open_names = drafted[-1].names if drafted != history else ()
                 drafted = add_class_version(drafted, names, True, open_names)
             if drafted != history:

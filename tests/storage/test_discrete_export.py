@@ -3,15 +3,14 @@
 import numpy as np
 import pytest
 
-from sheafmesh.storage.errors import AmbiguousSampleError
 from sheafmesh.storage.sources import Source
 from tests.runtime.support import build_config
 from tests.storage.test_corrections import add_rows, load_beams, wipe_store
 
 
-@pytest.mark.xfail(strict=True, raises=AmbiguousSampleError, reason="journal/bug-discrete-export-is-refused.md")
-def test_export_is_stored_if_most_of_its_rows_differ_from_a_stored_file(tmp_path):
-    first_day, second_day = np.array([0, 1, 2, 0, 1, 2, 0, 1]), np.array([2, 1, 0, 1, 0, 2, 1, 0])
+@pytest.mark.parametrize("second_rows", [[2, 1, 0, 1, 0, 2, 1, 0], [0, 1, 1, 2, 0, 0, 2, 2]])
+def test_export_is_stored_if_most_of_its_rows_differ_from_a_stored_file(tmp_path, second_rows):
+    first_day, second_day = np.array([0, 1, 2, 0, 1, 2, 0, 1]), np.array(second_rows)
     add_rows(config := build_config(tmp_path), Source("day-2", equal_rows="store", is_declared=True), second_day)
     exported_ids = list(load_beams(config))
     wipe_store(config)

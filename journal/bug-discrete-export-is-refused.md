@@ -1,11 +1,11 @@
 # An export of a discrete sensor is refused as a copy
 
-- State: open
+- State: fixed
 - Rank: 3
 - Promises: I46
 - Scripts: `discrete_export_is_refused`
 - Found by: an independent model that tested the latest repairs
-- Expected to fail: `tests/storage/test_discrete_export.py`
+- Tests: `tests/storage/test_discrete_export.py`
 
 ## How it showed
 
@@ -15,3 +15,13 @@ The export's second request was refused, which left 20,000 of 30,000 samples. Of
 ## Cause
 
 The [check for exported copies](bug-export-after-moved-file-duplicates.md) needs only two rows of a request that equal a stored file's at the same indices. It ignores the rows that differ there, which show another recording.
+
+## Fix
+
+A stored file is no copy of an exported source if any of that source's rows in the request has other readings at the same index. Rows after the file's end do not count.
+
+## Cost
+
+One more pass over a source's rows for each file with two equal rows, up to the first difference.
+A copy with an edited reading counts as another recording, as in all releases, so that request's rows are stored again.
+Each request is judged alone: one that has only a few indices in common with a file is still refused if all of those rows are equal.

@@ -95,7 +95,6 @@ Unless a row says so, these are no fix's cost. Each promise still stands, and is
 | C19 | Among over 1,000 holders, one that is cut off for over two rounds can exceed the threshold until it has caught up. That is [a fix's cost](bug-city-stops-learning.md#cost): waiting for those holders stopped a city's learning. | `test_movement_limit.py` |
 | C12 | After a correction of two neighbours' fast clocks, their updates are [ordered by the sender's round numbers](bug-corrected-clocks-refuse-updates.md), not by mesh time. If the sender has lost those, either runs 0.5.0, or `encoder.sync` is not `log`, they are refused, or applied if their mark was dropped. | `test_corrected_clocks.py`, for the refusal |
 | I99 | For a name with only an IPv6 address, nodes that were enrolled earlier need `listen_address = "[::]:PORT"` by hand. That is [a fix's cost](bug-host-name-fleet-cannot-publish.md). | None |
-| I45 | An export of a discrete sensor can be [refused by chance](bug-discrete-export-is-refused.md), which the fix for repeated exports has caused. | `test_discrete_export.py` |
 | C66 | A deletion by a holder in the pool [does not reach the winning branch](bug-partition-loses-small-deletion.md) once its own branch has retrained. | `test_pooled_deletions.py` |
 | C41, C67 | Another holder's deletion can [cost a present holder up to 10 points](bug-deletion-lowers-present-holder.md). | `test_expiring_snapshots.py` |
 

@@ -5,13 +5,14 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 3 | 27 | 14 |
+| open | 9 | 35 | 14 |
 | given up | 0 | 1 | 3 |
 | closed as a limit | 0 | 2 | 6 |
-| fixed | 143 | 288 | 229 |
+| fixed | 148 | 306 | 247 |
 
 | rank | bug | state |
 | --- | --- | --- |
+| 1 | [Correct labels of a second lane count as a rotation](bug-second-lane-counts-as-rotation.md) | fixed for lanes 8 times the position noise apart; open at 4 times |
 | 1 | [Correct labels of a crossing road count as a rotation](bug-crossing-road-counts-as-rotation.md) | open |
 | 1 | [Later labels from another area undo the correction of an obstacle or a rotation](bug-later-labels-undo-correction.md) | fixed for labels from other areas; open for some obstacles whose edge the later labels reach |
 | 1 | [With four to six unequal roads, the last one stops earlier roads from training](bug-further-road-discards-roads.md) | fixed for the regression; open for the cases under What remains |
@@ -31,6 +32,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Another holder's deletion takes a present holder's snapshots, and 14 to 24 points](bug-deletion-lowers-present-holder.md) | fixed up to the score of the holder's `local`; the rest is open |
 | 2 | [A node does not regain its score after the deletion of a large wrong ingest](bug-deleted-ingest-leaves-lower-score.md) | open |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
+| 2 | [One new label moves a node's score by 10 points](bug-one-label-flips-score.md) | open |
 | 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](bug-score-dips-in-label-stream.md#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). |
 | 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
 | 2 | [A node that is enrolled with an unpublished renaming loses its labels of that class](bug-draft-renaming-loses-labels.md) | fixed, except for the cases under Limit; the rest is open |
@@ -174,7 +176,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [Class and horizon columns are stored in another order](bug-columns-in-wrong-order.md) | fixed |
 | 1 | [Commands send a token in clear text, or to another host](bug-token-in-clear-text.md) | fixed |
 | 1 | [Copies of an encoder ran the original's layers, or could not be made](bug-module-copies-share-closures.md) | fixed |
-| 1 | [Correct labels of a second lane count as a rotation](bug-second-lane-counts-as-rotation.md) | fixed for lanes 8 times the position noise apart; open at 4 times |
 | 1 | [Deleted labels count again in a fork once a node has trained on others](bug-refilled-node-wins-fork.md) | fixed |
 | 1 | [Deleted labels that never trained a log are subtracted from the other holders' labels](bug-withdrawals-exceed-contributions.md) | fixed |
 | 1 | [Eight labels without the position undo a corrected rotation](bug-rows-without-sensor-undo-rotation.md) | fixed |

@@ -88,6 +88,17 @@ That is a new fleet of 20 nodes with 10 to 30 labels and 0.2 to 5 more a round, 
 
 No request failed, and no answer was wrong. [The movement limit](bug-copies-disagree-at-bound.md) causes the slower stream: [without it](bug-limit-delays-label-streams.md#cause), seed 202 takes 26 rounds again. We did not isolate the p99 at 5,000.
 
+The simulations ran again at 4ac782ba, on other machines, whose rounding also moves the figures of 48160976. CPU time and p99 were not measured again.
+
+| seeds 201 to 203 | 48160976 | 4ac782ba |
+| --- | --- | --- |
+| `district`, points | 84.8, 84.7, 86.0 | 84.1, 84.7, 85.5 |
+| `district`, rounds to the target | 13, 13, 11 | 15, 11, 11 |
+| `label-stream`, points | 86.4, 85.7, 86.2 | 85.9, 85.3, 85.9 |
+| `label-stream`, rounds to the target | 35, 26, 35 | **85, 85, 75** |
+
+We did not isolate why the stream is slower than at 1ef085e0.
+
 ## The reproductions of earlier releases
 
 At 2bb62d82, on busy cores, 175 of the 185 reproductions of 0.3.0's bugs and 40 of the 44 earlier ones passed. Twelve of the others are [those that did not pass at 0.5.0](release-0.5.0.md#the-outside-reproductions), and their changed copies were not run.

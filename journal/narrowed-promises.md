@@ -53,7 +53,7 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | C67 | A holder that has used some of a finite privacy budget keeps a model from before the retraining, without a time limit, while that has a lower error. Its encoder is [distilled](bug-earlier-model-serves-deleted-labels.md#distillation), and keeps what the deleted labels have taught about readings like the node's own. [The cost](bug-deletion-erases-spent-holders.md#cost) of keeping its score. |
 | C44 | On a node with a spent budget, two kinds of slot stay without weight until the logs converge (was 10 rounds). The same fix's cost. |
 | C4 | Holders whose frozen weights differ send no updates, so one such holder can stop its log's training. [The cost](bug-constants-change-under-one-digest.md#cost) of not training one log on two models. |
-| C88 | The movement limit delays nightfall by about 10 rounds, and a small stream with an often absent holder by about 100, which costs 7 points. A new stream of 20 nodes reaches its target in 60 to 75 rounds (was 22 to 35). [The cost](bug-limit-delays-label-streams.md) of keeping C19. |
+| C88 | The movement limit delays nightfall by about 10 rounds, and a small stream with an often absent holder by about 100, which costs 7 points. A new stream of 20 nodes reaches its target in 75 to 85 rounds (was 22 to 35). [The cost](bug-limit-delays-label-streams.md) of keeping C19. |
 | C3, C5 | 12,000 nodes reach the target in 29 rounds from an archive (was 16 to 18). With a stream they have not reached it by round 90 (was: in 75), and end at 83.3 points (was 86.8). Each is one run, on another seed. The same limit's cost, [after its fix](bug-city-stops-learning.md). |
 | I23 | A ninth pair of `coverage` and `tolerance_db` is rounded to a stricter one, so its sets are larger. [The cost](bug-ninth-target-loses-coverage.md#cost) of keeping I22. |
 | I29, I5 | Feedback gets 409 after a change of `beam_count`, and 429 beyond the limit on waiting samples. |

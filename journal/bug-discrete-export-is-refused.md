@@ -1,11 +1,12 @@
 # An export of a discrete sensor is refused as a copy
 
-- State: fixed
+- State: fixed; open for a sensor that is mostly constant
 - Rank: 3
 - Promises: I46
 - Scripts: `discrete_export_is_refused`
 - Found by: an independent model that tested the latest repairs
 - Tests: `tests/storage/test_discrete_export.py`
+- Expected to fail: `tests/storage/test_discrete_export.py::test_export_of_a_mostly_constant_sensor_is_stored`
 
 ## How it showed
 
@@ -18,10 +19,15 @@ The [check for exported copies](bug-export-after-moved-file-duplicates.md) needs
 
 ## Fix
 
-A stored file is no copy of an exported source if any of that source's rows in the request has other readings at the same index. Rows after the file's end do not count.
+A stored file is no copy of an exported source if over a quarter of that source's rows in the request have other readings at the same index. Rows after the file's end do not count.
 
 ## Cost
 
-One more pass over a source's rows for each file with two equal rows, up to the first difference.
-A copy with an edited reading counts as another recording, as in all releases, so that request's rows are stored again.
-Each request is judged alone: one that has only a few indices in common with a file is still refused if all of those rows are equal.
+One more pass over a source's rows for each file with two equal rows.
+A copy with over a quarter of its readings edited counts as another recording, as in all releases, so that request's rows are stored again.
+Each request is judged alone: one that has only a few indices in common with a file is still refused if three quarters of those rows are equal. So is a sensor that is mostly constant; `--equal-rows store` then stores every row.
+
+## An attempt that failed
+
+At first, any differing row ruled out a copy. A file of 20 rows with one edited reading was then stored again from the export, with its 5 deleted samples. One row without a common sensor had the same effect.
+A refusal loses nothing, so we prefer it.

@@ -17,7 +17,7 @@ An export's rows have ids, and a row with a new id was not compared with other s
 ## Fix
 
 A request is refused with the remedy if two of its new rows with different readings equal those of a stored file at the same row indices (`exported_copies.py`).
-A source does not count if [one of its rows differs](bug-discrete-export-is-refused.md), if it is in the same request, or if only exports have supplied it. So an export with exact laps still fills an empty node, in any number of requests, and an equal stop is no copy.
+A source does not count if [over a quarter of its rows differ](bug-discrete-export-is-refused.md), if it is in the same request, or if only exports have supplied it. So an export with exact laps still fills an empty node, in any number of requests, and an equal stop is no copy.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Its trams became bikes, and it answered `bike` for 100 of 100 trams. Commit 0c50
 ## Fix
 
 If `enroll` returns from a draft to a known list, it appends that list to the drafts with its known keys. The next draft is an edit of it.
-In 2,000 random sequences of 2 to 5 enrolled lists, of which a store missed a fifth, the store's keys differed from the intended classes in 118 before, and in 77 now. No sequence became wrong. The 77 were not examined.
+In 2,000 random sequences of 2 to 5 enrolled lists, of which a store missed a fifth, the store's keys differed from the intended classes in 118 before, and in 77 now. No sequence became wrong. In 70 of those, the last list is also a valid renaming of the published one: `[car, van]` and then `[car, van, tram]` make buses trams, unless each is published. The other 7 are [another bug](bug-missed-draft-renames-removed-class.md).
 
 ## Cost
 

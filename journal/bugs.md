@@ -5,10 +5,10 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 9 | 35 | 14 |
+| open | 9 | 36 | 15 |
 | given up | 0 | 1 | 3 |
 | closed as a limit | 0 | 2 | 6 |
-| fixed | 148 | 306 | 247 |
+| fixed | 148 | 306 | 246 |
 
 | rank | bug | state |
 | --- | --- | --- |
@@ -33,6 +33,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A node does not regain its score after the deletion of a large wrong ingest](bug-deleted-ingest-leaves-lower-score.md) | open |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
 | 2 | [One new label moves a node's score by 10 points](bug-one-label-flips-score.md) | open |
+| 2 | [A store that missed a draft gives a removed class's labels to a renamed one](bug-missed-draft-renames-removed-class.md) | open |
 | 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](bug-score-dips-in-label-stream.md#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). |
 | 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
 | 2 | [A node that is enrolled with an unpublished renaming loses its labels of that class](bug-draft-renaming-loses-labels.md) | fixed, except for the cases under Limit; the rest is open |
@@ -65,7 +66,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A restored node exits on a full disk if samples were deleted after its backup](bug-restored-node-exits-on-full-disk.md) | fixed, except for the case under Limit; the rest is open |
 | 3 | [A saved model keeps a deleted position as its normalisation offset](bug-saved-model-keeps-position.md) | open |
 | 3 | [A small node's score dips while a fleet of 0.1.0 is upgraded](bug-score-dips-in-upgrade-from-first-release.md) | open only while a node still runs 0.1.0; the part after its own upgrade is within the limit of 2 points |
-| 3 | [An export of a discrete sensor is refused as a copy](bug-discrete-export-is-refused.md) | fixed |
+| 3 | [An export of a discrete sensor is refused as a copy](bug-discrete-export-is-refused.md) | fixed; open for a sensor that is mostly constant |
 | 3 | [An export stores rows again that the node has under another source](bug-export-after-moved-file-duplicates.md) | fixed |
 | 3 | [Independent frames with one background and one label count as one scene](bug-independent-rows-count-as-scene.md) | open |
 | 3 | [Predictions wait for the next trainer if one stops before its model's programs are compiled](bug-trainer-stops-before-programs.md) | open: A model is published before its programs at a first start, and if their compilation is late. If its trainer is killed or hangs in that time, predictions wait for the next one, which took 13 s on overloaded cores. A reload and a SIGTERM are fixed. |

@@ -11,6 +11,7 @@ from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
 from sheafmesh.storage.sample_ids import NO_SOURCE, format_row_id, parse_source_id
 
 MAX_COMPARED_SOURCE_COUNT = 32  # For each row. It bounds the cost of readings that most sources have.
+MAX_EDITED_ROW_FRACTION = 0.25  # Of a copy. Two recordings of a uniform binary sensor differ in half of their rows.
 
 
 def find_exported_copy(
@@ -19,7 +20,7 @@ def find_exported_copy(
     """Return the index of a new row that repeats a row of a stored file, as another one with other readings does.
 
     Sources that `sample_ids` or another export has supplied do not count, since the exporting node has had both.
-    Nor does a file that has other readings at any row index of the exported source.
+    Nor does a file that has other readings in over `MAX_EDITED_ROW_FRACTION` of the exported source's rows.
     """
     rows = list(rows)
     rows_by_source: dict[int, dict[str, Fingerprint]] = {}
@@ -39,7 +40,7 @@ def find_exported_copy(
             stored = _find_stored_row(table, other_id, sample_id)
             is_equal = stored and stored.shares_reading(row) and not stored.list_changed_tasks(row)
             if is_equal and first_readings.setdefault((source_id, other_id), row.inputs) != row.inputs:
-                if not _has_differing_row(table, other_id, rows_by_source[source_id]):
+                if not _is_other_recording(table, other_id, rows_by_source[source_id]):
                     return index
                 differing_pairs.add((source_id, other_id))
     return None
@@ -50,9 +51,10 @@ def _find_stored_row(table: HistoryTable, source_id: int, sample_id: str) -> Sam
     return table.find_stored(format_row_id(source_id, int(sample_id.partition("-")[2])))
 
 
-def _has_differing_row(table: HistoryTable, source_id: int, rows_by_id: Mapping[str, Fingerprint]) -> bool:
+def _is_other_recording(table: HistoryTable, source_id: int, rows_by_id: Mapping[str, Fingerprint]) -> bool:
     pairs = ((_find_stored_row(table, source_id, sample_id), row) for sample_id, row in rows_by_id.items())
-    return any(stored and not stored.matches_readings(row) for stored, row in pairs)
+    is_differing = [not stored.matches_readings(row) for stored, row in pairs if stored]
+    return sum(is_differing) > MAX_EDITED_ROW_FRACTION * len(is_differing)
 
 
 def _is_ingested_file(table: HistoryTable, source_id: int) -> bool:

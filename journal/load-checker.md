@@ -49,3 +49,21 @@ Both ran on three cores of a busy machine, at half the traffic, and exited with 
 - **70542, a serving node keeps serving (74 of 223).** We traced the two that it printed. One followed a kill of the server after a correction's deadline, on a node whose job took over 5 rounds; that is [a fix's cost](bug-ended-model-answers-after-reload.md#cost).
   The other fits 1 above, or [a silent trainer](bug-ended-model-answers-after-pause.md).
 - **70542, commands succeed (1 of 9).** A revert was refused, since that node had no restore point yet.
+
+## Five seeds at 4ac782ba
+
+The first three ran the unchanged script for 200 s, and the others a second model's extension with changed classes. Each had six cores, whose host took up to a quarter of the machine's time.
+Every sample was linearizable, and no model version decreased. The extension's corrected checker passes 84621, and fails the same rules for 84622 and 84623. A run of 9101 was stopped unchecked after a minute, since that seed was not fresh.
+
+| seed | exit status | failed rule (violations) | cause |
+| --- | --- | --- | --- |
+| 84621 | 1 | A serving node keeps serving (1) | Checker, 1 above. |
+| | | A ready status means answers (1) | Checker, 2 above. |
+| | | No earlier model answers after an unpin (36) | Checker: the node had no pin, so the unpin ended no model. |
+| 84622 | 1 | SIGTERM (1 of 5) | Product, on starved cores: the exit took 5.1 s, against the manual's 5 s. The ports had closed by 4.6 s. It was not repeated. |
+| 84623 | 1 | A pinned model is constant (2,004), not in sync under a pin (42) | Checker: two backups with a pin were restored under running servers, which rightly answered until a trainer read the disk. Without those 87 answers, the record passes. |
+| 84624, with disk faults | 1 | A prediction takes under 2 s (3) | Product: [models without programs](bug-trainer-stops-before-programs.md), as their latency shows. One prediction waited 18 s for a paused trainer, and two took about 2.3 s from a busy one. |
+| 84625, 110 s without faults | 0 | None | |
+
+One lead is open. In 84624, three nodes had median latencies of 18 to 370 ms in place of 3 ms for most of 45 to 75 rounds, and jobs of up to 14 rounds. No log names a refused program.
+Perhaps predictions in the trainer delay the compilation that would end them. In 84625, such latencies lasted for up to 5 rounds.

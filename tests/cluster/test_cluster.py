@@ -96,6 +96,15 @@ def test_faults_are_applied_and_the_report_measures_the_nodes(tmp_path):
     assert max(partitioned_rounds) > 5 and not partitioned_rounds & {3, 4}
 
 
+def test_job_seconds_range_makes_nodes_skip_rounds(tmp_path):
+    scenario_path = write_scenario(tmp_path, node_count=1, bridges=[], round_count=8, job_seconds_range=[6, 6])
+    with start_cluster(scenario_path, tmp_path / "run", "--speed", "4") as launcher:
+        launcher.wait(TIMEOUT_SECONDS)
+    # Each of the two nodes finishes at most one job in three rounds, from its boot on.
+    job_count = Run([tmp_path / "run"]).observations.totals["counter.trained_rounds"]
+    assert 0 < job_count <= 2 * 4
+
+
 def test_shards_exchange_datagrams_and_one_resumes_after_its_launcher_is_killed(tmp_path):
     scenario_path = write_scenario(tmp_path, round_count=14)
     directories = [tmp_path / "first", tmp_path / "second"]

@@ -69,3 +69,11 @@ def test_clustered_placement_keeps_the_counts_and_leaves_more_nodes_without_a_ca
 def test_fraction_is_rounded_up(fraction, expected_count):
     event = {"kind": "pause", "round_range": [1, 2], "targets": ["west", "middle", "east"], "fraction": fraction}
     assert len(set(City(parse_scenario({"group": AREAS, "event": [event]})).draw_targets(0))) == expected_count
+
+
+def test_corridor_has_the_links_of_a_square_and_longer_paths():
+    square, corridor = (
+        nx.Graph(build_area(topology, 300, 6, np.random.default_rng(0))[1]) for topology in ("geometric", "corridor")
+    )
+    assert corridor.number_of_edges() == square.number_of_edges() == 900
+    assert nx.diameter(corridor) > 1.5 * nx.diameter(square)

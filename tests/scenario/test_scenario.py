@@ -25,6 +25,7 @@ def test_shipped_scenario_loads_and_survives_a_manifest(path):
         ({"group": []}, "group = []"),
         ({"round_count": 0}, "round_count = 0"),
         ({"round_seconds": float("nan")}, "round_seconds = nan"),
+        ({"job_seconds_range": [8, 2]}, "job_seconds_range = [8.0, 2.0]"),
         ({"seed": 2**32}, "seed = 4294967296"),
         ({"parameter_count": 10}, "parameter_count = 10"),
         ({"group": [GROUP | {"node_count": 10**6}]}, "1000000"),
@@ -60,3 +61,27 @@ def test_extends_supplies_missing_keys_and_seed_replaces_both(tmp_path):
     (tmp_path / "derived.toml").write_text('extends = "base.toml"\nround_count = 8')
     scenario = load_scenario(tmp_path / "derived.toml", seed=-1)
     assert (scenario.seed, scenario.round_count, scenario.budget_bytes, scenario.node_count) == (2**32 - 1, 8, 9, 2)
+
+
+def test_group_overrides_accumulate_along_a_chain_of_files(tmp_path):
+    (tmp_path / "base.toml").write_text('group = [{name = "a", node_count = 2}, {name = "b", node_count = 3}]')
+    (tmp_path / "middle.toml").write_text('extends = "base.toml"\ngroup_overrides.a.node_count = 5')
+    (tmp_path / "top.toml").write_text('extends = "middle.toml"\ngroup_overrides.a.latency_ms = 7')
+    groups = load_scenario(tmp_path / "top.toml").groups
+    assert [(group.node_count, group.latency_ms) for group in groups] == [(5, 7), (3, 20)]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_text"),
+    [
+        ('extends = "top.toml"', "extends = 'top.toml' forms a cycle"),
+        ('group = [{name = "a", node_count = 2}]\ngroup_overrides.b.node_count = 5', "group_overrides contains 'b'"),
+        ('group = [{name = "a", node_count = 2}]\ngroup_overrides.a.node_count = 0', "node_count = 0"),
+        ("group_overrides = 3", "group_overrides"),
+    ],
+)
+def test_bad_base_file_is_refused(tmp_path, text, expected_text):
+    (tmp_path / "base.toml").write_text(text)
+    (tmp_path / "top.toml").write_text('extends = "base.toml"')
+    with pytest.raises(InputError, match=re.escape(expected_text)):
+        load_scenario(tmp_path / "top.toml")

@@ -11,6 +11,7 @@ from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import parse_scenario
 from sheafmesh.testbed.simulator.host import CrashPoint
+from sheafmesh.testbed.simulator.observer import Observer
 from sheafmesh.testbed.simulator.runner import run_simulation
 from sheafmesh.testbed.simulator.simulation import create_simulation
 
@@ -88,3 +89,18 @@ def test_budget_that_is_too_small_exits_with_status_2(tmp_path):
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert result.returncode == 2
     assert "budget_bytes is 100" in result.stderr
+
+
+def test_job_seconds_range_delays_each_nodes_results():
+    finish_times = {0: [], 1: []}
+
+    class TrainingObserver(Observer):
+        def observe_training(self, host, time, result):
+            finish_times[host.index].append(time)
+
+    simulation = create_simulation(observer=TrainingObserver(), group=[PAIR], job_seconds_range=[12, 30])
+    simulation.run_until(10)
+    durations = [simulation.deployment.draw_min_job_rounds(index) for index in finish_times]
+    assert 1.2 < min(durations) < max(durations) < 3
+    for times, duration in zip(finish_times.values(), durations, strict=True):
+        assert duration <= min(np.diff(times)) + 1e-9 < duration + 1

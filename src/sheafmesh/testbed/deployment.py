@@ -1,5 +1,6 @@
 """The fleet definition, identities and node configurations of a scenario. Each node's are built on demand."""
 
+import math
 from collections.abc import Callable, Sequence
 from functools import cached_property
 
@@ -26,7 +27,7 @@ from sheafmesh.testbed.recorded_samples import RecordedSamples
 from sheafmesh.testbed.samples import SampleSource
 from sheafmesh.testbed.scenario import Scenario
 from sheafmesh.testbed.scenes import build_encoder_definitions, choose_embedding_size
-from sheafmesh.testbed.seeding import derive_bytes
+from sheafmesh.testbed.seeding import derive_bytes, derive_rng
 from sheafmesh.testbed.sizing import MIN_PARAMETER_COUNT
 from sheafmesh.testbed.synthetic_samples import SyntheticSamples
 
@@ -81,6 +82,14 @@ class Deployment:
                 verify_budget(self.build_node_config(index), self.city.get_max_degree(index))
             except ValueError as error:
                 raise InputError(str(error)) from error
+
+    def draw_min_job_rounds(self, index: int) -> float:
+        """Return the least duration of each job of node `index`: log-uniform in `job_seconds_range`, or else 0."""
+        if self.scenario.job_seconds_range is None:
+            return 0.0
+        low, high = self.scenario.job_seconds_range
+        seconds = low * math.pow(high / low, derive_rng(self.scenario.seed, "job seconds", index).random())
+        return seconds / self.scenario.round_seconds
 
     def get_identity(self, index: int) -> Identity:
         """Return the identity of node `index`."""

@@ -163,10 +163,11 @@ class Scenario(Section, frozen=True, kw_only=True):
     budget_bytes: Count = 32_000
     file_budget_bytes: Annotated[int, Meta(ge=MIN_FILE_BUDGET_BYTES)] | None = None
     max_stale_rounds: Count = 4
+    job_seconds_range: tuple[Positive, Positive] | None = None
     restart_rate_per_hour: Annotated[float, Meta(ge=0, le=3600)] = 0.0
     mean_degree: Annotated[float, Meta(gt=0, le=64)] = 6.0
     bridges: tuple[tuple[str, str, Count], ...] = ()
-    topologies: dict[str, Literal["geometric", "line", "star"]] = field(default_factory=dict)
+    topologies: dict[str, Literal["geometric", "corridor", "line", "star"]] = field(default_factory=dict)
     yaw_noise_rad: Annotated[float, Meta(ge=0, le=math.pi)] = 0.03
     codebook_count: Annotated[int, Meta(gt=0, le=1000)] = 1
     groups: Annotated[tuple[Group, ...], Meta(min_length=1)] = field(name="group")
@@ -176,6 +177,8 @@ class Scenario(Section, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.node_count > MAX_NODE_COUNT:
             raise ValueError(f"the groups' node_count values sum to {self.node_count}; the limit is {MAX_NODE_COUNT}")
+        if self.job_seconds_range is not None:
+            _validate_range("job_seconds_range", self.job_seconds_range)
         _validate_names(self)
         _validate_links(self)
         _validate_samples(self)
@@ -197,14 +200,8 @@ class Scenario(Section, frozen=True, kw_only=True):
 
 
 def load_scenario(path: Path, seed: int | None = None) -> Scenario:
-    """Read a scenario file; `seed` replaces the file's. Raise `InputError` with the key and the value at fault.
-
-    `extends` names a file, itself without `extends`, that supplies the top-level keys which this one lacks.
-    """
+    """Read a scenario file; `seed` replaces the file's. Raise `InputError` with the key and the value at fault."""
     table = _read_scenario_table(path)
-    if "extends" in table:
-        base_name = convert_table(table.pop("extends"), str, f"{path}: extends")
-        table = _read_scenario_table(path.parent / base_name) | table
     for key in SYNTHETIC_CITY_KEYS:
         if "dataset" in table and key in table:
             raise InputError(f"{path}: {key} = {table[key]!r:.80} describes the synthetic city, but dataset is set")
@@ -226,10 +223,25 @@ def parse_name_set(key: str, text: str, choices: Sequence[str]) -> tuple[str, ..
     return members
 
 
-def _read_scenario_table(path: Path) -> dict[str, Any]:
+def _read_scenario_table(path: Path, derived_paths: tuple[Path, ...] = ()) -> dict[str, Any]:
+    """Return the file's table with `extends` and `group_overrides` resolved. `derived_paths` are the files above it."""
     table = read_toml(path)
     if isinstance(table.get("dataset"), str):
         table["dataset"] = os.path.realpath(path.parent / table["dataset"])
+    if "extends" in table:
+        base_name = convert_table(table.pop("extends"), str, f"{path}: extends")
+        base_path, derived_paths = path.parent / base_name, (*derived_paths, path.resolve())
+        if base_path.resolve() in derived_paths:
+            raise InputError(f"{path}: extends = {base_name!r} forms a cycle")
+        table = _read_scenario_table(base_path, derived_paths) | table
+    if "group_overrides" in table:
+        overrides = convert_table(table.pop("group_overrides"), dict[str, dict[str, Any]], f"{path}: group_overrides")
+        groups = convert_table(table.get("group", []), list[dict[str, Any]], f"{path}: group")
+        names = [str(group.get("name")) for group in groups]
+        for name in overrides:
+            if name not in names:
+                raise InputError(f"{path}: group_overrides contains {name!r}; the groups are {names}")
+        table["group"] = [group | overrides.get(name, {}) for name, group in zip(names, groups, strict=True)]
     return table
 
 

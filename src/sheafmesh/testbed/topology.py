@@ -11,13 +11,16 @@ from scipy.spatial import Delaunay, KDTree
 Positions = NDArray[np.float64]
 Edge = tuple[int, int]
 
+CORRIDOR_ASPECT_RATIO = 8
+
 
 def build_area(
     topology: str, node_count: int, mean_degree: float, rng: np.random.Generator
 ) -> tuple[Positions, list[Edge]]:
     """Return (node_count, 2) positions in the unit square and the links as (lower index, higher index).
 
-    A `line` links the nodes in order, and a `star` links the first node to all others.
+    A `line` links the nodes in order, and a `star` links the first node to all others. A `corridor` is `geometric` in a
+    narrow rectangle, so its paths have as many hops as those of a larger square, at the same degree.
     """
     if topology == "line":
         positions = np.stack([np.linspace(0, 1, node_count), np.full(node_count, 0.5)], axis=1)
@@ -26,6 +29,8 @@ def build_area(
     if topology == "star":
         positions[0] = 0.5
         return positions, [(0, index) for index in range(1, node_count)]
+    if topology == "corridor":
+        positions[:, 1] = 0.5 + (positions[:, 1] - 0.5) / CORRIDOR_ASPECT_RATIO
     edge_count = min(round(mean_degree * node_count / 2), math.comb(node_count, 2))
     edges = _find_spanning_tree(positions)
     for edge in _find_shortest_pairs(positions, edge_count):

@@ -13,7 +13,8 @@ from functools import partial
 from typing import Any
 
 from sheafmesh.config import InputError, load_node_config
-from sheafmesh.node.core import Node
+from sheafmesh.node.core import JobResult, Node
+from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.process import run_node
 from sheafmesh.testbed.cluster.processes import fork_process
 from sheafmesh.testbed.cluster.shard import Shard
@@ -68,11 +69,26 @@ def _run_child(shard: Shard, index: int, clock_offset_seconds: float) -> None:
         inject_faulty_compute(node, shard.deployment.city, index)
 
     Node.__init__ = initialize_with_faults  # type: ignore[assignment]
+    if min_job_rounds := shard.deployment.draw_min_job_rounds(index):
+        _prolong_jobs(min_job_rounds * shard.deployment.fleet.round_seconds)
     try:
         run_node(load_node_config(config_path := shard.get_config_path(index)), config_path=config_path)
     except InputError as error:
         print(f"error: {error}", file=sys.stderr, flush=True)
         os._exit(2)
+
+
+def _prolong_jobs(min_seconds: float) -> None:
+    """Withhold the result of each job of this process until `min_seconds` after its start, with no core held."""
+    run_job = NodeDriver._train_on_leased_core
+
+    def run_prolonged_job(driver: NodeDriver, job: Callable[[], JobResult]) -> JobResult:
+        end_seconds = time.monotonic() + min_seconds
+        result = run_job(driver, job)
+        time.sleep(max(end_seconds - time.monotonic(), 0))
+        return result
+
+    NodeDriver._train_on_leased_core = run_prolonged_job  # type: ignore[assignment]
 
 
 class ForkClient:

@@ -109,6 +109,7 @@ class Host:
         self._backlog: deque[Callable[[Node], None]] = deque()
         self._seconds_per_round = deployment.fleet.round_seconds * (1 + self._rng.uniform(-1, 1) * MAX_CLOCK_RATE_ERROR)
         self._origin_seconds = self._rng.uniform(1e3, 1e5)
+        self._min_job_rounds = deployment.draw_min_job_rounds(index)
         self._now = -math.inf
         self._timer = math.inf
         self._immediate_timer_count = 0
@@ -309,6 +310,7 @@ class Host:
                 self._check_crash(CrashPoint.AFTER_SEND)
         if job := node.take_job(now):
             run_time, finish_time = environment.timing.draw_job_times(environment.time, self._rng)
+            finish_time = max(finish_time, environment.time + self._min_job_rounds)
             self._schedule_step(run_time, partial(self._run_job, job, finish_time))
         if commit := node.take_commit(now):
             self._pending_commit, self._pending_record = commit, node.create_external_record(self._read_wall_clock())

@@ -1,0 +1,59 @@
+# The main job at full size
+
+The target is 90% of the gap by round 30, with 12,000 nodes, 5M parameters and arriving labels: `scenarios/city-12000-streams-large.toml`.
+
+## The baseline
+
+The question was how far 139a2c3a is from that target, and where its time goes. One machine cannot answer it, since the nodes need about 2,500 GiB.
+The scenario ran once, with seed 801, on 120 virtual machines of 8 cores and 32 GiB, with 100 node processes on each. It cost 182 core-hours.
+
+**At round 30 the fleet scored 63.4 points, which is about 25% of the gap. The target is about 82.5.** With 0.1M parameters, the same seed and samples close 65%.
+
+The run has three defects, all of them the testbed's:
+
+- It was stopped at round 36, before the partition and the power cut. Two machines had run out of memory, and most of those of the centre had no idle core.
+  The scorers alone used about 2.3 cores and 7 GB on each, so the figures mix the protocol's limits with slow jobs.
+- The scorers fell behind and then read later checkpoints than were due: rounds 1 to 12 got almost the same value. At round 30 they scored 162 of the 200 sampled nodes.
+- The references are the 0.1M model's on the same samples, 55.9 for `local` and 85.4 for `central`. One training of a 5M reference took about half an hour.
+
+| until round 30 | |
+| --- | --- |
+| **Time to the target** | **not reached in 300 s** |
+| Least time for the same work | 144 s |
+| - its bytes at the budget's rate, on the mean node; on the busiest | 59 s; 193 s |
+| - its CPU time on the 960 cores; on the busiest node's own core | 144 s; 54 s |
+| **Phases: when half, 90% and the last had finished** | |
+| A node has its first model | 0.3, 0.4, 14 s |
+| A holder has a round's entry, from that round's start | 6.2, 11.4, 41 s |
+| A node has trained and committed, from that round's start | 6.1, 12.8, 96 s |
+| A restarted node has committed | 2.4, 20, 78 s |
+| Predictions at the rooftops: the median, and the slowest 1% from | 6.7, 304 ms |
+| **The nodes' time** | |
+| Computing the round's job | 2.7% |
+| Committing to the disk | 1.2% |
+| Waiting for a core of the shared machine, before or in the job | 33% |
+| Waiting for the round's entries | 23% |
+| Waiting for the next round | 41% |
+| Beside those: sending | 4.5% |
+| Busy cores: the least, the median and the greatest machine | 58, 93, 100% |
+
+**Why the last ones were last.** The slowest tenth of the entries had travelled 75 hops, against 50 for the rest, and their machines were no busier.
+The slowest commits were on saturated machines, where a job waited 4.2 s for a core and then took 8.2 s.
+
+| sensor | holders | entries with a step, in 30 rounds | contributors to a step: median; greatest |
+| --- | --- | --- | --- |
+| camera | 3,272 | 27 | 63; 410 |
+| radar | 6,057 | 26 | 52; 319 |
+| lidar | 4,856 | 13, all by round 18 | 9; 36 |
+| position | 6,343 | 10 | 22; 70 |
+
+The whole run had 582 elections, and 16% of its jobs were late. Sequencers appended 818 entries until round 30, of which 122 reached most holders.
+Disagreement was up to 0.50 at round 20, and 0.11 at round 30. `availability` was violated 490 times until round 30; the incomplete record shows no violation of the budget, order, durability or privacy.
+A node used 178 MiB (PSS) and 0.39 CPU seconds a round, and wrote 474 kB a round.
+
+What follows from it:
+
+1. Coordination is the limit, and bytes are not. About 1% of the holders count in a step, while the mean node sends a fifth of its budget.
+2. A slow job empties a step, because a contribution must be trained and summed within its entry's round. Small Arm boards would be as slow as these machines were.
+3. A log can stop although thousands of its holders have labels. Lidar's sequencer probably stood in an outer area, where nodes have too few labels for a privacy budget. That was not traced.
+4. The testbed could not hold its own target.

@@ -20,10 +20,10 @@ CODEC = FactorCodec(((64, 257), (64, 65), (1, 64)))
 BASIS = CODEC.derive_basis(b"", 0, 700)
 
 
-def spend_budget(account, sample_count, basis=BASIS, round_count=2000, trained_fraction=1.0):
+def spend_budget(account, sample_count, basis=BASIS, round_count=2000, trained_fraction=1.0, spending_fraction=None):
     """Return the SNR of each contribution in `round_count` rounds."""
     snrs, update = [], EncoderUpdate(np.zeros(1, np.float32), sample_count, trained_fraction=trained_fraction)
-    while len(snrs) < round_count and (snr := account.compute_snr(update, basis)):
+    while len(snrs) < round_count and (snr := account.compute_snr(update, basis, spending_fraction)):
         account.charge_contribution(snr, basis)
         snrs.append(snr)
     return snrs
@@ -40,6 +40,20 @@ def test_the_snr_of_all_contributions_sums_to_at_most_the_budget(sample_count):
     assert 0.5 * compute_budget(sample_count) < sum(snrs) <= compute_budget(sample_count)
     assert snrs == sorted(snrs, reverse=True)
     assert PARAMETERS.min_charge <= snrs[-1] <= snrs[0] <= PARAMETERS.max_snr
+
+
+@pytest.mark.parametrize("sample_count", [21, 24, 36, 60, 300])
+def test_faster_spending_stays_within_the_budget_and_needs_as_many_samples(sample_count):
+    usual, fast = (spend_budget(PrivacyAccount(), sample_count, spending_fraction=value) for value in (None, 0.6))
+    assert fast[0] == pytest.approx(min(0.6 * compute_budget(sample_count), PARAMETERS.max_snr))
+    assert len(fast) <= len(usual)
+    assert sum(fast) <= compute_budget(sample_count)
+
+
+def test_a_new_account_reserves_at_most_its_budget():
+    account = PrivacyAccount()
+    account.compute_snr(EncoderUpdate(np.zeros(1, np.float32), 30), BASIS, spending_fraction=0.6)
+    assert account.reserve_exposure() == pytest.approx(compute_budget(30))
 
 
 def test_samples_that_arrive_one_by_one_earn_a_third_of_the_budget_of_all_at_once():

@@ -56,6 +56,11 @@ def compute_budget(sample_count: float) -> float:
     return PARAMETERS.reference_budget * growth / (1 - sample_count / PARAMETERS.unlimited_sample_count)
 
 
+def is_contribution_affordable(remaining_budget: float) -> bool:
+    """Return whether the usual fraction of `remaining_budget` covers the least charge."""
+    return PARAMETERS.spending_fraction * remaining_budget >= PARAMETERS.min_charge
+
+
 class PrivacyAccount:
     """The `exposure` that a holder has spent on one encoder with its present readings (`exposure.py`).
 
@@ -84,7 +89,8 @@ class PrivacyAccount:
     def reserve_exposure(self) -> float:
         """Return the exposure for a commit to store. Call `confirm_reservation` if that commit succeeds."""
         # A new node contributes twice before its second commit, since it trains before the log's first entry.
-        self._reserved_exposure = self._add_charge(self._next_charge * (1 if self.exposure else 2))
+        charge = self._next_charge if self.exposure else min(2 * self._next_charge, self._budget)
+        self._reserved_exposure = self._add_charge(charge)
         self._durable_exposure = min(self._durable_exposure, self._reserved_exposure)
         return self._reserved_exposure
 
@@ -92,12 +98,19 @@ class PrivacyAccount:
         """Note that the last result of `reserve_exposure` is durable."""
         self._durable_exposure = self._reserved_exposure
 
-    def compute_snr(self, update: EncoderUpdate, basis: Basis) -> float:
-        """Return the SNR that the budget allows `update` on `basis`, or 0. The next commit reserves its charge."""
+    def record_samples(self, update: EncoderUpdate) -> float:
+        """Take the budget that the samples behind `update` allow, and return `compute_remaining_budget`."""
         self._budget = compute_update_budget(update)
-        charge = PARAMETERS.spending_fraction * self.compute_remaining_budget()
-        cost = _compute_cost(basis)
-        snr = min(charge / cost, PARAMETERS.max_snr) if charge >= PARAMETERS.min_charge else 0.0
+        return self.compute_remaining_budget()
+
+    def compute_snr(self, update: EncoderUpdate, basis: Basis, spending_fraction: float | None = None) -> float:
+        """Return the SNR that the budget allows `update` on `basis`, or 0. The next commit reserves its charge.
+
+        `spending_fraction`, at most 1, replaces the usual fraction of the remaining budget (`cohort.py`).
+        """
+        remaining_budget, cost = self.record_samples(update), _compute_cost(basis)
+        charge = (spending_fraction or PARAMETERS.spending_fraction) * remaining_budget
+        snr = min(charge / cost, PARAMETERS.max_snr) if is_contribution_affordable(remaining_budget) else 0.0
         self._next_charge = snr * cost
         return snr
 

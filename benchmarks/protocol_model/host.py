@@ -23,6 +23,7 @@ from sheafmesh.node.definition import compute_log_digests, get_layouts, get_log_
 from sheafmesh.node.learner import SHEAF_BUDGET_SHARE
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.log.engine import LogEngine
+from sheafmesh.sync.log.messages import Chunk, decode_messages
 from sheafmesh.testbed.seeding import derive_seed
 from sheafmesh.testbed.simulator.simulation import Datagram
 
@@ -42,15 +43,26 @@ def create_projection(budget_bytes, link_count):
     return bytes(min(600, int(SHEAF_BUDGET_SHARE * budget_bytes) // max(1, link_count) - wire.DATAGRAM_OVERHEAD_BYTES))
 
 
+def count_messages(payloads, counts):
+    counts["sent/datagram"] += 1
+    for payload in payloads:
+        for message in decode_messages(payload):
+            name = message.key[0].name if isinstance(message, Chunk) else type(message).__name__
+            counts[f"sent/{name.lower()}"] += 1
+
+
 class EngineHost:
     """Stands in for the simulator's `Host`, and implements `SyncPort`. It supports restarts, wipes and moves."""
+
+    counts_messages = False
 
     def __init__(self, simulation, index):
         self._simulation, self._deployment = simulation, simulation.deployment
         self.index, self.id = index, simulation.deployment.node_ids[index]
         self._rng = random.Random(derive_seed(self._deployment.scenario.seed, "host", index))
         self.engine, self._records, self._marks, self._up_times = None, {}, {}, {}
-        self.label_count = max(1, self._deployment.city.nodes[index].initial_sample_count)
+        self._node = self._deployment.city.nodes[index]
+        self._min_job_rounds = self._deployment.draw_min_job_rounds(index)
 
     def start_process(self):
         if self.engine:
@@ -152,7 +164,8 @@ class EngineHost:
                 job_time = self.engine.get_training_time(job_time)
             if time >= job_time:
                 self._compute_weights, self._next_round = self.engine.start_training(time), max(0, floor(time)) + 1
-                job_time = self._finish_time = self._simulation.timing.draw_job_times(time, self._rng)[1]
+                finish_time = self._simulation.timing.draw_job_times(time, self._rng)[1]
+                job_time = self._finish_time = max(finish_time, time + self._min_job_rounds)
         if time >= self._hello_time:
             self._hello_time = floor(time - 0.25) + 1.5
             for peer_id in self._peers:
@@ -165,7 +178,9 @@ class EngineHost:
 
     def _finish_round(self, time):
         self._finish_time = inf
-        self.engine.finish_training(dict.fromkeys(self._compute_weights(), EncoderUpdate(ONE, self.label_count)), time)
+        label_count = self._node.initial_sample_count + int(self._node.group.sample_rate_per_round * time)
+        update = EncoderUpdate(ONE, max(1, label_count))
+        self.engine.finish_training(dict.fromkeys(self._compute_weights(), update), time)
         for key, value in self.engine.take_records().items():
             self._records.pop(key, None)
             if value is not None:
@@ -194,7 +209,10 @@ class EngineHost:
             byte_count += wire.FRAME_HEADER_BYTES + len(payload)
             if frame_type is FrameType.SYNC:
                 payloads.append(payload)
-        simulation.observer.counts["bytes"] += byte_count + wire.IP_UDP_HEADER_BYTES
+        sealed = range(byte_count)  # Callers use only its length.
+        simulation.observer.observe_datagram(self.index, receiver, sealed, time, True)
+        if self.counts_messages:
+            count_messages(payloads, simulation.observer.counts)
         is_acknowledging = self._heard_times.get(peer_id, -inf) > time - LINK_TIMEOUT_ROUNDS
         data = encode_datagram((self.id, is_acknowledging, payloads))
         for arrival_time in simulation.links.transmit_datagram(self.index, receiver, byte_count, time):
@@ -205,4 +223,4 @@ class EngineHost:
                 )
             else:
                 simulation.outgoing.append(Datagram(*datagram))
-        return range(byte_count), ""
+        return sealed, ""

@@ -1,0 +1,156 @@
+"""Each log's figures, from the shards' records.
+
+The *main branch* ends in the head that most holders follow. A holder *agrees* if its chain ends in one of that
+branch's last `MAX_LAG` + 1 entries, or in a later one.
+"""
+
+import time
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from benchmarks.protocol_model.recording import TICKS_PER_ROUND, EntryRecord, RoundRecord
+
+MAX_LAG = 2
+AGREED_FRACTION = 0.99
+# The first election and the first surveys take this many rounds, which the summary omits.
+WARM_UP_ROUNDS = 5
+EVENT_NAMES = ("elections", "handovers", "branch_switches", "snapshot_downloads", "redundant_chunks")
+
+
+class LogHistory:
+    """All that is known of one sensor's log. The lists are by round."""
+
+    def __init__(self):
+        self.entries: dict[str, EntryRecord] = {}
+        self.arrivals = defaultdict(Counter)
+        self.main_hash = ""
+        self.holder_counts, self.depth_sums = [], []
+        self.agreed_fractions, self.target_counts, self.agreed_target_counts = [], [], []
+
+    def add_round(self, records):
+        head_counts, tip_counts, target_counts = Counter(), Counter(), Counter()
+        for record in records:
+            self.entries |= record.entries
+            head_counts.update(record.head_counts)
+            tip_counts.update(record.tip_counts)
+            target_counts.update(record.target_tip_counts)
+            for entry_hash, arrivals in record.arrivals.items():
+                self.arrivals[entry_hash].update(arrivals)
+        if head_counts:
+            self.main_hash = head_counts.most_common(1)[0][0]
+        recent_hashes = set(self.list_branch(self.main_hash)[: MAX_LAG + 1])
+        agreed_hashes = {item for item in tip_counts if item in recent_hashes or self._extends_main_branch(item)}
+        self.holder_counts.append(tip_counts.total())
+        self.depth_sums.append(sum(record.depth_sum for record in records))
+        self.agreed_fractions.append(sum(tip_counts[item] for item in agreed_hashes) / max(1, tip_counts.total()))
+        self.target_counts.append(target_counts.total())
+        self.agreed_target_counts.append(sum(target_counts[item] for item in agreed_hashes))
+
+    def list_branch(self, entry_hash):
+        """Return `entry_hash` and the hashes of its known ancestors."""
+        hashes = []
+        while entry_hash in self.entries:
+            hashes.append(entry_hash)
+            entry_hash = self.entries[entry_hash].parent
+        return hashes
+
+    def describe_rounds(self, rounds, round_seconds):
+        """Return the figures of the main branch's entries that were appended in `rounds`."""
+        hashes = [item for item in self.list_branch(self.main_hash) if self.entries[item].round in rounds]
+        entries = [self.entries[item] for item in hashes]
+        steps = [entry for entry in entries if entry.weight]
+        step_count, holder_count = max(1, len(steps)), max(1, self.holder_counts[rounds.stop])
+        factor_bytes, contributor_count = sum(item.factor_bytes for item in steps), sum(item.weight for item in steps)
+        return {
+            "steps": len(steps),
+            "step_seconds": f"{len(rounds) * round_seconds / step_count:.1f}",
+            "factor_bytes": round(factor_bytes / step_count),
+            "bytes_per_round": round(factor_bytes / len(rounds)),
+            "contributors": round(contributor_count / step_count),
+            "least": min((entry.weight for entry in steps), default=0),
+            "counted": f"{contributor_count / step_count / holder_count:.2f}",
+            "surveyed": f"{sum(entry.surveyed_count for entry in steps) / step_count / holder_count:.2f}",
+            "lag_seconds": "/".join(f"{round_seconds * delay:.1f}" for delay in self._compute_delays(hashes)),
+            "depth": round(self.depth_sums[rounds.stop] / holder_count),
+            "terms": sum(entry.is_new_term for entry in entries),
+            "snapshots": sum(entry.is_snapshot for entry in entries),
+            "agreed": f"{self.agreed_fractions[rounds.stop]:.3f}",
+        }
+
+    def _extends_main_branch(self, entry_hash):
+        return self.main_hash in self.list_branch(entry_hash)
+
+    def _compute_delays(self, hashes):
+        """Return the rounds within which 50, 90 and 99% of the holders that got these heads had them."""
+        delays = [
+            np.repeat(np.array(list(arrivals)) - min(arrivals), list(arrivals.values()))
+            for entry_hash in hashes
+            if (arrivals := self.arrivals.get(entry_hash))
+        ]
+        return np.percentile(np.concatenate(delays or [[0]]), (50, 90, 99)) / TICKS_PER_ROUND
+
+
+class Report:
+    """Reads the records in `directory`, and prints each log's figures after every `interval` rounds."""
+
+    def __init__(self, directory: Path, scenario, interval: int):
+        self.logs = defaultdict(LogHistory)
+        self._directory, self._scenario, self._interval = directory, scenario, interval
+        self._counts, self._node_bytes = [], []
+        self._start_seconds = time.monotonic()
+
+    def add_round(self, round_number):
+        paths = self._directory.glob(f"{round_number}-*.json")
+        records = [msgspec.json.decode(path.read_bytes(), type=RoundRecord) for path in paths]
+        sensors = {
+            sensor for group in self._scenario.groups for text in group.sensor_sets for sensor in text.split("+")
+        }
+        for sensor in sorted(sensors.union(*(record.logs for record in records))):
+            self.logs[sensor].add_round([record.logs[sensor] for record in records if sensor in record.logs])
+        self._counts.append(sum((Counter(record.counts) for record in records), Counter()))
+        self._node_bytes.append(np.concatenate([record.node_bytes for record in records]))
+        if round_number and not round_number % self._interval:
+            self._print_rounds(f"round {round_number}", range(round_number - self._interval, round_number))
+
+    def print_summary(self):
+        """Print the figures before, during and after the first partition, or else those of the whole run."""
+        end_round = len(self._counts) - 1
+        partition = next((event for event in self._scenario.events if event.kind == "partition"), None)
+        if partition is None:
+            self._print_rounds("total", range(min(WARM_UP_ROUNDS, end_round - 1), end_round))
+            return
+        cut_round, heal_round = int(partition.start_time), int(partition.end_time)
+        self._print_rounds("before", range(WARM_UP_ROUNDS, min(cut_round, end_round)))
+        self._print_rounds("during", range(cut_round, min(heal_round, end_round)))
+        self._print_rounds("after", range(heal_round, end_round))
+        fractions = [self._compute_target_fraction(round_number) for round_number in range(heal_round, end_round + 1)]
+        print("district agreed by round after the heal:", *(f"{fraction:.3f}" for fraction in fractions))
+        heal_rounds = next((index for index, fraction in enumerate(fractions) if fraction >= AGREED_FRACTION), None)
+        print(f"heal_rounds {heal_rounds}")
+
+    def _compute_target_fraction(self, round_number):
+        agreed_count = sum(log.agreed_target_counts[round_number] for log in self.logs.values())
+        return agreed_count / max(1, sum(log.target_counts[round_number] for log in self.logs.values()))
+
+    def _print_rounds(self, title, rounds):
+        if not rounds:
+            return
+        for sensor, log in self.logs.items():
+            _print_row(title, sensor, log.describe_rounds(rounds, self._scenario.round_seconds))
+        counts = sum(self._counts[rounds.start + 1 : rounds.stop + 1], Counter())
+        node_bytes = np.concatenate(self._node_bytes[rounds.start + 1 : rounds.stop + 1])
+        figures = {
+            "node_bytes": "/".join(f"{item:.0f}" for item in (node_bytes.mean(), np.percentile(node_bytes, 99))),
+            **{name: counts[name] for name in EVENT_NAMES},
+            **{name: round(counts[name] / len(node_bytes), 1) for name in sorted(counts) if name.startswith("sent/")},
+            "district_agreed": f"{self._compute_target_fraction(rounds.stop):.3f}",
+            "wall_seconds": round(time.monotonic() - self._start_seconds),
+        }
+        _print_row(title, "fleet", figures)
+
+
+def _print_row(title, name, figures):
+    print(f"{title:9} {name:8}", *(f"{key} {value}" for key, value in figures.items()), flush=True)

@@ -95,7 +95,7 @@ def main() -> None:
         "testbed_cores": testbed_cores,
         "late_datagram_share": totals["emulator_late_datagrams"] / totals["emulator_datagrams"],
         "overflowed_datagrams": totals["emulator_overflowed_datagrams"],
-        "late_snapshots": totals["late_snapshots"],
+        "late_checkpoints": totals["late_checkpoints"],
     }
     print(json.dumps(figures))
 

@@ -105,6 +105,27 @@ def test_job_seconds_range_makes_nodes_skip_rounds(tmp_path):
     assert 0 < job_count <= 2 * 4
 
 
+def test_stopped_scorer_loses_no_round_and_a_late_capture_scores_no_later_model(tmp_path):
+    scenario_path, output_directory = write_scenario(tmp_path, node_count=1, bridges=[], round_count=12), tmp_path / "r"
+    with start_cluster(scenario_path, output_directory, "--speed", "2") as launcher:
+        urls = [node["url"] for node in wait_until(lambda: read_nodes(output_directory))]
+        workers = {process.name(): process for process in psutil.Process(launcher.pid).children()}
+        workers["sheafmesh-score"].suspend()
+        wait_until(lambda: (get_served_round(urls[0]) or 0) >= 3)
+        workers["sheafmesh-copy"].suspend()
+        overtaken_round = get_served_round(urls[0]) + 2
+        wait_until(lambda: (get_served_round(urls[0]) or 0) >= overtaken_round)
+        workers["sheafmesh-copy"].resume()
+        wait_until(lambda: not is_alive(workers["sheafmesh-copy"]))
+        workers["sheafmesh-score"].resume()
+        launcher.wait(TIMEOUT_SECONDS)
+    observations = Run([output_directory]).observations
+    scored_rounds = {score.round for score in observations.scores if score.node == 0}
+    assert overtaken_round not in scored_rounds
+    assert len(scored_rounds) + observations.totals["late_checkpoints"] >= 10
+    assert min(scored_rounds) < overtaken_round
+
+
 def test_shards_exchange_datagrams_and_one_resumes_after_its_launcher_is_killed(tmp_path):
     scenario_path = write_scenario(tmp_path, round_count=14)
     directories = [tmp_path / "first", tmp_path / "second"]

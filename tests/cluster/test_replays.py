@@ -8,7 +8,7 @@ from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.sync.log import chain
 from sheafmesh.sync.outer import Replica
 from sheafmesh.sync.snapshot import encode_snapshot
-from sheafmesh.testbed.cluster.replays import ModelRestorer
+from sheafmesh.testbed.record.replays import ModelRestorer
 from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.sync.log.support import run_round
 

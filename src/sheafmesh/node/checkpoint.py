@@ -224,6 +224,11 @@ def list_private_sensors(records: Mapping[str, bytes], digests: Mapping[str, str
     return () if Source.SHARED in sources else tuple(digests)
 
 
+def is_private_encoder_record(key: str) -> bool:
+    """Return whether `key` is that of a LOCAL encoder, or belongs to a frozen or pinned model."""
+    return key == PINNED_RECORD or key.startswith((_LOCAL_RECORD_PREFIX, SLOT_RECORD_PREFIX))
+
+
 def get_local_key(digest: str) -> str:
     """Return the key of the `LocalEncoder` for the encoder with `digest`."""
     return _LOCAL_RECORD_PREFIX + digest

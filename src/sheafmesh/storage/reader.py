@@ -132,6 +132,15 @@ class StoreReader:
                 raise CorruptStorageError("table records does not match the manifest")
         return None if manifest.round is None else Checkpoint(manifest.round, records)
 
+    def load_partial_checkpoint(self, is_omitted: Callable[[str], bool]) -> Checkpoint | None:
+        """Return `load_checkpoint` without the keys for which `is_omitted` holds, whose values are not read."""
+        with self._begin_transaction() as manifest:
+            keys = [key for (key,) in self._connection.execute("SELECT key FROM records") if not is_omitted(key)]
+            query = "SELECT key, checksum, value FROM records WHERE key = ?"
+            rows = [row for key in keys for row in self._connection.execute(query, (key,))]
+            records = {row[0]: schema.verify_row("records", *row) for row in rows}
+        return None if manifest.round is None else Checkpoint(manifest.round, records)
+
     def load_applied_updates(self, after_commit_index: int = 0) -> dict[int, tuple[AppliedUpdate, ...]]:
         """Return the retained commits' applied updates, in order, by commit index (1, 2, ... for this database)."""
         with self._begin_transaction():

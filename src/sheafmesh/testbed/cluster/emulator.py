@@ -27,7 +27,6 @@ from sheafmesh.testbed.cluster.rendezvous import resolve_hosts
 from sheafmesh.testbed.cluster.shard import LOOPBACK_HOST, Shard, Slice, get_node_host
 from sheafmesh.testbed.links import LinkModel
 from sheafmesh.testbed.record.recorder import Recorder
-from sheafmesh.testbed.record.schedule import Schedule
 
 MAX_DATAGRAM_BYTES = 65_535
 SOCKET_BUFFER_BYTES = 4 * 2**20
@@ -57,7 +56,7 @@ class Emulator:
         self._gateway = gateway
         self._node_ids = deployment.node_ids
         self._links = LinkModel(_build_emulated_city(shard))
-        self._schedule = Schedule(deployment)
+        self._schedule = shard.schedule
         self._recorder = BackgroundRecorder(shard)
         self._hosts = resolve_hosts(shard.options.hosts)
         self._token = hashlib.blake2b(msgspec.json.encode(deployment.fleet), digest_size=8).digest()

@@ -16,6 +16,7 @@ from sheafmesh.config import InputError, load_node_config
 from sheafmesh.node.core import JobResult, Node
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.process import run_node
+from sheafmesh.testbed.cluster.capture import order_commits_after_captures
 from sheafmesh.testbed.cluster.processes import fork_process
 from sheafmesh.testbed.cluster.shard import Shard
 from sheafmesh.testbed.faulty_compute import inject_faulty_compute
@@ -69,6 +70,7 @@ def _run_child(shard: Shard, index: int, clock_offset_seconds: float) -> None:
         inject_faulty_compute(node, shard.deployment.city, index)
 
     Node.__init__ = initialize_with_faults  # type: ignore[assignment]
+    order_commits_after_captures(shard, index, clock_offset_seconds)
     if min_job_rounds := shard.deployment.draw_min_job_rounds(index):
         _prolong_jobs(min_job_rounds * shard.deployment.fleet.round_seconds)
     try:

@@ -4,7 +4,8 @@
     emulator      carries the nodes' datagrams through the link model, and charges their bytes
     supervisor    applies faults, supplies samples and peers, and polls status, disks and resources
     load          sends prediction requests; several, if their rate needs it
-    scorer        scores and probes checkpoints
+    capture       copies the checkpoints at the end of each observed round
+    scorer        scores and probes those copies
 
 Each writes its own part of the record. No process outlives the launcher, however that ends.
 """
@@ -21,6 +22,7 @@ from rich.console import Console
 
 from sheafmesh.config import InputError
 from sheafmesh.testbed.cluster import rendezvous
+from sheafmesh.testbed.cluster.capture import capture_rounds
 from sheafmesh.testbed.cluster.emulator import SOCKET_BUFFER_BYTES, Emulator, open_gateway
 from sheafmesh.testbed.cluster.forkserver import run_fork_server
 from sheafmesh.testbed.cluster.load import LoadGenerator, count_generators
@@ -84,7 +86,8 @@ def _open_gateway(options: ClusterOptions, resources: ExitStack) -> socket.socke
 def _start_slice(workers: WorkerPool, shard: Shard, nodes: Slice, gateway: socket.socket | None) -> None:
     server_end, client_end = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     capture_writer, capture_reader = socket.socketpair(socket.AF_UNIX, socket.SOCK_DGRAM)
-    with server_end, client_end, capture_writer, capture_reader:
+    round_writer, round_reader = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    with server_end, client_end, capture_writer, capture_reader, round_writer, round_reader:
         capture_writer.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
         emulator_descriptors = [end.fileno() for end in (capture_writer, gateway) if end is not None]
         workers.start_worker("sheafmesh-fork", partial(run_fork_server, shard, server_end), [server_end.fileno()])
@@ -100,7 +103,12 @@ def _start_slice(workers: WorkerPool, shard: Shard, nodes: Slice, gateway: socke
         for rank in range(generator_count):
             workers.start_worker(LOAD_WORKER_NAME, partial(_generate_load, shard, nodes, rank, generator_count))
         workers.start_worker(
-            "sheafmesh-score", lambda: Scorer(shard, nodes, capture_reader).observe_rounds(), [capture_reader.fileno()]
+            "sheafmesh-copy",
+            partial(capture_rounds, shard, nodes, capture_reader, round_writer),
+            [capture_reader.fileno(), round_writer.fileno()],
+        )
+        workers.start_worker(
+            "sheafmesh-score", lambda: Scorer(shard).observe_rounds(round_reader), [round_reader.fileno()]
         )
 
 

@@ -25,6 +25,7 @@ from sheafmesh.testbed.cluster.shard import (
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.plan import BOOT_TIME
 from sheafmesh.testbed.record.format import Manifest, update_manifest, write_manifest
+from sheafmesh.testbed.record.schedule import Schedule
 from sheafmesh.testbed.scenario import Scenario
 
 MAX_CLOCK_SKEW_ROUNDS = 0.1
@@ -46,7 +47,10 @@ def prepare_shard(
     session.claim_directories(options, resources)
     _verify_disk_faults(deployment.scenario, options, console)
     warm_up_process(deployment)
-    slices = build_slices(node_indices, deployment.scenario.parameter_count, resources)
+    schedule = Schedule(deployment)
+    # This computes the heals' bounds, which takes seconds in a large fleet, once and before the epoch is chosen.
+    scored_node_count = sum(schedule.is_scored(index, schedule.observed_rounds[-1]) for index in node_indices)
+    slices = build_slices(node_indices, scored_node_count * deployment.scenario.parameter_count, resources)
     loss_time = None
     if options.is_resumed:
         state = session.load_session(options, session.compute_run_digest(deployment.scenario, options))
@@ -59,6 +63,7 @@ def prepare_shard(
     deployment.fleet = msgspec.structs.replace(deployment.fleet, epoch_unix_seconds=state.epoch_unix_seconds)
     shard = Shard(
         deployment=deployment,
+        schedule=schedule,
         options=options,
         host_indices=host_indices,
         http_ports=state.http_ports,

@@ -24,14 +24,15 @@ from sheafmesh.config import InputError, NodeConfig, Peer
 from sheafmesh.testbed.city import City
 from sheafmesh.testbed.cluster.options import ClusterOptions
 from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.record.schedule import Schedule
 
 LOOPBACK_HOST = "127.0.0.1"
 FIRST_NODE_HOST = ipaddress.IPv4Address("127.64.0.1")
 MAX_SLICE_NODE_COUNT = 128
-MAX_SLICE_PARAMETER_COUNT = 70_000_000  # Over all its nodes, since one scorer evaluates them.
+MAX_SLICE_PARAMETER_COUNT = 70_000_000  # Over its scored nodes, since one scorer evaluates them.
 
 # One row for each node of the fleet. `process_id` is 0 while the node is down. The supervisor writes the row of each
-# of its nodes; the emulator that fires an armed crash clears `is_crash_armed`.
+# of its nodes; the emulator that fires an armed crash clears `is_crash_armed`. `capture.py` writes the last two fields.
 NODE_ROW = np.dtype(
     [
         ("process_id", np.int32),
@@ -42,6 +43,8 @@ NODE_ROW = np.dtype(
         ("is_ready", np.bool_),
         ("is_in_sync", np.bool_),
         ("is_crash_armed", np.bool_),
+        ("captured_round", np.int32),
+        ("overtaken_round", np.int32),
     ],
     align=True,
 )
@@ -60,6 +63,7 @@ class Shard:
     """`loss_time` is when the previous launcher of a resumed shard died, and None in a new run."""
 
     deployment: Deployment
+    schedule: Schedule
     options: ClusterOptions
     host_indices: list[int]
     http_ports: dict[int, int]
@@ -140,10 +144,10 @@ def assign_hosts(city: City, host_count: int, are_areas_separate: bool = False) 
     return host_indices
 
 
-def build_slices(node_indices: list[int], parameter_count: int, reservations: ExitStack) -> list[Slice]:
+def build_slices(node_indices: list[int], scored_parameter_count: int, reservations: ExitStack) -> list[Slice]:
     """Deal the nodes out in rotation, so that a busy group is spread over all slices."""
-    max_node_count = min(MAX_SLICE_NODE_COUNT, math.ceil(MAX_SLICE_PARAMETER_COUNT / parameter_count))
-    count = math.ceil(len(node_indices) / max_node_count)
+    load = max(len(node_indices) / MAX_SLICE_NODE_COUNT, scored_parameter_count / MAX_SLICE_PARAMETER_COUNT)
+    count = min(math.ceil(load), len(node_indices))
     return [Slice(node_indices[rank::count], reserve_port(socket.SOCK_DGRAM, reservations)) for rank in range(count)]
 
 

@@ -7,13 +7,11 @@ from functools import cache, partial
 
 import numpy as np
 
-from sheafmesh.config import NodeConfig
 from sheafmesh.mesh.wire import open_captured_datagram
 from sheafmesh.model.predictor import encode_readings
 from sheafmesh.model.state import ModelState
-from sheafmesh.node.checkpoint import list_private_sensors, restore_encoders
-from sheafmesh.node.definition import compute_encoder_digest, compute_encoder_digests
-from sheafmesh.storage.types import Checkpoint, FloatArray, SampleBatch
+from sheafmesh.node.definition import compute_encoder_digest
+from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.record.format import Finding, NodeScore
 from sheafmesh.testbed.record.leaks import LeakScanner
@@ -25,20 +23,15 @@ from sheafmesh.testbed.scoring import score_model
 
 MAX_CACHED_TEST_BYTES = 192 * 2**20
 
-
-def restore_shared_encoders(config: NodeConfig, checkpoint: Checkpoint, model: ModelState) -> Mapping[str, FloatArray]:
-    """Return a node's copy of each shared encoder: that of the served `model`, or else that of its stored log."""
-    digests = compute_encoder_digests(config.fleet)
-    private_sensors = list_private_sensors(checkpoint.records, digests)
-    stored = restore_encoders(config, digests, checkpoint.records) if private_sensors else {}
-    return {sensor: (stored if sensor in private_sensors else model.encoders)[sensor] for sensor in config.sensors}
+# A node's id, the model that it serves, and its copies of the shared encoders.
+ObservedModel = tuple[str, ModelState | None, Mapping[str, FloatArray]]
 
 
 class ModelObserver:
     """Reduces the models of some nodes to a few numbers in a recorder's part."""
 
-    def __init__(self, recorder: Recorder, deployment: Deployment) -> None:
-        self.schedule = Schedule(deployment)
+    def __init__(self, recorder: Recorder, deployment: Deployment, schedule: Schedule | None = None) -> None:
+        self.schedule = schedule or Schedule(deployment)
         self._recorder = recorder
         self._deployment = deployment
         self._get_probes = cache(partial(render_probes, deployment))
@@ -54,7 +47,7 @@ class ModelObserver:
     def observe_models(
         self,
         round_number: int,
-        models: Iterable[tuple[str, ModelState | None, Mapping[str, FloatArray]]],
+        models: Iterable[ObservedModel],
         ready_ids: Container[str],
     ) -> None:
         """Observe running nodes' models, once for each due round. Only those of `ready_ids` are scored and probed.
@@ -70,7 +63,7 @@ class ModelObserver:
                 has_samples = self._deployment.samples.get_sample_count(node.index, round_number - 1) > 0
                 self._recorder.add_total(f"unready_nodes.{round_number}", has_samples)
                 continue
-            if round_number in self.schedule.scored_rounds and node.index in self.schedule.scored_weights:
+            if self.schedule.is_scored(node.index, round_number):
                 self._score_node(round_number, node.index, model)
             if model is None or round_number not in self.schedule.probed_rounds:
                 continue

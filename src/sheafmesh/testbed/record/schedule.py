@@ -147,10 +147,18 @@ class Schedule:
                 rounds.update(range(heal_round, heal_round + FINE_PROBE_ROUND_COUNT + 1))
         return {round_number for round_number in rounds if round_number <= self._scenario.round_count}
 
+    @cached_property
+    def observed_rounds(self) -> list[int]:
+        """The scored and the probed rounds, in order."""
+        return sorted(self.probed_rounds.union(self.scored_rounds))
+
+    def is_scored(self, index: int, round_number: int) -> bool:
+        """Return whether the node's model is scored at that round."""
+        return index in self.scored_weights and round_number in self.scored_rounds
+
     def is_observed(self, index: int, round_number: int) -> bool:
         """Return whether the node's model is probed or scored at that round."""
-        is_scored = index in self.scored_weights and round_number in self.scored_rounds
-        return is_scored or round_number in self.probed_rounds
+        return self.is_scored(index, round_number) or round_number in self.probed_rounds
 
     @cached_property
     def catch_up_bound_rounds(self) -> int:

@@ -139,8 +139,8 @@ def _list_notes(run: Run, references: References) -> list[str]:
     notes = []
     if run.record.interrupted_parts:
         notes.append(f"{len(run.record.interrupted_parts)} recorders were interrupted; each lost up to one round")
-    if count := round(run.observations.totals.get("late_snapshots", 0)):
-        notes.append(f"the machine was overloaded: {count} sets of checkpoints were read over half a round late")
+    if count := round(run.observations.totals.get("late_checkpoints", 0)):
+        notes.append(f"the machine was overloaded: {count} checkpoints were replaced before they were read")
     if count := round(run.observations.totals.get("skipped_requests", 0)):
         notes.append(f"the machine was overloaded: the load generator skipped {count} overdue requests")
     if any(weight != 1 for weight in run.schedule.scored_weights.values()):

@@ -1,19 +1,20 @@
 """The observer that writes a run's record: it watches hosts as the cluster's emulator and clients watch processes."""
 
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from sheafmesh.mesh.wire import IP_UDP_HEADER_BYTES, is_file_datagram
 from sheafmesh.model.failures import EncoderError
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.model.state import ModelState
+from sheafmesh.node.checkpoint import is_private_encoder_record
 from sheafmesh.node.status import ServedModel
-from sheafmesh.storage.types import Commit, FloatArray
+from sheafmesh.storage.types import Commit
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.record.format import ProcessEventKind
-from sheafmesh.testbed.record.models import ModelObserver, restore_shared_encoders
+from sheafmesh.testbed.record.models import ModelObserver, ObservedModel
 from sheafmesh.testbed.record.recorder import Recorder
+from sheafmesh.testbed.record.replays import ModelRestorer
 from sheafmesh.testbed.simulator.host import Host
 from sheafmesh.testbed.simulator.observer import Observer
 
@@ -30,6 +31,7 @@ class RecordingObserver(Observer):
         self._node_ids = deployment.node_ids
         self._recorder = Recorder(output_directory, deployment.node_ids)
         self._models = ModelObserver(self._recorder, deployment)
+        self._restorer = ModelRestorer()
         self._error_count = 0
 
     def observe_datagram(self, sender: int, receiver: int, data: bytes, time: float, is_delivered: bool) -> None:
@@ -72,7 +74,7 @@ class RecordingObserver(Observer):
                 model_version, is_error = self._request_prediction(host, round_number)
                 self._recorder.record_request(host.id, round_number, 0.0, model_version, round_number, is_error)
                 if self._models.schedule.is_observed(host.index, round_number):
-                    models.append((host.id, *_get_served_model(host, host.node.served)))
+                    models.append(self._get_served_model(host, host.node.served))
         if models:
             self._models.observe_models(round_number, models, ready_ids)
         self._recorder.flush()
@@ -99,11 +101,11 @@ class RecordingObserver(Observer):
             return None, True
         return (served.round if all(task in outputs for task in host.config.tasks) else None), False
 
-
-def _get_served_model(host: Host, served: ServedModel | None) -> tuple[ModelState | None, Mapping[str, FloatArray]]:
-    """Return the model that `host` serves, and its copies of the shared encoders."""
-    if served is None:
-        return None, {}
-    checkpoint = host.store.load_checkpoint() if served.private_sensors else None
-    model = served.model
-    return model, restore_shared_encoders(host.config, checkpoint, model) if checkpoint else model.encoders
+    def _get_served_model(self, host: Host, served: ServedModel | None) -> ObservedModel:
+        if served is None:
+            return host.id, None, {}
+        encoders = dict(served.model.encoders)
+        if served.private_sensors and (checkpoint := host.store.load_partial_checkpoint(is_private_encoder_record)):
+            stored = self._restorer.restore_encoders(host.config, checkpoint.records)
+            encoders |= {sensor: stored[sensor] for sensor in served.private_sensors if sensor in stored}
+        return host.id, served.model, encoders

@@ -27,7 +27,7 @@ In `valley`, the disagreement rose from 0.004 within three rounds, probably by a
 ## Fix
 
 No protocol lets two nodes switch at the same moment over a link that can lose the last message, so only small steps can keep the promise at every moment.
-The sequencer now lowers an entry's averaging rate until the movement that holders have not confirmed is within 0.8 x the threshold. [The protocol](../docs/protocol.md#the-movement-limit) has the rules.
+The sequencer now lowers an entry's averaging rate until the movement that holders have not confirmed is within 0.8 x the threshold.
 In the first test, the disagreement reached 0.18 after one delayed entry and 0.87 in a fork of 20 rounds without the limit.
 
 - **Dead holders.** A sequencer cannot tell one from a holder behind a failing link. It tracks a sample of 32, so the chance that it waits does not grow with the fleet. The budget applies to the root mean square

@@ -79,7 +79,7 @@ def test_foreign_peer_is_refused(sender_fields, receiver_fields, expected_reason
 def test_other_protocol_version_and_unknown_peer_are_refused():
     first, second = create_pair()
     # The shortest datagram of version 1 is shorter than any of this version.
-    with pytest.raises(RefusalError, match="peer 'a': protocol version is 1, expected 5") as refusal:
+    with pytest.raises(RefusalError, match="peer 'a': protocol version is 1, expected 6") as refusal:
         second.open_datagram(b"\x01" + seal_packet(first, FRAMES)[1:44], 0.0)
     assert refusal.value.reason == "protocol_version"
     assert get_refusal_reason(second, seal_packet(create_table("c", "b"))) == "unknown_peer"

@@ -5,7 +5,7 @@ import torch
 from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
 from sheafmesh.model.mlp import build_mlp_encoder
 from sheafmesh.model.state import TrainingPlan, UpdateVerdict
-from sheafmesh.model.verification import FAULTY_UPDATE_COUNT, MIN_ROW_COUNT, VERIFICATION_INTERVAL
+from sheafmesh.model.verification import FAULTY_UPDATE_COUNT, VERIFICATION_INTERVAL
 from tests.model.support import (
     CNN,
     build_config,
@@ -85,34 +85,3 @@ def test_wrong_deltas_do_not_enter_the_stepped_weights(factor):
     for _ in range(VERIFICATION_INTERVAL - 1):
         private = trainer.train_round(encoders, private, None, plan).model.private
         np.testing.assert_array_equal(private[STEPPED_KEY_PREFIX + "radar"], expected_weights)
-
-
-class SampledNoise(torch.nn.Module):
-    def forward(self, embeddings):
-        return embeddings + torch.randn_like(embeddings)
-
-
-def build_noisy_encoder(input_shape, embedding_size):
-    return torch.nn.Sequential(*build_mlp_encoder(input_shape, embedding_size), SampledNoise())
-
-
-def measure_probe_distance(config, step_size, row_count=64):
-    (sensor,), encoders = config.sensors, create_encoders(config)
-    step = step_size * np.random.default_rng(0).standard_normal(len(encoders[sensor]), np.float32)
-    plan = TrainingPlan(probe_weights={sensor: encoders[sensor] + step})
-    result = create_trainer(config, render_samples(config, row_count)).train_round(encoders, {}, None, plan)
-    return result.updates[sensor].probe_distance
-
-
-def test_probe_distance_is_proportional_to_a_small_step():
-    config = build_config(("camera",), ("beam",))
-    assert measure_probe_distance(config, 2e-4) == pytest.approx(2 * measure_probe_distance(config, 1e-4), rel=0.05)
-    assert measure_probe_distance(config, 1e-4) > 0
-
-
-def test_probe_distance_of_a_few_rows_is_withheld():
-    assert measure_probe_distance(build_config(("camera",), ("beam",)), 1e-4, MIN_ROW_COUNT - 1) is None
-
-
-def test_probe_distance_omits_an_encoders_sampled_noise():
-    assert measure_probe_distance(build_position_config(build_noisy_encoder), 0.0) == 0

@@ -14,7 +14,6 @@ from sheafmesh.node.readiness import Readiness
 from sheafmesh.node.rounds import RoundCounter
 from sheafmesh.sync.log import chain
 from sheafmesh.sync.log.holder import Holder
-from sheafmesh.sync.log.movement import MovementLimiter
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.sums import Accumulator
 from sheafmesh.testbed import deployment
@@ -256,8 +255,7 @@ def test_holder_that_stays_one_entry_behind_is_found(run_events, monkeypatch):
             return start_replay(holder)
         return holder._weights.start_replay(previous_chain)
 
-    # One entry moves a trained encoder by less than the default threshold, and the limiter would keep any other.
-    monkeypatch.setattr(MovementLimiter, "limit_entry", lambda limiter, entry, *_: entry)
+    # One entry moves a trained encoder by less than the default threshold.
     monkeypatch.setattr(deployment, "FleetDefinition", partial(FleetDefinition, disagreement_threshold=1e-4))
     assert run_events(create_event("partition", 2, 4)) == set()
     monkeypatch.setattr(Holder, "start_replay", replay_previous_chain)

@@ -28,7 +28,7 @@ from sheafmesh.mesh.clock import ClockState
 from sheafmesh.mesh.identity import SIGNATURE_BYTES, Identity, derive_link_keys, is_introduction_signed
 from sheafmesh.mesh.refusals import RefusalError
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 # With `IPV6_UDP_HEADER_BYTES`, this is below the minimum MTU of IPv6, which is 1,280 bytes.
 MAX_DATAGRAM_BYTES = 1200
 MAX_PAYLOAD_BYTES = 1130

@@ -112,10 +112,9 @@ class EncoderUpdate:
     readings: ReadingSet | None = None
     is_unlearned: bool = False
     novelty: float = 0.0  # Of the rows that have arrived since the previous update (`novelty.py`).
-    verdict: UpdateVerdict = UpdateVerdict.ACCEPTED  # `verification.py` computes this field and the next three.
+    verdict: UpdateVerdict = UpdateVerdict.ACCEPTED  # `verification.py` computes this field and the next two.
     error_ratio: float | None = None
     is_descending: bool = False
-    probe_distance: float | None = None  # From the served weights to `TrainingPlan.probe_weights`, as a disagreement.
 
 
 class LogEvidence(NamedTuple):
@@ -177,7 +176,6 @@ class TrainingPlan:
     has_peers: bool = True  # Whether the node has ever had a peer.
     # The sensors whose updates are verified, each with the weights to compare the served ones with, if a vote is due.
     good_weights: Mapping[str, FloatArray | None] = field(default_factory=dict)
-    probe_weights: Mapping[str, FloatArray] = field(default_factory=dict)  # See `EncoderUpdate.probe_distance`.
     keeps_tuning: bool = False  # The kernels' hyperparameters then continue even if the stepped weights start anew.
 
 

@@ -211,10 +211,6 @@ class Trainer:
                 updates[sensor] = self._verifier.compare_weights(
                     updates[sensor], training_set, sensor, encoders[sensor], good_weights
                 )
-        for sensor in sorted(updates.keys() & plan.probe_weights.keys()):
-            updates[sensor] = self._verifier.measure_distance(
-                updates[sensor], training_set, sensor, encoders[sensor], plan.probe_weights[sensor]
-            )
         return TrainingResult(
             ModelState(encoders, private),
             self._create_empty_updates(unmoved) | updates,

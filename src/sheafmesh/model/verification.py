@@ -26,7 +26,6 @@ from sheafmesh.tasks.isolation import USER_ERRORS
 
 MIN_ROW_COUNT = 16
 MAX_ROW_COUNT = 256
-MAX_PROBE_ROW_COUNT = 64
 # One update in this many is verified, and each one after a failure. That costs two thirds of a local step.
 VERIFICATION_INTERVAL = 4
 # So is each one that enters the stepped weights at a higher rate. Three unverified ones then make up under half of
@@ -45,12 +44,11 @@ ForwardPass = Callable[[FloatArray, SensorBatch, int], FloatArray]
 
 
 class UpdateVerifier:
-    """Computes `verdict`, `is_descending`, `error_ratio` and `probe_distance` for one node's updates."""
+    """Computes `verdict`, `is_descending` and `error_ratio` for one node's updates."""
 
     def __init__(self, seed: int, scheduler: Scheduler | None = None) -> None:
         self._scheduler = scheduler
         self._rng = np.random.default_rng([seed, 1])
-        self._probe_rng = np.random.default_rng([seed, 2])
         self._remaining_skip_counts: Counter[str] = Counter()
         self._failure_counts: Counter[str] = Counter()
         self._descent_counts: Counter[str] = Counter()
@@ -108,29 +106,13 @@ class UpdateVerifier:
         errors = self._compute_errors(samples, sensor, (weights, good_weights), _run_evaluation)
         return update if errors is None else replace(update, error_ratio=float(errors[0].sum() / errors[1].sum()))
 
-    def measure_distance(
-        self, update: EncoderUpdate, samples: TrainingSet, sensor: str, weights: FloatArray, probe_weights: FloatArray
-    ) -> EncoderUpdate:
-        """Set `probe_distance` to the RMS distance between the outputs of both weights, over the RMS spread of one."""
-        try:
-            if (drawn := _draw_batch(samples, sensor, MAX_PROBE_ROW_COUNT, self._probe_rng)) is None:
-                return update
-            batch, seed = drawn
-            outputs = _run_seeded_evaluation(weights, batch.sensors[sensor], seed)
-            probe_outputs = _run_seeded_evaluation(probe_weights, batch.sensors[sensor], seed)
-        except USER_ERRORS:  # The training steps report an encoder that fails.
-            return update
-        with np.errstate(all="ignore"):
-            distance = np.linalg.norm(probe_outputs - outputs) / np.linalg.norm(outputs - outputs.mean(axis=0))
-        return replace(update, probe_distance=float(distance)) if np.isfinite(distance) else update
-
     def _compute_errors(
         self, samples: TrainingSet, sensor: str, weight_pair: Sequence[FloatArray], run_pass: ForwardPass
     ) -> FloatArray | None:
         """Return the (2, rows) errors of both weight vectors on one random batch, or None if they do not compare."""
         errors = []
         try:
-            if (drawn := _draw_batch(samples, sensor, MAX_ROW_COUNT, self._rng)) is None:
+            if (drawn := _draw_batch(samples, sensor, self._rng)) is None:
                 return None
             batch, seed = drawn
             for weights in weight_pair:
@@ -143,15 +125,13 @@ class UpdateVerifier:
         return np.stack(errors) if np.isfinite(errors).all() and np.sum(errors, axis=1).all() else None
 
 
-def _draw_batch(
-    samples: TrainingSet, sensor: str, max_row_count: int, rng: np.random.Generator
-) -> tuple[Batch, int] | None:
+def _draw_batch(samples: TrainingSet, sensor: str, rng: np.random.Generator) -> tuple[Batch, int] | None:
     """Return a random batch of one sensor and a seed for its passes, or None below `MIN_ROW_COUNT` trainable rows."""
     rows, is_trainable = samples.sensors[sensor], samples.find_trainable_rows(sensor)[samples.indices]
     if is_trainable.sum() < MIN_ROW_COUNT:
         return None
     samples = replace(samples, sensors={sensor: rows}, indices=samples.indices[is_trainable])
-    indices = samples.draw_indices(min(samples.choose_row_count(rows.cost), max_row_count), rng)
+    indices = samples.draw_indices(min(samples.choose_row_count(rows.cost), MAX_ROW_COUNT), rng)
     seed, batch = int(rng.integers(2**63)), samples.load_batch(indices)
     return None if batch is None else (batch, seed)
 
@@ -161,13 +141,6 @@ def _run_training(weights: FloatArray, part: SensorBatch, seed: int) -> FloatArr
     with torch.random.fork_rng(devices=()):
         _seed_generators(part, seed)
         return run_training_pass(weights, [part]).outputs
-
-
-def _run_seeded_evaluation(weights: FloatArray, part: SensorBatch, seed: int) -> FloatArray:
-    """Return `_run_evaluation`. The noise of an encoder that samples in evaluation mode depends only on `seed`."""
-    with torch.no_grad(), torch.random.fork_rng(devices=()):
-        _seed_generators(part, seed)
-        return _run_evaluation(weights, part._replace(features=part.features.clone()), seed)
 
 
 def _seed_generators(part: SensorBatch, seed: int) -> None:

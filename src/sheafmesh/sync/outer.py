@@ -122,11 +122,6 @@ def build_entry_factor(
     return codec.encode_step(join_arrays(pieces), basis, tag)
 
 
-def encode_zero_step(codec: FactorCodec, basis: Basis) -> bytes:
-    """Return a factor without a step or a decay. Unlike an empty one, it moves the served average."""
-    return codec.encode_step(np.zeros(basis.shape.value_count, np.float32), basis, 0)
-
-
 def compute_step_alignment(codec: FactorCodec, step: Factor, inputs: Sequence[Factor], basis: Basis) -> float:
     """Return the mean cosine, by size, between the sides of `step` and of the sum of `inputs`. It is 1 for no step."""
     cosine_sum = size_sum = 0.0
@@ -166,12 +161,6 @@ def apply_entry(
     served_weights *= np.float32(plan.averaging_rate)
     served_weights += replica.served_weights
     return Replica(weights, momentum, served_weights, anchor)
-
-
-def predict_served_weights(replica: Replica, averaging_rate: float) -> FloatArray:
-    """Return the served weights after an entry with `averaging_rate`, as far as the momentum predicts its step."""
-    weights = replica.weights + replica.momentum * np.float32(_MOMENTUM**2)
-    return replica.served_weights + (weights - replica.served_weights) * np.float32(averaging_rate)
 
 
 def expand_factor(codec: FactorCodec, encoded_factor: bytes, basis: Basis) -> FloatArray:

@@ -6,7 +6,6 @@ any age learns new labels like a young one. journal/outer-optimizer.md, journal/
 journal/shared-encoder.md and journal/streams.md have the measurements.
 """
 
-import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -14,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from sheafmesh.model.parameters import STEPS
-from sheafmesh.sync.progress import FRESHNESS_UNITS, AveragingRule, Progress
+from sheafmesh.sync.progress import FRESHNESS_UNITS, Progress
 
 
 @dataclass(frozen=True)
@@ -106,21 +105,10 @@ def compute_step_plan(progress: Progress, lag: float = 0.0, weight: int = 0, ent
 
 def is_converged(progress: Progress, entry_capacity: float) -> bool:
     """Return whether no label is fresh, and further steps would hardly move the served weights."""
-    if progress.averaging_rule and not progress.averaging_rule.step_count:  # See `limit_averaging_rate`.
+    if progress.averaging_rule and not progress.averaging_rule.step_count:  # Version 5 limited this entry's rate.
         progress = replace(progress, averaging_rule=None)
     min_rate = PARAMETERS.converged_averaging_rate * entry_capacity
     return not progress.freshness and _compute_averaging_rate(progress, entry_capacity) < min_rate
-
-
-def limit_averaging_rate(progress: Progress, averaging_rate: float) -> Progress:
-    """Return the progress for an entry with `averaging_rate`, which is at most 1. The next step removes the rule."""
-    return replace(progress, averaging_rule=AveragingRule(0, 1, averaging_rate, 1))
-
-
-def rewind_schedule(progress: Progress, withheld_rate: float) -> Progress:
-    """Return the progress at the step that an average has reached which is yet to move by `withheld_rate`."""
-    step_fraction = (1 - withheld_rate) ** (1 / _compute_averaging_count(progress))
-    return replace(progress, step_count=math.ceil(step_fraction * progress.step_count))
 
 
 def limit_freshness(progress: Progress, lag: float) -> Progress:
@@ -145,13 +133,9 @@ def _compute_lag_limit(lag: float, step_count: int) -> float:
     return max((PARAMETERS.full_rate_lag / max(lag, PARAMETERS.full_rate_lag)) ** 2, lowest_limit)
 
 
-def _compute_averaging_count(progress: Progress) -> float:
-    min_count, max_count = PARAMETERS.averaging_count_range
-    return min_count + (max_count - min_count) * min(1.0, progress.mean_weight / PARAMETERS.reference_weight)
-
-
 def _compute_averaging_rate(progress: Progress, entry_capacity: float) -> float:
-    count = _compute_averaging_count(progress)
+    min_count, max_count = PARAMETERS.averaging_count_range
+    count = min_count + (max_count - min_count) * min(1.0, progress.mean_weight / PARAMETERS.reference_weight)
     size = progress.fleet_weight / PARAMETERS.small_fleet_weight
     scale = max(1.0, progress.evidence / PARAMETERS.small_fleet_label_count, size * size) / entry_capacity
     step_count = max(progress.step_count, count)

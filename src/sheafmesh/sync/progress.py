@@ -70,7 +70,7 @@ _Rate = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
 
 class AveragingRule(msgspec.Struct, array_like=True, frozen=True):
-    """Replaces the step plan's constants for the served average, in a migrated entry or one with a limited rate."""
+    """Replaces the step plan's constants for the served average, in entries that earlier releases stored."""
 
     step_count: _Count
     base_rate: _Rate

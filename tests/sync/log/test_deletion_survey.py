@@ -23,8 +23,7 @@ from sheafmesh.sync.log.labels import (
     SampleSet,
 )
 from sheafmesh.sync.log.ledger import MAX_NAMED_COUNT, Credit
-from sheafmesh.sync.log.messages import MovementReport, Offer, SubtreeStatistics, encode_messages
-from sheafmesh.sync.log.parameters import MOVEMENT
+from sheafmesh.sync.log.messages import Offer, SubtreeStatistics, encode_messages
 from sheafmesh.sync.log.tally import DigestTally, OrderTarget, Tally, VoteTally
 from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.sync.log.support import run_round
@@ -86,8 +85,7 @@ def test_largest_survey_fits_in_one_payload():
     labels = LabelSummary(*[word] * 3, (SampleSet(count, count, word),) * 3, *[word] * 3, reports, deleted)
     digests, votes = DigestTally((word, word), word, ((word, word),) * 2), VoteTally(*[word] * 6)
     tally = Tally(digests, votes, *[word] * 3, OrderTarget(word, word, (count, word, word)))
-    movement = MovementReport({word + index: word for index in range(MOVEMENT.max_tracked_count)}, *[word] * 3)
-    statistics = SubtreeStatistics(*[word] * 6, True, (word, "n" * 48), labels, word, True, tally, movement)
+    statistics = SubtreeStatistics(*[word] * 6, True, (word, "n" * 48), labels, word, True, tally)
     offer = Offer(*[word] * 3, 0, GENESIS.hash, word, True, statistics, (b"link",) * 2)
 
     assert len(encode_messages([offer])) <= MAX_PAYLOAD_BYTES

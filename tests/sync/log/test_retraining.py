@@ -136,8 +136,5 @@ def test_encoder_unlearns_deleted_labels_and_learns_corrected_ones_while_another
     assert probe_encoder(pole, get_shared_weights(pole), 0) < 22
     other_roof.start_process()
     run_round(simulation, 80)
-    assert score_new_heads(pole, 0) < 45 < score_new_heads(pole, 2)
-    assert probe_encoder(pole, get_shared_weights(pole), 0) < 20
-    run_round(simulation, 105)  # The movement limit slows the served average from the restart's ninth entry on.
     assert score_new_heads(pole, 0) < 45 < 65 < score_new_heads(pole, 2)
     assert probe_encoder(pole, get_shared_weights(pole), 0) < 20

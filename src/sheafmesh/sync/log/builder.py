@@ -13,7 +13,6 @@ from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entr
 from sheafmesh.sync.log.lag import compute_fleet_lag
 from sheafmesh.sync.log.ledger import LOG_NONCE_COUNT, Credit, Ledger
 from sheafmesh.sync.log.messages import CHUNK_BYTES, SubtreeStatistics
-from sheafmesh.sync.log.movement import count_unlimited_entries
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, SUMS
 from sheafmesh.sync.log.retraining import advance_branch
 from sheafmesh.sync.log.rotation import is_handover_due
@@ -63,7 +62,7 @@ class EntryBuilder:
         self._pretrained_fraction = pretrained_fraction
         self.lead_entry_count = 0
         self.revert: Revert | None = None
-        self.is_outage = self.is_resigning = self.is_snapshot_deferred = False
+        self.is_outage = self.is_resigning = False
         self._generator = generator
         self._node_id = node_id
         self._store = store
@@ -107,8 +106,7 @@ class EntryBuilder:
             basis = self._store.get_basis(head)
             factor = build_entry_factor(self._store.codec, total.values, weight, basis, plan, self._pretrained_fraction)
         term_start_index = index if is_new_term else parent.term_start_index
-        is_snapshot = self.is_snapshot_due(parent, statistics, is_new_term) and not self.is_snapshot_deferred
-        is_snapshot |= self.revert is not None
+        is_snapshot = self.revert is not None or self._is_snapshot_due(parent, statistics, is_new_term)
         if is_new_term:
             # The first entry of a term has few contributors, whatever the size of the fleet.
             contributor_count = parent.mean_contributor_count
@@ -158,7 +156,6 @@ class EntryBuilder:
             is_resigning=self.is_resigning and not is_new_term,
             checks=checks,
             skipped_round_count=self._congested_interval - 1 if skips_rounds else 0,
-            unlimited_count=count_unlimited_entries(parent, progress),
         )
         return Entry.create(fields)
 
@@ -186,7 +183,7 @@ class EntryBuilder:
             return int(time * FRACTION_UNITS) * _ORIGIN_DRAW_COUNT + self._generator.randrange(1, _ORIGIN_DRAW_COUNT)
         return head.fields.origin if head.index < ENTRIES.new_log_entry_count else 0
 
-    def is_snapshot_due(self, parent: EntryFields, statistics: SubtreeStatistics, is_new_term: bool) -> bool:
+    def _is_snapshot_due(self, parent: EntryFields, statistics: SubtreeStatistics, is_new_term: bool) -> bool:
         """A new term often loses to another, and a holder cannot revert past a snapshot, so it takes one late."""
         interval = parent.index + 1 - parent.snapshot_index
         if is_new_term:

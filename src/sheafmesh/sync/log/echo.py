@@ -28,7 +28,6 @@ from sheafmesh.sync.log.inspection import Inspector
 from sheafmesh.sync.log.messages import (
     MAX_SUM_COUNT,
     Chunk,
-    MovementReport,
     Offer,
     Rejection,
     Route,
@@ -89,15 +88,6 @@ def _transfer_statistics(statistics: SubtreeStatistics, entry: Entry | None, hea
     return replace(statistics, labels=statistics.labels.remove_deletions())
 
 
-def _extract_confirmations(statistics: SubtreeStatistics) -> SubtreeStatistics:
-    """Return the part of an undelivered survey that the next one repeats.
-
-    Entries cross failing links one at a time, so confirmations must too, or their holders would time out.
-    """
-    confirmations = statistics.movement.confirmations if statistics.movement else {}
-    return SubtreeStatistics(movement=MovementReport(confirmations) if confirmations else None)
-
-
 class Echo:
     """One modality's collection of sums. `handle_sent_survey` gets each round's receiver and holder count."""
 
@@ -133,9 +123,7 @@ class Echo:
         """Begin to collect for a new head. The contributions that are still here have missed it."""
         is_unsent = not self._sum_index and (self._outgoing is not None or not self._position.upstream)
         if is_unsent:  # The children will report again.
-            self._statistics = _extract_confirmations(self._statistics)
-        if self._outgoing is not None and self._outgoing.offer.statistics is not None:
-            self._statistics = _extract_confirmations(self._outgoing.offer.statistics).merge(self._statistics)
+            self._statistics = SubtreeStatistics()
         if position.head.is_in_term_of(self._position.head):
             late_count = self._accumulator.get_contributor_count()
             self._statistics = self._statistics.merge(SubtreeStatistics(late_count=late_count))
@@ -304,7 +292,6 @@ class Echo:
         """Return when the next sum stops waiting for all but the granted sums, or infinity if there is none to send."""
         position = self._position
         has_subtree = position.served_peers or expected_count or self._statistics.holder_count
-        has_subtree = has_subtree or self._statistics.movement is not None
         if not position.upstream or (is_contribution_pending is None and not has_subtree):
             return inf
         if self._sum_index:

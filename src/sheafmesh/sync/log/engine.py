@@ -130,7 +130,7 @@ class LogEngine:
         step_count = max(compute_step_plan(tip.fields.progress).local_step_count for tip in tips)
         weights = {sensor: item.replica.weights for sensor, item in self._weights.items()}
         is_limited = self._had_peers and self._empty_context.config.settings.encoder.privacy != "off"
-        evidence, positions, probe_weights = {}, {}, {}
+        evidence, positions = {}, {}
         for sensor, item in self._weights.items():
             tip = item.chain.tip
             progress = tip.fields.progress
@@ -153,8 +153,6 @@ class LogEngine:
                 )
                 restored_index, order_round = holder.find_restored_index(item), tip.fields.checks.order_round
                 positions[sensor] = LogPosition(tip.id, item.chain.has_ancestor, restored_index, order_round)
-                if self._had_peers and (probe := holder.create_probe_weights(item)) is not None:
-                    probe_weights[sensor] = probe
         return TrainingPlan(
             weights,
             step_count,
@@ -163,7 +161,6 @@ class LogEngine:
             evidence=evidence,
             positions=positions,
             good_weights={name: self._holders[name].voter.load_good_weights(self._weights[name]) for name in evidence},
-            probe_weights=probe_weights,
             retired_logs=dict(self._retired_logs),
             has_peers=self._had_peers,
         )

@@ -11,7 +11,7 @@ import msgspec
 
 from sheafmesh.sync.log.ledger import Ledger
 from sheafmesh.sync.log.order import HeadSummary
-from sheafmesh.sync.log.parameters import CATCH_UP, MOVEMENT, SUMS
+from sheafmesh.sync.log.parameters import CATCH_UP, SUMS
 from sheafmesh.sync.progress import Progress
 
 HASH_BYTES = 8
@@ -88,15 +88,12 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     checks: EntryChecks = EntryChecks()
     # The number of rounds after this one in which the sequencer appends no entry, since a relay is congested.
     skipped_round_count: Annotated[int, msgspec.Meta(ge=0, lt=CATCH_UP.congested_interval)] = 0
-    # Byte n counts the tracked holders that the last n surveys lacked (`movement.py`). It is None if none is tracked.
-    silence_counts: Annotated[bytes, msgspec.Meta(max_length=MOVEMENT.holder_timeout_entry_count)] | None = None
-    # The number of entries, from this one on, whose movement is not limited.
-    unlimited_count: Annotated[int, msgspec.Meta(ge=0, le=MOVEMENT.unlimited_entry_count)] = 0
-    # The number of consecutive surveys, up to a limit, in which every holder sent a `MovementReport`.
-    reported_survey_count: Count = 0
-    is_snapshot_fine: bool = False  # See `encode_snapshot`. Release 0.5.0 ignores it, and would compute other weights.
-    # The fraction of the gap that the served average has yet to move, since earlier entries had a limited rate.
-    withheld_rate: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    # Only stored entries of protocol version 5 set these five fields. The unused ones keep the others' positions.
+    unused_silence_counts: bytes | None = None
+    unused_unlimited_count: Count = 0
+    unused_survey_count: Count = 0
+    is_snapshot_fine: bool = False  # See `encode_snapshot`.
+    unused_withheld_rate: float | None = None
 
     @property
     def has_sufficient_contributors(self) -> bool:
@@ -151,7 +148,7 @@ class Entry:
 
     def encode_header(self) -> bytes:
         """Return what a relay needs to add sums on this entry's basis."""
-        fields = msgspec.structs.replace(self.fields, factor=b"", recent_terms=(), silence_counts=None)
+        fields = msgspec.structs.replace(self.fields, factor=b"", recent_terms=())
         return msgspec.msgpack.encode((self.hash, fields))
 
     @property

@@ -5,7 +5,6 @@ from functools import partial
 from math import inf
 
 from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
-from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.bound import compute_least_transfer_rounds
 from sheafmesh.sync.engine import EncoderStatus, Fault, SyncContext
 from sheafmesh.sync.exposure import ExposureLedger, ExposureTotal
@@ -16,8 +15,7 @@ from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, Kind
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.lag import LagMeter
 from sheafmesh.sync.log.messages import SubtreeStatistics
-from sheafmesh.sync.log.movement import create_report
-from sheafmesh.sync.log.parameters import MOVEMENT, SUMS
+from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.relay import Participant, Relay
 from sheafmesh.sync.log.restore_points import PointSummary, RevertState, select_current_points
 from sheafmesh.sync.log.rotation import compute_successor_score, is_handover_due
@@ -26,7 +24,7 @@ from sheafmesh.sync.log.sequencer import Sequencer
 from sheafmesh.sync.log.state import Role
 from sheafmesh.sync.log.voter import Voter
 from sheafmesh.sync.log.weights import HolderWeights
-from sheafmesh.sync.outer import compute_pretrained_fraction, predict_served_weights
+from sheafmesh.sync.outer import compute_pretrained_fraction
 
 
 class Holder(Participant):
@@ -49,7 +47,6 @@ class Holder(Participant):
         self._labels, self._labels_expiry_time = LabelSummary(), -inf
         self._labels_entry_id = GENESIS.id
         self._contribution_time = inf
-        self._gap: float | None = None
         self._state.set_tip(self._follower.chain.tip)
         self._state.abandon_head(time)
         relay.set_participant(self)
@@ -84,7 +81,6 @@ class Holder(Participant):
         # The points of a holder that is catching up may be those of a lost branch.
         points = self._weights.points if self._state.is_at_head else ()
         points = tuple(point for point in points if self._follower.chain.has_ancestor(point.entry_id))
-        gap = self._gap if self._state.is_at_head and time < self._labels_expiry_time else None
         own_statistics = SubtreeStatistics(
             holder_count=1,
             late_count=int(is_beyond_horizon(position) or self.is_contribution_pending()),
@@ -94,7 +90,6 @@ class Holder(Participant):
             best_holder=best_holder,
             tally=self.voter.create_tally(points, time),
             labels=labels if self._follower.chain.has_ancestor(self._labels_entry_id) else labels.remove_deletions(),
-            movement=create_report(self._node_id, position.head, self._weights.served_chain.tip, gap),
         )
         return statistics.merge(own_statistics)
 
@@ -146,12 +141,6 @@ class Holder(Participant):
         """Return whether an update from `weights` would be discarded. Runs on the worker thread."""
         return self._contributor.is_idle(weights.chain.tip)
 
-    def create_probe_weights(self, weights: Replay) -> FloatArray | None:
-        """Return the weights by which to measure the gap, if it is needed. Runs on the worker thread."""
-        if weights.chain.tip.fields.unlimited_count > MOVEMENT.probe_lead_entry_count or self.is_idle(weights):
-            return None
-        return predict_served_weights(weights.replica, MOVEMENT.probe_rate)
-
     def is_relearning(self, weights: Replay) -> bool:
         """Return whether `weights` are retraining and lack this holder's labels. Runs on the worker thread."""
         return self._contributor.deletion_tracker.is_relearning(weights.chain.tip.fields)
@@ -190,8 +179,6 @@ class Holder(Participant):
         base = weights.chain.tip
         if update is not None:
             self._sequencer.election.label_count = update.label_count
-            if update.probe_distance is not None:
-                self._gap = update.probe_distance / MOVEMENT.probe_rate
             is_at_head = self._state.is_at_head and self._state.position.is_flooded
             is_at_head &= self._state.position.head.index - base.index <= SUMS.max_sync_lag
             self._labels = self._contributor.summarize_labels(update, weights.chain, has_lost_fork, is_at_head, time)

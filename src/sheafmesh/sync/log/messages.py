@@ -16,7 +16,7 @@ from sheafmesh.sync.log.entry import MAX_COUNT, Count, EntryId, Fraction, Hash, 
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.ledger import Ledger
 from sheafmesh.sync.log.order import HeadSummary
-from sheafmesh.sync.log.parameters import CATCH_UP, MOVEMENT
+from sheafmesh.sync.log.parameters import CATCH_UP
 from sheafmesh.sync.log.tally import Tally
 
 CHUNK_BYTES = 1095
@@ -114,25 +114,6 @@ class Chunk(Message, tag=3, frozen=True):
     data: bytes
 
 
-class MovementReport(msgspec.Struct, array_like=True, frozen=True):
-    """The key of the entry that each holder serves, by the holder's hash, and `gap_count` gaps (`movement.py`)."""
-
-    confirmations: Annotated[dict[Count, Count], msgspec.Meta(max_length=MOVEMENT.max_tracked_count)] = {}
-    holder_count: Count = 0
-    gap_count: Count = 0
-    gap_level_sum: Count = 0
-
-    def merge(self, other: "MovementReport") -> "MovementReport":
-        """Return the report of both subtrees. It keeps the lowest hashes, and for one in both the key of `other`."""
-        confirmations = dict(sorted((self.confirmations | other.confirmations).items())[: MOVEMENT.max_tracked_count])
-        return MovementReport(
-            confirmations,
-            self.holder_count + other.holder_count,
-            self.gap_count + other.gap_count,
-            self.gap_level_sum + other.gap_level_sum,
-        )
-
-
 class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
     """What a subtree reports to the sequencer. It steers steps, entry sizes, deadlines, snapshots and handovers."""
 
@@ -148,7 +129,6 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
     max_factor_bytes: Count | None = None  # What the worst relay can carry, if it is overloaded or has a slow uplink.
     is_congested: bool = False  # See `Uploader.update_congestion`.
     tally: Tally = Tally()
-    movement: MovementReport | None = None
 
     def merge(self, other: "SubtreeStatistics") -> "SubtreeStatistics":
         """Return the statistics of both subtrees."""
@@ -165,9 +145,6 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
             min(filter(None, (self.max_factor_bytes, other.max_factor_bytes)), default=None),
             self.is_congested or other.is_congested,
             self.tally.merge(other.tally),
-            self.movement.merge(other.movement)
-            if self.movement and other.movement
-            else self.movement or other.movement,
         )
 
 

@@ -286,51 +286,6 @@ class CatchUpParameters:
 
 
 @dataclass(frozen=True)
-class MovementParameters:
-    """The limit on the served outputs' movement. journal/bug-copies-disagree-at-bound.md has the measurements."""
-
-    # Of `disagreement_threshold`. The remainder covers the error of the estimated gap.
-    budget_fraction: float = 0.8
-    # A new log or a retraining would otherwise serve nearly untrained weights for a hundred rounds.
-    unlimited_entry_count: int = 16
-    untrained_entry_count: int = 14  # This many remain for as long as the schedule is at its first step.
-    # So would a log whose schedule restarts with at most this fraction of known labels. A heal's bound has the time.
-    max_known_fraction: float = 2 / 3
-    restart_entry_count: int = 8
-    # The range of a nonzero `withheld_rate`. At 1, the served weights would end as one entry's training weights.
-    min_withheld_rate: float = 1 / 128
-    max_withheld_rate: float = 0.75
-    # It is not applied in this many entries after a snapshot, in which the gap outgrows its measurements.
-    gap_growth_entry_count: int = 4
-
-    # In a larger fleet, the slowest eighth confirms an entry 5 to 12 rounds after nearly all holders have it. Waiting
-    # for that stops the learning (journal/bug-city-stops-learning.md), so the budget covers a number of entries.
-    max_awaited_holder_count: int = 1000
-    covered_entry_count: int = 2
-
-    max_tracked_count: int = 32
-    # With that many, the budget applies to the root mean square over this fraction, and otherwise to the slowest one.
-    group_fraction: float = 1 / 8
-    # A holder is removed after this many surveys without it, or if it serves an entry that is this old.
-    holder_timeout_entry_count: int = 24
-    max_unconfirmed_entry_count: int = 48
-    # Fewer silent holders than a group are ignored after this many surveys.
-    outlier_timeout_entry_count: int = 12
-    # A periodic snapshot is fine once this many surveys have shown no holder of an earlier release.
-    min_reported_survey_count: int = 20
-
-    # Holders measure the gap with an average of this rate, from this many entries before the first limited one.
-    probe_rate: float = 0.05
-    probe_lead_entry_count: int = 4
-    # A gap travels as one of these levels, 4 for each doubling from the minimum.
-    min_gap: float = 1 / 64
-    max_gap_level: int = 40
-    default_gap: float = 2.0  # Until a new sequencer gets a report.
-    # What the next step adds to the gap in quadrature, at a step rate of 1.
-    step_gap: float = 0.6
-
-
-@dataclass(frozen=True)
 class CheckParameters:
     """The defences against faulty nodes. journal/faulty-nodes.md has the measurements."""
 
@@ -388,5 +343,4 @@ ROUTES = RouteParameters()
 ELECTION = ElectionParameters()
 ENTRIES = EntryParameters()
 CATCH_UP = CatchUpParameters()
-MOVEMENT = MovementParameters()
 CHECKS = CheckParameters()

@@ -9,8 +9,8 @@ from sheafmesh.data.buffer import MAX_BUFFERED_ROWS
 from sheafmesh.model.state import EncoderLayout, split_matrices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.log.labels import DeletedLabels
-from sheafmesh.sync.log.messages import MovementReport, SubtreeStatistics
-from sheafmesh.sync.log.parameters import CHECKS, MOVEMENT
+from sheafmesh.sync.log.messages import SubtreeStatistics
+from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.sync.log.tally import decode_size
 from sheafmesh.sync.lowrank import Basis, Factor, FactorCodec
 from sheafmesh.sync.outer import MAX_CONTRIBUTION_WEIGHT
@@ -58,7 +58,7 @@ def find_survey_violation(statistics: SubtreeStatistics) -> str | None:
     """Return which count of a survey its holders cannot have, or None."""
     labels, tally, holder_count = statistics.labels, statistics.tally, statistics.holder_count
     max_weight = math.ceil(math.sqrt(_MAX_HOLDER_LABEL_COUNT)) * holder_count
-    deleted, movement = labels.deleted or DeletedLabels(), statistics.movement or MovementReport()
+    deleted = labels.deleted or DeletedLabels()
     limits = (
         ("label_count", labels.label_count, _MAX_HOLDER_LABEL_COUNT * holder_count),
         ("stored_weight", labels.stored_weight, max_weight),
@@ -75,9 +75,6 @@ def find_survey_violation(statistics: SubtreeStatistics) -> str | None:
         ("voter_count", max(tally.digests.voter_count, tally.votes.voter_count, tally.size_count), holder_count),
         ("worse_count", tally.votes.worse_count, tally.votes.voter_count),
         ("harmed_count", tally.votes.harmed_count, tally.votes.worse_count),
-        ("movement.holder_count", movement.holder_count, holder_count),
-        ("gap_count", movement.gap_count, movement.holder_count),
-        ("gap_level_sum", movement.gap_level_sum, MOVEMENT.max_gap_level * movement.gap_count),
     )
     return next((f"{name}={value} exceeds {limit}" for name, value, limit in limits if value > limit), None)
 

@@ -8,14 +8,12 @@ from sheafmesh.sync.log.builder import EntryBuilder, compute_modality_budget_byt
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.election import Election
 from sheafmesh.sync.log.messages import RevertOrder, SubtreeStatistics
-from sheafmesh.sync.log.movement import MovementLimiter
 from sheafmesh.sync.log.parameters import CHECKS, ELECTION, FLOOD
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.route import extend_path
 from sheafmesh.sync.log.state import Role
 from sheafmesh.sync.log.tally import OrderTarget, Revert, Tally, is_revert_due
 from sheafmesh.sync.log.voter import Voter
-from sheafmesh.sync.outer import compute_entry_capacity, encode_zero_step
 
 
 class Sequencer:
@@ -31,7 +29,6 @@ class Sequencer:
         self._was_quarantined = False  # When it began its latest entry.
         self._remaining_poll_count = self._deferred_count = 0
         self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
-        self._limiter = MovementLimiter(config.fleet.disagreement_threshold)
         self.election = Election(config, relay.channel, relay.flood.timeout, relay.generator)
         self._builder = EntryBuilder(
             config.id,
@@ -174,18 +171,10 @@ class Sequencer:
         self._builder.is_resigning = is_quarantined or (has_outage_ended and outage_entry_count > 1)
         digest = statistics.tally.digests.find_majority(position.head)
         self._builder.lead_entry_count = relay.rivals.take_missing_lead()
-        self._limiter.record_survey(position.head, statistics)
-        is_due = self._builder.is_snapshot_due(position.head.fields, statistics, role is not Role.SEQUENCER)
-        self._builder.is_snapshot_deferred = is_due and self._limiter.defer_snapshot(
-            position.head, statistics.is_congested
-        )
         build_entry = partial(self._builder.build_entry, position.head, digest, role is not Role.SEQUENCER)
         entry = build_entry(total, statistics, time)
         if entry.fields.factor and not relay.inspector.verify_step(entry, position.head, time):
             entry = build_entry(None, statistics, time)
-        codec, basis = relay.store.codec, relay.store.get_basis(position.head)
-        entry_capacity = compute_entry_capacity(codec, basis)
-        entry = self._limiter.limit_entry(entry, entry_capacity, partial(encode_zero_step, codec, basis))
         if revert is not None:
             relay.channel.port.count_event("ordered_reverts" if revert.order_round else "reverts")
             if not revert.order_round:  # Its own steps may have done the harm.

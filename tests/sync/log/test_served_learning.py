@@ -1,12 +1,10 @@
-"""What the served encoder learns under the movement limit."""
+"""The served encoder keeps up with arriving labels."""
 
-import numpy as np
 import pytest
 
 from sheafmesh.storage.types import SampleSelection
-from sheafmesh.sync.log.contributor import Contributor
 from tests.sync.log.radar_fleet import create_samples, create_star, probe_encoder, store_site_samples
-from tests.sync.log.support import get_log_weights, get_relay, is_agreed, run_round
+from tests.sync.log.support import get_log_weights, get_relay, run_round
 
 
 def get_replica(simulation):
@@ -27,26 +25,6 @@ def test_labels_that_arrive_after_many_empty_entries_are_learned_at_once(has_ear
     assert probe_encoder(roof, get_log_weights(roof, "radar"), 0) > 60
 
 
-def test_average_moves_after_its_wait_for_a_dead_holder_although_no_steps_follow(monkeypatch):
-    simulation = create_star(3)
-    for index in range(2):
-        store_site_samples(simulation.hosts[index], 2000)
-    run_round(simulation, 18)
-    simulation.hosts[2].kill_process()
-    run_round(simulation, 36)
-    monkeypatch.setattr(Contributor, "is_idle", lambda *_: True)
-    run_round(simulation, 39)
-    waiting = get_replica(simulation)
-
-    run_round(simulation, 62)
-
-    moved = get_replica(simulation)
-    old_gap, new_gap = (np.linalg.norm(moved.weights - item.served_weights) for item in (waiting, moved))
-    assert new_gap < 0.5 * old_gap
-    assert is_agreed(simulation, "radar")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-limit-delays-label-streams.md")
 def test_served_weights_keep_up_with_a_label_stream_without_faults():
     simulation = create_star(2)
     for round_number in range(42):

@@ -25,14 +25,15 @@ def filter_member(member):
     return None if is_omitted else member.replace(uid=0, gid=0, uname="", gname="", deep=False)
 
 
-def correct_samples(directory):
+def correct_samples(directory, *common_options):
     sample_ids = json.loads((directory / "expected.json").read_text())["sample_ids"]
     for command, rows, *options in (
         ("delete", samples.DELETED_ROWS),
         ("relabel", samples.REPLACED_BEAM_ROWS, "--label=beam=0"),
         ("relabel", samples.REMOVED_BLOCKAGE_ROWS, "--label=blockage=" + ",".join(["nan"] * 8)),
     ):
-        run_command("samples", command, directory / "node.toml", *(f"--id={key}" for key in sample_ids[rows]), *options)
+        id_options = [f"--id={key}" for key in sample_ids[rows]]
+        run_command("samples", command, directory / "node.toml", *id_options, *options, *common_options)
 
 
 if __name__ == "__main__":

@@ -53,7 +53,7 @@ def enroll_fleet(directory):
 def train_fleet(directory):
     processes = []
     for node_id in samples.NODE_IDS:
-        np.savez(directory / "samples.npz", **samples.create_node_arrays(node_id))
+        np.savez(directory / "samples.npz", **samples.load_node_arrays(node_id))
         run_command("ingest", directory / "nodes" / node_id / "node.toml", directory / "samples.npz")
         processes.append(subprocess.Popen([*COMMAND, "node", directory / "nodes" / node_id / "node.toml"]))
     time.sleep(TRAINING_SECONDS)
@@ -85,7 +85,7 @@ def change_fleet(directory):
 def describe_node(config):
     with open_reader(config.data_directory) as reader:
         checkpoint, sample_ids = reader.load_checkpoint(), reader.load_sample_ids()
-    model, test = restore_model(config, checkpoint), samples.create_arrays(samples.TEST_SEED, 1000)
+    model, test = restore_model(config, checkpoint), samples.load_test_arrays()
     scores = {sensor: Predictor(config).predict(model, "beam", {sensor: test[sensor]}) for sensor in config.sensors}
     all_scores = Predictor(config).predict(model, "beam", {sensor: test[sensor] for sensor in config.sensors})
     return {
@@ -103,14 +103,14 @@ def interrupt_deletion(config_path, sample_ids):
         store.begin_deletion(SampleSelection(ids=sample_ids[samples.PENDING_ROWS]))
 
 
-def describe_and_correct_nodes(directory):
+def describe_and_correct_nodes(directory, *options):
     for node_id in samples.NODE_IDS:
         node_directory = directory / "nodes" / node_id
         expected = describe_node(load_node_config(node_directory / "node.toml"))
         (node_directory / "expected.json").write_text(json.dumps(expected))
         if node_id in samples.CORRECTED_NODE_IDS:
             copy = shutil.copytree(node_directory, directory / "corrected" / node_id)
-            correct_samples(copy)
+            correct_samples(copy, *options)
             interrupt_deletion(copy / "node.toml", expected["sample_ids"])
 
 

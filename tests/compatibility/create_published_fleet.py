@@ -1,9 +1,10 @@
-"""Archives a fleet that a manifest has changed, from release 0.5.0 on: python create_published_fleet.py ARCHIVE.tar.xz
+"""Archives a fleet that a manifest has changed, from release 0.5.1 on: python create_published_fleet.py ARCHIVE.tar.xz
 
 `operator/` is the fleet directory, and `nodes/` has the installed nodes, of which `bus` was killed. They have applied
 a manifest that changes the fleet's budget and a key of `pole`. `backup/` is a backup of the running `roof`, and
 `corrected/` is as in `create_fleet.py`. `changed/` has `operator/` and `nodes/` in an open canary of a one-unit radar
 encoder on `roof` and `pole`, with `pole` pinned. The archive holds no keys: the authority's seed is 32 zero bytes.
+Release 0.5.0 ran this script without `--installed`.
 """
 
 import json
@@ -74,7 +75,7 @@ def install_fleet(directory):
     run_command("enroll", operator, operator / "inventory.csv")
     shutil.copytree(operator / "nodes", directory / "nodes")
     for node_id in samples.NODE_IDS:
-        np.savez(directory / "samples.npz", **samples.create_node_arrays(node_id))
+        np.savez(directory / "samples.npz", **samples.load_node_arrays(node_id))
         run_command("ingest", get_config_path(directory, node_id), directory / "samples.npz")
 
 
@@ -117,7 +118,7 @@ with tempfile.TemporaryDirectory() as name:
     root = Path(name)
     install_fleet(root)
     train_fleet(root)
-    describe_and_correct_nodes(root)
+    describe_and_correct_nodes(root, "--installed")
     for member in ("operator", "nodes"):
         shutil.copytree(root / member, root / "changed" / member)
     open_canary(root / "changed")

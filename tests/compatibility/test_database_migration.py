@@ -78,7 +78,7 @@ def test_migration_without_room_for_a_copy_leaves_the_samples_in_place(nodes, mo
     DiskStore(config, migrate).close()
 
     assert not [item for item in statements if re.match(r"(INSERT INTO|UPDATE|DELETE FROM) (old_)?samples", item)]
-    arrays = samples.create_arrays(samples.TEST_SEED, 10) | {"id": np.arange(120, 130)}
+    arrays = samples.load_test_arrays(10) | {"id": np.arange(120, 130)}
     with DiskStore(config) as store:
         assert store.load_sample_ids() == expected["sample_ids"]
         store.add_samples(*validate_samples(config, arrays))

@@ -41,7 +41,7 @@ def corrected_node(request, node_id, tmp_path):
 
 
 def ingest_and_check(config, remaining_rows, tasks):
-    arrays = samples.create_node_arrays(config.id) | {"speed": np.ones(120)}
+    arrays = samples.load_node_arrays(config.id) | {"speed": np.ones(120)}
     fleet = replace(config.fleet, tasks={**config.fleet.tasks, "speed": TaskDefinition(factory="regression")})
     arrays = {name: array for name, array in arrays.items() if name in tasks or name not in fleet.tasks}
     config = replace(config, fleet=fleet, tasks=tasks)
@@ -80,7 +80,7 @@ def test_file_without_ids_is_refused_until_it_has_been_ingested_with_its_removed
         ingest_and_check(*corrected_node, ("beam",))
     for tasks in (("beam", "blockage"), ("beam",)):
         ingest_and_check(*corrected_node, tasks)
-    assert count_added(corrected_node[0], samples.create_arrays(samples.TEST_SEED, 50), array_count=3) == 50
+    assert count_added(corrected_node[0], samples.load_test_arrays(50), array_count=3) == 50
 
 
 def count_added(config, arrays, array_count, source=None):
@@ -92,20 +92,20 @@ def count_added(config, arrays, array_count, source=None):
 @pytest.mark.parametrize("node_id", ["pole"])
 @pytest.mark.parametrize(("array_count", "source"), [(4, None), (3, Source("new", True, equal_rows="store"))])
 def test_new_file_needs_a_declaration_only_without_a_removed_task(corrected_node, array_count, source):
-    assert count_added(corrected_node[0], samples.create_arrays(samples.TEST_SEED, 50), array_count, source) == 50
+    assert count_added(corrected_node[0], samples.load_test_arrays(50), array_count, source) == 50
 
 
 @pytest.mark.parametrize("node_id", ["pole"])
 @pytest.mark.parametrize("array_count", [3, 4])
 def test_wholly_deleted_file_is_refused(corrected_node, array_count):
-    arrays = {name: array[samples.DELETED_ROWS] for name, array in samples.create_node_arrays("pole").items()}
+    arrays = {name: array[samples.DELETED_ROWS] for name, array in samples.load_node_arrays("pole").items()}
     with pytest.raises(AmbiguousSampleError, match="--equal-rows=skip"):
         count_added(corrected_node[0], arrays, array_count)
 
 
 def test_deleted_samples_can_be_restored(corrected_node):
     config, _ = corrected_node
-    sample_ids, batch = validate_repeated_samples(config, samples.create_node_arrays(config.id))
+    sample_ids, batch = validate_repeated_samples(config, samples.load_node_arrays(config.id))
     with open_store(config) as store:
         store.add_samples(sample_ids, batch, restores_deleted=True)
         assert not store.continue_deletion()

@@ -24,7 +24,8 @@ from sheafmesh.model.predictor import Predictor
 from sheafmesh.runtime.evaluation import load_durable_model
 from tests.runtime.support import NodeProcess, find_free_address
 
-COMMITS = {1: "8aaee8e", 2: "cba8f12", 3: "03a54f2", 4: "20a7c9b", 5: "48160976"}
+# The commit of each release, from 0.1.0 to 0.5.1. The last two have the same format.
+COMMITS = {1: "8aaee8e", 2: "cba8f12", 3: "03a54f2", 4: "20a7c9b", 5: "48160976", 6: "139a2c3a"}
 SEED_COUNT = int(os.environ.get("SHEAFMESH_UPGRADE_SEEDS", "1"))
 CONFIG_PATH = "fleet/nodes/roof/node.toml"
 BEAM_COUNT, MAX_ROW_COUNT, DEPOT = 8, 300, (25.0, 175.0)
@@ -81,14 +82,14 @@ def count_rows(positions, beams):
 def plan_operations(version, logs, rng):
     """Write the files of the ingests, and return the operations. Release 0.1.0 had no corrections and no rollouts."""
     kind = str(rng.choice(["plain", "divisor", "logarithm"]))
-    encoder = {"factory": "random_encoder:Encoder"} | ({"normalization": "auto"} if version == 5 else {})
+    encoder = {"factory": "random_encoder:Encoder"} | ({"normalization": "auto"} if version >= 5 else {})
     operations = [
         ["run_command", "init", "fleet", "--sensor=position=2", "--round-seconds=0.5"],
         ["set_encoder", encoder | {"arguments": {"kind": kind, "size": 16}}],
     ]
     for step, log in enumerate([*logs, *rng.choice(logs, 4)]):
         log.grow_file(f"step-{step}.npz", rng)
-        source = [f"--source={Path(log.name).resolve().as_uri()}"] * (version == 5 and not log.has_ids)
+        source = [f"--source={Path(log.name).resolve().as_uri()}"] * (version >= 5 and not log.has_ids)
         operations.append(["run_command", "ingest", CONFIG_PATH, f"step-{step}.npz", *source])
         operations += [log.correct_row(rng) for _ in range(4 * (version > 1))]
     operations.append(["run_node", 4])

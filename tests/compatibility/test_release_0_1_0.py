@@ -23,7 +23,7 @@ from tests.compatibility import samples
 from tests.runtime.support import NodeProcess, find_free_address, wait_until
 from tests.storage.old_formats import validate_repeated_samples
 
-TEST_ARRAYS = samples.create_arrays(samples.TEST_SEED, 1000)
+TEST_ARRAYS = samples.load_test_arrays()
 TEST_INPUTS = {sensor: TEST_ARRAYS[sensor].astype(np.float32) for sensor in ("position", "radar")}
 
 
@@ -35,7 +35,7 @@ def test_samples_and_model_are_unchanged(nodes, node_id, open_database):
         checkpoint, sample_ids, batch = store.load_checkpoint(), store.load_sample_ids(), store.load_samples()
 
     assert (checkpoint.round, sample_ids) == (expected["round"], expected["sample_ids"])
-    arrays = samples.create_node_arrays(node_id)
+    arrays = samples.load_node_arrays(node_id)
     arrays["beam"] /= arrays["beam"].max(axis=1, keepdims=True)
     for name, values in {**batch.inputs, **batch.labels}.items():
         np.testing.assert_allclose(values, arrays[name], rtol=1e-6)
@@ -76,7 +76,7 @@ def test_only_samples_that_never_trained_stay_held_out(nodes, release):
 
 @pytest.mark.parametrize("node_id", ["roof", "pole"], ids=["given ids", "derived ids"])
 def test_repeated_ingest_adds_nothing(nodes, node_id, tmp_path):
-    np.savez(tmp_path / "samples.npz", **samples.create_node_arrays(node_id))
+    np.savez(tmp_path / "samples.npz", **samples.load_node_arrays(node_id))
     paths = tmp_path / "nodes" / node_id / "node.toml", tmp_path / "samples.npz"
     arguments = ["ingest", *map(str, paths)]
     if node_id == "pole":
@@ -115,7 +115,7 @@ def test_rows_with_a_new_task_are_the_samples_of_that_release(nodes, node_id):
     config, expected = nodes[node_id]
     tasks = {**config.fleet.tasks, "speed": TaskDefinition(factory="regression")}
     config = replace(config, fleet=replace(config.fleet, tasks=tasks), tasks=tuple(tasks))
-    arrays = samples.create_node_arrays(node_id) | {"speed": np.ones(120)}
+    arrays = samples.load_node_arrays(node_id) | {"speed": np.ones(120)}
     with open_store(config) as store:
         store.delete_samples(SampleSelection(ids=expected["sample_ids"][:20]))
         receipt = store.add_samples(*validate_repeated_samples(config, arrays))

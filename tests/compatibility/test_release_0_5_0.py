@@ -38,8 +38,8 @@ def release():
 
 
 @pytest.fixture
-def root(tmp_path):
-    with tarfile.open(Path(__file__).with_name("release-0.5.0.tar.xz")) as archive:
+def root(tmp_path, release):
+    with tarfile.open(Path(__file__).with_name(f"release-{release}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     return tmp_path
 
@@ -87,15 +87,16 @@ def test_backup_replaces_the_data_directory(root):
 @pytest.mark.parametrize("node_id", ["roof", "pole"], ids=["given ids", "derived ids"])
 def test_repeated_ingest_undoes_no_correction(root, node_id):
     config_path = root / "corrected" / node_id / "node.toml"
-    np.savez(root / "samples.npz", **samples.create_node_arrays(node_id))
-    options = ["--equal-rows=skip"] * (node_id == "pole")  # The file had another path.
+    np.savez(root / "samples.npz", **samples.load_node_arrays(node_id))
+    # The node's directory and the file had other paths.
+    options = ["--installed", *["--equal-rows=skip"] * (node_id == "pole")]
 
     result = CliRunner().invoke(app, ["ingest", str(config_path), str(root / "samples.npz"), *options])
 
     assert result.exit_code == 0, result.output
     with open_store(load_node_config(config_path)) as store:
         beams = store.load_samples().labels["beam"].argmax(axis=1)
-    expected = samples.create_node_arrays(node_id)["beam"].argmax(axis=1)
+    expected = samples.load_node_arrays(node_id)["beam"].argmax(axis=1)
     expected[samples.REPLACED_BEAM_ROWS] = 0
     np.testing.assert_equal(beams, np.delete(expected, np.r_[samples.DELETED_ROWS, samples.PENDING_ROWS]))
 

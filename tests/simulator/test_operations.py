@@ -5,9 +5,9 @@ import dataclasses
 import numpy as np
 import pytest
 
-from sheafmesh.data import held_out
 from sheafmesh.mesh.revocation import RevocationSet
 from sheafmesh.node.core import Node
+from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed.scenario import parse_scenario
 from sheafmesh.testbed.simulator import fault_search
 from sheafmesh.testbed.simulator.fault_schedule import draw_scenario
@@ -24,6 +24,14 @@ from sheafmesh.testbed.sizing import MIN_PARAMETER_COUNT
 from tests.model.support import remove_kernel_heads
 
 GROUP = {"node_count": 1, "sensor_sets": ["radar"], "task_sets": ["beam"], "sample_count_range": [500, 500]}
+CORRECTIONS = {
+    "deletion": {"correction": Correction("deletion", 0, 12, 15, 1500)},
+    "relabelling": {"correction": Correction("relabelling", 0, 12, 15, 1500)},
+    "deletion after a promotion": {
+        "rollout": Rollout("reseeded", "radar", [6, 7], [], {0: 10}),
+        "correction": Correction("deletion", 0, 22, 25, 1500),
+    },
+}
 
 
 @pytest.fixture
@@ -41,10 +49,24 @@ def list_failure_kinds(monkeypatch):
     return run_operations
 
 
+@pytest.fixture
+def mirror_wrong_labels(monkeypatch):
+    """Make a correction's wrong labels those of the mirrored beams, which cost over 40 points while they train.
+
+    Random labels cost 3 or 12 points, depending on rounding, and the checker's limit is 6.5.
+    """
+    store_samples = Host.store_samples
+
+    def store_mirrored_samples(host, numbers, batch):
+        correct = host._deployment.samples.render_validation_samples(host.index, 1, len(numbers))
+        store_samples(host, numbers, SampleBatch(batch.inputs, {"beam": correct.labels["beam"][:, ::-1].copy()}))
+
+    monkeypatch.setattr(Host, "store_samples", store_mirrored_samples)
+
+
 def plant_lost_correction(monkeypatch):
-    """Keep corrections from the trainer. Its early held-out rows alone would save its score, so it has none."""
+    """Apply corrections to the store, but not to the trainer."""
     monkeypatch.setattr(Host, "edit_samples", lambda host, edit: edit(host.store))
-    monkeypatch.setattr(held_out, "PARAMETERS", dataclasses.replace(held_out.PARAMETERS, max_early_row_count=0))
 
 
 def test_every_kind_of_operation_is_drawn():
@@ -66,14 +88,11 @@ def test_promotion_that_is_ignored_is_found(list_failure_kinds, monkeypatch):
     assert list_failure_kinds(rollout=rollout) == {"promotion"}
 
 
+@pytest.mark.usefixtures("mirror_wrong_labels")
 def test_loss_long_after_a_promotion_is_found(list_failure_kinds, monkeypatch):
-    operations = {
-        "rollout": Rollout("reseeded", "radar", [6, 7], [], {0: 10}),
-        "correction": Correction("deletion", 0, 22, 25, 1500),
-    }
-    assert list_failure_kinds(**operations) == set()
+    assert list_failure_kinds(**CORRECTIONS["deletion after a promotion"]) == set()
     plant_lost_correction(monkeypatch)
-    assert list_failure_kinds(**operations) == {"answers"}
+    assert list_failure_kinds(**CORRECTIONS["deletion after a promotion"]) == {"answers"}
 
 
 def test_revocation_that_does_not_spread_over_a_discovered_link_is_found(list_failure_kinds, monkeypatch):
@@ -83,12 +102,17 @@ def test_revocation_that_does_not_spread_over_a_discovered_link_is_found(list_fa
     assert "revocation" in list_failure_kinds("abc", **operations)
 
 
+@pytest.mark.usefixtures("mirror_wrong_labels")
 @pytest.mark.parametrize("kind", ["deletion", "relabelling"])
 def test_correction_that_does_not_reach_the_trainer_is_found(list_failure_kinds, monkeypatch, kind):
-    correction = Correction(kind, 0, 12, 15, 1500)
-    assert list_failure_kinds(correction=correction) == set()
+    assert list_failure_kinds(**CORRECTIONS[kind]) == set()
     plant_lost_correction(monkeypatch)
-    assert list_failure_kinds(correction=correction) == {"answers"}
+    assert list_failure_kinds(**CORRECTIONS[kind]) == {"answers"}
+
+
+@pytest.mark.parametrize("kind", CORRECTIONS)
+def test_correction_of_random_labels_breaks_no_promise(list_failure_kinds, kind):
+    assert list_failure_kinds(**CORRECTIONS[kind]) == set()
 
 
 def test_wrong_model_in_a_single_round_is_found(list_failure_kinds, monkeypatch):

@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from sheafmesh.cli import main
-from sheafmesh.testbed.report import build
+from sheafmesh.testbed.report import build, reference_file, reference_rounds
 from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 from tests.report.support import SyntheticRun
 
@@ -20,7 +20,11 @@ VIOLATION_KINDS = "budget duplicate order stale rollback privacy lost_sample ava
 
 
 def run_report(monkeypatch, *arguments):
-    monkeypatch.setattr(sys, "argv", ["sheafmesh", "report", *map(str, arguments)])
+    return run_command(monkeypatch, "report", *arguments)
+
+
+def run_command(monkeypatch, *arguments):
+    monkeypatch.setattr(sys, "argv", ["sheafmesh", *map(str, arguments)])
     with pytest.raises(SystemExit) as exit_info:
         main()
     return exit_info.value.code
@@ -73,3 +77,33 @@ def test_report_is_written_with_one_blas_thread(tmp_path, monkeypatch):
     monkeypatch.setattr(build, "train_references", train_references)
     assert run_report(monkeypatch, tmp_path) == 0
     assert environments == [SINGLE_THREAD_ENVIRONMENT]
+
+
+def test_reference_file_replaces_the_training_for_its_own_scenario_and_seed(tmp_path, monkeypatch, capsys):
+    scenario_path, path, output_directory = tmp_path / "pair.toml", tmp_path / "references.json", tmp_path / "run"
+    text = 'round_count = 2\nparameter_count = 1500\ngroup = [{name = "a", node_count = 2, sensor_sets = ["position"]}]'
+    scenario_path.write_text(text)
+    systems = {"local": {"points": 40.0, "power_loss_db": float("nan")}, "central": {"points": 90.0}}
+    monkeypatch.setattr(reference_rounds, "train_references", lambda *_: {2: {0: systems, 1: systems}})
+    monkeypatch.setattr(build, "train_references", None)
+    assert run_command(monkeypatch, "references", scenario_path, "--output", path) == 0
+    assert "round 2: local 40.00, central 90.00" in capsys.readouterr().out
+
+    def load_report():
+        return json.loads((output_directory / "report.json").read_text())
+
+    simulate_arguments = "simulate", scenario_path, "--output", output_directory, "--references", path
+    scenario_path.write_text(f"job_seconds_range = [1, 2]\n{text}")
+    assert run_command(monkeypatch, *simulate_arguments) == 0
+    assert (load_report()["score"]["local"], load_report()["score"]["central"]) == (40, 90)
+    assert "this code trained them" in load_report()["notes"][-1]
+    monkeypatch.setattr(reference_file, "compute_code_digest", lambda *_: b"edited")
+    assert run_report(monkeypatch, output_directory, "--references", path) == 0
+    assert "other code trained them" in load_report()["notes"][-1]
+
+    assert run_command(monkeypatch, *simulate_arguments, "--seed", 5) == 2
+    scenario_path.write_text(f"yaw_noise_rad = 0.5\n{text}")
+    assert run_command(monkeypatch, *simulate_arguments) == 2
+    assert run_report(monkeypatch, output_directory, "--references", scenario_path) == 2
+    errors = capsys.readouterr().err
+    assert all(part in errors for part in ("is for seed 0, not 5", "is for another scenario", "is not a file of"))

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from sheafmesh.config import FleetDefinition, NodeConfig
-from sheafmesh.testbed import references, scenes
+from sheafmesh.testbed import pooled, references, scenes
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.reference_cache import get_cache_directory
 from sheafmesh.testbed.report.reference_rounds import train_references
@@ -118,3 +118,16 @@ def test_mesh_optimizer_trains_only_the_central_reference_of_a_small_fleet(monke
     assert "lossless_local" not in scores
     monkeypatch.setattr(references, "MAX_LOSSLESS_NODES", 2)
     assert "lossless_central" not in compute_scores(nodes)
+
+
+def test_threads_and_optimizer_blocks_do_not_change_the_central_weights(monkeypatch):
+    nodes = build_nodes(("radar", "position"), [40, 40])
+    monkeypatch.setattr(pooled, "MAX_STEP_COUNT", 5)
+
+    def train_weights(min_threaded_parameter_count, block_size):
+        monkeypatch.setattr(pooled, "MIN_THREADED_PARAMETER_COUNT", min_threaded_parameter_count)
+        monkeypatch.setattr(pooled, "OPTIMIZER_BLOCK_SIZE", block_size)
+        *_, model = pooled.train_pooled([node.config for node in nodes], [node.samples for node in nodes], 10, 0)
+        return np.concatenate(list(model.encoders.values()))
+
+    np.testing.assert_array_equal(train_weights(0, 1024), train_weights(10**9, 10**9))

@@ -18,6 +18,7 @@ from sheafmesh.cli import (
     models,
     node,
     publish,
+    references,
     report,
     samples,
     simulate,
@@ -55,6 +56,7 @@ app.command("publish")(publish.run_publish_command)
 app.add_typer(publish.rollout_app, name="rollout")
 app.command("node")(node.run_node_command)
 app.command("report")(report.run_report_command)
+app.command("references")(references.run_references_command)
 app.command("ingest")(ingest.run_ingest_command)
 app.add_typer(samples.app, name="samples")
 app.add_typer(models.app, name="models")

@@ -10,6 +10,7 @@ from sheafmesh.cli.exits import exit_with_error
 from sheafmesh.cli.parameters import (
     OutputDirectoryOption,
     OverridesOption,
+    ReferencesOption,
     ScenarioArgument,
     SeedOption,
     TargetScoreOption,
@@ -24,6 +25,7 @@ def run_cluster_command(
     seed: SeedOption = None,
     overrides: OverridesOption = None,
     target_score: TargetScoreOption = None,
+    references_path: ReferencesOption = None,
     speed: Annotated[float, typer.Option(help="Divides the duration of a round, and keeps its bytes.")] = 1.0,
     hosts: Annotated[
         str | None, typer.Option(metavar="A,B,C", help="Every shard's host or host:port, the same on each machine.")
@@ -56,6 +58,7 @@ def run_cluster_command(
         hosts=() if hosts is None else parse_hosts(hosts),
         host_index=host_index or 0,
         data_root=data_root,
+        references_path=references_path,
         is_resumed=is_resumed,
         are_partitions_external=are_partitions_external,
     )
@@ -77,5 +80,5 @@ def run_cluster_command(
     except WorkerError as error:
         exit_with_error(error)
     if options.host_count == 1:
-        finish_run([output_directory], target_score=target_score)
+        finish_run([output_directory], target_score=target_score, references_path=references_path)
     print(f"Shard {options.host_index} is complete. Merge all shards' output directories with `sheafmesh report`.")

@@ -27,6 +27,10 @@ TargetScoreOption = Annotated[
         help="Report rounds_to_score: the first round from which the fleet scores at least this many points.",
     ),
 ]
+ReferencesOption = Annotated[
+    Path | None,
+    typer.Option("--references", metavar="FILE", help="A file of `sheafmesh references`, in place of training them."),
+]
 SampleFilesArgument = Annotated[
     list[Path],
     typer.Argument(

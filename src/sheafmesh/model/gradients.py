@@ -1,7 +1,7 @@
 """The gradient of the training objective, on one node's batch or on several nodes' at once."""
 
-from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -36,11 +36,14 @@ class TrainingPass(NamedTuple):
 
 
 def compute_gradients(
-    weights: Mapping[str, Vector], batches: Sequence[Batch], fusions: Sequence[FloatArray]
+    weights: Mapping[str, Vector],
+    batches: Sequence[Batch],
+    fusions: Sequence[FloatArray],
+    map_sensors: Callable[[Callable[[str], Any], Iterable[str]], Iterable[Any]] = map,
 ) -> Gradients:
     """Run one forward and backward pass. Each batch has its own heads, and its node's fusion parameters.
 
-    An encoder may raise any exception, and the result may hold NaN.
+    An encoder may raise any exception, and the result may hold NaN. `map_sensors` may run the encoders in parallel.
     """
     row_count, embedding_size = sum(len(batch.is_present) for batch in batches), fusions[0].shape[1] - 1
     masks = [batch.is_present.numpy().T for batch in batches]
@@ -50,26 +53,29 @@ def compute_gradients(
     for index, batch in enumerate(batches):
         for sensor, position in zip(batch.sensors, enumerate(masks[index]), strict=True):
             positions[sensor].append((index, position))
-    passes: dict[str, TrainingPass] = {}
-    for sensor, parts in positions.items():
-        if parts:
-            passes[sensor] = run_training_pass(weights[sensor], [batches[index].sensors[sensor] for index, _ in parts])
-            rows = passes[sensor].outputs
-            for index, position in parts:
-                count = np.count_nonzero(position[1])
-                outputs[index][position], rows = rows[:count], rows[count:]
+    sensors = [sensor for sensor, parts in positions.items() if parts]
+
+    def run_forward_pass(sensor: str) -> TrainingPass:
+        return run_training_pass(weights[sensor], [batches[index].sensors[sensor] for index, _ in positions[sensor]])
+
+    passes: dict[str, TrainingPass] = dict(zip(sensors, map_sensors(run_forward_pass, sensors), strict=True))
+    for sensor, item in passes.items():
+        rows = item.outputs
+        for index, position in positions[sensor]:
+            count = np.count_nonzero(position[1])
+            outputs[index][position], rows = rows[:count], rows[count:]
     losses, fusion_gradients = [], [np.zeros_like(fusion) for fusion in fusions]
     for batch, values, mask, fusion, gradient in zip(batches, outputs, masks, fusions, fusion_gradients, strict=True):
         losses.append(compute_loss(values, mask, fusion[batch.sensor_indices], batch.targets))
         add_consistency_gradient(losses[-1], values, batch)
         gradient[batch.sensor_indices] = losses[-1].fusion_gradient / row_count
+
+    def run_backward_pass(sensor: str) -> Vector:
+        gradient = np.concatenate([losses[index].output_gradient[rows] for index, rows in positions[sensor]])
+        return passes[sensor].run_backward_pass(gradient / np.float32(row_count))
+
     return Gradients(
-        {
-            sensor: item.run_backward_pass(
-                np.concatenate([losses[index].output_gradient[rows] for index, rows in positions[sensor]]) / row_count
-            )
-            for sensor, item in passes.items()
-        },
+        dict(zip(sensors, map_sensors(run_backward_pass, sensors), strict=True)),
         fusion_gradients,
         {sensor: item.buffer_changes for sensor, item in passes.items() if item.buffer_changes is not None},
         sum(loss.value for loss in losses) / row_count,

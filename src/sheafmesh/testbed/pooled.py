@@ -3,8 +3,10 @@
 The objective and the head fit are the product's. The optimizer is AdamW with full-precision gradients.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 import torch
@@ -41,6 +43,9 @@ MIN_RATE_FACTOR = 0.3
 FUSION_LEARNING_RATE = 0.02
 FUSION_DECAY = 0.01
 HEAD_ROUND_COUNT = 5
+# Neither of these changes a result. The optimizer's passes over one block stay in a core's cache.
+OPTIMIZER_BLOCK_SIZE = 2**15
+MIN_THREADED_PARAMETER_COUNT = 1_000_000
 
 
 @dataclass(frozen=True, eq=False)
@@ -75,20 +80,22 @@ class _AdamW:
         self.weights, self.averaged_weights = weights.copy(), weights.copy()
         self._learning_rate = LEARNING_RATE * min(REFERENCE_SIZE / weights.size, 1) ** (1 / 3)
         self._decay_per_step = decay_per_step
-        self._momentum, self._square = torch.zeros(2, weights.size)
+        vectors = (*map(torch.from_numpy, (self.weights, self.averaged_weights)), *torch.zeros(2, weights.size))
+        self._blocks = list(zip(*(vector.split(OPTIMIZER_BLOCK_SIZE) for vector in vectors), strict=True))
         self._step_count = 0
 
     def apply_gradient(self, gradient: FloatArray, rate_factor: float) -> None:
         self._step_count += 1
-        values = torch.from_numpy(gradient)
-        self._momentum.lerp_(values, 1 - MOMENTUM_DECAY)
-        self._square.mul_(SQUARE_DECAY).addcmul_(values, values, value=1 - SQUARE_DECAY)
         correction = (1 - SQUARE_DECAY**self._step_count) ** 0.5 / (1 - MOMENTUM_DECAY**self._step_count)
-        weights = torch.from_numpy(self.weights).mul_(1 - rate_factor * self._decay_per_step)
         step_size = rate_factor * self._learning_rate * correction
-        weights.addcdiv_(self._momentum, self._square.sqrt().add_(1e-8), value=-step_size)
         average_rate = (AVERAGING_EXPONENT + 1) / (AVERAGING_EXPONENT + self._step_count)
-        torch.from_numpy(self.averaged_weights).lerp_(weights, average_rate)
+        gradient_blocks = torch.split(torch.from_numpy(gradient), OPTIMIZER_BLOCK_SIZE)
+        for values, (weights, averaged_weights, momentum, square) in zip(gradient_blocks, self._blocks, strict=True):
+            momentum.lerp_(values, 1 - MOMENTUM_DECAY)
+            square.mul_(SQUARE_DECAY).addcmul_(values, values, value=1 - SQUARE_DECAY)
+            weights.mul_(1 - rate_factor * self._decay_per_step)
+            weights.addcdiv_(momentum, square.sqrt().add_(1e-8), value=-step_size)
+            averaged_weights.lerp_(weights, average_rate)
 
 
 def train_pooled(
@@ -129,19 +136,36 @@ def train_pooled(
     interval = step_count // CHECKPOINT_COUNT
     extra_count = min(extra_count, (MAX_STEP_COUNT - step_count) // interval)
     extra_steps = np.arange(step_count, step_count + extra_count * interval).reshape(extra_count, interval)
+
+    def take_step(step: int, map_sensors: Callable[..., Iterable[Any]]) -> None:
+        nodes = rng.choice(len(configs), nodes_per_step, p=frequencies / frequencies.sum())
+        draws = [(node, training_sets[node].draw_indices(max_rows, rng)) for node in nodes]
+        drawn = [(node, batch) for node, indices in draws if (batch := training_sets[node].load_batch(indices))]
+        if not drawn:
+            return
+        drawn_fusions = [fusions[node] for node, _ in drawn]
+        gradients = compute_gradients(weights, [batch for _, batch in drawn], drawn_fusions, map_sensors)
+        for (node, _), gradient in zip(drawn, gradients.fusions, strict=True):
+            fusions[node] = (1 - FUSION_DECAY) * fusions[node] - FUSION_LEARNING_RATE * len(nodes) * gradient
+        for sensor, change in gradients.buffer_changes.items():
+            weights[sensor] += change
+        rate_factor = min(max(2 * (1 - step / step_count), min_rate_factor), 1)
+
+        def apply_gradient(sensor: str) -> None:
+            optimizers[sensor].apply_gradient(gradients.encoders[sensor], rate_factor)
+
+        list(map_sensors(apply_gradient, gradients.encoders))
+
+    is_threaded = not is_lone and _can_use_threads(training_sets, weights)
     for steps in (*np.array_split(np.arange(step_count), CHECKPOINT_COUNT), *extra_steps):
-        for step in steps:
-            nodes = rng.choice(len(configs), nodes_per_step, p=frequencies / frequencies.sum())
-            draws = [(node, training_sets[node].draw_indices(max_rows, rng)) for node in nodes]
-            drawn = [(node, batch) for node, indices in draws if (batch := training_sets[node].load_batch(indices))]
-            if not drawn:
-                continue
-            gradients = compute_gradients(weights, [batch for _, batch in drawn], [fusions[node] for node, _ in drawn])
-            for (node, _), gradient in zip(drawn, gradients.fusions, strict=True):
-                fusions[node] = (1 - FUSION_DECAY) * fusions[node] - FUSION_LEARNING_RATE * len(nodes) * gradient
-            for sensor, change in gradients.buffer_changes.items():
-                weights[sensor] += change
-            rate_factor = min(max(2 * (1 - step / step_count), min_rate_factor), 1)
-            for sensor, gradient in gradients.encoders.items():
-                optimizers[sensor].apply_gradient(gradient, rate_factor)
+        with ThreadPoolExecutor(len(sensors), initializer=torch.set_num_threads, initargs=(1,)) as executor:
+            for step in steps:
+                take_step(step, executor.map if is_threaded else map)
         yield PooledModel({sensor: values.copy() for sensor, values in results.items()}, list(fusions), label_counts)
+
+
+def _can_use_threads(training_sets: Sequence[TrainingSet], weights: Mapping[str, FloatArray]) -> bool:
+    """Return whether a thread for each encoder saves time and keeps the result: their passes draw no random number."""
+    sources = (source for rows in training_sets for source in rows.sensors.values())
+    is_large = sum(values.size for values in weights.values()) >= MIN_THREADED_PARAMETER_COUNT
+    return is_large and all(source.get_encoder().is_plain_mlp and not source.has_pixel_noise for source in sources)

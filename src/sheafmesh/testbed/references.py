@@ -134,7 +134,7 @@ def compute_references(
                 continue
             if trainer == "lossless" and not 1 < len(nodes) <= MAX_LOSSLESS_NODES:
                 continue
-            code_digest = _compute_code_digest(trainer, [node.config for node in nodes], seed)
+            code_digest = compute_code_digest(trainer, [node.config for node in nodes], seed)
             for system, members in [("central", list(nodes)), *(groups if trainer != "lossless" else ())]:
                 digests = [code_digest, system.encode(), *(node.digest for node in members)]
                 keys.append(hashlib.sha256(b"".join(digests)).hexdigest())
@@ -305,7 +305,7 @@ def _train_product(job: _Job, selector: _Selector) -> None:
             train_best_model([correct_samples(model, index) for index in range(len(nodes))], decay_epochs)
 
 
-def _compute_code_digest(trainer: str, configs: Sequence[NodeConfig], seed: int) -> bytes:
+def compute_code_digest(trainer: str, configs: Sequence[NodeConfig], seed: int) -> bytes:
     """Return a digest of the model's definition, the trainer's source, and the user's factories and weights."""
     fleet, package = configs[0].fleet, Path(__file__).parents[1]
     fields = (

@@ -9,6 +9,8 @@ from collections.abc import Sequence
 import networkx as nx
 import numpy as np
 from numpy.typing import NDArray
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
 
 from sheafmesh.testbed.city import City
 from sheafmesh.testbed.links import LinkDirection
@@ -54,14 +56,19 @@ class TraversalModel:
         received[source] = part_count
         last_step = first_step + part_count + round(MAX_WAITING_ROUNDS / STEP_ROUNDS)
         for step in range(first_step, last_step):
-            is_usable = self._get_usable_links(step)
-            senders, receivers = self._senders[is_usable], self._receivers[is_usable]
-            limits = received + 1
-            while len(advanced := receivers[np.minimum(received[senders], limits[receivers]) > received[receivers]]):
-                received[advanced] = limits[advanced]
+            received += self._find_receiving_nodes(received, self._get_usable_links(step))
             if received.min() == part_count:
                 return step + 1
         return last_step
+
+    def _find_receiving_nodes(self, received: NDArray[np.int64], is_usable: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Return which nodes get their next part in a step. Linked nodes with equally many parts get it together."""
+        senders, receivers = self._senders[is_usable], self._receivers[is_usable]
+        leads = received[senders] - received[receivers]
+        is_level = (leads == 0) & (senders < receivers)
+        links = np.ones(np.count_nonzero(is_level)), (senders[is_level], receivers[is_level])
+        _, components = connected_components(coo_array(links, shape=(len(received),) * 2), directed=False)
+        return np.isin(components, components[receivers[leads > 0]])
 
     def _get_usable_links(self, step: int) -> NDArray[np.bool_]:
         while len(self._usable_links) <= step:

@@ -39,6 +39,7 @@ from sheafmesh.testbed.cluster.shard import (
 from sheafmesh.testbed.cluster.supervisor import run_supervisor
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.record.format import update_manifest
+from sheafmesh.testbed.report.reference_file import read_reference_file
 from sheafmesh.testbed.report.reference_rounds import train_references
 from sheafmesh.testbed.scenario import Scenario
 
@@ -58,6 +59,8 @@ def run_shard(scenario: Scenario, options: ClusterOptions, console: Console) -> 
     # This also covers the process pool that trains the references, during the run and in the report after it.
     os.register_at_fork(after_in_child=set_parent_death_signal)
     deployment = Deployment(scenario, options.overrides, options.speed)
+    if options.references_path:
+        read_reference_file(options.references_path, deployment)
     with ExitStack() as resources:
         resources.callback(signal.signal, signal.SIGTERM, signal.signal(signal.SIGTERM, signal.default_int_handler))
         gateway = _open_gateway(options, resources)
@@ -66,7 +69,7 @@ def run_shard(scenario: Scenario, options: ClusterOptions, console: Console) -> 
         freeze_heap()
         for nodes in slices:
             _start_slice(workers, shard, nodes, gateway)
-        if options.host_count == 1:
+        if options.host_count == 1 and not options.references_path:
             background = resources.enter_context(closing(WorkerPool()))
             background.start_worker("sheafmesh-refs", partial(_cache_references, deployment))
         _follow_run(workers, shard, console)

@@ -23,6 +23,7 @@ class ClusterOptions:
     hosts: tuple[Address, ...] = ()
     host_index: int = 0
     data_root: Path | None = None
+    references_path: Path | None = None
     is_resumed: bool = False
     are_partitions_external: bool = False
 

@@ -22,6 +22,7 @@ from sheafmesh.testbed.report.measurements import (
     measure_traffic,
 )
 from sheafmesh.testbed.report.page import render_page
+from sheafmesh.testbed.report.reference_file import read_reference_file
 from sheafmesh.testbed.report.reference_rounds import train_references
 from sheafmesh.testbed.report.schema import CurvePoint, GroupResult, Report, ViolationExample, encode_json
 from sheafmesh.testbed.report.scores import ADAMW_CENTRAL, SYSTEMS, References, ScoreSet, build_score_sets
@@ -34,11 +35,15 @@ def write_report(
     output_directory: Path,
     report_progress: Callable[[float], None] = lambda fraction: None,
     target_score: float | None = None,
+    references_path: Path | None = None,
 ) -> Report:
     """Merge the shards in `directories`, and write `report.json` and `report.html` to `output_directory`."""
     run = Run(directories)
-    references = train_references(run.deployment, report_progress)
+    file = read_reference_file(references_path, run.deployment) if references_path else None
+    references = file.get_references() if file else train_references(run.deployment, report_progress)
     report = build_report(run, references, target_score)
+    if file:
+        report.notes.append(file.describe_origin(run.deployment))
     output_directory.mkdir(parents=True, exist_ok=True)
     (output_directory / "report.json").write_bytes(msgspec.json.format(encode_json(report)) + b"\n")
     page = render_page(run, report, build_score_sets(run, references))

@@ -37,7 +37,7 @@ def build_scenario(options):
 
 def require_snapshots(stack, index):
     """Make entry `index` a snapshot entry, and forbid a replay across it, as after a partition of over 100 rounds."""
-    is_snapshot_due, choose_plan = EntryBuilder.is_snapshot_due, CatchUp._choose_plan
+    is_snapshot_due, choose_plan = EntryBuilder._is_snapshot_due, CatchUp._choose_plan
 
     def is_forced_snapshot_due(builder, parent, *arguments):
         return parent.index + 1 == index or is_snapshot_due(builder, parent, *arguments)
@@ -47,7 +47,7 @@ def require_snapshots(stack, index):
             catch_up._min_start_index = max(index, catch_up._min_start_index)
         return choose_plan(catch_up, head)
 
-    stack.enter_context(mock.patch.object(EntryBuilder, "is_snapshot_due", is_forced_snapshot_due))
+    stack.enter_context(mock.patch.object(EntryBuilder, "_is_snapshot_due", is_forced_snapshot_due))
     stack.enter_context(mock.patch.object(CatchUp, "_choose_plan", choose_later_plan))
 
 

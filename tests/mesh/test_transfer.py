@@ -199,7 +199,7 @@ def test_cycle_of_relays_ends_with_the_request_that_started_it():
 def test_peer_can_cause_neither_unbounded_state_nor_an_oversized_download():
     member = Network(nx.path_graph(2), [1]).members[1]
     for index in range(200):
-        member.receive_payload(0, msgspec.msgpack.encode(Request(bytes([index]), 0, 0, 1, 80, 0)), 0.0)
+        member.receive_payload(0, msgspec.msgpack.encode(Request(bytes([index]), 0, 0, 1, 80)), 0.0)
     assert len(member.streams) == TRANSFER.max_stream_count + 1
     with pytest.raises(ValueError, match=f"size_bytes={len(CONTENT) + 1}"):
         member.receive_payload(0, msgspec.msgpack.encode(Status(NAME, bytes(16), len(CONTENT) + 1, 1, 0)), 0.0)

@@ -1,12 +1,12 @@
 import pytest
 
 from sheafmesh.migrations.logs import create_averaging_rule
-from sheafmesh.sync.plan import compute_step_plan, limit_freshness
+from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.progress import FRESHNESS_UNITS, UNITS, Progress
 
 
-def create_plan(step_count, lag=0.0):
-    return compute_step_plan(Progress(step_count, scaled_mean_weight=100 * UNITS), lag)
+def create_plan(step_count):
+    return compute_step_plan(Progress(step_count, scaled_mean_weight=100 * UNITS))
 
 
 def compute_averaging_rate(step_count, label_count, entry_capacity=1.0):
@@ -31,13 +31,6 @@ def test_average_slows_early_only_for_few_labels_and_a_model_that_entries_cover(
 def test_the_rate_falls_to_a_positive_floor():
     rates = [create_plan(index).rate for index in (1, 20, 100, 10**4, 10**9)]
     assert rates[0] == 1 > rates[1] > rates[2] > rates[3] == rates[4] > 0
-
-
-def test_lag_limits_the_rate_of_a_long_log_only_and_never_to_zero():
-    assert create_plan(200).max_rate == create_plan(40, lag=10).max_rate == 1
-    rates = [create_plan(index, lag=10).rate for index in (41, 60, 120, 10**9)]
-    assert create_plan(41).rate > rates[0] > rates[1] > rates[2] == rates[3] > 0
-    assert create_plan(200, lag=0.05).max_rate == pytest.approx(4 * create_plan(200, lag=0.1).max_rate)
 
 
 def test_average_follows_a_fleet_of_many_sites_whose_labels_are_not_predictable_yet():
@@ -74,13 +67,6 @@ def test_fleet_of_any_age_learns_fresh_labels_like_a_young_one(step_count):
 
     assert compute_step_plan(old).rate >= compute_step_plan(young).rate
     assert compute_step_plan(old).averaging_rate >= compute_step_plan(young).averaging_rate
-
-
-def test_lag_limits_how_fast_the_served_weights_follow_fresh_labels():
-    progress = Progress(200, 20 * UNITS, scaled_mean_weight=40 * UNITS).record_freshness(40 * FRESHNESS_UNITS, 40)
-
-    assert limit_freshness(progress, lag=0.0) == progress
-    assert 0.01 <= compute_step_plan(limit_freshness(progress, lag=1.0)).averaging_rate <= 0.03
 
 
 def test_average_is_longer_only_for_few_fresh_labels_beside_many_learned_ones():

@@ -91,17 +91,13 @@ class Status(_Message, tag=1, frozen=True):
 
 
 class Request(_Message, tag=2, frozen=True):
-    """Bit 0 of `block_mask` is block `stored_count`. A `lifetime_ticks` of 0 closes the request.
-
-    `waiting_count` nodes, from the sender on, have required the blob for over a round.
-    """
+    """Bit 0 of `block_mask` is block `stored_count`. A `lifetime_ticks` of 0 closes the request."""
 
     name: _Name
     blob_tag: _Count
     stored_count: _Count
     block_mask: Annotated[int, msgspec.Meta(ge=0, lt=2**_MAX_WINDOW_COUNT)]
     lifetime_ticks: Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
-    waiting_count: Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
 
 
 class Block(_Message, tag=3, frozen=True):
@@ -137,7 +133,6 @@ class Stream:
     name: bytes
     last_use_time: float
     is_required: bool = False
-    required_time: float = inf
     is_pinned: bool = False  # Whether the owner has named the blob, so that no neighbour can.
     blob: Blob | None = None
     blob_tag: int = 0
@@ -209,7 +204,6 @@ class Transfer(ABC):
         added = []
         for name, info in names.items():
             if not (stream := self._use_stream(name, time)).is_required:
-                stream.required_time = time
                 added.append(stream)
             stream.is_required, stream.is_pinned = True, info is not None
             if info and (stream.blob is None or stream.blob.info != info):
@@ -294,7 +288,7 @@ class Transfer(ABC):
     def _set_source(self, stream: Stream, peer_id: str | None, time: float) -> None:
         if peer_id != stream.source_id:
             if stream.source_id is not None:
-                self._send_message(stream.source_id, Request(stream.name, 0, 0, 0, 0, 0), time)
+                self._send_message(stream.source_id, Request(stream.name, 0, 0, 0, 0), time)
             stream.source_id, stream.source_time, stream.requested_count = peer_id, time, 0
 
     def _send_request(self, stream: Stream, indices: Iterable[int], time: float) -> None:
@@ -308,10 +302,7 @@ class Transfer(ABC):
             TRANSFER.request_lifetime_rounds, inf if stream.is_required else end_time - time - _HOP_ROUNDS
         )
         lifetime_ticks = max(0, int(lifetime_rounds * _TICKS_PER_ROUND))
-        others = (item for peer_id, item in stream.requests.items() if peer_id != stream.source_id)
-        is_waiting = stream.is_required and time > stream.required_time + 1
-        waiting_count = min(is_waiting + sum(item.latest.waiting_count for item in others), 2**16 - 1)
-        request = Request(stream.name, stream.blob_tag, stored_count, block_mask, lifetime_ticks, waiting_count)
+        request = Request(stream.name, stream.blob_tag, stored_count, block_mask, lifetime_ticks)
         self._send_message(stream.source_id, request, time)
 
     def _request_window(self, stream: Stream, blob: Blob, first_index: int, time: float) -> None:

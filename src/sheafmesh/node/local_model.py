@@ -31,7 +31,7 @@ from sheafmesh.node import checkpoint
 from sheafmesh.node.checkpoint import LocalEncoder, LocalState
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.sync.log.builder import compute_max_factor_bytes, compute_modality_budget_bytes
+from sheafmesh.sync.log.entry_size import compute_max_factor_bytes, compute_modality_budget_bytes
 from sheafmesh.sync.lossless import LosslessLog
 from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.privacy import compute_budget

@@ -2,7 +2,7 @@
 
 Steps have their full size for the first few entries, and then follow a power law down to a floor. The step and the
 served average each also have a least rate in proportion to the freshness of the labels (`freshness.py`), so a fleet of
-any age learns new labels like a young one. journal/outer-optimizer.md, journal/lagging-holders.md,
+any age learns new labels like a young one. journal/outer-optimizer.md,
 journal/shared-encoder.md and journal/streams.md have the measurements.
 """
 
@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from sheafmesh.model.parameters import STEPS
-from sheafmesh.sync.progress import FRESHNESS_UNITS, Progress
+from sheafmesh.sync.progress import Progress
 
 
 @dataclass(frozen=True)
@@ -24,12 +24,6 @@ class PlanParameters:
     rate_exponent: float = 0.7
     min_rate: float = 0.1
     fresh_rate: float = 0.7  # At a freshness of 1.
-    # Most accuracy is gained in this many steps, so lag limits the rate only after them.
-    learning_step_count: int = 40
-    # Above this mean lag of the holders, in entries, the rate is limited by its inverse square: lags have a long tail.
-    full_rate_lag: float = 0.02
-    min_lagging_rate: float = 0.008
-    min_lagging_freshness: float = 0.07  # The limit applies to an entry's freshness too, down to this value.
 
     # At a rate of 1 in a fleet of `reference_weight`: the singular value of each side of a rank-1 step, and the decay.
     step_size: float = 0.58
@@ -68,7 +62,6 @@ class StepPlan(NamedTuple):
     """`step_size` and `weight_decay` include `rate`. `vector_rate` scales the step of gains and running statistics."""
 
     rate: float
-    max_rate: float
     step_size: float
     vector_rate: float
     weight_decay: float
@@ -77,21 +70,19 @@ class StepPlan(NamedTuple):
     local_step_count: int
 
 
-def compute_step_plan(progress: Progress, lag: float = 0.0, weight: int = 0, entry_capacity: float = 1.0) -> StepPlan:
-    """Return the plan of the step that leads to `progress`, for holders that are `lag` entries behind on average.
+def compute_step_plan(progress: Progress, weight: int = 0, entry_capacity: float = 1.0) -> StepPlan:
+    """Return the plan of the step that leads to `progress`.
 
     An entry with a fraction of the usual `weight`, as after a failover, steps that fraction as far; 0 means the usual
     one. `entry_capacity` is below 1 if entries are small for the model. `averaging_rate` is the same on every CPU.
     """
     step_count, mean_weight = max(1, progress.step_count), progress.mean_weight or 1.0
     weight_fraction, fleet_size = weight / mean_weight or 1.0, mean_weight / PARAMETERS.reference_weight
-    max_rate = _compute_lag_limit(lag, step_count)
     scheduled_rate = max(_compute_scheduled_rate(step_count), PARAMETERS.fresh_rate * progress.freshness)
-    rate = min(scheduled_rate * weight_fraction, max_rate)
+    rate = min(scheduled_rate * weight_fraction, 1.0)
     fleet_factor = min(fleet_size, PARAMETERS.max_weight_ratio) ** PARAMETERS.step_weight_exponent
     return StepPlan(
         rate=rate,
-        max_rate=max_rate,
         step_size=progress.training_fraction * rate * PARAMETERS.step_size * fleet_factor,
         vector_rate=progress.training_fraction * min(1.0, weight_fraction),
         weight_decay=rate * PARAMETERS.weight_decay / fleet_size**PARAMETERS.decay_weight_exponent,
@@ -111,26 +102,9 @@ def is_converged(progress: Progress, entry_capacity: float) -> bool:
     return not progress.freshness and _compute_averaging_rate(progress, entry_capacity) < min_rate
 
 
-def limit_freshness(progress: Progress, lag: float) -> Progress:
-    """Return the progress for an entry whose holders are `lag` entries behind, and must still agree with each other."""
-    max_freshness = max(_compute_lag_limit(lag, progress.step_count), PARAMETERS.min_lagging_freshness)
-    if progress.freshness <= max_freshness:
-        return progress
-    return replace(progress, scaled_freshness=round(FRESHNESS_UNITS * max_freshness))
-
-
 def _compute_scheduled_rate(step_count: int) -> float:
     rate: float = min(1.0, PARAMETERS.full_rate_step_count / step_count) ** PARAMETERS.rate_exponent
     return max(rate, PARAMETERS.min_rate)
-
-
-def _compute_lag_limit(lag: float, step_count: int) -> float:
-    """The lowest limit starts at the scheduled rate and falls steeply."""
-    if step_count <= PARAMETERS.learning_step_count:
-        return 1.0
-    decline = (PARAMETERS.learning_step_count / step_count) ** 4
-    lowest_limit = max(_compute_scheduled_rate(PARAMETERS.learning_step_count) * decline, PARAMETERS.min_lagging_rate)
-    return max((PARAMETERS.full_rate_lag / max(lag, PARAMETERS.full_rate_lag)) ** 2, lowest_limit)
 
 
 def _compute_averaging_rate(progress: Progress, entry_capacity: float) -> float:

@@ -1,58 +1,67 @@
-import random
-from unittest.mock import Mock
+import pytest
 
-from sheafmesh.sync.log.builder import EntryBuilder
+from sheafmesh.sync.log import entry_size
 from sheafmesh.sync.log.entry import EntryFields
+from sheafmesh.sync.log.entry_size import compute_max_factor_bytes, is_hub_congested
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.progress import Progress
 
 
-def choose_factor_bytes(parent_step_count, step_count, overloaded_count=0):
-    builder = EntryBuilder("a", Mock(codec=Mock(minimum_bytes=100)), random.Random(0), 8_000, 0.0)
+def choose_size(parent, step_count, statistics, budget_bytes=8_000, is_fleet_large=False):
+    max_bytes = compute_max_factor_bytes(budget_bytes)
+    return int(entry_size.choose_factor_bytes(parent, Progress(step_count), statistics, max_bytes, is_fleet_large))
+
+
+def choose_size_after_small_entry(parent_step_count, step_count, overloaded_count=0):
     parent = EntryFields(origin=0, progress=Progress(parent_step_count), next_factor_bytes=200)
-    statistics = SubtreeStatistics(holder_count=20, overloaded_count=overloaded_count)
-    return builder._choose_factor_bytes(parent, Progress(step_count), statistics, max_rate=1.0)
+    return choose_size(parent, step_count, SubtreeStatistics(holder_count=20, overloaded_count=overloaded_count))
 
 
 def test_small_entries_recover_quickly_only_in_the_first_steps_and_without_overload():
-    assert choose_factor_bytes(5, 6) > 800
-    assert max(choose_factor_bytes(100, 101), choose_factor_bytes(5, 6, overloaded_count=1)) < 320
+    assert choose_size_after_small_entry(5, 6) > 800
+    assert max(choose_size_after_small_entry(100, 101), choose_size_after_small_entry(5, 6, overloaded_count=1)) < 320
 
 
 def test_restart_of_the_schedule_restores_the_initial_size():
-    assert choose_factor_bytes(100, 3) > 1_200
+    assert choose_size_after_small_entry(100, 3) > 1_200
 
 
 def test_large_fleet_has_smaller_entries_the_deeper_its_mesh_is():
-    builder = EntryBuilder("a", Mock(codec=Mock(minimum_bytes=100)), random.Random(0), 40_000, 0.0)
-
-    def choose_size(holder_count, path_delay):
+    def choose(holder_count, path_delay):
         parent = EntryFields(origin=0, progress=Progress(30), next_factor_bytes=8000, mean_path_delay=5000)
-        statistics = SubtreeStatistics(holder_count, path_delay_sum=holder_count * path_delay)
-        return builder._choose_factor_bytes(parent, Progress(31), statistics, max_rate=1.0)
+        return choose_size(
+            parent, 31, SubtreeStatistics(holder_count, path_delay_sum=holder_count * path_delay), 40_000
+        )
 
-    assert choose_size(50, 900) > 8000 > choose_size(500, 50) > choose_size(500, 900) > choose_size(500, 4000) == 1095
-    assert choose_size(500, 300) == choose_size(500, 50)
+    assert choose(50, 900) > 8000 > choose(500, 50) > choose(500, 900) > choose(500, 4000) == 1095
+    assert choose(500, 300) == choose(500, 50)
 
 
 def test_new_log_has_the_initial_size_until_a_survey_shows_a_large_fleet():
-    builder = EntryBuilder("a", Mock(codec=Mock(minimum_bytes=100)), random.Random(0), 8_000, 0.0)
-    initial_bytes = builder._choose_factor_bytes(EntryFields(), Progress(), SubtreeStatistics(1), max_rate=1.0)
+    initial_bytes = choose_size(EntryFields(), 0, SubtreeStatistics(1))
     first_entry = EntryFields(index=1, origin=1, next_factor_bytes=initial_bytes)
-
-    def choose_size(holder_count):
-        return builder._choose_factor_bytes(first_entry, Progress(1), SubtreeStatistics(holder_count), max_rate=1.0)
-
-    assert choose_size(20) >= initial_bytes > 1_200
-    assert choose_size(100) < 830
+    assert choose_size(first_entry, 1, SubtreeStatistics(20)) >= initial_bytes > 1_200
+    assert choose_size(first_entry, 1, SubtreeStatistics(100)) < 830
 
 
 def test_new_log_of_a_large_fleet_has_half_of_the_greatest_size():
-    store = Mock(codec=Mock(minimum_bytes=100))
-    builder = EntryBuilder("a", store, random.Random(0), 40_000, 0.0, is_fleet_large=True)
-    assert builder._choose_factor_bytes(EntryFields(), Progress(), SubtreeStatistics(1), max_rate=1.0) == 5067
+    assert choose_size(EntryFields(), 0, SubtreeStatistics(1), 40_000, is_fleet_large=True) == 5067
 
 
 def test_small_entries_regain_the_reduced_size_quickly_while_the_fleet_learns_fastest():
-    assert 400 < choose_factor_bytes(15, 16) < 830
-    assert choose_factor_bytes(15, 16, overloaded_count=1) < 220
+    assert 400 < choose_size_after_small_entry(15, 16) < 830
+    assert choose_size_after_small_entry(15, 16, overloaded_count=1) < 220
+
+
+@pytest.mark.parametrize(("holder_count", "expected"), [(9, True), (60, True), (90, False), (5000, False)])
+def test_log_yields_only_to_a_relay_whose_own_neighbors_are_many_of_its_holders(holder_count, expected):
+    parent = EntryFields(origin=0, progress=Progress(30), next_factor_bytes=800, mean_holder_count=holder_count)
+    statistics = SubtreeStatistics(holder_count=1, waiting_count=8)
+    assert is_hub_congested(parent, statistics) == expected
+    assert (choose_size(parent, 31, statistics) < 800) == expected
+
+
+def test_entries_have_their_initial_size_as_soon_as_a_congestion_ends():
+    parent = EntryFields(origin=0, progress=Progress(100), next_factor_bytes=120, skipped_round_count=3)
+    assert choose_size(parent, 101, SubtreeStatistics(9)) > 1_200
+    assert choose_size(parent, 101, SubtreeStatistics(9, max_factor_bytes=400)) == 400

@@ -2,17 +2,16 @@
 
 import random
 from collections.abc import Callable
-from math import ceil, floor, inf
+from math import ceil, floor
 
 import numpy as np
 from msgspec.structs import replace
 
-from sheafmesh.config import FleetDefinition
 from sheafmesh.sync.log.deletions import Deletion
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields, Term
-from sheafmesh.sync.log.lag import compute_fleet_lag
+from sheafmesh.sync.log.entry_size import choose_factor_bytes, compute_max_factor_bytes, is_hub_congested
 from sheafmesh.sync.log.ledger import LOG_NONCE_COUNT, Credit, Ledger
-from sheafmesh.sync.log.messages import CHUNK_BYTES, SubtreeStatistics
+from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, SUMS
 from sheafmesh.sync.log.retraining import advance_branch
 from sheafmesh.sync.log.rotation import is_handover_due
@@ -20,23 +19,12 @@ from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Part
 from sheafmesh.sync.log.tally import Revert, advance_checks, record_revert
 from sheafmesh.sync.outer import build_entry_factor
-from sheafmesh.sync.plan import PARAMETERS as PLAN
-from sheafmesh.sync.plan import compute_step_plan, limit_freshness
+from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.progress import Progress
 
 _ORIGIN_DRAW_COUNT = 1000
 # Even the first entry of a term is a snapshot entry if the last one is this far back.
 FORCED_SNAPSHOT_INTERVAL = CATCH_UP.max_snapshot_interval + 3
-
-
-def compute_modality_budget_bytes(fleet: FleetDefinition) -> float:
-    """Return the budget divided by the number of logs that a node holds or relays."""
-    return fleet.budget_bytes / len({*fleet.encoders, *(fleet.relayed_logs or ())})
-
-
-def compute_max_factor_bytes(modality_budget_bytes: float) -> float:
-    """Return the size that a log's factors reach unless links or relays limit it."""
-    return ENTRIES.factor_budget_fraction * modality_budget_bytes - ENTRIES.factor_overhead_bytes
 
 
 class EntryBuilder:
@@ -83,7 +71,9 @@ class EntryBuilder:
         """
         parent, index = head.fields, head.index + 1
         factor, weight, contributor_count = b"", 0, 0
-        mean_lag = compute_fleet_lag(parent, statistics)
+        is_snapshot = self.revert is not None or self._is_snapshot_due(parent, statistics, is_new_term)
+        if is_snapshot and is_hub_congested(parent, statistics):
+            total = None  # Each neighbour of the hub needs this entry, whose size was set before the congestion.
         if total is not None:
             weight, contributor_count = total.weight, total.contributor_count
         deletions = self._store.order.deletions
@@ -100,13 +90,11 @@ class EntryBuilder:
         support_growth = 1 + round(progress.training_fraction * statistics.labels.label_count)
         support = parent.support + (1 + parent.skipped_round_count + self.lead_entry_count) * support_growth
         ledger = self._add_lead(ledger, progress, statistics.labels.label_count)
-        progress = limit_freshness(progress, mean_lag / FRACTION_UNITS)
-        plan = compute_step_plan(progress, mean_lag / FRACTION_UNITS, weight)
+        plan = compute_step_plan(progress, weight)
         if total is not None:
             basis = self._store.get_basis(head)
             factor = build_entry_factor(self._store.codec, total.values, weight, basis, plan, self._pretrained_fraction)
         term_start_index = index if is_new_term else parent.term_start_index
-        is_snapshot = self.revert is not None or self._is_snapshot_due(parent, statistics, is_new_term)
         if is_new_term:
             # The first entry of a term has few contributors, whatever the size of the fleet.
             contributor_count = parent.mean_contributor_count
@@ -121,11 +109,10 @@ class EntryBuilder:
         term_nonce = self._generator.getrandbits(32) if is_new_term else parent.term_nonce
         if head is GENESIS:
             ledger = Ledger(Credit(Deletion(term_nonce % LOG_NONCE_COUNT)))
-        is_stationary = progress.training_fraction < ENTRIES.max_stationary_fraction
         successor = best_holder[1] if best_holder and not is_new_term and is_handover_due(parent) else None
         is_next_entry_awaited = is_new_term or successor is not None or (statistics.needs_snapshot and not is_snapshot)
-        is_majority_waiting = statistics.is_congested and 2 * statistics.lagging_count > statistics.holder_count
-        skips_rounds = (is_majority_waiting or _yields_to_backlog(parent, statistics)) and not is_next_entry_awaited
+        skips_rounds = is_hub_congested(parent, statistics) and not is_next_entry_awaited
+        factor_bytes = choose_factor_bytes(parent, progress, statistics, self._max_factor_bytes, self._is_fleet_large)
         fields = EntryFields(
             index=index,
             origin=origin,
@@ -143,30 +130,19 @@ class EntryBuilder:
             support=support,
             snapshot_index=index if is_snapshot else parent.snapshot_index,
             logged_bytes=0 if is_snapshot else parent.logged_bytes + len(factor),
-            next_factor_bytes=self._choose_factor_bytes(parent, progress, statistics, plan.max_rate),
+            next_factor_bytes=max(self._store.codec.minimum_bytes, int(factor_bytes)),
             mean_path_delay=mean_path_delay,
-            mean_lag=mean_lag,
             factor=factor,
             term_nonce=term_nonce,
             ledger=ledger,
             previous_term_id=head.term_id if is_new_term else parent.previous_term_id,
             recent_terms=self._get_terms()[-ENTRIES.snapshot_term_count :] if is_snapshot else (),
             holder_count=statistics.holder_count,
-            restores_anchor=is_snapshot and is_stationary and self.is_step_deferred(parent, statistics),
             is_resigning=self.is_resigning and not is_new_term,
             checks=checks,
             skipped_round_count=self._congested_interval - 1 if skips_rounds else 0,
         )
         return Entry.create(fields)
-
-    def is_step_deferred(self, parent: EntryFields, statistics: SubtreeStatistics) -> bool:
-        """Return whether the entry after `parent` must be empty, to leave a relay's budget to its backlog.
-
-        Every holder that downloads a snapshot also needs its entry, whose size `parent` set before the request.
-        """
-        if not _yields_to_backlog(parent, statistics):
-            return statistics.overloaded_count > 0 and self._is_snapshot_granted(parent, statistics)
-        return parent.next_factor_bytes > self._store.codec.minimum_bytes
 
     def _add_lead(self, ledger: Ledger, progress: Progress, label_count: int) -> Ledger:
         """Return `ledger` with the evidence that `lead_entry_count` further entries on `label_count` labels give."""
@@ -188,72 +164,11 @@ class EntryBuilder:
         interval = parent.index + 1 - parent.snapshot_index
         if is_new_term:
             return interval >= FORCED_SNAPSHOT_INTERVAL
-        # Its rounding moves the outputs about as far as the disagreement threshold, so no holder should miss it.
-        is_complete = (
-            statistics.labels.stored_weight >= ENTRIES.complete_survey_fraction * parent.progress.known_stored_weight
-        )
-        is_early = is_complete and parent.mean_lag > 0 and interval >= ENTRIES.early_snapshot_interval
-        return self._is_snapshot_granted(parent, statistics) or is_early or interval >= CATCH_UP.max_snapshot_interval
-
-    def _is_snapshot_granted(self, parent: EntryFields, statistics: SubtreeStatistics) -> bool:
-        logged_fraction = parent.logged_bytes / self._store.snapshot_bytes
-        # Each leaf of a congested relay would otherwise fetch the last snapshot and all entries after it.
-        saves_copies = logged_fraction >= CATCH_UP.congested_snapshot_fraction and _yields_to_backlog(
-            parent, statistics
-        )
-        is_worthwhile = saves_copies or logged_fraction >= CATCH_UP.snapshot_request_fraction
+        is_worthwhile = parent.logged_bytes >= CATCH_UP.snapshot_request_fraction * self._store.snapshot_bytes
         min_interval = ENTRIES.min_snapshot_interval * (1 if is_worthwhile else 3)
-        is_needed = statistics.needs_snapshot or saves_copies
-        return is_needed and parent.index + 1 - parent.snapshot_index >= min_interval
-
-    def _choose_factor_bytes(
-        self, parent: EntryFields, progress: Progress, statistics: SubtreeStatistics, max_rate: float
-    ) -> int:
-        """Increase the size gradually, and decrease it in proportion to the late sums and the overloaded links."""
-        if _yields_to_backlog(parent, statistics):
-            return self._store.codec.minimum_bytes
-        max_bytes, holder_count = self._max_factor_bytes, max(1, statistics.holder_count, parent.mean_holder_count)
-        is_lagging = statistics.lagging_count > ENTRIES.max_lagging_fraction * holder_count
-        is_early = progress.step_count < ENTRIES.full_size_step_count
-        factor_bytes, increase_bytes = float(parent.next_factor_bytes), ENTRIES.increase_fraction * max_bytes
-        # A new log has not been overloaded yet, so it must find the limit slowly.
-        if progress.step_count <= PLAN.full_rate_step_count and not (statistics.overloaded_count or parent.origin):
-            increase_bytes += ENTRIES.early_recovery_fraction * (max_bytes - factor_bytes - increase_bytes)
-        else:  # Overload is reported several entries late, so a small size grows in proportion to itself.
-            increase_bytes *= min(1.0, factor_bytes / (ENTRIES.initial_factor_fraction * max_bytes))
-            if is_early and not statistics.overloaded_count:
-                missing_bytes = ENTRIES.reduced_factor_fraction * max_bytes - factor_bytes
-                increase_bytes = max(increase_bytes, ENTRIES.early_recovery_fraction * missing_bytes)
-        factor_bytes = min(max_bytes, factor_bytes + increase_bytes)
-        if not parent.next_factor_bytes or (is_early and progress.step_count < parent.progress.step_count):
-            factor_bytes = max(factor_bytes, ENTRIES.initial_factor_fraction * max_bytes)
-        if max_rate < ENTRIES.min_full_size_rate or (is_lagging and not is_early):
-            factor_bytes = min(factor_bytes, ENTRIES.catch_up_factor_fraction * max_bytes)
-        # Smaller entries do not mend failing links, so only a relay's budget takes them below `reduced_bytes`.
-        reduced_bytes = min(factor_bytes, ENTRIES.reduced_factor_fraction * max_bytes)
-        late_fraction = 1.0 if is_lagging else statistics.late_count / holder_count
-        factor_bytes = max(reduced_bytes, factor_bytes * (1 - late_fraction))
-        if holder_count >= SUMS.sufficient_contributor_count or (self._is_fleet_large and parent.origin):
-            factor_bytes = min(reduced_bytes, _limit_by_depth(parent, statistics))
-            if parent.origin:  # The floods of the first election overload relays, whatever the size.
-                return max(self._store.codec.minimum_bytes, int(factor_bytes))
-        if statistics.max_factor_bytes is None:
-            factor_bytes *= 1 - ENTRIES.overload_gain * min(1.0, statistics.overloaded_count / holder_count)
-        factor_bytes = min(factor_bytes, statistics.max_factor_bytes or factor_bytes)
-        return max(self._store.codec.minimum_bytes, int(factor_bytes))
-
-
-def _limit_by_depth(parent: EntryFields, statistics: SubtreeStatistics) -> float:
-    """Return the factor size for the mesh's depth in time. The smoothed delay would lag, and shrink it too far."""
-    if not statistics.path_delay_sum:
-        return inf
-    max_delay_sum = ENTRIES.max_mean_path_delay_rounds * FRACTION_UNITS * statistics.holder_count
-    return max(CHUNK_BYTES, parent.next_factor_bytes * max_delay_sum / statistics.path_delay_sum)
-
-
-def _yields_to_backlog(parent: EntryFields, statistics: SubtreeStatistics) -> bool:
-    """Small entries in the first steps of the rate schedule would lower the fleet's final accuracy."""
-    return statistics.is_congested and parent.progress.step_count >= ENTRIES.full_size_step_count
+        # Each neighbour of a congested hub would otherwise fetch its own copy of those entries.
+        is_needed = statistics.needs_snapshot or (is_worthwhile and is_hub_congested(parent, statistics))
+        return interval >= (min_interval if is_needed else CATCH_UP.max_snapshot_interval)
 
 
 def _update_statistics_means(parent: EntryFields, statistics: SubtreeStatistics) -> tuple[int, int]:

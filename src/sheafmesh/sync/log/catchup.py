@@ -113,7 +113,7 @@ class CatchUp:
             yield key, entry, oldest
 
     def _choose_plan(self, head: Entry) -> _Plan:
-        """Entries shrink during a catch-up, so the missing ones may be as large as the tip's."""
+        """Entries shrink while a hub is congested, so the missing ones may be as large as the tip's."""
         best, store, tip = _Plan(inf, [], []), self._store, self.chain.tip
         entry_bytes = estimate_message_bytes(max(head.fields.next_factor_bytes, tip.fields.next_factor_bytes))
         keys: list[ObjectKey] = []
@@ -166,11 +166,12 @@ class CatchUp:
 
 
 def _estimate_gap_bytes(entry: Entry, first_index: int, entry_bytes: int) -> int:
-    """Return the size of the ancestors of `entry` from `first_index` on. Its `logged_bytes` limit the latest ones."""
-    count = entry.index - first_index
-    logged_count = max(0, min(count, entry.index - 1 - entry.fields.snapshot_index))
-    max_logged_bytes = entry.fields.logged_bytes + logged_count * estimate_message_bytes(0)
-    return (count - logged_count) * entry_bytes + min(logged_count * entry_bytes, max_logged_bytes)
+    """Return the size of the ancestors of `entry` from `first_index` on. Its `logged_bytes` give their mean size."""
+    fields, count = entry.fields, entry.index - first_index
+    logged_count = entry.index - 1 - fields.snapshot_index
+    if logged_count > 0:
+        entry_bytes = estimate_message_bytes((fields.logged_bytes - len(fields.factor)) // logged_count)
+    return count * entry_bytes
 
 
 def get_snapshot_key(entry: Entry, index: int | None = None) -> ObjectKey:

@@ -18,19 +18,18 @@ from math import inf
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import FRACTION_UNITS, Kind, ObjectKey
 from sheafmesh.sync.log.flood import Flood
-from sheafmesh.sync.log.messages import Announcement, Chunk, Request, Span, SubtreeStatistics, create_spans
-from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD, SUMS
+from sheafmesh.sync.log.messages import Announcement, Chunk, Request, Span, create_spans
+from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD
 from sheafmesh.sync.log.state import LogState, Role
 from sheafmesh.sync.log.store import ObjectStore
 
 
 class Downloader:
-    """One modality's requests. A holder sets the first three attributes. Set `timer` to -inf after a change."""
+    """One modality's requests. A holder sets the first two attributes. Set `timer` to -inf after a change."""
 
     def __init__(self, modality: int, state: LogState, channel: Channel, store: ObjectStore, flood: Flood) -> None:
         self.own_keys: list[ObjectKey] = []
         self.needs_snapshot = False
-        self.behind_since = inf
         self.timer = inf
         self._modality = modality
         self._state = state
@@ -152,7 +151,7 @@ class Downloader:
         """Send the requests that are due, and return the time of the next."""
         if time < self.timer:
             return self.timer
-        children, head = self._flood.summarize_requests(time), self._position.head
+        head = self._position.head
         demand, standing_keys = self._collect_demand(time)
         self.timer = self._update_head_request(demand, time)
         masks: defaultdict[str, dict[ObjectKey, int]] = defaultdict(dict)
@@ -173,13 +172,13 @@ class Downloader:
             for peer_id, _ in filter(None, (self._standing_request, standing_request)):
                 self._due_peers.setdefault(peer_id, False)
             self._standing_request = standing_request
-        needs_snapshot = self._is_snapshot_needed(children)
+        needs_snapshot = self.is_snapshot_needed(time)
         if needs_snapshot and not self._was_snapshot_needed and (receiver_id := self._get_report_receiver()):
             self._due_peers.setdefault(receiver_id, False)
         self._was_snapshot_needed = needs_snapshot
         for peer_id in dict.fromkeys([*masks, *self._requested_keys, *self._due_peers]):
             if peer_id in self._due_peers or masks[peer_id].keys() != self._requested_keys.get(peer_id, set()):
-                self._send_request(peer_id, masks[peer_id], children, time)
+                self._send_request(peer_id, masks[peer_id], time)
             if not masks[peer_id]:
                 self._requested_keys.pop(peer_id, None)
         self.timer = min(self.timer, inf if source is None else self._backlog_time)
@@ -195,6 +194,10 @@ class Downloader:
                     demand[key] = demand.get(key, 0) | mask
         missing_keys = [key for key in demand if key[0] is not Kind.HEADER and not self._store.has_object(key)]
         return {key: demand[key] for key in missing_keys}, standing_keys
+
+    def is_snapshot_needed(self, time: float) -> bool:
+        """Return whether this node or a holder below it needs the sequencer to take a new snapshot."""
+        return self.needs_snapshot or (self._flood.is_snapshot_requested(time) and not self.has_recent_snapshot())
 
     def has_recent_snapshot(self) -> bool:
         """Return whether the head's term has a snapshot that a new one would not improve on."""
@@ -342,9 +345,7 @@ class Downloader:
                     self._due_peers[peer_id] = True
         return self._poll_time
 
-    def _send_request(
-        self, peer_id: str, masks: dict[ObjectKey, int], children: SubtreeStatistics, time: float
-    ) -> None:
+    def _send_request(self, peer_id: str, masks: dict[ObjectKey, int], time: float) -> None:
         """Give credit only to a neighbour that has been heard, since the chunks of any other are probably lost."""
         channel = self._channel
         recent_time = min(self._request_times[peer_id], time - FLOOD.credit_timeouts * channel.compute_timeout())
@@ -353,7 +354,6 @@ class Downloader:
         (self._peers_without_credit.add if needs_credit else self._peers_without_credit.discard)(peer_id)
         is_head_source = self._head_request is not None and self._head_request[0] == peer_id
         standing_peer_id, standing_span = self._standing_request or (None, None)
-        is_reported = peer_id == self._get_report_receiver()
         request = Request(
             self._modality,
             create_spans(masks),
@@ -361,8 +361,7 @@ class Downloader:
             standing_span if peer_id == standing_peer_id else None,
             has_credit,
             self._due_peers.pop(peer_id, False) or needs_credit,
-            is_reported and self._is_snapshot_needed(children),
-            is_reported * (children.lagging_count + (time > self.behind_since + SUMS.lagging_rounds)),
+            self._was_snapshot_needed and peer_id == self._get_report_receiver(),
             self._is_trunk or time < self._standing_end_time or self._position.head.fields.is_broadcast,
         )
         channel.send_message(peer_id, request, time)
@@ -370,11 +369,8 @@ class Downloader:
         if peer_id == self._backlog_source:
             self._received_bytes, self._backlog_time = 0, channel.compute_poll_time(time)
 
-    def _is_snapshot_needed(self, children: SubtreeStatistics) -> bool:
-        return self.needs_snapshot or (children.needs_snapshot and not self.has_recent_snapshot())
-
     def _get_report_receiver(self) -> str | None:
-        """Return the only neighbour that gets the children's state, so that it counts once."""
+        """Return the neighbour that is told of the need for a snapshot."""
         return self._backlog_source or (self._standing_request[0] if self._standing_request else None)
 
     def _get_missing_mask(self, key: ObjectKey, mask: int) -> int:

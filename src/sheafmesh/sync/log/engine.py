@@ -169,7 +169,7 @@ class LogEngine:
         self._advance_time(time)
         training_rounds = min(abs(time - self._training_start_time), 0.5)
         self._channel.training_rounds += 0.4 * (training_rounds - self._channel.training_rounds)
-        is_congested = self._uploader.update_congestion(time)
+        is_congested = self._uploader.update_congestion(time) > 0
         # If most holders are beyond its neighbours, a busy node's delays add to those of other relays.
         holder_count = max(relay.state.position.head.fields.mean_holder_count for relay in self._relays)
         is_congested |= holder_count > 2 * (1 + len(self._channel.port.get_live_peers())) and self._channel.is_busy()

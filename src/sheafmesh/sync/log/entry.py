@@ -76,14 +76,14 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     logged_bytes: Count = 0  # Of the factors after that snapshot entry.
     next_factor_bytes: Count = 0
     mean_path_delay: Fraction = 0  # How long the average holder's sum has recently taken to the sequencer.
-    mean_lag: Fraction = 0  # The recent peak of the average holder's lag; see `compute_fleet_lag`.
+    unused_mean_lag: Fraction = 0  # Of protocol versions up to 5.
     factor: bytes = b""
     term_nonce: Count = 0  # Random, since a sequencer whose disk was restored can repeat a term's number.
     ledger: Ledger = Ledger()
     previous_term_id: Count = 0  # Of the entry before `term_start_index`.
     recent_terms: tuple[Term, ...] = ()  # Only in a snapshot entry, which replaces its ancestors.
     holder_count: Count = 0  # Of this entry's survey.
-    restores_anchor: bool = False  # Whether this snapshot entry omits the deviation from the anchor.
+    restores_anchor: bool = False  # Up to protocol version 5, a snapshot could omit the deviation from the anchor.
     is_resigning: bool = False  # Whether the sequencer asks for a successor, since a failing link has cut it off.
     checks: EntryChecks = EntryChecks()
     # The number of rounds after this one in which the sequencer appends no entry, since a relay is congested.

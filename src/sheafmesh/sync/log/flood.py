@@ -15,7 +15,7 @@ from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log.blob import Blob
 from sheafmesh.sync.log.channel import Channel, estimate_message_bytes
 from sheafmesh.sync.log.entry import Entry, Kind, ObjectKey
-from sheafmesh.sync.log.messages import Announcement, Chunk, DeletionReport, Request, SubtreeStatistics
+from sheafmesh.sync.log.messages import Announcement, Chunk, DeletionReport, Request
 from sheafmesh.sync.log.parameters import ELECTION, FLOOD, SUMS
 from sheafmesh.sync.log.route import extend_path
 from sheafmesh.sync.log.state import FloodPosition, LogState, Role
@@ -176,7 +176,7 @@ class Flood:
         """Push a new head to the neighbours whose requests include it, and begin to announce it to the others."""
         position, key = self._state.position, self._state.position.head.key
         self._unannounced_peers = peer_ids = self.list_uninformed_peers(key) if position.is_flooded else []
-        self._uploader.holder_counts[self._modality] = position.head.fields.mean_holder_count
+        self._uploader.record_position(self._modality, position)
         self._generator.shuffle(peer_ids)
         peer_ids.sort(key=lambda peer_id: peer_id in self.announcements and not self.announcements[peer_id].is_at_head)
         for peer_id, upload in sorted(self.uploads.items(), key=lambda item: not item[1].request.is_essential):
@@ -228,25 +228,9 @@ class Flood:
         if head_key not in (None, upload.admitted_key):
             self._admit_request(peer_id, head_key, time, is_forced=not 0 < request.attempt < FLOOD.forcing_attempt)
 
-    def summarize_requests(self, time: float) -> SubtreeStatistics:
-        """Return what the open requests say about the holders below. Unlike offers, they outlast a link's outage.
-
-        A holder may fetch its backlog from below. That count would return to it, and grow with each request.
-        """
-        requests = {
-            peer_id: upload.request
-            for peer_id, upload in self.uploads.items()
-            if time < upload.request_time + (FLOOD.standing_entry_count if upload.pending else 1)
-        }
-        counts = {peer_id: item.lagging_count for peer_id, item in requests.items()}
-        for backlog in self._uploader.list_snapshot_backlogs():
-            if backlog.modality == self._modality:
-                counts[backlog.peer_id] = max(backlog.lagging_count, counts.get(backlog.peer_id, 0))
-        upstream = self._state.position.upstream
-        return SubtreeStatistics(
-            lagging_count=sum(count for peer_id, count in counts.items() if peer_id not in upstream),
-            needs_snapshot=any(item.needs_snapshot for item in requests.values()),
-        )
+    def is_snapshot_requested(self, time: float) -> bool:
+        """Return whether a holder below needs a new snapshot. Unlike a survey, a request outlasts a link's outage."""
+        return any(upload.request.needs_snapshot and upload.is_open(time) for upload in self.uploads.values())
 
     def _announce_head(self, peer_id: str, time: float) -> None:
         """The chunks of a broadcast entry precede its announcement, which then causes no request."""

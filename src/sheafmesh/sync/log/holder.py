@@ -11,9 +11,8 @@ from sheafmesh.sync.exposure import ExposureLedger, ExposureTotal
 from sheafmesh.sync.log.catchup import CatchUp, get_snapshot_key
 from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.contributor import Contributor
-from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, Kind
+from sheafmesh.sync.log.entry import GENESIS, Kind
 from sheafmesh.sync.log.labels import LabelSummary
-from sheafmesh.sync.log.lag import LagMeter
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.relay import Participant, Relay
@@ -43,7 +42,6 @@ class Holder(Participant):
         self.voter = Voter(sensor, context.records, relay)
         self._sequencer = Sequencer(context.config, relay, self._follower, self.voter, pretrained_fraction)
         self._contributor = Contributor(sensor, context, relay.store, relay.accumulator, self._follower.chain.tip)
-        self._lag_meter = LagMeter()
         self._labels, self._labels_expiry_time = LabelSummary(), -inf
         self._labels_entry_id = GENESIS.id
         self._contribution_time = inf
@@ -85,7 +83,6 @@ class Holder(Participant):
             holder_count=1,
             late_count=int(is_beyond_horizon(position) or self.is_contribution_pending()),
             path_delay_sum=position.path_delay,
-            lag_sum=round(self._lag_meter.mean_lag * FRACTION_UNITS),
             needs_snapshot=self._follower.needs_snapshot,
             best_holder=best_holder,
             tally=self.voter.create_tally(points, time),
@@ -94,7 +91,6 @@ class Holder(Participant):
         return statistics.merge(own_statistics)
 
     def handle_new_head(self, time: float) -> None:
-        self._lag_meter.record_position(self._state.position, self._follower.chain.tip)
         if self._relay.snapshots.get_progress_time(self._relay.modality) >= self._head_time:
             self._follower.record_progress()
         self._head_time = time
@@ -260,7 +256,6 @@ class Holder(Participant):
         downloader.own_keys = [key for key in keys if key[0] is Kind.ENTRY]
         # Each snapshot entry rounds the weights of all holders, so a faulty one waits for the periodic ones.
         downloader.needs_snapshot = catch_up.needs_snapshot and not self._relay.quarantine.get_fault(time)
-        downloader.behind_since = catch_up.behind_since
         self._state.set_tip(catch_up.chain.tip)
         if old_tip is not GENESIS and old_tip.hash not in catch_up.chain.offsets:
             self._relay.channel.port.count_event("branch_switches")

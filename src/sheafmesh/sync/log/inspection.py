@@ -10,7 +10,7 @@ import logging
 
 from sheafmesh.sync.engine import Fault
 from sheafmesh.sync.log.channel import Channel
-from sheafmesh.sync.log.entry import FRACTION_UNITS, Entry
+from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.messages import Complaint, SubtreeStatistics, Sum
 from sheafmesh.sync.log.parameters import CHECKS, FLOOD
 from sheafmesh.sync.log.quarantine import Quarantine
@@ -100,7 +100,7 @@ class Inspector:
         codec, basis, fields = self._store.codec, self._store.get_basis(parent), entry.fields
         inputs = [factor for _, factor in self._accumulator.last_inputs]
         step = codec.decode_factor(fields.factor, basis)
-        plan = compute_step_plan(fields.progress, fields.mean_lag / FRACTION_UNITS, fields.weight)
+        plan = compute_step_plan(fields.progress, fields.weight)
         is_correct = compute_step_alignment(codec, step, inputs, basis) >= CHECKS.min_step_alignment
         is_correct &= compute_step_size(codec, step, basis) <= CHECKS.max_step_size_ratio * plan.step_size
         if not is_correct:

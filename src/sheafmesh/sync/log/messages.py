@@ -92,7 +92,6 @@ class Request(Message, tag=1, frozen=True):
     has_credit: bool = True
     needs_answer: bool = False
     needs_snapshot: bool = False
-    lagging_count: Count = 0  # Of the holders, from the sender down, that are slow to catch up.
     is_essential: bool = False  # Whether the standing span is served without admission.
 
 
@@ -118,32 +117,28 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
     """What a subtree reports to the sequencer. It steers steps, entry sizes, deadlines, snapshots and handovers."""
 
     holder_count: Count = 0
-    lagging_count: Count = 0  # The greatest number of lagging holders whose requests reach one node.
     late_count: Count = 0  # Of the contributions that missed the last entry, or would miss the next.
     path_delay_sum: Count = 0
-    lag_sum: Count = 0  # Of the holders' `LagMeter.mean_lag`, in units of a `Fraction`.
     overloaded_count: Count = 0  # Of the children whose chunks wait for their parent's budget.
     needs_snapshot: bool = False
     best_holder: tuple[int, str] | None = None  # Its score as a sequencer, and its id.
     labels: LabelSummary = LabelSummary()  # Of the holders that train from the head.
     max_factor_bytes: Count | None = None  # What the worst relay can carry, if it is overloaded or has a slow uplink.
-    is_congested: bool = False  # See `Uploader.update_congestion`.
+    waiting_count: Count = 0  # The most neighbours that wait for backlog at one congested relay.
     tally: Tally = Tally()
 
     def merge(self, other: "SubtreeStatistics") -> "SubtreeStatistics":
         """Return the statistics of both subtrees."""
         return SubtreeStatistics(
             self.holder_count + other.holder_count,
-            max(self.lagging_count, other.lagging_count),
             self.late_count + other.late_count,
             self.path_delay_sum + other.path_delay_sum,
-            self.lag_sum + other.lag_sum,
             self.overloaded_count + other.overloaded_count,
             self.needs_snapshot or other.needs_snapshot,
             max(filter(None, (self.best_holder, other.best_holder)), default=None),
             self.labels.merge(other.labels),
             min(filter(None, (self.max_factor_bytes, other.max_factor_bytes)), default=None),
-            self.is_congested or other.is_congested,
+            max(self.waiting_count, other.waiting_count),
             self.tally.merge(other.tally),
         )
 

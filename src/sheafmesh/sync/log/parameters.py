@@ -32,7 +32,7 @@ class FloodParameters:
     overload_phase: float = 0.6
     # An overload that has recurred for this long, without a gap of this length, limits the size of all entries.
     lasting_overload_rounds: float = 1.9
-    # One for which few of the fleet's holders wait must last up to this long, which a local fault's catch-up does not.
+    # One at a relay whose neighbours are few of the holders must last up to this long, which a detour's does not.
     local_overload_rounds: float = 12.0
     # The limit outlasts the overload by this long, since entries would otherwise grow until it returns.
     size_limit_rounds: float = 256.0
@@ -91,8 +91,6 @@ class SumParameters:
     latest_training_phase: float = 0.7
     # The served weights count as in sync while they are at most this many entries behind the head.
     max_sync_lag: int = 2
-    # A holder that has been catching up for this long asks for smaller entries.
-    lagging_rounds: float = 1.0
     # A holder that falls behind usually lacks one entry, so training waits this long for the catch-up.
     gap_repair_rounds: float = 0.4
     # A holder's labels count for this long after its last update, since a slow holder does not have one in every round.
@@ -207,46 +205,31 @@ class ElectionParameters:
 
 @dataclass(frozen=True)
 class EntryParameters:
-    """The size of entries, the lag that limits their steps, and the spacing of snapshots."""
+    """The size of entries, and the spacing of snapshots."""
 
-    # The greatest factor is this fraction of a modality's budget, less the overhead. The next four are fractions of it.
+    # The greatest factor is this fraction of a modality's budget, less the overhead. The next three are of that.
     factor_budget_fraction: float = 0.265
     factor_overhead_bytes: int = 465
     initial_factor_fraction: float = 0.75
     increase_fraction: float = 0.06
     reduced_factor_fraction: float = 0.5  # The least for late sums, and the most in a large fleet.
-    catch_up_factor_fraction: float = 0.22
     # A large fleet's entries shrink until the average holder's sum takes this long, or until they fit in one chunk.
     # Most holders then still get an entry within its round. Bytes gain more accuracy than further contributors do.
     max_mean_path_delay_rounds: float = 0.42
-    max_lagging_fraction: float = 0.1
-    # Most accuracy is gained in this many steps from the start of the rate schedule, so lag does not shrink them.
-    full_size_step_count: int = 24
+    # Most accuracy is gained in this many steps from the start of the rate schedule.
+    early_step_count: int = 24
+    # A log yields to a congested relay whose waiting neighbours are this fraction of the holders, or early on that.
+    waiting_fraction: float = 0.1
+    early_waiting_fraction: float = 0.5
     # At the full rate, an entry without overload also regains this fraction of what it lacks, as after a join.
     early_recovery_fraction: float = 0.4
-    # A step that lag limits to less than this rate gains little from more bytes, and short entries are replayed sooner.
-    min_full_size_rate: float = 0.05
     overload_gain: float = 0.65
     # The entries and sums of a relay with a lasting overload must fit in this fraction of the budget, and those of
     # any node in this fraction of what its uplink carries in a round.
     relay_budget_fraction: float = 0.75
-    # Each neighbour behind which a holder lags needs its own copy of the backlog, and leaves them this part of that.
-    lagging_relay_fraction: float = 0.7
     new_log_entry_count: int = 6
     min_snapshot_interval: int = 4
-    # A fleet with lagging holders takes its periodic snapshot from this interval on, once a survey has this fraction.
-    early_snapshot_interval: int = 40
-    complete_survey_fraction: float = 0.95
-    # Below this training fraction, the deviation from the anchor is not worth a third of an overloaded relay's backlog.
-    max_stationary_fraction: float = 0.02
     snapshot_term_count: int = 12
-
-    # A holder that is this many entries behind still agrees at the scheduled rate.
-    tolerated_lag: int = 2
-    max_lag: int = 20
-    lag_smoothing: float = 1 / 32
-    # The holders that lag are seldom heard, so the fleet's lag is a peak that keeps this fraction with each entry.
-    peak_lag_decay: float = 0.99
 
 
 @dataclass(frozen=True)
@@ -276,8 +259,6 @@ class CatchUpParameters:
     always_replayed_count: int = 8
     # The sequencer grants that at once if the factors after the last snapshot amount to this fraction of its size.
     snapshot_request_fraction: float = 0.5
-    # It takes one unasked at this fraction while a relay is congested.
-    congested_snapshot_fraction: float = 0.125
 
     max_snapshot_interval: int = 64
     snapshot_capacity: int = 3

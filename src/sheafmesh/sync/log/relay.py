@@ -5,7 +5,6 @@ from collections.abc import Iterable
 from math import ceil, inf
 
 import numpy as np
-from msgspec.structs import replace
 
 from sheafmesh.sync.engine import FaultStatus, SyncContext
 from sheafmesh.sync.log.channel import Channel
@@ -183,14 +182,11 @@ class Relay:
     def create_statistics(self, time: float) -> SubtreeStatistics:
         """Remove the children's statistics, and return them merged with this node's."""
         self.inspector.finish_trace(time)
-        below = self.flood.summarize_requests(time)
-        needs_snapshot = below.needs_snapshot and not self.downloader.has_recent_snapshot()
-        below = replace(
-            below,
-            needs_snapshot=needs_snapshot,
+        below = SubtreeStatistics(
+            needs_snapshot=self.downloader.is_snapshot_needed(time),
             overloaded_count=self._uploader.count_overloaded_peers(time),
             max_factor_bytes=self._uploader.compute_max_factor_bytes(time),
-            is_congested=self._uploader.update_congestion(time) and self._uploader.compute_waiting_share(time) == 1,
+            waiting_count=self._uploader.update_congestion(time),
         )
         statistics = self._participant.extend_statistics(self.echo.take_statistics().merge(below), time)
         survey, head = self._deletion_survey, self.state.position.head
@@ -215,7 +211,7 @@ class Relay:
 
     def _update_prefetch(self, time: float) -> None:
         if self.state.role is Role.RELAY:
-            is_requested = self.flood.summarize_requests(time).needs_snapshot
+            is_requested = self.flood.is_snapshot_requested(time)
             self._prefetcher.update_demand(self.state.position.head, is_requested, time)
 
     def _handle_snapshot(self, time: float) -> None:

@@ -4,9 +4,10 @@ from functools import partial
 from math import inf
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.sync.log.builder import EntryBuilder, compute_modality_budget_bytes
+from sheafmesh.sync.log.builder import EntryBuilder
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.election import Election
+from sheafmesh.sync.log.entry_size import compute_modality_budget_bytes
 from sheafmesh.sync.log.messages import RevertOrder, SubtreeStatistics
 from sheafmesh.sync.log.parameters import CHECKS, ELECTION, FLOOD
 from sheafmesh.sync.log.relay import Relay
@@ -27,7 +28,7 @@ class Sequencer:
         self._order: RevertOrder | None = None
         self._order_survey_count = 0
         self._was_quarantined = False  # When it began its latest entry.
-        self._remaining_poll_count = self._deferred_count = 0
+        self._remaining_poll_count = 0
         self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
         self.election = Election(config, relay.channel, relay.flood.timeout, relay.generator)
         self._builder = EntryBuilder(
@@ -149,15 +150,9 @@ class Sequencer:
         # After a partition many holders can time out together. Their entries are empty, so forks cost little.
         is_usable = relay.accumulator.discard_unusable(position.head, time) and position.is_flooded
         is_recent = role is not Role.FOLLOWER or time - position.arrival_time < ELECTION.min_partition_timeout_rounds
-        is_deferred = self._builder.is_step_deferred(position.head.fields, statistics)
-        total = relay.accumulator.take_total(position.head) if is_usable and is_recent and not is_deferred else None
+        total = relay.accumulator.take_total(position.head) if is_usable and is_recent else None
         if total is not None and not relay.inspector.verify_total(total, time):
             total = None
-        if total is not None and self._deferred_count:
-            # The sums of several rounds are one step. Their whole weight would multiply its size.
-            age_rounds = max(0, position.head.fields.round - total.oldest_round)
-            total = total.average_rounds(1 + min(self._deferred_count, age_rounds))
-        self._deferred_count = self._deferred_count + 1 if is_deferred else 0
         outage_entry_count = self._outage_entry_count
         is_outage = self._update_outage(statistics, total.weight if total else 0)
         # No other holder may be able to append, so a quarantined one appends empty entries until it has a successor.

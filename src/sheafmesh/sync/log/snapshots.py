@@ -98,10 +98,10 @@ class SnapshotTransfer(Transfer):
         log.handle_snapshot(time)
 
     def _list_backlogs(self) -> Iterator[Backlog]:
-        for name, stream in self.streams.items():
+        for stream in self.streams.values():
             for peer_id, item in stream.requests.items():
                 byte_count = BLOCK_BYTES * max(0, stream.stored_count - item.latest.stored_count)
-                yield Backlog(_decode_name(name)[0], peer_id, item.arrival_time, byte_count, item.latest.waiting_count)
+                yield Backlog(peer_id, item.arrival_time, byte_count)
 
 
 def _encode_name(modality: int, key: ObjectKey) -> bytes:

@@ -4,7 +4,7 @@ Invariant: a contribution is in one accumulator or one sum at a time. Taking the
 """
 
 from dataclasses import dataclass
-from math import ceil, floor, inf
+from math import floor, inf
 
 import numpy as np
 
@@ -34,12 +34,6 @@ class Part:
     oldest_round: int
     snr: float = inf
     sender_id: str | None = None
-
-    def average_rounds(self, round_count: int) -> "Part":
-        """Return a factor with the same mean, and the weight and contributors of one of `round_count` rounds."""
-        weight, contributor_count = ceil(self.weight / round_count), ceil(self.contributor_count / round_count)
-        values = self.values * np.float32(weight / self.weight)
-        return Part(self.entry, values, b"", weight, contributor_count, self.oldest_round)
 
 
 def is_on_branch(entry: Entry, head: Entry) -> bool:

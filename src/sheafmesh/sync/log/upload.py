@@ -5,7 +5,7 @@ credit for a few chunks, which bounds what a link that has failed can waste. Chu
 others are *backlog*, of which each chunk is sent once before any is sent twice, since neighbours pass it on.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from math import inf
@@ -19,6 +19,7 @@ from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Kind, ObjectKey
 from sheafmesh.sync.log.messages import CHUNK_BYTES, Announcement, Chunk, Request, expand_spans
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, FLOOD, SUMS
+from sheafmesh.sync.log.state import FloodPosition
 from sheafmesh.sync.log.store import ObjectStore
 
 # Lagging neighbours starved above this share of the budget (journal/bug-minimum-budget-starves-leaves.md).
@@ -26,13 +27,11 @@ _MAX_LEAST_LOAD_SHARE = 0.55
 
 
 class Backlog(NamedTuple):
-    """What a neighbour has yet to get from this node. `lagging_count` holders, from it on, have long waited for it."""
+    """What a neighbour has yet to get from this node, for one of its requests."""
 
-    modality: int
     peer_id: str
     request_time: float
     byte_count: int
-    lagging_count: int
 
 
 @dataclass(slots=True)
@@ -70,6 +69,10 @@ class Upload:
             if key in self.pending and time < send_time + FLOOD.in_flight_timeouts * channel.compute_timeout():
                 self.pending[key] &= ~(1 << index)
 
+    def is_open(self, time: float) -> bool:
+        """Return whether the request is recent. One that is not yet answered lasts through an outage of its link."""
+        return time < self.request_time + (FLOOD.standing_entry_count if self.pending else 1)
+
     def get_waiting_time(self, chunk_class: int) -> float:
         """Return since when a chunk waits. Heads leave in the order of their requests, and backlog in turns."""
         return self.backlog_time if chunk_class else self.request_time
@@ -102,7 +105,7 @@ class Uploader:
 
     def __init__(self, channel: Channel, max_backlog_bytes: float) -> None:
         self.uploads: dict[int, dict[str, Upload]] = {}
-        self.holder_counts: dict[int, int] = {}  # By modality.
+        self._positions: dict[int, tuple[FloodPosition, FloodPosition]] = {}  # The last two, by modality.
         self.list_snapshot_backlogs: Callable[[], Iterable[Backlog]] = tuple
         self.timer = inf
         self._channel = channel
@@ -110,6 +113,10 @@ class Uploader:
         self._block_overload_time = self._saturation_end_time = -inf
         self._excess_time = self._congestion_start_time = self._congestion_end_time = -inf
         self._copy_time = self._overload_start_time = self._overload_time = self._limit_end_time = -inf
+
+    def record_position(self, modality: int, position: FloodPosition) -> None:
+        """Take this node's position in the flood of a modality's new head."""
+        self._positions[modality] = self._positions.get(modality, (position,))[-1], position
 
     def count_admitted_heads(self, time: float) -> tuple[int, int]:
         """Return how many copies of heads this round has, with the essential ones to come, and how many are unsent."""
@@ -129,84 +136,43 @@ class Uploader:
             peer_ids.update(item.peer_id for item in self.list_snapshot_backlogs() if item.byte_count)
         return len(peer_ids)
 
-    def list_backlogs(self, time: float) -> list[Backlog]:
-        """Return the entries and snapshots of the recent requests, as one item for each modality and neighbour."""
-        recent_time = time - FLOOD.lasting_overload_rounds
-        backlogs = {
-            (modality, peer_id): Backlog(
-                modality,
-                peer_id,
-                upload.request_time,
-                upload.count_backlog_bytes() or int(time <= upload.overload_end_time),
-                upload.request.lagging_count,
-            )
-            for modality, uploads in self.uploads.items()
-            for peer_id, upload in uploads.items()
-            if upload.request_time > recent_time
-        }
-        for item in self.list_snapshot_backlogs():
-            if other := backlogs.get(item[:2]):
-                item = Backlog(
-                    *item[:3], item.byte_count + other.byte_count, max(item.lagging_count, other.lagging_count)
-                )
-            if item.request_time > recent_time:
-                backlogs[item[:2]] = item
-        return list(backlogs.values())
+    def update_congestion(self, time: float) -> int:
+        """Return how many neighbours wait for backlog if the node is *congested*, and otherwise 0.
 
-    def update_congestion(self, time: float) -> bool:
-        """Return whether the node is *congested*: it is sending a backlog that has exceeded `max_backlog_bytes`.
-
-        Links that lose most chunks never drain it, so congestion also ends when working links would have done so.
-        A saturated node is congested while any holder lags behind it, since smaller entries cannot drain its backlog.
+        It is congested while it sends a backlog that has exceeded `max_backlog_bytes`. Links that lose most chunks
+        never drain that, so congestion also ends when working links would have done so. A saturated node is congested
+        while any neighbour waits, since smaller entries cannot drain its backlog.
         """
-        budget_bytes, backlogs = self._channel.budget_bytes, self.list_backlogs(time)
-        if any(item.lagging_count for item in backlogs) and self._is_saturated(time):
+        backlogs = self._count_backlog_bytes(time)
+        if backlogs and self._is_saturated(time):
             self._saturation_end_time = time + CATCH_UP.congested_interval
-        backlog_bytes = sum(item.byte_count for item in backlogs)
+        backlog_bytes = backlogs.total()
         if backlog_bytes > self._max_backlog_bytes:
             if time > self._excess_time + FLOOD.standing_rounds:
                 self._congestion_start_time = time
-            end_time = self._congestion_start_time + backlog_bytes / (SPARE_BUDGET_SHARE * budget_bytes)
+            end_time = self._congestion_start_time + backlog_bytes / (SPARE_BUDGET_SHARE * self._channel.budget_bytes)
             self._excess_time, self._congestion_end_time = time, max(self._congestion_end_time, end_time)
         is_sending = time < self._congestion_end_time and backlog_bytes > self._channel.reserved_bytes
-        return is_sending or time < self._saturation_end_time
-
-    def compute_waiting_share(self, time: float) -> float:
-        """Return how far the whole fleet yields to this node: 1 if `max_lagging_fraction` of its holders wait here."""
-        share, backlogs = 0.0, self.list_backlogs(time)
-        for modality in self.uploads:
-            waiting_count = sum(
-                item.lagging_count or item.byte_count > 0 for item in backlogs if item.modality == modality
-            )
-            local_count = ENTRIES.max_lagging_fraction * self.holder_counts.get(modality, 0)
-            share = max(share, waiting_count / max(1.0, local_count))
-        return min(1.0, share)
+        return len(backlogs) if is_sending or time < self._saturation_end_time else 0
 
     def compute_max_factor_bytes(self, time: float) -> int | None:
         """Return the factor size at which this node's entries and sums fit, or None if it needs no such limit."""
-        channel, recent_time = self._channel, time - FLOOD.lasting_overload_rounds
+        channel = self._channel
         round_bytes = min(channel.budget_bytes, channel.uplink_bytes_per_round)
-        if round_bytes == channel.budget_bytes and time > self._limit_end_time and not self._is_hub(recent_time):
+        if round_bytes == channel.budget_bytes and time > self._limit_end_time and not self._is_hub():
             return None
-        uploads = [upload for uploads in self.uploads.values() for upload in uploads.values()]
-        lagging_peers = {item.peer_id for item in self.list_backlogs(time) if item.lagging_count}
-        round_bytes *= ENTRIES.lagging_relay_fraction ** (len(lagging_peers) * self.compute_waiting_share(time))
-        # In a large fleet, the last round's children may have other parents by now.
-        is_large = max(self.holder_counts.values(), default=0) >= SUMS.sufficient_contributor_count
-        start_time = time - 1 if is_large else recent_time
-        message_count = len(self.uploads) + sum(upload.admission_time > start_time for upload in uploads)
+        message_count = sum(1 + self._count_children(modality) for modality in self.uploads)
         message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))
         return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - SUMS.message_overhead_bytes)
 
     def record_overload(self, time: float) -> None:
-        """Note that a chunk waits for the budget. The fewer holders wait, the later the fleet's entries shrink."""
+        """Note that a head waits for the budget. The fewer of the holders wait here, the later entries shrink."""
         if time > self._overload_time + FLOOD.lasting_overload_rounds:
             self._overload_start_time = time
         self._overload_time, duration = time, time - self._overload_start_time
-        if (
-            duration >= FLOOD.local_overload_rounds
-            or duration * self.compute_waiting_share(time) >= FLOOD.lasting_overload_rounds
-        ):
+        holder_count = max(self._get_holder_count(modality) for modality in self.uploads)
+        is_hub = self.count_overloaded_peers(time) > ENTRIES.waiting_fraction * holder_count
+        if duration >= (FLOOD.lasting_overload_rounds if is_hub else FLOOD.local_overload_rounds):
             self._limit_end_time = time + FLOOD.size_limit_rounds
 
     def record_backlog(self, byte_count: int, time: float) -> None:
@@ -219,8 +185,27 @@ class Uploader:
         send_time = max(send_time, self._copy_time) if is_copy else send_time
         if send_time > time + FLOOD.budget_poll_rounds and time % 1 > FLOOD.overload_phase:
             self._block_overload_time = time
-            self.record_overload(time)
         return send_time
+
+    def _count_backlog_bytes(self, time: float) -> Counter[str]:
+        """Return the bytes of the recent requests for entries and snapshots, for each neighbour that waits."""
+        backlogs = [
+            Backlog(peer_id, upload.request_time, upload.count_backlog_bytes() or int(time <= upload.overload_end_time))
+            for uploads in self.uploads.values()
+            for peer_id, upload in uploads.items()
+        ]
+        byte_counts: Counter[str] = Counter()
+        for item in (*backlogs, *self.list_snapshot_backlogs()):
+            if item.byte_count and item.request_time > time - FLOOD.lasting_overload_rounds:
+                byte_counts[item.peer_id] += item.byte_count
+        return byte_counts
+
+    def _count_children(self, modality: int) -> int:
+        """Return how many neighbours get the head here, or got the one before it, whose flood is complete."""
+        return max((len(position.served_peers) for position in self._positions.get(modality, ())), default=0)
+
+    def _get_holder_count(self, modality: int) -> int:
+        return self._positions[modality][-1].head.fields.mean_holder_count if modality in self._positions else 0
 
     def _is_saturated(self, time: float) -> bool:
         """Return whether entries of the least size, for the neighbours that get them here, leave no spare budget."""
@@ -235,12 +220,12 @@ class Uploader:
         round_bytes = min(self._channel.budget_bytes, self._channel.uplink_bytes_per_round)
         return least_bytes + MAX_DATAGRAM_BYTES > _MAX_LEAST_LOAD_SHARE * round_bytes
 
-    def _is_hub(self, recent_time: float) -> bool:
+    def _is_hub(self) -> bool:
         """Return whether this node sends a log's entries to most of its holders, so that its limit is the fleet's."""
         return any(
-            2 * sum(upload.admission_time > recent_time for upload in uploads.values())
-            > max(2 * SUMS.messages_per_modality, self.holder_counts.get(modality) or inf)
-            for modality, uploads in self.uploads.items()
+            2 * self._count_children(modality)
+            > max(2 * SUMS.messages_per_modality, self._get_holder_count(modality) or inf)
+            for modality in self.uploads
         )
 
     def _has_only_backlog_budget(self, time: float) -> bool:
@@ -271,7 +256,7 @@ class Uploader:
             is_overloaded = send_time > self.timer and time % 1 > FLOOD.overload_phase
             for *_, waiting, _ in choices if is_overloaded else ():
                 waiting.overload_end_time = time + FLOOD.overload_phase
-            if is_overloaded:
+            if is_overloaded and len(backlog) < len(choices):
                 self.record_overload(time)
             if self.timer <= time:
                 if upload.announcement is not None:

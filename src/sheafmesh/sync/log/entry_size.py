@@ -1,0 +1,80 @@
+"""How many bytes a log sends down: the size of the next factor, and whether the next step must be a long one.
+
+Both follow from what relays observe on their own links. No count of waiting holders passes from one relay to the
+next, so a catch-up slows the log only if a single relay feeds a large part of the fleet.
+"""
+
+from math import inf
+
+from sheafmesh.config import FleetDefinition
+from sheafmesh.sync.log.entry import FRACTION_UNITS, EntryFields
+from sheafmesh.sync.log.messages import CHUNK_BYTES, SubtreeStatistics
+from sheafmesh.sync.log.parameters import ENTRIES, SUMS
+from sheafmesh.sync.plan import PARAMETERS as PLAN
+from sheafmesh.sync.progress import Progress
+
+
+def compute_modality_budget_bytes(fleet: FleetDefinition) -> float:
+    """Return the budget divided by the number of logs that a node holds or relays."""
+    return fleet.budget_bytes / len({*fleet.encoders, *(fleet.relayed_logs or ())})
+
+
+def compute_max_factor_bytes(modality_budget_bytes: float) -> float:
+    """Return the size that a log's factors reach unless links or relays limit it."""
+    return ENTRIES.factor_budget_fraction * modality_budget_bytes - ENTRIES.factor_overhead_bytes
+
+
+def is_hub_congested(parent: EntryFields, statistics: SubtreeStatistics) -> bool:
+    """Return whether so many holders wait at one congested relay that the log must leave its budget to them."""
+    is_early = parent.progress.step_count < ENTRIES.early_step_count
+    min_fraction = ENTRIES.early_waiting_fraction if is_early else ENTRIES.waiting_fraction
+    return statistics.waiting_count > min_fraction * max(statistics.holder_count, parent.mean_holder_count)
+
+
+def choose_factor_bytes(
+    parent: EntryFields, progress: Progress, statistics: SubtreeStatistics, max_bytes: float, is_fleet_large: bool
+) -> float:
+    """Increase the size gradually, and decrease it in proportion to the late sums and the overloaded links.
+
+    The result can be below the codec's least size. It is while a hub is congested, and starts again after that.
+    """
+    if is_hub_congested(parent, statistics):
+        return 0
+    holder_count = max(1, statistics.holder_count, parent.mean_holder_count)
+    factor_bytes = _grow_factor_bytes(parent, progress, statistics.overloaded_count > 0, max_bytes)
+    # Smaller entries do not mend failing links, so only a relay's budget takes them below `reduced_bytes`.
+    reduced_bytes = min(factor_bytes, ENTRIES.reduced_factor_fraction * max_bytes)
+    factor_bytes = max(reduced_bytes, factor_bytes * (1 - statistics.late_count / holder_count))
+    if holder_count >= SUMS.sufficient_contributor_count or (is_fleet_large and parent.origin):
+        factor_bytes = min(reduced_bytes, _limit_by_depth(parent, statistics))
+        if parent.origin:  # The floods of the first election overload relays, whatever the size.
+            return factor_bytes
+    if statistics.max_factor_bytes is not None:
+        return min(factor_bytes, statistics.max_factor_bytes)
+    return factor_bytes * (1 - ENTRIES.overload_gain * min(1.0, statistics.overloaded_count / holder_count))
+
+
+def _grow_factor_bytes(parent: EntryFields, progress: Progress, is_overloaded: bool, max_bytes: float) -> float:
+    is_early = progress.step_count < ENTRIES.early_step_count
+    initial_bytes = ENTRIES.initial_factor_fraction * max_bytes
+    factor_bytes, increase_bytes = float(parent.next_factor_bytes), ENTRIES.increase_fraction * max_bytes
+    # A new log has not been overloaded yet, so it must find the limit slowly.
+    if progress.step_count <= PLAN.full_rate_step_count and not (is_overloaded or parent.origin):
+        increase_bytes += ENTRIES.early_recovery_fraction * (max_bytes - factor_bytes - increase_bytes)
+    else:  # Overload is reported several entries late, so a small size grows in proportion to itself.
+        increase_bytes *= min(1.0, factor_bytes / initial_bytes)
+        if is_early and not is_overloaded:
+            missing_bytes = ENTRIES.reduced_factor_fraction * max_bytes - factor_bytes
+            increase_bytes = max(increase_bytes, ENTRIES.early_recovery_fraction * missing_bytes)
+    factor_bytes = min(max_bytes, factor_bytes + increase_bytes)
+    has_restarted = is_early and progress.step_count < parent.progress.step_count
+    is_size_unknown = not parent.next_factor_bytes or parent.skipped_round_count > 0
+    return max(factor_bytes, initial_bytes) if has_restarted or is_size_unknown else factor_bytes
+
+
+def _limit_by_depth(parent: EntryFields, statistics: SubtreeStatistics) -> float:
+    """Return the factor size for the mesh's depth in time. The smoothed delay would lag, and shrink it too far."""
+    if not statistics.path_delay_sum:
+        return inf
+    max_delay_sum = ENTRIES.max_mean_path_delay_rounds * FRACTION_UNITS * statistics.holder_count
+    return max(CHUNK_BYTES, parent.next_factor_bytes * max_delay_sum / statistics.path_delay_sum)

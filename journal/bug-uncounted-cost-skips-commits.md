@@ -23,3 +23,4 @@ its stepped weights. Matrix decompositions now have a cost.
 ## Cost
 
 In a round that misses the deadline, a node with user code has no kernel head on the stepped weights.
+That lost up to 56 points, so [such a fit now takes several rounds](late-jobs.md) instead.

@@ -87,11 +87,11 @@ def create_trainer(config, samples, scheduler=None):
     return trainer
 
 
-def run_rounds(trainer, encoders, round_count):
+def run_rounds(trainer, encoders, round_count, may_defer_fit=False):
     """Return each round's result, with every update applied as it is."""
     results, private = [], {}
     for _ in range(round_count):
-        results.append(result := trainer.train_round(encoders, private, None))
+        results.append(result := trainer.train_round(encoders, private, None, may_defer_fit=may_defer_fit))
         private = result.model.private
         encoders = encoders | {sensor: encoders[sensor] + update.delta for sensor, update in result.updates.items()}
     return results

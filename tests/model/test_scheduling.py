@@ -101,14 +101,19 @@ def test_heads_of_a_heavy_encoder_follow_a_change_of_weights(is_serving, monkeyp
     model = train_model(build_position_config(ObservedEncoder), samples, 30)
     monkeypatch.setattr("sheafmesh.model.cost.Cost.get_chunk_rows", lambda cost: 50)
     trainer = create_trainer(config, samples)
-    trainer.train_round(create_encoders(config), {}, None)
-    pass_row_counts.clear()
+    result = trainer.train_round(create_encoders(config), {}, None)
+    first_points = score_model(config, result.model, test_samples).points
 
-    result = trainer.train_round(model.encoders, {}, None, is_serving=is_serving)
+    for _ in range(6 if is_serving else 1):
+        pass_row_counts.clear()
+        result = trainer.train_round(
+            model.encoders, result.model.private, None, is_serving=is_serving, may_defer_fit=True
+        )
+        assert sum(pass_row_counts) <= 250 or not is_serving
+        points = score_model(config, result.model, test_samples).points
+        assert points >= first_points
 
-    assert sum(pass_row_counts) <= 150 if is_serving else sum(pass_row_counts) == 1000
-    expected = score_model(config, model, test_samples).points
-    assert score_model(config, result.model, test_samples).points > expected - (25 if is_serving else 1)
+    assert points > score_model(config, model, test_samples).points - 2
 
 
 def test_job_that_waited_long_for_a_core_takes_no_longer_series_than_usual():

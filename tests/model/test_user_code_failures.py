@@ -144,8 +144,9 @@ class UncountedWork(idioms.Plain):
 
 def test_round_meets_its_deadline_with_an_encoder_whose_cost_is_not_counted():
     config, scheduler = build_config(UncountedWork), RowClock(10)
+    trainer = create_trainer(config, draw_samples(config, 2000), scheduler)
 
-    run_rounds(create_trainer(config, draw_samples(config, 2000), scheduler), create_encoders(config), 3)
+    run_rounds(trainer, create_encoders(config), 3, may_defer_fit=True)
 
     assert LIMITS.embedding_deadline_rounds <= scheduler.get_time() < 0.5
 

@@ -1,10 +1,15 @@
 """The embeddings on which a node's heads are fitted.
 
-A light encoder computes all of them again whenever its weights change. A heavy one computes as many as fit in the
+A light encoder computes all of them again whenever its weights change. A slow one computes as many as fit in the
 round, the most outdated first, and moves the others by the linear map that best explains how those changed.
+
+Embeddings are sufficient if no row lacks one, and the map's error is negligible. A pass continues beyond its deadline
+until they are, or until the limit of its `PassUrgency` (journal/late-jobs.md).
 """
 
-from collections.abc import Callable, Iterator, Mapping
+import math
+from collections.abc import Callable, Mapping
+from enum import Enum, auto
 from functools import partial
 
 import numpy as np
@@ -35,8 +40,23 @@ from sheafmesh.tasks.features import RIDGE, TaskFeatures
 from sheafmesh.tasks.isolation import USER_ERRORS
 
 _PENDING = -1
-_FIRST_CHUNK_ROWS = 32
+_MIN_CHUNK_ROWS = 32
+_MIN_PAIR_COUNT = 2  # Leave-one-out needs a second row.
 _PROBE_ROW_COUNT = 16
+
+
+class PassUrgency(Enum):
+    """When a pass ends although its embeddings are insufficient."""
+
+    DEFERRABLE = auto()  # Soon. It continues in the next round, and the last heads keep serving (`pending_fit.py`).
+    REQUIRED = auto()  # After `first_embedding_deadline_rounds`. No earlier heads suit these weights.
+    IMMEDIATE = auto()  # With the round, since the served heads have learned deleted or corrected labels.
+
+    def get_time_limit(self, start_time: float) -> float:
+        """Return the scheduler's time at which a pass that began at `start_time` ends."""
+        if self is PassUrgency.DEFERRABLE:
+            return start_time + LIMITS.embedding_deadline_rounds
+        return 1.0 if self is PassUrgency.IMMEDIATE else start_time + LIMITS.first_embedding_deadline_rounds
 
 
 class _SensorEmbeddings:
@@ -48,7 +68,8 @@ class _SensorEmbeddings:
         self.is_present = np.zeros(0, np.bool_)
         self.versions = np.zeros(0, np.intp)  # That of the weights behind each embedding.
         self._keys, self._indices = np.zeros(0, np.uint64), np.zeros(0, np.intp)
-        self._version = 0
+        self._version = self._refreshed_row_count = 0
+        self._map_error = math.inf  # That of `_move_rows`, in each outdated row.
         self._weights: FloatArray | None = None
         self._state: FloatArray | None = None
 
@@ -67,38 +88,65 @@ class _SensorEmbeddings:
         self.values, self.is_present, self.versions = values, is_present, versions
         self._keys, self._state = keys, rows.state
 
-    def refresh_rows(
-        self, rows: SensorRows, weights: FloatArray, scheduler: Scheduler, deadline: float, is_serving: bool
-    ) -> None:
-        """Compute embeddings for `weights` until `deadline`, and at least one chunk of them.
+    @property
+    def is_sufficient(self) -> bool:
+        """Whether heads on these embeddings are as good as on exact ones."""
+        outdated_count = np.count_nonzero(self._find_outdated_rows())
+        max_error = LIMITS.max_embedding_error * np.count_nonzero(self.is_present)
+        is_accurate = not outdated_count or self._map_error * outdated_count <= max_error
+        return bool(is_accurate and (self.versions != _PENDING).all())
 
-        A node that starts, or that has just caught up, takes as long as it needs for a head that is worth serving.
+    def refresh_rows(
+        self,
+        rows: SensorRows,
+        weights: FloatArray,
+        scheduler: Scheduler,
+        deadline: float,
+        time_limit: float,
+        has_timed_chunks: bool,
+    ) -> None:
+        """Compute embeddings for `weights` until `deadline`, and until `time_limit` while they are insufficient.
+
+        The operator count may miss any part of the time of user code, which therefore `has_timed_chunks`.
         """
         if weights is not self._weights:
-            self._version, self._weights = self._version + 1, weights
+            self._version, self._weights, self._map_error = self._version + 1, weights, math.inf
         indices = self._indices
         is_due = rows.is_usable[indices] & ((self.versions != self._version) | ~self.is_present)
         # Any prefix of this order is spread over all rows, so that the map fitted on it holds for all.
         due = np.flatnonzero(is_due)
         due = due[np.lexsort((indices[due] * np.float64(0.618034) % 1, self.versions[due]))]
         old_values, was_present = self.values.copy(), self.is_present.copy()
-        chunk_rows = rows.cost.get_chunk_rows()
-        late_deadline = scheduler.get_time() + LIMITS.first_embedding_deadline_rounds
-        if (self.versions[due] == _PENDING).any():
-            chunk_rows = rows.uncached_cost.get_chunk_rows()
-            deadline = deadline if is_serving and was_present.any() else late_deadline
-        for chunk in _split_due_rows(due, chunk_rows, rows.has_user_code and is_serving and deadline != late_deadline):
+        has_pending_rows = (self.versions[due] == _PENDING).any()
+        max_chunk_rows = (rows.uncached_cost if has_pending_rows else rows.cost).get_chunk_rows()
+        row_count = 0
+        while row_count < len(due):
+            chunk_rows = self._choose_chunk_rows(row_count) if has_timed_chunks else max_chunk_rows
+            chunk = due[row_count:][: min(chunk_rows, max_chunk_rows)]
             scheduler.record_work(rows.count_flops(indices[chunk]))
             self._compute_rows(rows, weights, indices, chunk)
-            cosines = np.vecdot(old_values[chunk, 0], self.values[chunk, 0])
-            if not is_serving and cosines.mean() < LIMITS.min_embedding_cosine:
-                deadline = late_deadline
+            row_count += len(chunk)
             if scheduler.get_time() >= deadline:
-                break
-        is_outdated = was_present & (self.versions != self._version)
-        is_pair = is_due & was_present & self.is_present & ~is_outdated
-        if is_outdated.any() and is_pair.any():
-            self._move_outdated_rows(old_values[is_pair], self.values[is_pair], is_outdated)
+                self._correct_outdated_rows(old_values, is_due & was_present)
+                if self.is_sufficient or scheduler.get_time() >= time_limit:
+                    break
+        self._refreshed_row_count = row_count if has_timed_chunks else 0
+
+    def _choose_chunk_rows(self, finished_row_count: int) -> int:
+        """A pass starts with half the rows of the last one. Later chunks have a quarter of the finished rows."""
+        return max(finished_row_count // 4 if finished_row_count else self._refreshed_row_count // 2, _MIN_CHUNK_ROWS)
+
+    def _find_outdated_rows(self) -> NDArray[np.bool_]:
+        return np.asarray(self.is_present & (self.versions != self._version))
+
+    def _correct_outdated_rows(self, old_values: FloatArray, was_outdated: NDArray[np.bool_]) -> None:
+        """Move the outdated rows from `old_values`, which are from the start of this round, like the refreshed ones."""
+        is_outdated = self._find_outdated_rows()
+        is_pair = was_outdated & self.is_present & ~is_outdated
+        if is_outdated.any() and np.count_nonzero(is_pair) >= _MIN_PAIR_COUNT:
+            moved, error = _move_rows(old_values[is_outdated], old_values[is_pair], self.values[is_pair])
+            if error < self._map_error:
+                self.values[is_outdated], self._map_error = moved, error
 
     def measure_change(self, rows: SensorRows, weights: FloatArray) -> float:
         """Return the RMS distance by which `weights` move some embeddings, or infinity if any is outdated or failed."""
@@ -131,12 +179,19 @@ class _SensorEmbeddings:
                 self.values[unsketched, -1] = sketches.cpu().numpy()
             add_failure(part[~is_finite], "the outputs are not finite")
 
-    def _move_outdated_rows(self, old: FloatArray, new: FloatArray, is_outdated: NDArray[np.bool_]) -> None:
-        change, _ = solve_ridge(torch.from_numpy(old[:, 0]), torch.from_numpy(new - old).flatten(1), RIDGE)
-        outdated = torch.from_numpy(self.values[is_outdated])
-        outdated += (outdated[:, 0] @ change.T).view_as(outdated)
-        outdated[:, 0] = stack_embeddings([outdated[:, 0]])[:, 0]
-        self.values[is_outdated] = outdated.numpy()
+
+def _move_rows(outdated: FloatArray, old: FloatArray, new: FloatArray) -> tuple[FloatArray, float]:
+    """Return the `outdated` rows after the linear map that best explains the change from the `old` to the `new` rows.
+
+    Also return the map's mean squared leave-one-out error, as a fraction of the variance, in the worse layer.
+    """
+    changes, moved = torch.from_numpy(new - old), torch.tensor(outdated)
+    change_map, held_out_changes = solve_ridge(torch.from_numpy(old[:, 0]), changes.flatten(1), RIDGE)
+    moved += (moved[:, 0] @ change_map.T).view_as(moved)
+    moved[:, 0] = stack_embeddings([moved[:, 0]])[:, 0]
+    layer_errors = (held_out_changes.view_as(changes) - changes).square().sum(dim=2).mean(dim=0).numpy()
+    layer_variances = new.var(axis=0).sum(axis=1)
+    return moved.numpy(), float((layer_errors / (layer_variances + 1e-30))[:-1].max())  # The readings do not change.
 
 
 class EmbeddingCache:
@@ -151,6 +206,11 @@ class EmbeddingCache:
             for sensor in config.sensors
         }
 
+    @property
+    def is_sufficient(self) -> bool:
+        """Whether heads on the last result of `compute_task_features` are as good as on exact features."""
+        return all(item.is_sufficient for item in self._sensors.values())
+
     def measure_change(self, sensors: Mapping[str, SensorRows], encoders: Mapping[str, FloatArray]) -> float:
         """Return how far `encoders` move the unit embeddings of the last `compute_task_features`. It may be NaN."""
         changes = [item.measure_change(sensors[name], encoders[name]) for name, item in self._sensors.items()]
@@ -163,16 +223,18 @@ class EmbeddingCache:
         encoders: Mapping[str, FloatArray],
         fusion: FloatArray,
         scheduler: Scheduler,
-        is_serving: bool = False,
+        urgency: PassUrgency = PassUrgency.REQUIRED,
     ) -> dict[str, TaskFeatures]:
         """Return the features of each task that has `task_rows` with an embedding."""
         indices = np.unique(np.concatenate(list(task_rows.values())))
         by_cost = sorted(sensors, key=lambda sensor: sensors[sensor].cost.flops)
+        time_limit = urgency.get_time_limit(scheduler.get_time())
         for position, sensor in enumerate(by_cost):
-            embeddings, time = self._sensors[sensor], scheduler.get_time()
-            embeddings.select_rows(sensors[sensor], indices)
+            embeddings, sensor_rows, time = self._sensors[sensor], sensors[sensor], scheduler.get_time()
+            embeddings.select_rows(sensor_rows, indices)
             deadline = time + (LIMITS.embedding_deadline_rounds - time) / (len(by_cost) - position)
-            embeddings.refresh_rows(sensors[sensor], encoders[sensor], scheduler, deadline, is_serving)
+            has_timed_chunks = sensor_rows.has_user_code and urgency is not PassUrgency.REQUIRED
+            embeddings.refresh_rows(sensor_rows, encoders[sensor], scheduler, deadline, time_limit, has_timed_chunks)
         parts = self._sensors.values()
         is_present = np.stack([part.is_present for part in parts], axis=1)
         is_complete = is_present.any(axis=1) & np.all([part.versions != _PENDING for part in parts], axis=0)
@@ -241,17 +303,6 @@ def _create_row_selector(
         return rows[select_rows(repeat_ranks[rows], runs, sequences[rows], row_count, recent_fraction, is_history)]
 
     return select_output_rows
-
-
-def _split_due_rows(due: RowIndices, max_row_count: int, has_user_code: bool) -> Iterator[RowIndices]:
-    """Yield the chunks between which the deadline is checked.
-
-    The operator count may miss any part of the time of user code, so its chunks have a quarter of the finished rows.
-    """
-    start = 0
-    while start < len(due):
-        row_count = min(max(start // 4, _FIRST_CHUNK_ROWS), max_row_count) if has_user_code else max_row_count
-        yield due[start : (start := start + row_count)]
 
 
 def _embed_rows(rows: SensorRows, weights: FloatArray, indices: RowIndices) -> FloatArray:

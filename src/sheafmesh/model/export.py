@@ -46,7 +46,7 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     config = model.config or config
     if not any(task in model.private for task in config.tasks):
         raise ValueError(f"the model has no head for {' or '.join(config.tasks)}; it needs labelled samples")
-    encoders = {sensor: copy_encoder(config, sensor, model.encoders[sensor]) for sensor in config.sensors}
+    encoders = {sensor: copy_encoder(config, sensor, model.get_weights(sensor)) for sensor in config.sensors}
     module = _ExportedModel(config, encoders, model.private, config.tasks, model.members)
     module.unlabelled_outputs = {task: find_unlabelled_outputs(model.private, task) for task in module.tasks}
     module.eval().requires_grad_(False)

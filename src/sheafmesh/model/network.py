@@ -228,7 +228,7 @@ class ModuleCache:
                 return module
         assert config is not None
         encoders = {
-            name: self.load_member_encoder(config, name, model.encoders[name])
+            name: self.load_member_encoder(config, name, model.get_weights(name))
             for name in sensors
             if name in model.encoders
         }

@@ -21,8 +21,9 @@ class WorkLimits:
     optional_fit_deadline_rounds: float = 0.5
     # A node without embeddings has no head to serve, so its first pass may take this long.
     first_embedding_deadline_rounds: float = 30.0
-    # The same holds for a node that does not serve yet, if its embeddings have turned to below this mean cosine.
-    min_embedding_cosine: float = 0.95
+    # A pass continues beyond its deadline while the rows that it has only corrected leave a mean squared error of
+    # over this fraction of the embeddings' variance. With 0.01, a score fell by 4.5 points (journal/late-jobs.md).
+    max_embedding_error: float = 0.003
     # A step has as many rows as a forward pass of `step_flops` covers, within `step_row_range`. If the steps would
     # then miss their deadline, it has fewer, down to `min_step_rows`. Pretrained layers take small steps, and
     # gain from more of them on fewer rows (journal/fine-tuning.md).

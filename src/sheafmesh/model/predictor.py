@@ -128,7 +128,7 @@ class Predictor:
         for sensor in sensors:
             if sensor not in thread.encoders:
                 thread.encoders[sensor] = get_encoder(self._config.fleet, sensor)
-            thread.encoders[sensor].bind(model.encoders[sensor])
+            thread.encoders[sensor].bind(model.get_weights(sensor))
         if (sensors, tasks) not in thread.modules:
             encoders = {sensor: thread.encoders[sensor].module for sensor in sensors}
             thread.modules[sensors, tasks] = NodeModel(

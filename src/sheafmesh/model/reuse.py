@@ -6,17 +6,25 @@ refits them, at intervals of 32 to 512 rounds. journal/unchanged-work.md has the
 """
 
 from collections.abc import Mapping
-from typing import NamedTuple
+from dataclasses import replace
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
+from sheafmesh.data.buffer import TrainingRows
+from sheafmesh.data.duplicates import locate_rows
 from sheafmesh.model.head_trainer import HeadResult
 from sheafmesh.model.heads import HeadCoupler, HeadFit
-from sheafmesh.storage.types import FloatArray, SampleBatch
+from sheafmesh.model.state import TrainingResult
+from sheafmesh.model.validation import Residuals, ScoredRows
+from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.stalk import Matrix
 
 # The relative change that causes a refit: of the embeddings, of the linear outputs, and of the kernels in one round.
 REFIT_TOLERANCE = 0.01
+
+_RowsT = TypeVar("_RowsT", ScoredRows, Residuals)
+_ResultT = TypeVar("_ResultT", HeadResult, TrainingResult)
 
 
 class RecordingCoupler:
@@ -50,5 +58,26 @@ class FittedHeads(NamedTuple):
 
     private: Mapping[str, FloatArray]
     result: HeadResult
-    samples: SampleBatch
+    rows: TrainingRows
     coupler: RecordingCoupler | None
+    encoders: Mapping[str, FloatArray]
+
+
+def renumber_rows(result: _ResultT, old: TrainingRows, new: TrainingRows) -> _ResultT:
+    """Return `result` with the row numbers of `new`, so that they pair with other models' after an eviction."""
+    indices = locate_rows(old.keys, new.keys)
+
+    def renumber_item(item: _RowsT) -> _RowsT:
+        positions = indices[item.numbers - (old.added_row_count - len(old.keys))]
+        item = item._replace(numbers=positions + new.added_row_count - len(new.keys))
+        fields: list[Any] = [field[positions >= 0] if isinstance(field, np.ndarray) else field for field in item]
+        return type(item)(*fields)
+
+    changes: dict[str, Any] = {
+        "scored_rows": {task: renumber_item(item) for task, item in result.scored_rows.items()},
+        "residuals": {
+            task: {subset: renumber_item(item) for subset, item in subsets.items()}
+            for task, subsets in result.residuals.items()
+        },
+    }
+    return result._replace(**changes) if isinstance(result, HeadResult) else replace(result, **changes)

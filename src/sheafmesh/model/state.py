@@ -20,6 +20,7 @@ EncoderLayout = tuple[tuple[int, int], ...]
 RowIndices = NDArray[np.intp]
 # By task and subset of sensors. The weight of `validation.ALL_SENSORS` also applies to a subset that has none.
 MemberWeights = dict[str, dict[str, float]]
+FITTED_KEY_PREFIX = "fitted/"  # In `ModelState.private`, followed by a sensor: the result of `get_weights`.
 
 
 def list_matrix_sizes(layout: EncoderLayout) -> list[int]:
@@ -55,8 +56,8 @@ class ModelState:
     members: tuple["Member", ...] = ()
 
     def get_weights(self, sensor: str) -> FloatArray:
-        """Return the weights on which the heads are fitted."""
-        return self.encoders[sensor]
+        """Return the weights on which the heads are fitted. They trail `encoders` after a fit of several rounds."""
+        return self.private.get(FITTED_KEY_PREFIX + sensor, self.encoders[sensor])
 
     def is_identical(self, other: "ModelState") -> bool:
         """Return whether `other` consists of the same array objects, with equal weights for its members."""

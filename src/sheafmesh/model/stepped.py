@@ -6,12 +6,14 @@ learned from this node, and costs no bytes and no privacy (journal/kernel-head.m
 
 import math
 from collections.abc import Collection, Mapping
+from functools import partial
 
 import numpy as np
 import torch
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.model.embeddings import EmbeddingCache
+from sheafmesh.data.identity_cache import IdentityCache
+from sheafmesh.model.embeddings import EmbeddingCache, PassUrgency
 from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX, TUNING_KEY_PREFIX, has_kernel_head
 from sheafmesh.model.layers import sketch_rows
 from sheafmesh.model.mixing import MEMORISED_LABEL_COUNT
@@ -134,6 +136,12 @@ class SteppedEmbeddings:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
         self._embeddings: EmbeddingCache | None = None
+        self._weights = IdentityCache()  # The embeddings of the same array object stay valid.
+
+    @property
+    def is_sufficient(self) -> bool:
+        """Whether the last `compute_task_features` needs no further round."""
+        return self._embeddings is None or self._embeddings.is_sufficient
 
     def compute_task_features(
         self,
@@ -142,19 +150,25 @@ class SteppedEmbeddings:
         arrays: Mapping[str, FloatArray],
         fusion: FloatArray,
         scheduler: Scheduler,
+        urgency: PassUrgency,
+        has_served_head: bool,
     ) -> dict[str, TaskFeatures]:
-        """Return the features under the result of `average_steps`, or none if a pass would delay the round."""
+        """Return the features under a result of `average_steps`, or none if they are too costly or insufficient.
+
+        The cost only keeps a node from adding the head. One that `has_served_head` would lose accuracy without it.
+        """
         row_count = max(map(len, task_rows.values()))
         round_flops = self._config.fleet.round_seconds * LIMITS.nominal_flops_per_second
         pass_flops = row_count * sum(rows.uncached_cost.flops for rows in sensors.values())
-        # The operator count may miss any part of the time of user code.
-        is_late = (
-            any(rows.has_user_code for rows in sensors.values())
-            and scheduler.get_time() >= LIMITS.embedding_deadline_rounds
-        )
-        if not arrays or is_late or pass_flops > LIMITS.step_deadline_rounds * round_flops:
+        is_affordable = pass_flops <= LIMITS.step_deadline_rounds * round_flops
+        if not arrays or not (is_affordable or has_served_head):
             self._embeddings = None
             return {}
         self._embeddings = self._embeddings or EmbeddingCache(self._config, records_failures=False)
-        weights = {sensor: arrays[STEPPED_KEY_PREFIX + sensor].astype(np.float32) for sensor in sensors}
-        return self._embeddings.compute_task_features(sensors, task_rows, weights, fusion, scheduler)
+        stored = {sensor: arrays[STEPPED_KEY_PREFIX + sensor] for sensor in sensors}
+        weights = {
+            sensor: self._weights.get_result(sensor, [array], partial(array.astype, np.float32))
+            for sensor, array in stored.items()
+        }
+        features = self._embeddings.compute_task_features(sensors, task_rows, weights, fusion, scheduler, urgency)
+        return features if self.is_sufficient else {}

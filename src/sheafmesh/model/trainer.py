@@ -1,6 +1,7 @@
 """One round of local training: propose a change to each encoder, and refit the heads on the served encoders."""
 
 from collections.abc import Collection, Mapping, Sequence
+from operator import attrgetter
 
 import numpy as np
 import torch
@@ -11,17 +12,24 @@ from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.scene_counts import SceneCounter
 from sheafmesh.data.scene_weights import find_surplus_readings
 from sheafmesh.data.stage import get_state_key
-from sheafmesh.model.embeddings import EmbeddingCache, add_sensor_rows, remove_outdated_labels, select_head_rows
+from sheafmesh.model.embeddings import (
+    EmbeddingCache,
+    PassUrgency,
+    add_sensor_rows,
+    remove_outdated_labels,
+    select_head_rows,
+)
 from sheafmesh.model.fitting import create_initial_fusion, fit_input_stages
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.head_trainer import HeadResult, HeadTrainer
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, has_kernel_head, list_kernel_sensors
 from sheafmesh.model.parameters import LIMITS
-from sheafmesh.model.progress import compute_scheduled_rate
+from sheafmesh.model.pending_fit import PendingFit, TaskRows, add_fitted_weights, select_task_keys
+from sheafmesh.model.progress import HeadProgress, compute_scheduled_rate
 from sheafmesh.model.recall_head import fit_recall_head
 from sheafmesh.model.reservoir import RequestReservoir
-from sheafmesh.model.reuse import REFIT_TOLERANCE, FittedHeads, RecordingCoupler
+from sheafmesh.model.reuse import REFIT_TOLERANCE, FittedHeads, RecordingCoupler, renumber_rows
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, RowIndices, TrainingPlan, TrainingResult, UpdateVerdict
@@ -30,6 +38,7 @@ from sheafmesh.model.steps import LocalOptimizer, scale_step_count
 from sheafmesh.model.verification import MAX_UNVERIFIED_RATE, UpdateVerifier
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import get_tasks
+from sheafmesh.tasks.features import TaskFeatures
 
 # In `ModelState.private`. The stepped weights start anew if labels were withdrawn, also while the node was stopped.
 WITHDRAWALS_KEY = "rows/withdrawals"
@@ -75,6 +84,7 @@ class Trainer:
         self._stepped_withdrawn_counts: dict[str, int] = {}  # At each sensor's latest delta.
         self._novelty = 0.0  # Since the latest updates.
         self._last_fit: FittedHeads | None = None
+        self._pending_fit: PendingFit | None = None
         self._unfitted_fusion: FloatArray | None = None  # After the steps of the rounds that kept `_last_fit`.
 
     def add_samples(self, batch: SampleBatch) -> None:
@@ -103,16 +113,18 @@ class Trainer:
         plan: TrainingPlan | None = None,
         neighbor_reports: Sequence[float] = (),
         is_serving: bool = True,
+        may_defer_fit: bool = False,
     ) -> TrainingResult:
         """Fit heads for `encoders`, given the previous round's `private` parameters, which may be empty.
 
         The updates are changes to `plan.encoders`, or to `encoders` for a sensor that is not in it. A sensor has none
         if no series of steps has ended since the last round. `neighbor_reports` are the neighbours'
         `TrainingResult.rotation_report`. Unless `is_serving`, good heads matter more than a timely round.
+        If it `may_defer_fit`, a round whose passes take too long keeps the heads of `private` (`pending_fit.py`).
         """
         config, buffer, plan = self._config, self.buffer, plan or TrainingPlan()
         if not len(buffer.samples):
-            self.training_set = None
+            self.training_set = self._pending_fit = None
             return TrainingResult(ModelState(encoders, {}), self._create_empty_updates(encoders), None)
         torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
         self._scheduler.start_job()
@@ -141,22 +153,20 @@ class Trainer:
             self._optimizer.start_round(start_weights, fusion, training_set, step_count, step_scales)
             self._scheduler.run_steps(self._optimizer.take_step)
             fusion = self._optimizer.fusion
+        urgency = self._choose_urgency(private, plan) if may_defer_fit and is_serving else PassUrgency.REQUIRED
+        self._pending_fit = self._pending_fit if urgency is PassUrgency.DEFERRABLE else None
         if is_serving and plan.drift is None and (fitted := self._reuse_heads(encoders, private, coupler)):
             deltas, verdicts = self._take_deltas(training_set, start_weights, plan)
             self._unfitted_fusion = fusion
         else:
             rows = buffer.get_rows()
-            task_rows = select_head_rows(self._sensors, rows.samples.labels, rows.repeat_ranks, rows.sequences)
-            subset_rows = add_sensor_rows(self._sensors, rows, task_rows)
+            fit = self._pending_fit or self._start_fit(encoders, progress)
+            # The rows that arrived in an earlier round of the fit still count as new.
+            progress = fit.progress = max(progress, fit.progress, key=attrgetter("rate"))
+            task_rows, subset_rows = fit.locate_rows(rows.keys)
             subset_features = self._embeddings.compute_task_features(
-                self._sensors, subset_rows, encoders, fusion, self._scheduler, is_serving
+                self._sensors, subset_rows, fit.encoders, fusion, self._scheduler, urgency
             )
-            task_features = {
-                task: features.select_rows(is_head_row)
-                for task, features in subset_features.items()
-                if (is_head_row := np.isin(features.rows, task_rows[task])).any()
-            }
-            self._head_rows = {task: features.rows for task, features in task_features.items()}
             if progress.rate > MAX_UNVERIFIED_RATE and has_stepped_weights(private):
                 self._verifier.cancel_skips()
             deltas, verdicts = self._take_deltas(training_set, start_weights, plan)
@@ -164,26 +174,38 @@ class Trainer:
                 name for name in self._sensors if not training_set.find_trainable_rows(name)[indices].any()
             ]
             rejected_sensors = [name for name, verdict in verdicts.items() if verdict is not UpdateVerdict.ACCEPTED]
-            stepped_weights = average_steps(
-                private, encoders, start_weights, deltas, progress, unused_sensors, rejected_sensors
+            fit.average = average_steps(
+                {**private, **fit.average}, encoders, start_weights, deltas, progress, unused_sensors, rejected_sensors
             )
-            stepped_features = self._stepped.compute_task_features(
-                self._sensors, task_rows, stepped_weights, fusion, self._scheduler
-            )
-            recorder = RecordingCoupler(coupler) if coupler else None
-            context = KernelContext({**private, **self._input_states}, progress.tuning_step_count, label_count)
-            fitted = self._head_trainer.fit_heads(
-                task_features, stepped_features, subset_features, recorder, context, fusion, plan.drift
-            )
-            if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
-                fitted_private |= stepped_weights
-            for name, features in task_features.items():
-                labels, counts = corrected.labels[name][features.rows], current_rows.copy_counts[features.rows]
-                fitted_private |= fit_recall_head(
-                    get_tasks(config)[name], name, config.sensors, features, labels, counts
+            stepped_features = self._compute_stepped_features(fit, task_rows, fusion, urgency, private)
+            if stepped_features is None:
+                private, fitted = self._keep_last_fit(encoders)
+                self._pending_fit, self._unfitted_fusion = fit, fusion
+            else:
+                task_features = {
+                    task: features.select_rows(is_head_row)
+                    for task, features in subset_features.items()
+                    if (is_head_row := np.isin(features.rows, task_rows[task])).any()
+                }
+                self._head_rows = {task: features.rows for task, features in task_features.items()}
+                self._head_trainer.progress = self._head_trainer.progress._replace(age_rounds=progress.age_rounds)
+                recorder = RecordingCoupler(coupler) if coupler else None
+                context = KernelContext({**private, **self._input_states}, progress.tuning_step_count, label_count)
+                fitted = self._head_trainer.fit_heads(
+                    task_features, stepped_features, subset_features, recorder, context, fusion, plan.drift
                 )
-            private = {**fitted_private, FUSION_KEY: fusion, **fitted.heads} if fitted.heads else private
-            self._last_fit, self._unfitted_fusion = FittedHeads(private, fitted, rows.samples, recorder), None
+                if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
+                    fitted_private |= fit.stepped_weights or {}
+                for name, features in task_features.items():
+                    labels, counts = corrected.labels[name][features.rows], current_rows.copy_counts[features.rows]
+                    fitted_private |= fit_recall_head(
+                        get_tasks(config)[name], name, config.sensors, features, labels, counts
+                    )
+                if fitted.heads:
+                    fitted_private |= {FUSION_KEY: fusion, **fitted.heads}
+                    private = add_fitted_weights(fitted_private, fit.encoders, encoders)
+                self._last_fit = FittedHeads(private, fitted, rows, recorder, fit.encoders)
+                self._pending_fit = self._unfitted_fusion = None
         novelty = self._novelty + fitted.novelty
         self._novelty = 0.0 if deltas else novelty
         if is_idle:  # The logs' surveys still need the labels.
@@ -225,6 +247,58 @@ class Trainer:
             failed_step_count=self._optimizer.take_failed_step_count(),
         )
 
+    def _choose_urgency(self, private: Mapping[str, FloatArray], plan: TrainingPlan) -> PassUrgency:
+        """A fit can wait if `private` is this trainer's last one, and may go on serving."""
+        last, pending = self._last_fit, self._pending_fit
+        if not (last and last.result.heads and private is last.private):
+            return PassUrgency.REQUIRED
+        if has_new_withdrawals(private, self.buffer):
+            return PassUrgency.IMMEDIATE
+        has_left_branch = bool(plan.retired_logs) or any(log.has_lost_fork for log in plan.evidence.values())
+        has_left_branch |= any(position.restored_index is not None for position in plan.positions.values())
+        has_lost_rows = pending is not None and not pending.has_most_rows(self.buffer.get_rows().keys)
+        return PassUrgency.REQUIRED if has_left_branch or has_lost_rows else PassUrgency.DEFERRABLE
+
+    def _start_fit(self, encoders: Mapping[str, FloatArray], progress: HeadProgress) -> PendingFit:
+        rows = self.buffer.get_rows()
+        task_rows = select_head_rows(self._sensors, rows.samples.labels, rows.repeat_ranks, rows.sequences)
+        subset_rows = add_sensor_rows(self._sensors, rows, task_rows)
+        head_keys, subset_keys = select_task_keys(task_rows, rows.keys), select_task_keys(subset_rows, rows.keys)
+        return PendingFit(encoders, head_keys, subset_keys, progress)
+
+    def _keep_last_fit(self, encoders: Mapping[str, FloatArray]) -> tuple[Mapping[str, FloatArray], HeadResult]:
+        """Return the private parameters and the result of a round that defers its fit."""
+        last = self._last_fit
+        assert last is not None
+        private = add_fitted_weights(last.private, last.encoders, encoders)
+        self._last_fit = last._replace(private=private)
+        return private, self._head_trainer.skip_fit(renumber_rows(last.result, last.rows, self.buffer.get_rows()))
+
+    def _compute_stepped_features(
+        self,
+        fit: PendingFit,
+        task_rows: TaskRows,
+        fusion: FloatArray,
+        urgency: PassUrgency,
+        private: Mapping[str, FloatArray],
+    ) -> dict[str, TaskFeatures] | None:
+        """Return the features under the stepped weights, or None if `fit` continues in the next round."""
+        may_wait = urgency is PassUrgency.DEFERRABLE
+        if may_wait and not self._embeddings.is_sufficient:
+            return None
+        if fit.stepped_weights is None:
+            fit.stepped_weights = fit.average
+        features = self._stepped.compute_task_features(
+            self._sensors,
+            task_rows,
+            fit.stepped_weights,
+            fusion,
+            self._scheduler,
+            urgency,
+            has_stepped_weights(private),
+        )
+        return None if may_wait and not self._stepped.is_sufficient else features
+
     def _take_deltas(
         self, samples: TrainingSet, start_weights: Mapping[str, FloatArray], plan: TrainingPlan
     ) -> tuple[dict[str, FloatArray], dict[str, UpdateVerdict]]:
@@ -240,7 +314,9 @@ class Trainer:
     ) -> HeadResult | None:
         """Return this round's result with the heads of `private`, or None if they need a refit (`reuse.py`)."""
         last = self._last_fit
-        if not (last and last.result.heads and private is last.private and self.buffer.samples is last.samples):
+        if not (last and last.result.heads and private is last.private and self.buffer.samples is last.rows.samples):
+            return None
+        if self._pending_fit:
             return None
         rate = compute_scheduled_rate(self._head_trainer.progress.age_rounds)
         is_settled = not has_kernel_head(private) or rate < REFIT_TOLERANCE

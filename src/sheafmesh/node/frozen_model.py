@@ -7,23 +7,20 @@ An overdue model's encoders are distilled on the node's readings, which removes 
 
 from collections.abc import Mapping
 from dataclasses import replace
-from typing import Any, TypeVar
 
-import numpy as np
 import safetensors.numpy
 from msgspec import structs
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer, TrainingRows
-from sheafmesh.data.duplicates import locate_rows
 from sheafmesh.mixture.selection import Slot
 from sheafmesh.model.distillation import Distillation
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.parameters import STEPS
+from sheafmesh.model.reuse import renumber_rows
 from sheafmesh.model.state import LogEvidence, ModelState, TrainingPlan, TrainingResult
 from sheafmesh.model.stepped import are_steps_settling, continue_steps
 from sheafmesh.model.trainer import Trainer, has_new_withdrawals
-from sheafmesh.model.validation import Residuals, ScoredRows
 from sheafmesh.node.checkpoint import get_initial_weights
 from sheafmesh.node.definition import describe_model
 from sheafmesh.node.encoder_history import decode_history
@@ -44,8 +41,6 @@ _STEP_COUNT_FACTOR = 5
 # Arrivals of less than this fraction of the rows cause one refit in each interval (journal/busy-node.md).
 MAX_UNFITTED_FRACTION = 1 / 16
 REFIT_INTERVAL_ROUNDS = 4
-
-_RowsT = TypeVar("_RowsT", Residuals, ScoredRows)
 
 
 class FrozenModel:
@@ -181,7 +176,7 @@ class FrozenModel:
             has_few_arrivals = rows.added_row_count - self._fitted_row_stop < MAX_UNFITTED_FRACTION * len(rows.keys)
             is_replaced = rows.replaced_row_count >= self._fitted_row_stop
             if has_few_arrivals and not is_replaced and (interval == self._fitted_interval or shared.is_late()):
-                self.result = _renumber_rows(self.result, previous_rows, rows)
+                self.result = renumber_rows(self.result, previous_rows, rows)
                 return True
         withdrawn_count = rows.withdrawn_row_count - (previous_rows or rows).withdrawn_row_count
         plan = replace(plan, keeps_tuning=0 < withdrawn_count < MAX_UNFITTED_FRACTION * len(rows.keys))
@@ -228,23 +223,3 @@ class FrozenModel:
         return TrainingPlan(
             is_frozen=not has_due_steps, has_outer_optimizer=not self.is_private, evidence=logs, drift=drift
         )
-
-
-def _renumber_rows(result: TrainingResult, old: TrainingRows, new: TrainingRows) -> TrainingResult:
-    """Return `result` with the row numbers of `new`, so that they pair with the current model's after an eviction."""
-    indices = locate_rows(old.keys, new.keys)
-
-    def renumber_item(item: _RowsT) -> _RowsT:
-        positions = indices[item.numbers - (old.added_row_count - len(old.keys))]
-        item = item._replace(numbers=positions + new.added_row_count - len(new.keys))
-        fields: list[Any] = [field[positions >= 0] if isinstance(field, np.ndarray) else field for field in item]
-        return type(item)(*fields)
-
-    return replace(
-        result,
-        scored_rows={task: renumber_item(item) for task, item in result.scored_rows.items()},
-        residuals={
-            task: {subset: renumber_item(item) for subset, item in subsets.items()}
-            for task, subsets in result.residuals.items()
-        },
-    )

@@ -110,7 +110,13 @@ class Learner:
         neighbor_reports = self._sheaf.get_rotation_reports()
         initial_weights = {sensor: retired.initial_weights for sensor, retired in plan.retired_logs.items()}
         training = self._trainer.train_round(
-            {**encoders, **initial_weights}, self._private, self._sheaf, plan, neighbor_reports, job.is_serving
+            {**encoders, **initial_weights},
+            self._private,
+            self._sheaf,
+            plan,
+            neighbor_reports,
+            job.is_serving,
+            may_defer_fit=True,
         )
         self._private = training.model.private
         projections = self._sheaf.build_messages(self._sheaf_budget_bytes, training.rotation_report)

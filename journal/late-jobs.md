@@ -1,0 +1,55 @@
+# Late and incomplete jobs
+
+## Problem
+
+A round's job fits the heads on embeddings that it must compute before a deadline. Three rules traded accuracy for that deadline, and each replaced a better served model.
+
+| rule | measured fall |
+| --- | --- |
+| After 0.3 rounds, a node with user code dropped its head on the stepped weights. | 74 to 18 points on a real node (`slow_round_drops_stepped_head`) |
+| Rows that were not recomputed were moved by a linear map, however badly that fitted. | 76 to 66, and up to 17 points below |
+| Rows that had arrived and were not computed yet were left out. A large ingest replaces all head rows, so the fit had 32. | 91 to 78 |
+
+The head was also dropped for good once a growing sample count took its pass over the nominal cost limit.
+
+All figures are the R² of a regression on 600 sequences, with an LSTM or a pointwise layer, one seed each, under a scripted clock unless stated.
+
+## Options
+
+| option | largest fall | commits in 30 rounds of `uncounted_encoder_cost_skips_commits` (26 required) |
+| --- | --- | --- |
+| Before | 56 | 30 |
+| Always keep the stepped head | 13 | not run |
+| Also continue the pass until the map is accurate, and commit late | 2 | 22 and 18 |
+| **Continue the pass in the next rounds, and serve the last complete fit** | 0 | 29 |
+
+My first guess was that the map is usually accurate, so that late commits would be rare. For the decomposing encoder of that script it never was: each entry needed a whole pass of 2 rounds.
+A smaller ridge for the map (0.01 or 0.001 in place of 0.1) needed about as many rows, and a score then fell further.
+
+## Design
+
+A fit that does not end in its round keeps its weights and its rows (`model/pending_fit.py`), so it ends however fast entries and labels arrive. The node trains, contributes and commits meanwhile.
+Heads are valid only with the weights that they were fitted on. So once the log has moved on, the private record holds those weights too, and predictions, programs and exports use them.
+My first version kept only the heads, and scored -86.
+
+The map stays, because it saves both the delay and that copy. It counts if its leave-one-out error, over all rows, is below a fraction of the variance. Largest fall and mean score over 30 slow rounds, which begin after 1, 2 or 4 fast ones:
+
+| fraction | 0.35 rounds for each call | 0.005 rounds for each row | rounds with a copy of the weights, of 90, at 0.002 for each row |
+| --- | --- | --- | --- |
+| 0, so no map | 0; 83 | 0; 85 | 90 |
+| **0.003** | 0; 86 | 0; 90 | 39 |
+| 0.01 | 4.5; 88 | 0.4; 93 | 2 |
+| no limit | 17.4; 92 | 3.0; 94 | 0 |
+
+A fit cannot wait in two cases. After a deletion, the served heads have learned deleted labels, so the pass ends with the round. After a start, a lost fork or a revert, no earlier heads suit the weights, so the job waits for the pass.
+
+## Cost
+
+- A slow node learns later: the table's mean scores are 4 to 6 points lower than with an unchecked map, and never fall.
+- Its answers come from weights that trail the log by up to two passes. Its replica of the log is the same as every other holder's, and that is what the checkers of agreement compare.
+- Each such fit writes one copy of the encoder's weights.
+
+## Next steps
+
+- Store the index of a log entry in place of the copy. For ResNet-18 the copy is 45 MB.
+- Spread the passes after a start and a lost fork, and those of frozen models, over rounds too.

@@ -10,6 +10,8 @@ from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
 os.environ.update(SINGLE_THREAD_ENVIRONMENT)
 
+pytest_plugins = [f"tests.suite.{name}" for name in ("markers", "reduced_training", "scheduling", "shared_results")]
+
 ROUNDING_ERROR = 2e-7
 
 

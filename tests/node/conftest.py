@@ -1,6 +1,6 @@
 """Lone nodes that serve each source."""
 
-from functools import cache
+from functools import partial
 
 import msgspec
 import pytest
@@ -21,7 +21,6 @@ def stop_log_training(monkeypatch):
     monkeypatch.setattr(LogEngine, "finish_training", lambda self, _, time: finish_training(self, {}, time))
 
 
-@cache
 def train_node(sources):
     """Return a configuration and a checkpoint that serves `sources`. SHARED is untrained unless it serves alone."""
     with pytest.MonkeyPatch.context() as monkeypatch:
@@ -48,12 +47,12 @@ def train_node(sources):
 
 
 @pytest.fixture
-def start_node(monkeypatch):
+def start_node(monkeypatch, load_shared_result):
     """Return a function that starts a trained node. No log learns anything afterwards, so each new encoder is worse."""
     monkeypatch.setattr(served_head, "compute_source_weights", lambda *_: {})  # A kernel head would hide the encoder.
 
     def start_trained_node(sources):
-        lone = LoneNode(*train_node(sources))
+        lone = LoneNode(*load_shared_result(f"lone-node-{sources}", partial(train_node, sources)))
         stop_log_training(monkeypatch)
         return lone
 

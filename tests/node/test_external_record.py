@@ -160,7 +160,7 @@ def test_outdated_nodes_that_reach_the_fleet_only_through_each_other_catch_up_fi
     for host in hosts:
         host.kill_process()
     simulation.run_until(30)
-    entry_index = simulation.hosts[0].get_status().encoders["radar"].entry_index
+    entry_index = simulation.hosts[0].get_status().encoders["radar"].trained_index
     for host in hosts:
         host.start_process()
     assert min(wait_until_ready(simulation, hosts, 12)) >= entry_index

@@ -147,7 +147,7 @@ def test_encoder_is_shared_if_its_samples_need_no_budget():
 
     assert mesh.nodes["leaf"].served.is_in_sync
     assert compute_distance(get_log_weights(mesh, "hub"), solo_weights) < 0.7
-    assert mesh.nodes["hub"]._engine.get_status()["position"].entry_index > 18
+    assert mesh.nodes["hub"]._engine.get_status()["position"].trained_index > 18
 
 
 def test_nodes_that_send_no_updates_score_as_without_peers():

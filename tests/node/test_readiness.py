@@ -15,7 +15,7 @@ TIMEOUT_ROUNDS = READINESS.timeout_rounds
 
 
 def get_entry_index(host):
-    return host.get_status().encoders["radar"].entry_index
+    return host.get_status().encoders["radar"].trained_index
 
 
 def list_served_models(simulation, host, end_time):
@@ -166,9 +166,9 @@ def test_wiped_node_follows_a_holder_that_hears_a_greater_branch_over_a_one_way_
     simulation.blocked_links = {(2, 1)}
     simulation.run_until(14)
     (host,) = wipe_hosts(simulation, [3])
-    entry_index = simulation.hosts[2].get_status().encoders["position"].entry_index
+    entry_index = simulation.hosts[2].get_status().encoders["position"].trained_index
     assert list_served_models(simulation, host, 14 + TIMEOUT_ROUNDS + 1.2)[-1]
-    assert host.get_status().encoders["position"].entry_index >= entry_index
+    assert host.get_status().encoders["position"].trained_index >= entry_index
 
 
 def test_wiped_pair_stops_serving_as_soon_as_a_holder_returns_from_a_long_outage():

@@ -135,7 +135,7 @@ def test_worse_encoder_never_serves_and_undoing_the_change_resumes_the_old_log(f
 
     for host in fleet.hosts:
         fleet.restart_node(host)
-        assert host.get_status().encoders["radar"].entry_index >= TRAINED_ROUND - 5
+        assert host.get_status().encoders["radar"].trained_index >= TRAINED_ROUND - 5
     fleet.finish_rollouts(60)
 
 

@@ -21,7 +21,7 @@ def assert_sources_through_restart(simulation, expected):
 
 
 def get_chain(host):
-    return host.node._engine._holders["radar"]._weights.served_chain
+    return host.node._engine._holders["radar"]._weights.trained_chain
 
 
 @pytest.mark.usefixtures("prior_weights")

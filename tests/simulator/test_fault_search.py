@@ -249,11 +249,13 @@ def test_rollback_after_a_wipe_and_a_wrong_clock_is_found(run_events, monkeypatc
 def test_holder_that_stays_one_entry_behind_is_found(run_events, monkeypatch):
     start_replay, previous_chains = Holder.start_replay, {}
 
-    def replay_previous_chain(holder):
-        previous_chain, previous_chains[holder] = previous_chains.get(holder), holder._follower.chain
-        if holder._node_id != "a-0" or holder._state.position.arrival_time < 12:
-            return start_replay(holder)
-        return holder._weights.start_replay(previous_chain)
+    def replay_previous_chain(holder, serving_round):
+        chain = holder._follower.chain
+        previous_chain, previous_chains[holder] = previous_chains.get(holder), chain
+        if holder._node_id == "a-0" and holder._state.position.arrival_time >= 12:
+            holder._follower.chain = previous_chain
+        compute_weights, holder._follower.chain = start_replay(holder, serving_round), chain
+        return compute_weights
 
     # One entry moves a trained encoder by less than the default threshold.
     monkeypatch.setattr(deployment, "FleetDefinition", partial(FleetDefinition, disagreement_threshold=1e-4))

@@ -175,8 +175,10 @@ class TrainingPlan:
     retired_logs: Mapping[str, RetiredLog] = field(default_factory=dict)
     drift: DriftState | None = None
     has_peers: bool = True  # Whether the node has ever had a peer.
-    # The sensors whose updates are verified, each with the weights to compare the served ones with, if a vote is due.
+    # The sensors whose updates are verified, each with the weights to compare the newest ones with, if a vote is due.
     good_weights: Mapping[str, FloatArray | None] = field(default_factory=dict)
+    # What each log's newest entry will serve once it is active. The default is the served weights.
+    newest_weights: Mapping[str, FloatArray] = field(default_factory=dict)
     keeps_tuning: bool = False  # The kernels' hyperparameters then continue even if the stepped weights start anew.
 
 

@@ -230,8 +230,9 @@ class Trainer:
         }
         for sensor in sorted(updates.keys() & plan.good_weights.keys()):
             if (good_weights := plan.good_weights[sensor]) is not None:
+                newest_weights = plan.newest_weights.get(sensor, encoders[sensor])
                 updates[sensor] = self._verifier.compare_weights(
-                    updates[sensor], training_set, sensor, encoders[sensor], good_weights
+                    updates[sensor], training_set, sensor, newest_weights, good_weights
                 )
         return TrainingResult(
             ModelState(encoders, private),

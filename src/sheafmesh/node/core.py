@@ -14,6 +14,8 @@ Invariants:
 - A round is reported, its model served and its projections sent only after its commit has succeeded.
 - The committed round never decreases and names one model, whatever the clock does.
 - A commit holds a round's heads together with the encoders that they were fitted to and the high-water marks.
+- A serving node commits newly active encoders when the other holders do (`sync/log/activation.py`), unless a pin, a
+  promotion or a withdrawal of samples is waiting.
 - Nothing in a round waits for a peer, except that a first commit may wait for a neighbour's time or the epoch.
 - The model that a commit's `Selection` names is served only if `Readiness` allows it. The node trains, commits and
   relays meanwhile.
@@ -239,7 +241,7 @@ class Node:
         self.served: ServedModel | None = None
         self._resumed_model: ModelState | None = None
         self._suspended_phase = _Phase.IDLE  # That which follows the commit of `_resumed_model`.
-        self._is_job_early = False
+        self._is_job_early = self._has_job_withdrawals = False
         # The disk may be an old copy, so its round is reported only if no later one can exist yet.
         is_unchanged = had_model and records.decode_definition(stored).is_equivalent(describe_model(config, digests))
         is_unchanged = is_unchanged and records.decode_sensors(stored) == config.sensors
@@ -256,8 +258,8 @@ class Node:
         self._fallback_deadline = inf if awaits_refit else now + _FIRST_JOB_TIMEOUT_ROUNDS * fleet.round_seconds
         is_stored_model_current = is_unchanged and not history.has_later_commit and not awaits_refit
         if checkpoint and checkpoint.round == floor(wall_time) and is_stored_model_current:
-            # An engine's first round gives its stored weights, and the engine keeps the replay for the next round.
-            encoders = self._engine.start_training(wall_time)()
+            # The engine keeps this replay for the next round.
+            encoders = self._engine.start_training(wall_time, is_resumed=True)()
             self._engine.finish_training({}, wall_time)
             self._rounds.resume_after(checkpoint.round)
             if model := self._restore_model(stored, encoders):
@@ -377,7 +379,7 @@ class Node:
         if self._phase is _Phase.EARLY:
             return min(timer, self._rounds.next_round_seconds)
         if self._phase is _Phase.TRAINED:
-            return min(timer, self._readiness.get_first_commit_time())
+            return min(timer, self._get_commit_time())
         return min(timer, self._clock.get_seconds(self._get_training_time()))
 
     def handle_timer(self, now: float) -> None:
@@ -416,6 +418,7 @@ class Node:
             return None
         self._phase, self._job_round = _Phase.TRAINING, max(0, floor(time))
         self._pin_deadline = now + _PIN_TIMEOUT_ROUNDS * self._config.fleet.round_seconds
+        self._has_job_withdrawals = any(batch.is_replacement for batch in self._new_samples)
         new_samples, self._new_samples, self._has_new_labels = deque(self._new_samples), [], False
         self._pending_sample_bytes = 0
         self._fitted_sample_count = self._sample_count
@@ -476,9 +479,12 @@ class Node:
         )
         if self._phase is _Phase.TRAINED and not is_fitted and self._may_serve():
             self._phase = _Phase.REPEATING
-        if self._phase is not _Phase.TRAINED or now < self._readiness.get_first_commit_time():
+        if self._phase is not _Phase.TRAINED or now < self._get_commit_time():
             return None
         current_round = max(0, floor(self._advance_time(now)))
+        if self._has_first_job_missed_activation(current_round):
+            self._phase = _Phase.REPEATING
+            return None
         self._readiness.detect_isolation(now)
         self._in_sync_deadline = now + _IN_SYNC_LIFETIME_ROUNDS * self._config.fleet.round_seconds
         commit_id_record = self._history.begin_commit()
@@ -511,6 +517,22 @@ class Node:
         self._commit = Commit(round_number, self._uncommitted_records | selection_changes, self._ledger.take_updates())
         self._phase = _Phase.COMMITTING
         return self._commit
+
+    def _get_commit_time(self) -> float:
+        """Return the monotonic second from which the finished job may be committed."""
+        commit_time = self._readiness.get_first_commit_time()
+        has_withdrawals = self._has_job_withdrawals or any(batch.is_replacement for batch in self._new_samples)
+        is_requested = self._selector.has_pending_request or self._resumed_model is not None
+        is_starting = self._committed_result is None or self._readiness.is_catching_up or self._has_new_labels
+        if has_withdrawals or is_requested or is_starting or not self.log_engine:
+            return commit_time
+        return max(commit_time, self._clock.get_seconds(self.log_engine.get_switch_time()))
+
+    def _has_first_job_missed_activation(self, current_round: int) -> bool:
+        """A first job takes the round of its commit, and no other job runs in that round."""
+        if self._committed_result or self._resumed_model or not self.log_engine:
+            return False
+        return current_round == self._result.round + 1 and self.log_engine.has_missed_activation(current_round)
 
     def _is_pin_waiting(self) -> bool:
         """After a failed commit, only a job's commit has all the changes that the disk lacks."""

@@ -75,7 +75,7 @@ class ReadinessParameters:
     settling_rounds: float = 1.5
     """How long an attestation or a full radius must hold. A peer announces its stored log within this time."""
     max_lag_entries: int = 2
-    """How far the served entry may be behind the attested one."""
+    """How far the trained entry may be behind the attested one."""
     new_fleet_rounds: float = 8.0
     """An empty disk counts as outdated until this long after the epoch, because no other log can be much longer."""
     min_fleet_holder_count: int = 16
@@ -133,7 +133,7 @@ class Readiness:
         self._stored_round = decode_mesh_round(records)
         self._committed_statuses = self._job_statuses = engine.get_status()
         # The other engines have no catch-up.
-        sensors = [sensor for sensor, status in self._committed_statuses.items() if status.entry_index is not None]
+        sensors = [sensor for sensor, status in self._committed_statuses.items() if status.trained_index is not None]
         self._stored_states = decode_encoder_states(records, sensors)
         self._fingerprints = {name: item for name in sensors if (item := get_prototype(config.fleet, name).fingerprint)}
         self._contradicted_sensors: set[str] = set()
@@ -227,7 +227,7 @@ class Readiness:
         can_be_reached = bool(self._transport.get_live_peers(now))
         time = self._clock.get_time(now)
         values = {
-            Subject(sensor, Claim(status.head_index is not None)): status.entry_index or 0
+            Subject(sensor, Claim(status.head_index is not None)): status.trained_index or 0
             for sensor, status in self.get_encoder_statuses(now).items()
             if self._states[sensor] is EncoderState.OUTDATED
             or (self._states[sensor] is EncoderState.VERIFIED and (status.is_in_sync or can_be_reached))
@@ -258,7 +258,7 @@ class Readiness:
         is_retained = any(Subject(name, Claim.RETAINED) in attested for name in self.rollout_evidence)
         return MeshState(
             is_catching_up=self.is_catching_up,
-            is_in_sync=all(item.head_index is not None or item.entry_index is None for item in statuses),
+            is_in_sync=all(item.head_index is not None or item.trained_index is None for item in statuses),
             has_missed_rollout=self.is_disk_outdated and is_served,
             is_replaced_unserved=is_served and not is_retained,
             reports=self._reports.list_gains(time),
@@ -337,8 +337,8 @@ class Readiness:
         is_timed_out = now >= self._boot_seconds + self._timeout_seconds
         for sensor in sensors:
             if not is_timed_out and (attestation := self._reports.get_live_attestation(Subject(sensor), time)):
-                served_index = self._committed_statuses[sensor].entry_index or 0
-                self._is_cut_off &= served_index >= attestation.value - READINESS.max_lag_entries
+                trained_index = self._committed_statuses[sensor].trained_index or 0
+                self._is_cut_off &= trained_index >= attestation.value - READINESS.max_lag_entries
             if self._states[sensor] is EncoderState.PROVISIONAL and self._is_superseded(sensor, attested, now):
                 self._set_state(sensor, EncoderState.EMPTY)
         (announced_hops, announced), self._announced_evidence = self._announced_evidence, (radius_hops, attested)
@@ -438,7 +438,7 @@ class Readiness:
         state = self._states[sensor]
         evidence_rounds = (now - self._evidence_seconds.get(sensor, now)) / self._config.fleet.round_seconds
         is_fleet_log = (status.holder_count or 0) >= READINESS.min_fleet_holder_count
-        is_fleet_log &= (status.entry_index or 0) >= READINESS.min_fleet_entry_count
+        is_fleet_log &= (status.trained_index or 0) >= READINESS.min_fleet_entry_count
         has_evidence = evidence_rounds >= READINESS.settling_rounds or (
             is_fleet_log and state is EncoderState.PROVISIONAL
         )
@@ -447,8 +447,8 @@ class Readiness:
             return EncoderState.VERIFIED
         if has_evidence and self._is_caught_up(sensor, status, now):
             # The first heads on an encoder that is mostly new to the node score up to 2.4 points below the second.
-            committed_index = self._committed_statuses[sensor].entry_index or 0
-            has_jumped = (status.entry_index or 0) > 2 * committed_index + READINESS.max_lag_entries
+            committed_index = self._committed_statuses[sensor].trained_index or 0
+            has_jumped = (status.trained_index or 0) > 2 * committed_index + READINESS.max_lag_entries
             return state if has_jumped else EncoderState.VERIFIED
         attested = self._reports.list_live_subjects(self._clock.get_time(now))
         if Subject(sensor) in attested or (
@@ -475,11 +475,11 @@ class Readiness:
         if attestation is None and self._states[sensor] is not EncoderState.OUTDATED:
             attestation = self._reports.get_live_attestation(Subject(sensor, Claim.UNVERIFIED), time)
         min_index = attestation.value - READINESS.max_lag_entries if attestation else 0
-        served_index, job_head_index = status.entry_index or 0, self._job_statuses[sensor].head_index
-        if status.head_index is not None and job_head_index is not None and served_index >= job_head_index:
+        trained_index, job_head_index = status.trained_index or 0, self._job_statuses[sensor].head_index
+        if status.head_index is not None and job_head_index is not None and trained_index >= job_head_index:
             # No job can return a later entry than the head at its start, however many rounds it takes.
             return status.head_index >= min_index
-        return status.is_in_sync and served_index >= min_index
+        return status.is_in_sync and trained_index >= min_index
 
     def is_outage_shared(self, now: float) -> bool:
         """Return whether the neighbours have reported, and know of no verified holder and of no later entries.
@@ -493,7 +493,7 @@ class Readiness:
         time, statuses = self._clock.get_time(now), self._engine.get_status()
         for sensor in self._list_unverified_sensors():
             latest = self._reports.get_live_attestation(Subject(sensor, Claim.UNVERIFIED), time)
-            lag_entries = latest.value - (statuses[sensor].entry_index or 0) if latest else 0
+            lag_entries = latest.value - (statuses[sensor].trained_index or 0) if latest else 0
             if lag_entries > READINESS.max_lag_entries or self._reports.get_live_attestation(Subject(sensor), time):
                 return False
         return True

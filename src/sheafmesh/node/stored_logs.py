@@ -23,8 +23,9 @@ from sheafmesh.sheaf.coupling import MESSAGE_OVERHEAD_BYTES, Sheaf
 from sheafmesh.sheaf.messages import decode_message
 from sheafmesh.sheaf.records import SHEAF_RECORD
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.sync.log.chain import Chain, replay_chain
+from sheafmesh.sync.log.chain import replay_chain
 from sheafmesh.sync.log.contributor import get_private_log_key
+from sheafmesh.sync.log.served import decode_served_chain
 from sheafmesh.sync.log.store import create_codec
 from sheafmesh.sync.records import get_engine_digest, get_engine_records
 from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot
@@ -91,7 +92,7 @@ class StoredLogs:
                 continue
             if sensor in fleet.encoders and get_private_log_key(sensor) not in log_records:
                 codec, weights = create_codec(get_encoder_layout(fleet, sensor)), create_initial_weights(fleet, sensor)
-                replay = replay_chain(Chain.decode(sensor, log_records), None, codec, weights)
+                replay = replay_chain(decode_served_chain(sensor, log_records), None, codec, weights)
                 evidence = replay.chain.tip.fields.ledger.label_count
                 data = encode_snapshot(replay.replica, codec.layout, replay.chain.snapshot)
                 return LogSnapshot(msgspec.msgpack.encode((data, self._encode_sections(records, log_id))), evidence)

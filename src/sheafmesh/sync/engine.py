@@ -90,12 +90,15 @@ class EncoderStatus(Struct, frozen=True, kw_only=True):
     is_in_sync: bool
     sequencer: str | None = None
     term: int | None = None
-    entry_index: int | None = None
+    entry_index: int | None = None  # Of the served entry.
     entry_hash: str | None = None
+    trained_index: int | None = None  # Of the newest entry that a job has trained from. It is served later.
+    trained_hash: str | None = None
+    needs_snapshot: bool = False  # The node catches up from a snapshot, or serves one that the others do not yet.
     is_private: bool = False  # The node follows the log, but serves other weights. The node sets this field.
     depth: int | None = None
     holder_count: int | None = None  # The recent mean on the branch that the node follows.
-    head_index: int | None = None  # Of a recent head, if the node has every entry from the served one up to it.
+    head_index: int | None = None  # Of a recent head, if the node has every entry from the trained one up to it.
     is_behind: bool = False  # The node follows a head for which it lacks entries.
 
 
@@ -133,10 +136,10 @@ class SyncEngine(Protocol):
     def get_training_time(self, round_number: int) -> float:
         """Return the mesh time, below `round_number + 0.9`, at which to start that round's training."""
 
-    def start_training(self, time: float) -> Callable[[], Mapping[str, FloatArray]]:
+    def start_training(self, time: float, is_resumed: bool = False) -> Callable[[], Mapping[str, FloatArray]]:
         """Return a function for the worker thread that gives the weights to serve after this round.
 
-        If it is the engine's first input, they equal the result of `restore_weights`.
+        A round that `is_resumed` is the engine's first input, and its weights equal the result of `restore_weights`.
         """
 
     def get_training_plan(self) -> TrainingPlan:

@@ -51,7 +51,7 @@ class SoloEngine:
     def get_training_time(self, round_number: int) -> float:
         return round_number
 
-    def start_training(self, time: float) -> Callable[[], Mapping[str, FloatArray]]:
+    def start_training(self, time: float, is_resumed: bool = False) -> Callable[[], Mapping[str, FloatArray]]:
         updates, self._updates = self._updates, {}
 
         def apply_updates() -> Mapping[str, FloatArray]:

@@ -1,5 +1,3 @@
-from unittest.mock import Mock
-
 import numpy as np
 import pytest
 
@@ -24,21 +22,15 @@ from tests.sync.log.support import (
     run_round,
 )
 
-BOUND_ROUND = 24
+MATURE_ROUND = 62  # The served entry then has the full delay.
+MIN_DELAY_ROUNDS = 11
 
 
-def create_healed_stream():
-    """Return two holders with arriving labels, at the bound of a partition that has healed."""
-    group = {"name": "n", "node_count": 2, "sensor_sets": ["camera"], "packet_loss": 0}
-    group |= {"sample_count_range": [20, 20], "sample_rate_per_round": 5}
-    simulation = create_simulation(group=[group])
-    run_round(simulation, 3)
-    cut_link(simulation, 0, 1)
-    run_round(simulation, 5)
-    simulation.blocked_links.clear()
-    run_round(simulation, BOUND_ROUND)
-    assert is_agreed(simulation)
-    return simulation
+def create_stream(sensor_sets):
+    """Return a line of nodes with arriving labels."""
+    group = {"name": "n", "node_count": len(sensor_sets), "sensor_sets": sensor_sets, "packet_loss": 0}
+    group |= {"sample_count_range": [20, 20], "sample_rate_per_round": 2, "task_sets": ["beam"]}
+    return create_simulation(group=[group], topologies={"main-area": "line"})
 
 
 def measure_disagreement(simulation):
@@ -49,52 +41,34 @@ def measure_disagreement(simulation):
     return compute_disagreement([summarize_outputs(0, "", str(i), [item], 2) for i, item in enumerate(outputs)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each entry is served at once")
-@pytest.mark.parametrize("outage_round_count", [1, 20], ids=["delayed_entry", "fork"])
-def test_copies_that_have_agreed_stay_within_the_threshold_during_and_after_an_outage(outage_round_count):
-    simulation, values = create_healed_stream(), []
-    old_weights = get_log_weights(simulation.hosts[0])
+def test_copies_of_a_label_stream_are_equal_for_the_delay_of_an_outage_and_again_after_it():
+    """test_activation.py has the other faults, without training."""
+    simulation, values = create_stream(["camera"] * 2), []
+    run_round(simulation, MATURE_ROUND)
     cut_link(simulation, 0, 1)
-    for offset in range(1, outage_round_count + 11):
-        run_round(simulation, BOUND_ROUND + offset)
+    for offset in range(1, 25):
+        run_round(simulation, MATURE_ROUND + offset)
         values.append(measure_disagreement(simulation))
-        if offset == outage_round_count:
+        if offset == 18:
             simulation.blocked_links.clear()
-    assert values[0] > 0
-    assert max(values) < simulation.deployment.fleet.disagreement_threshold
+    assert max(values[:MIN_DELAY_ROUNDS]) < 1e-6
+    assert max(values) > simulation.deployment.fleet.disagreement_threshold
     assert is_agreed(simulation)
-    assert not np.array_equal(old_weights, get_log_weights(simulation.hosts[0]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each entry is served at once")
-def test_copies_stay_within_the_threshold_while_one_holders_jobs_take_three_rounds():
-    simulation, values = create_healed_stream(), []
-    slow_rng = simulation.hosts[1 - find_sequencer_index(simulation)]._rng
-    simulation.timing = Mock(
-        draw_job_times=lambda time, rng: (time, time + (3 if rng is slow_rng else 0.05)),
-        draw_commit_time=lambda time, _: time,
-    )
-    for offset in range(1, 13):
-        run_round(simulation, BOUND_ROUND + offset)
-        values.append(measure_disagreement(simulation))
-    assert 0 < max(values) < simulation.deployment.fleet.disagreement_threshold
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each entry is served at once")
-def test_holder_behind_links_that_fail_in_turn_is_awaited_in_a_later_outage():
-    group = {"name": "n", "node_count": 4, "sensor_sets": ["camera", "radar", "radar", "camera"], "packet_loss": 0}
-    group |= {"sample_count_range": [20, 20], "sample_rate_per_round": 5}
-    simulation = create_simulation(group=[group], topologies={"main-area": "line"})
-    run_round(simulation, 20)
+@pytest.mark.usefixtures("random_updates")
+def test_holder_behind_links_that_fail_in_turn_serves_the_same_weights_in_a_later_outage():
+    simulation = create_stream(["camera", "radar", "radar", "camera"])
+    run_round(simulation, MATURE_ROUND - 10)
     path = [3, 2, 1, 0] if find_sequencer_index(simulation) else [0, 1, 2, 3]
-    for round_number in range(21, 57):
+    for round_number in range(MATURE_ROUND - 9, MATURE_ROUND + 27):
         simulation.blocked_links = {(path[3], path[2]) if round_number // 2 % 2 else (path[1], path[0])}
         run_round(simulation, round_number)
 
     cut_link(simulation, path[2], path[3])
-    run_round(simulation, 64)
+    run_round(simulation, MATURE_ROUND + 34)
 
-    assert measure_disagreement(simulation) < simulation.deployment.fleet.disagreement_threshold
+    assert np.array_equal(*(get_log_weights(simulation.hosts[index]) for index in (0, 3)))
 
 
 def create_young_log():
@@ -114,7 +88,7 @@ def create_retraining_log():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-copies-disagree-at-bound.md")
 @pytest.mark.parametrize("create_fleet", [create_young_log, create_retraining_log])
-def test_copies_that_have_agreed_stay_within_the_threshold_if_a_holder_misses_unlimited_entries(create_fleet):
+def test_copies_that_have_agreed_stay_within_the_threshold_if_a_holder_misses_undelayed_entries(create_fleet):
     simulation = create_fleet()
     if not is_agreed(simulation):
         pytest.fail(f"the copies differ before the outage, at time {simulation.time}")

@@ -14,7 +14,7 @@ def test_node_that_has_deleted_all_its_samples_loses_against_a_trained_log():
     simulation.hosts[1].edit_samples(lambda store: store.delete_samples(SampleSelection()))
     run_round(simulation, 40)
     assert "branch_switches" not in simulation.hosts[0].get_status().counters
-    assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
+    assert len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation).values()}) == 1
 
 
 def test_labels_whose_budget_was_spent_on_a_lost_branch_are_no_evidence():

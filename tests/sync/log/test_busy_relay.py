@@ -49,4 +49,4 @@ def test_holder_that_got_an_entry_after_its_job_serves_the_next_entry_in_the_nex
     simulation.run_until(9.8)
     simulation.blocked_links.clear()
     run_round(simulation, 10)
-    assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
+    assert len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation).values()}) == 1

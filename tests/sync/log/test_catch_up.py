@@ -185,7 +185,7 @@ def test_missed_entry_comes_from_another_neighbour_if_the_parent_has_no_budget_f
 
     monkeypatch.setattr(Channel, "send_message", drop_parents_backlog)
     run_round(simulation, 15)
-    assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
+    assert len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation).values()}) == 1
 
 
 def test_link_that_is_down_toward_the_holder_wastes_one_credit(sent_messages):

@@ -32,7 +32,7 @@ def find_winners(simulation, heal_round):
     run_round(simulation, heal_round - 1)
     term_ids = {index: get_head(simulation, index).term_id for index, host in simulation.hosts.items() if host.node}
     run_round(simulation, heal_round + 12)
-    assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
+    assert len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation).values()}) == 1
     return [index for index, term_id in term_ids.items() if term_id == get_head(simulation, 0).term_id]
 
 

@@ -42,7 +42,7 @@ def test_entry_goes_around_a_failed_link_early_in_its_round():
     parent_id = simulation.hosts[deepest_index].node._engine._holders["camera"]._state.position.upstream[0]
     cut_link(simulation, deepest_index, simulation.deployment.city.index_by_id[parent_id])
     simulation.run_until(15.15)
-    assert set(get_head_indices(simulation)) == {statuses[deepest_index].entry_index + 1}
+    assert set(get_head_indices(simulation)) == {statuses[deepest_index].trained_index + 1}
 
 
 def test_entries_cross_a_distant_link_whose_return_direction_is_down():
@@ -89,7 +89,7 @@ def test_entries_are_pushed_through_relays_after_one_was_late():
     run_round(simulation, 16)
     simulation.blocked_links.add((4, 3))
     run_round(simulation, 20)
-    assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
+    assert len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation).values()}) == 1
 
 
 @pytest.mark.parametrize(("topology", "min_bytes", "max_bytes"), [("line", 1600, 2000), ("star", 200, 1200)])
@@ -98,5 +98,5 @@ def test_entry_size_follows_what_the_mesh_carries(topology, min_bytes, max_bytes
     simulation = create_line(sensor_sets, topology, UNLIMITED_SAMPLE_COUNT, parameter_count=24_000)
     run_round(simulation, 16)
     assert min_bytes <= get_relay(simulation, 0).state.position.head.fields.next_factor_bytes <= max_bytes
-    indices = [status.entry_index for status in get_encoder_statuses(simulation).values()]
+    indices = [status.trained_index for status in get_encoder_statuses(simulation).values()]
     assert max(indices) - min(indices) <= 3

@@ -43,8 +43,8 @@ def test_both_ends_serve_a_common_entry_within_the_bound_of_a_heal(outage_fracti
         for round_number in range(HEAL_ROUND, HEAL_ROUND + heal.bound_rounds + 1):
             simulation.run_until(round_number)
             near, *_, far = get_encoder_statuses(simulation).values()
-            near_hashes.add(near.entry_hash)
-            far_hashes.add(far.entry_hash)
+            near_hashes.add(near.trained_hash)
+            far_hashes.add(far.trained_hash)
 
         assert near_hashes & far_hashes, f"seed {seed} has two branches after bound_rounds = {heal.bound_rounds}"
 
@@ -62,9 +62,9 @@ def test_fork_ends_after_three_crossings_of_two_links_that_are_never_up_together
         simulation.blocked_links.clear()
         cut_link(simulation, *down_link)
         run_round(simulation, round_number)
-        near_hashes.add(get_encoder_statuses(simulation)[0].entry_hash)
+        near_hashes.add(get_encoder_statuses(simulation)[0].trained_hash)
 
-    assert get_encoder_statuses(simulation)[5].entry_hash in near_hashes
+    assert get_encoder_statuses(simulation)[5].trained_hash in near_hashes
 
 
 @pytest.mark.usefixtures("random_updates")

@@ -54,7 +54,10 @@ def test_leaves_of_a_hub_catch_up_within_the_bound(leaf_count, cut_round, leaf_r
     simulation = create_healed_star(leaf_count, cut_round, leaf_row_count)
     fleet = simulation.deployment.fleet
     run_round(simulation, HEAL_ROUND + compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), 2) - 1)
-    assert len({status.entry_hash for status in get_encoder_statuses(simulation, "radar").values()}) == 1
+    assert (
+        len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation, "radar").values()})
+        == 1
+    )
 
 
 def test_hub_whose_snapshots_cannot_fit_the_usual_bound_heals_within_twice_that():
@@ -69,7 +72,10 @@ def test_hub_whose_snapshots_cannot_fit_the_usual_bound_heals_within_twice_that(
     least_bytes += 16 * usual_rounds * len(chain.tip.encode_header())  # The new entries, if they were empty.
     assert least_bytes > usual_rounds * BudgetWindow(fleet.budget_bytes, 1).get_free_bytes(Priority.BULK)
     run_round(simulation, HEAL_ROUND + 2 * usual_rounds - 1)
-    assert len({status.entry_hash for status in get_encoder_statuses(simulation, "radar").values()}) == 1
+    assert (
+        len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation, "radar").values()})
+        == 1
+    )
 
 
 @pytest.mark.parametrize(

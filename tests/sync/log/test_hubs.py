@@ -43,7 +43,7 @@ def create_hub(leaf_count, other_count, sensors, observer=None, leaf_label_count
 
 def get_leaf_lag(simulation, leaf_count):
     hub, *leaves = (simulation.hosts[index].get_status().encoders for index in range(leaf_count + 1))
-    return max(hub[sensor].entry_index - leaf[sensor].entry_index for leaf in leaves for sensor in hub)
+    return max(hub[sensor].trained_index - leaf[sensor].trained_index for leaf in leaves for sensor in hub)
 
 
 def test_leaves_of_one_hub_in_a_larger_fleet_stay_at_the_head():
@@ -79,6 +79,6 @@ def test_entries_fit_an_uplink_that_carries_less_than_the_budget():
     group |= {"uplink_kbps_range": [100, 100], "packet_loss": 0}
     simulation = create_simulation(group=[group], parameter_count=100_000, budget_bytes=400_000, round_seconds=1)
     simulation.run_until(25.99)
-    indices = [host.get_status().encoders["camera"].entry_index for host in simulation.hosts.values()]
+    indices = [host.get_status().encoders["camera"].trained_index for host in simulation.hosts.values()]
     assert max(indices) - min(indices) <= 2
     assert all(host.node.served.is_in_sync for host in simulation.hosts.values())

@@ -23,4 +23,7 @@ def test_hub_whose_snapshots_fit_the_usual_bound_heals_within_it():
 
     run_round(simulation, HEAL_ROUND + bound_rounds - 1)
 
-    assert len({status.entry_hash for status in get_encoder_statuses(simulation, "radar").values()}) == 1
+    assert (
+        len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation, "radar").values()})
+        == 1
+    )

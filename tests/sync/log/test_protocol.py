@@ -33,7 +33,7 @@ def test_holders_agree_across_nodes_without_the_sensor():
     simulation = create_line(["camera", *["radar"] * 12, "camera"])
     run_round(simulation, 10)
     assert is_agreed(simulation)
-    assert get_encoder_statuses(simulation)[0].entry_index >= 8
+    assert get_encoder_statuses(simulation)[0].trained_index >= 8
 
 
 def test_neighbour_replaces_a_dead_sequencer_within_two_rounds():
@@ -45,7 +45,7 @@ def test_neighbour_replaces_a_dead_sequencer_within_two_rounds():
     assert is_agreed(simulation)
     for status in get_encoder_statuses(simulation).values():
         assert status.sequencer != before.sequencer
-        assert status.entry_index == before.entry_index + 2
+        assert status.trained_index == before.trained_index + 2
 
 
 @pytest.mark.parametrize("partition_rounds", [8, 70])
@@ -113,7 +113,7 @@ def test_hub_that_cannot_serve_every_leaf_makes_entries_shrink():
     run_round(simulation, 40)
     for sensor in ("camera", "lidar", "radar", "position"):
         statuses = get_encoder_statuses(simulation, sensor).values()
-        assert min(status.entry_index for status in statuses) >= max(status.entry_index for status in statuses) - 3
+        assert min(status.trained_index for status in statuses) >= max(status.trained_index for status in statuses) - 3
         assert len({status.sequencer for status in statuses}) == 1
 
 
@@ -157,7 +157,7 @@ def test_updates_from_before_the_first_entry_count_in_the_second(contributor_cou
     simulation = create_line(["camera"] * 4)
     run_round(simulation, 1)
     assert contributor_counts[-1] == 4
-    assert get_encoder_statuses(simulation)[0].entry_index == 2
+    assert get_encoder_statuses(simulation)[0].trained_index == 2
 
 
 def test_oldest_new_log_wins_and_an_established_one_wins_by_weight():
@@ -220,7 +220,7 @@ def test_lost_announcement_on_a_line_is_repaired_before_the_next_hello():
     simulation.blocked_links.clear()
     simulation.run_until(13.4)
     statuses = get_encoder_statuses(simulation)
-    assert statuses[other_index].entry_index == statuses[sequencer_index].entry_index
+    assert statuses[other_index].trained_index == statuses[sequencer_index].trained_index
 
 
 def test_node_with_several_peers_polls_for_a_late_entry():
@@ -230,7 +230,7 @@ def test_node_with_several_peers_polls_for_a_late_entry():
     simulation.run_until(13.01)
     simulation.blocked_links.clear()
     simulation.run_until(13.25)
-    assert len({status.entry_index for status in get_encoder_statuses(simulation).values()}) == 1
+    assert len({status.trained_index for status in get_encoder_statuses(simulation).values()}) == 1
 
 
 def test_holder_that_missed_one_entry_serves_the_next_in_its_round():
@@ -240,7 +240,7 @@ def test_holder_that_missed_one_entry_serves_the_next_in_its_round():
     run_round(simulation, 13)
     simulation.blocked_links.clear()
     run_round(simulation, 14)
-    assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
+    assert len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation).values()}) == 1
 
 
 def test_holder_with_the_most_labels_starts_the_log():
@@ -273,7 +273,7 @@ def test_side_that_cannot_send_elects_within_the_bound_although_it_gets_pushes(f
     run_round(simulation, 17)
     simulation.blocked_links.add((5, 4))
     run_round(simulation, 22)
-    assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
+    assert len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation).values()}) == 1
     fleet = simulation.deployment.fleet
     simulation.run_until(18 + compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), len(simulation.hosts)))
     statuses = [status for index, status in get_encoder_statuses(simulation).items() if index in far_indices]

@@ -242,7 +242,7 @@ def test_holder_keeps_points_from_before_the_known_terms_only_on_its_own_branch(
     simulation = create_fleet(2, "line")
     run_round(simulation, 14)
     weights = get_holder(simulation, 0)._weights
-    served, codec = weights.served_chain.tip, get_relay(simulation, 0).store.codec
+    served, codec = weights.trained_chain.tip, get_relay(simulation, 0).store.codec
     terms = ((served.index, served.term_id + (not is_served_tip_known)),)
     fields = replace(served.fields, index=99, snapshot_index=99, term_start_index=99, term_nonce=1, recent_terms=terms)
     chain = Chain((Entry.create(fields),), encode_snapshot(weights.trained.replica, codec.layout))

@@ -31,7 +31,10 @@ def test_download_continues_after_a_kill_and_its_blocks_are_deleted_later(tmp_pa
     sizes = [len(message.payload) for _, message in sent_messages if isinstance(message, TransferMessage)]
     assert sum(size > BLOCK_BYTES for size in sizes) <= blob.info.block_count - blob.stored_count
     assert count_events(simulation, "snapshot_downloads") == 1
-    assert len({status.entry_hash for status in get_encoder_statuses(simulation, "radar").values()}) == 1
+    assert (
+        len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation, "radar").values()})
+        == 1
+    )
 
     source.kill_process()
     run_round(simulation, int(simulation.time) + 2 * TRANSFER.cache_lifetime_rounds)

@@ -82,7 +82,7 @@ class GossipEngine:
     def get_training_time(self, round_number: int) -> float:
         return round_number
 
-    def start_training(self, time: float) -> Callable[[], Mapping[str, FloatArray]]:
+    def start_training(self, time: float, is_resumed: bool = False) -> Callable[[], Mapping[str, FloatArray]]:
         functions = {sensor: holder.start_step(math.floor(time)) for sensor, holder in self._holders.items()}
 
         def compute_weights() -> Mapping[str, FloatArray]:

@@ -43,7 +43,7 @@ class NodeMetrics(Collector):
             ("sheaf_weight", "Coupling weight.", "peer", {link.peer_id: link.sheaf_weight for link in links}),
             ("encoder_in_sync", "1 if the encoder is caught up.", "sensor", {s: e.is_in_sync for s, e in encoders}),
             ("encoder_term", "Term of the encoder's sequencer.", "sensor", {s: e.term for s, e in encoders}),
-            ("encoder_entry_index", "Last applied log entry.", "sensor", {s: e.entry_index for s, e in encoders}),
+            ("encoder_entry_index", "Served log entry.", "sensor", {s: e.entry_index for s, e in encoders}),
         ):
             yield _build_family(GaugeMetricFamily, name, description, label, values)
         yield from _list_fault_metrics(status.faults)

@@ -7,6 +7,7 @@ from math import ceil, floor
 import numpy as np
 from msgspec.structs import replace
 
+from sheafmesh.sync.log.activation import schedule_activation
 from sheafmesh.sync.log.deletions import Deletion
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields, Term
 from sheafmesh.sync.log.entry_size import choose_factor_bytes, compute_max_factor_bytes, is_hub_congested
@@ -142,7 +143,8 @@ class EntryBuilder:
             checks=checks,
             skipped_round_count=self._congested_interval - 1 if skips_rounds else 0,
         )
-        return Entry.create(fields)
+        is_snapshot_awaited = statistics.is_serving_early or (is_snapshot and statistics.needs_snapshot)
+        return Entry.create(schedule_activation(parent, fields, is_snapshot_awaited))
 
     def _add_lead(self, ledger: Ledger, progress: Progress, label_count: int) -> Ledger:
         """Return `ledger` with the evidence that `lead_entry_count` further entries on `label_count` labels give."""

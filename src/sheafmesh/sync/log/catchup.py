@@ -10,6 +10,7 @@ from math import inf
 from typing import NamedTuple
 
 from sheafmesh.mesh.blobs import Blob
+from sheafmesh.sync.log.activation import is_within_delay
 from sheafmesh.sync.log.chain import Chain, Replay
 from sheafmesh.sync.log.channel import estimate_message_bytes
 from sheafmesh.sync.log.entry import GENESIS, Entry, Kind, ObjectKey, get_hash_key
@@ -76,7 +77,7 @@ class CatchUp:
             self.needs_snapshot = self._is_rejected = False
             return []
         self.behind_since = min(self.behind_since, time)
-        is_long = len(plan.keys) > CATCH_UP.always_replayed_count
+        is_long = len(plan.keys) > CATCH_UP.always_replayed_count and not self._must_replay(head)
         is_large = plan.missing_bytes > CATCH_UP.snapshot_request_ratio * self._store.snapshot_bytes
         is_stalled = self._stalled_head_count > self._max_stalled_head_count
         self.needs_snapshot = (is_long and is_large) or is_stalled or not plan.keys
@@ -85,15 +86,23 @@ class CatchUp:
         is_waiting = is_long and is_large and self._waiting_head_count <= CATCH_UP.max_waiting_head_count
         return plan.keys[:1] if is_waiting else plan.keys
 
-    def take_replay(self, replay: Replay) -> None:
-        """Adopt the snapshot that `replay` computed, or truncate the chain before the entry that it rejected."""
+    def take_replay(self, replay: Replay, served_chain: Chain) -> None:
+        """Adopt the snapshot that `replay` computed, or truncate the chain before the entry that it rejected.
+
+        The entries before a snapshot stay until it is served, so that a lost fork can return to them.
+        """
         base = replay.chain.base
         if replay.rejected is not None and replay.rejected.hash in self.chain.offsets:
             self._store.remove_object(get_snapshot_key(base))
             self.chain, self._min_start_index, self._is_rejected = replay.chain, replay.rejected.index, True
         elif self.chain.offsets.get(base.hash):
             self._store.add_snapshot(get_snapshot_key(base), replay.chain.snapshot)
-            self.chain = self.chain.replace_base(base, replay.chain.snapshot)
+        if self.chain.offsets.get(served_chain.base.hash):
+            self.chain = self.chain.replace_base(served_chain.base, served_chain.snapshot)
+
+    def _must_replay(self, head: Entry) -> bool:
+        """Return whether a snapshot would replace entries that this holder can still serve in time."""
+        return not self._min_start_index and is_within_delay(self.chain.entries, head)
 
     def _list_ancestors(self, head: Entry) -> Iterator[tuple[ObjectKey, Entry | None, Entry]]:
         """Yield from the head on each key, its entry if that is known, and the oldest known entry so far."""
@@ -134,7 +143,8 @@ class CatchUp:
                 return best
             if is_own:
                 return _Plan(missing_bytes, keys, entries)
-            if index == oldest.fields.snapshot_index and (entry or index >= oldest.fields.term_start_index):
+            is_in_known_term = entry or index >= oldest.fields.term_start_index
+            if index == oldest.fields.snapshot_index and is_in_known_term and not self._must_replay(head):
                 snapshot_key = get_snapshot_key(oldest, index)
                 blob, is_cached = self._get_snapshot_blob(snapshot_key), store.has_object(snapshot_key)
                 missing_fraction = 1 - blob.stored_count / blob.info.block_count if blob else 1

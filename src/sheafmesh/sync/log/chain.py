@@ -64,6 +64,10 @@ class Chain:
         """Return the chain in which `entries` replace all that follows their parent."""
         return Chain((*self.entries[: self.offsets[entries[0].fields.parent] + 1], *entries), self.snapshot)
 
+    def truncate_after(self, entry: Entry) -> "Chain":
+        """Return the chain that ends at `entry`."""
+        return Chain(self.entries[: self.offsets[entry.hash] + 1], self.snapshot)
+
     def replace_base(self, base: Entry, snapshot: bytes) -> "Chain":
         """Return the chain without the entries before the snapshot entry `base`."""
         return Chain(self.entries[self.offsets[base.hash] :], snapshot)
@@ -116,15 +120,23 @@ class Replay:
 
 
 def replay_chain(
-    chain: Chain, previous: Replay | None, codec: FactorCodec, initial_weights: FloatArray, points: RestorePoints = ()
+    chain: Chain,
+    previous: Replay | None,
+    codec: FactorCodec,
+    initial_weights: FloatArray,
+    points: RestorePoints = (),
+    adds_points: bool = True,
 ) -> Replay:
     """Compute the state at the tip of `chain`, continuing from `previous` if that is on it.
 
     The returned chain starts at the latest snapshot entry, and ends before an entry that does not fit the state.
+    A revert takes its weights from `points`. Unless it `adds_points`, the replay encodes no further ones.
     """
     offset = chain.offsets.get(previous.chain.tip.hash) if previous and previous.rejected is None else None
     if previous is not None and offset is not None:
         replica, is_confirmed = previous.replica, previous.is_confirmed
+        if base_offset := chain.offsets.get(previous.chain.base.hash):  # The next snapshot depends on the latest one.
+            chain, offset = chain.replace_base(previous.chain.base, previous.chain.snapshot), offset - base_offset
     else:
         offset, is_confirmed = 0, False
         replica = decode_snapshot(chain.snapshot, codec.layout) if chain.snapshot else Replica.create(initial_weights)
@@ -143,8 +155,7 @@ def replay_chain(
                 replica, codec, entry.fields.factor, derive_basis(codec, parent), entry.fields.progress
             )
         except ValueError:
-            chain = Chain(chain.entries[: chain.offsets[entry.hash]], chain.snapshot)
-            return Replay(chain, replica, entry, points, is_confirmed)
+            return Replay(chain.truncate_after(parent), replica, entry, points, is_confirmed)
         if restored is not None:
             replica = decode_snapshot(restored.snapshot, codec.layout)
         if is_unlearning := _starts_unlearning(entry, parent):
@@ -157,7 +168,7 @@ def replay_chain(
             snapshot = encode_snapshot(replica, codec.layout, chain.snapshot, entry.fields.is_snapshot_fine)
             chain = chain.replace_base(entry, snapshot)
             replica = decode_snapshot(chain.snapshot, codec.layout)
-        if checks.point_index == entry.index:
+        if adds_points and checks.point_index == entry.index:
             snapshot = chain.snapshot if entry.is_snapshot else encode_snapshot(replica, codec.layout, chain.snapshot)
             point = RestorePoint(entry.id, entry.fields.round, snapshot, entry.fields.progress.retraining_round)
             points = add_point(points, point, checks.good_index)

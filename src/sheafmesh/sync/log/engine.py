@@ -9,7 +9,8 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.bound import compute_backlog_bytes
 from sheafmesh.sync.engine import EncoderStatus, FaultStatus, SyncContext
 from sheafmesh.sync.exposure import EXPOSURE_KEY_SUFFIX, ExposureTotal
-from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
+from sheafmesh.sync.log.activation import JobForecast
+from sheafmesh.sync.log.chain import Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.holder import Holder
@@ -17,6 +18,7 @@ from sheafmesh.sync.log.messages import RevertOrder, TransferMessage, decode_mes
 from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD, SUMS
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.restore_points import RevertState
+from sheafmesh.sync.log.served import ServedState, decode_served_chain
 from sheafmesh.sync.log.snapshots import SnapshotTransfer
 from sheafmesh.sync.log.store import create_codec, put_item
 from sheafmesh.sync.log.upload import Uploader
@@ -50,6 +52,8 @@ class LogEngine:
         self._retired_logs: dict[str, RetiredLog] = {}
         self._deletion_records: dict[str, bytes | None] = {}
         self._weights: dict[str, Replay] = {}
+        self._served: dict[str, ServedState] = {}
+        self._forecast = JobForecast()
         self._time = time
         self._training_start_time = time
         self._had_peers = False
@@ -62,7 +66,7 @@ class LogEngine:
         restored = {}
         for sensor, weights in initial_weights.items():
             codec = create_codec(layouts[sensor])
-            replay = replay_chain(Chain.decode(sensor, records), None, codec, weights)
+            replay = replay_chain(decode_served_chain(sensor, records), None, codec, weights)
             restored[sensor] = replay.replica.served_weights
         return restored
 
@@ -114,14 +118,16 @@ class LogEngine:
         margin = 1.5 * self._channel.training_rounds + 0.01
         return max(round_number, min(due_time - margin, round_number + min(SUMS.latest_training_phase, 0.95 - margin)))
 
-    def start_training(self, time: float) -> Callable[[], Mapping[str, FloatArray]]:
+    def start_training(self, time: float, is_resumed: bool = False) -> Callable[[], Mapping[str, FloatArray]]:
         self._advance_time(time)
         self._training_start_time, self._had_peers = time, self._channel.port.has_peers()
-        functions = {sensor: holder.start_replay() for sensor, holder in self._holders.items()}
+        serving_round = -inf if is_resumed else self._forecast.choose_serving_round(time)
+        functions = {sensor: holder.start_replay(serving_round) for sensor, holder in self._holders.items()}
 
         def replay_chains() -> dict[str, FloatArray]:
-            self._weights = {sensor: compute_weights() for sensor, compute_weights in functions.items()}
-            return {sensor: item.replica.served_weights for sensor, item in self._weights.items()}
+            for sensor, compute_weights in functions.items():
+                self._weights[sensor], self._served[sensor] = compute_weights()
+            return {sensor: served.weights for sensor, served in self._served.items()}
 
         return replay_chains
 
@@ -138,21 +144,22 @@ class LogEngine:
                 weights[sensor] = self._empty_context.initial_weights[sensor]
                 self._retired_logs[sensor] = RetiredLog(tip.fields.ledger.label_count, weights[sensor])
             else:
-                learned, expected = tip.fields.ledger.label_count, _predict_evidence(tip) if is_limited else inf
-                holder = self._holders[sensor]
-                has_jumped = holder.has_lost_fork(item) or holder.is_retraining_new(item)
+                holder, served = self._holders[sensor], self._served[sensor]
+                learned = served.entry.fields.ledger.label_count
+                expected = _predict_evidence(tip) if is_limited else inf
+                has_jumped = served.has_left_branch or holder.is_retraining_new(item)
                 evidence[sensor] = LogEvidence(
                     learned,
                     expected,
                     has_jumped,
                     progress.retraining_round,
                     holder.is_relearning(item),
-                    progress.known_stored_weight,
+                    served.entry.fields.progress.known_stored_weight,
                     holder.is_relearning_incomplete(item),
                     holder.ledger.account.is_spent,
                 )
                 restored_index, order_round = holder.find_restored_index(item), tip.fields.checks.order_round
-                positions[sensor] = LogPosition(tip.id, item.chain.has_ancestor, restored_index, order_round)
+                positions[sensor] = LogPosition(served.entry.id, item.chain.has_ancestor, restored_index, order_round)
         return TrainingPlan(
             weights,
             step_count,
@@ -161,12 +168,14 @@ class LogEngine:
             evidence=evidence,
             positions=positions,
             good_weights={name: self._holders[name].voter.load_good_weights(self._weights[name]) for name in evidence},
+            newest_weights={name: self._weights[name].replica.served_weights for name in evidence},
             retired_logs=dict(self._retired_logs),
             has_peers=self._had_peers,
         )
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         self._advance_time(time)
+        self._forecast.record_job(abs(time - self._training_start_time))
         training_rounds = min(abs(time - self._training_start_time), 0.5)
         self._channel.training_rounds += 0.4 * (training_rounds - self._channel.training_rounds)
         is_congested = self._uploader.update_congestion(time) > 0
@@ -178,9 +187,18 @@ class LogEngine:
             if self._retired_logs.pop(sensor, None):
                 self._restart_private_log(sensor, time)
             else:
-                holder.finish_training(self._weights[sensor], updates.get(sensor), time)
+                holder.finish_training(self._weights[sensor], self._served[sensor], updates.get(sensor), time)
         self._uploader.send_chunks(time)
         self.snapshots.update_streams(time)
+
+    def get_switch_time(self) -> float:
+        """Return when the holders commit the last job's weights. One change that has no delay ends that wait."""
+        switch_times = (served.switch_time for served in self._served.values())
+        return min((time for time in switch_times if time is not None), default=-inf)
+
+    def has_missed_activation(self, round_number: int) -> bool:
+        """Return whether the last job's chains have a later entry that is active in that round."""
+        return any(served.has_active_pending_entry(round_number) for served in self._served.values())
 
     def take_records(self) -> dict[str, bytes | None]:
         records, self._deletion_records = self._deletion_records, {}

@@ -11,7 +11,7 @@ import msgspec
 
 from sheafmesh.sync.log.ledger import Ledger
 from sheafmesh.sync.log.order import HeadSummary
-from sheafmesh.sync.log.parameters import CATCH_UP, SUMS
+from sheafmesh.sync.log.parameters import ACTIVATION, CATCH_UP, SUMS
 from sheafmesh.sync.progress import Progress
 
 HASH_BYTES = 8
@@ -94,6 +94,10 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     unused_survey_count: Count = 0
     is_snapshot_fine: bool = False  # See `encode_snapshot`.
     unused_withheld_rate: float | None = None
+    # The rounds until the holders serve this entry, and the remaining steps with a shorter delay (`activation.py`).
+    activation_delay: Annotated[int, msgspec.Meta(ge=0, le=ACTIVATION.max_delay_rounds)] = 0
+    young_step_count: Count = 0
+    undelayed_step_count: Count = 0
 
     @property
     def has_sufficient_contributors(self) -> bool:

@@ -14,12 +14,13 @@ from sheafmesh.sync.log.contributor import Contributor
 from sheafmesh.sync.log.entry import GENESIS, Kind
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.messages import SubtreeStatistics
-from sheafmesh.sync.log.parameters import SUMS
+from sheafmesh.sync.log.parameters import ACTIVATION, SUMS
 from sheafmesh.sync.log.relay import Participant, Relay
 from sheafmesh.sync.log.restore_points import PointSummary, RevertState, select_current_points
 from sheafmesh.sync.log.rotation import compute_successor_score, is_handover_due
 from sheafmesh.sync.log.schedule import compute_contribution_deadline, is_beyond_horizon
 from sheafmesh.sync.log.sequencer import Sequencer
+from sheafmesh.sync.log.served import ServedState
 from sheafmesh.sync.log.state import Role
 from sheafmesh.sync.log.voter import Voter
 from sheafmesh.sync.log.weights import HolderWeights
@@ -36,7 +37,7 @@ class Holder(Participant):
         self._weights = HolderWeights(sensor, context, relay.store.codec)
         snapshot_rounds = compute_least_transfer_rounds(context.config.fleet, context.layouts)
         get_snapshot_blob = partial(relay.snapshots.get_blob, relay.modality)
-        self._follower = CatchUp(self._weights.served_chain, relay.store, snapshot_rounds, get_snapshot_blob)
+        self._follower = CatchUp(self._weights.trained_chain, relay.store, snapshot_rounds, get_snapshot_blob)
         self._head_time = time
         pretrained_fraction = compute_pretrained_fraction(context.initial_weights[sensor])
         self.voter = Voter(sensor, context.records, relay)
@@ -45,6 +46,7 @@ class Holder(Participant):
         self._labels, self._labels_expiry_time = LabelSummary(), -inf
         self._labels_entry_id = GENESIS.id
         self._contribution_time = inf
+        self._uses_snapshot = False  # In its present catch-up.
         self._state.set_tip(self._follower.chain.tip)
         self._state.abandon_head(time)
         relay.set_participant(self)
@@ -85,6 +87,7 @@ class Holder(Participant):
             path_delay_sum=position.path_delay,
             needs_snapshot=self._follower.needs_snapshot,
             best_holder=best_holder,
+            is_serving_early=self._weights.served.first_common_round > time + ACTIVATION.max_snapshot_delay_rounds,
             tally=self.voter.create_tally(points, time),
             labels=labels if self._follower.chain.has_ancestor(self._labels_entry_id) else labels.remove_deletions(),
         )
@@ -118,20 +121,18 @@ class Holder(Participant):
             return False, wait_end_time
         return True, compute_contribution_deadline(self._state.position, self._relay.echo.deadline)
 
-    def start_replay(self) -> Callable[[], Replay]:
-        """Return the function that computes the weights of the present chain."""
-        compute_weights = self._weights.start_replay(self._follower.chain)
+    def start_replay(self, serving_round: float) -> Callable[[], tuple[Replay, ServedState]]:
+        """Return the function that computes the present chain's newest weights, and those of `serving_round`."""
+        chain = self._follower.chain
+        compute_weights = self._weights.start_replay(chain)
         self._contributor.discard_initial_update()
 
-        def prepare_round() -> Replay:
+        def prepare_round() -> tuple[Replay, ServedState]:
             self._contributor.feedback.compute_residual()
-            return compute_weights()
+            replay = compute_weights()
+            return replay, self._weights.compute_served_state(chain, replay, serving_round)
 
         return prepare_round
-
-    def has_lost_fork(self, weights: Replay) -> bool:
-        """Return whether the round's `weights` leave the last round's branch. Runs on the worker thread."""
-        return self._weights.has_lost_fork(weights)
 
     def is_idle(self, weights: Replay) -> bool:
         """Return whether an update from `weights` would be discarded. Runs on the worker thread."""
@@ -147,7 +148,7 @@ class Holder(Participant):
 
     def is_retraining_new(self, weights: Replay) -> bool:
         """Return whether `weights` follow another retraining than the last round's. Runs on the worker thread."""
-        old, new = self._weights.served_chain.tip, weights.chain.tip
+        old, new = self._weights.trained_chain.tip, weights.chain.tip
         return old.fields.progress.retraining_round != new.fields.progress.retraining_round
 
     def find_restored_index(self, weights: Replay) -> int | None:
@@ -155,15 +156,15 @@ class Holder(Participant):
 
         It is 0 if a later snapshot hides the revert's entry. A holder that had no log has nothing to undo.
         """
-        old, base = self._weights.served_chain.tip, weights.chain.base
+        old, base = self._weights.trained_chain.tip, weights.chain.base
         if old is GENESIS or weights.chain.tip.fields.checks.order_round <= old.fields.checks.order_round:
             return None
         is_ordered = not base.fields.checks.trace_end_index  # A voted revert starts a trace.
         return base.fields.checks.restored_index if is_ordered else 0
 
-    def finish_training(self, weights: Replay, update: EncoderUpdate | None, time: float) -> None:
-        """Take the round's `weights`, and contribute its update."""
-        previous = self._weights.trained
+    def finish_training(self, weights: Replay, served: ServedState, update: EncoderUpdate | None, time: float) -> None:
+        """Take the round's newest `weights` and the `served` ones, and contribute its update."""
+        previous, self._weights.served = self._weights.trained, served
         if order := self._relay.revert_orders.get_pending(time):
             weights = self._weights.keep_point(weights, order.entry_id)
         if weights.is_repaired or (weights.is_diverged and (previous is None or previous.rejected != weights.rejected)):
@@ -171,7 +172,7 @@ class Holder(Participant):
         if weights.is_miscomputed:
             self._relay.quarantine.record_failure(Fault.WRONG_WEIGHTS, time)
         self.voter.record_round(weights, update, time)
-        has_lost_fork, self._weights.trained = self.has_lost_fork(weights), weights
+        has_lost_fork, self._weights.trained = self._weights.has_lost_fork(weights), weights
         base = weights.chain.tip
         if update is not None:
             self._sequencer.election.label_count = update.label_count
@@ -179,7 +180,7 @@ class Holder(Participant):
             is_at_head &= self._state.position.head.index - base.index <= SUMS.max_sync_lag
             self._labels = self._contributor.summarize_labels(update, weights.chain, has_lost_fork, is_at_head, time)
             self._labels_entry_id, self._labels_expiry_time = base.id, time + SUMS.label_lifetime_rounds
-        self._follower.take_replay(weights)
+        self._follower.take_replay(weights, served.chain)
         if weights.rejected is not None:
             self._relay.snapshots.remove_snapshot(self._relay.modality, get_snapshot_key(weights.chain.base))
             self._follow_head(time)
@@ -197,6 +198,7 @@ class Holder(Participant):
 
     def confirm_records(self) -> None:
         """Note that all results of `take_records` are durable."""
+        self._weights.confirm_records()
         self._contributor.confirm_records()
 
     def verify_account(self, total: ExposureTotal | None, are_reports_pending: bool) -> None:
@@ -204,13 +206,13 @@ class Holder(Participant):
         self._contributor.verify_account(total, are_reports_pending)
 
     def describe_restore_points(self, log_id: int, time: float) -> RevertState:
-        """Return the points of the served chain."""
-        checks = self._weights.served_chain.tip.fields.checks
+        """Return the points of the trained chain."""
+        checks = self._weights.trained_chain.tip.fields.checks
         points = tuple(
             PointSummary(point.round, point.entry_id, point.entry_index == checks.good_index)
             for point in select_current_points(self._weights.points, self._state.position.head)
         )
-        restored_index = self._weights.served_chain.base.fields.checks.restored_index
+        restored_index = self._weights.trained_chain.base.fields.checks.restored_index
         next_round = self._relay.revert_orders.get_next_round(time)
         return RevertState(log_id, next_round, checks.order_round, points, restored_index)
 
@@ -229,22 +231,26 @@ class Holder(Participant):
         return self._weights.take_deletion_records() | {self._contributor.private_log_key: None}
 
     def get_status(self, time: float) -> EncoderStatus:
-        """Describe the served chain."""
+        """Describe the served entry, and how far the last round's chain is from the head."""
         position = self._state.position
-        served = self._weights.served_chain.tip
+        served, trained = self._weights.committed_entry, self._weights.trained_chain.tip
         is_head_recent = position.is_flooded and time - position.timeout_start_time <= SUMS.max_sync_lag + 1
         is_connected = not self._relay.channel.port.has_peers() or bool(self._relay.channel.port.get_live_peers())
-        is_on_chain = self._state.is_at_head and served.hash in self._follower.chain.offsets
-        is_served_recent = position.head.index - served.index <= SUMS.max_sync_lag
+        is_on_chain = self._state.is_at_head and trained.hash in self._follower.chain.offsets
+        is_trained_recent = position.head.index - trained.index <= SUMS.max_sync_lag
         is_following = is_connected and is_head_recent and is_on_chain and not self._relay.downloader.is_branch_overdue
+        is_serving_early = served.is_snapshot and self._weights.served.first_common_round > time
         return EncoderStatus(
-            is_in_sync=is_following and is_served_recent,
+            is_in_sync=is_following and is_trained_recent,
             head_index=position.head.index if is_following else None,
             is_behind=not self._state.is_at_head,
             sequencer=position.head.fields.sequencer if position.is_flooded else None,
             term=position.head.fields.term,
             entry_index=served.index,
             entry_hash=served.hash.hex(),
+            trained_index=trained.index,
+            trained_hash=trained.hash.hex(),
+            needs_snapshot=self._uses_snapshot or is_serving_early,
             depth=position.depth,
             holder_count=position.head.fields.mean_holder_count,
         )
@@ -260,4 +266,5 @@ class Holder(Participant):
         if old_tip is not GENESIS and old_tip.hash not in catch_up.chain.offsets:
             self._relay.channel.port.count_event("branch_switches")
         snapshot_key = next((key for key in keys if key[0] is Kind.SNAPSHOT), None)
+        self._uses_snapshot = bool(keys) and (self._uses_snapshot or catch_up.needs_snapshot or bool(snapshot_key))
         self._relay.snapshots.require_snapshot(self._relay.modality, snapshot_key, time)

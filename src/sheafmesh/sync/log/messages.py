@@ -126,6 +126,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
     max_factor_bytes: Count | None = None  # What the worst relay can carry, if it is overloaded or has a slow uplink.
     waiting_count: Count = 0  # The most neighbours that wait for backlog at one congested relay.
     tally: Tally = Tally()
+    is_serving_early: bool = False  # A holder serves a snapshot that will not be active soon.
 
     def merge(self, other: "SubtreeStatistics") -> "SubtreeStatistics":
         """Return the statistics of both subtrees."""
@@ -140,6 +141,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
             min(filter(None, (self.max_factor_bytes, other.max_factor_bytes)), default=None),
             max(self.waiting_count, other.waiting_count),
             self.tally.merge(other.tally),
+            self.is_serving_early or other.is_serving_early,
         )
 
 

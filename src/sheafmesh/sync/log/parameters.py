@@ -267,6 +267,28 @@ class CatchUpParameters:
 
 
 @dataclass(frozen=True)
+class ActivationParameters:
+    """When the holders serve an entry. journal/scheduled-activation.md has the measurements."""
+
+    # Rounded down to the period, so 11 to 13 rounds. Links that fail in series cut holders off for over 8.
+    max_delay_rounds: int = 13
+    period_rounds: int = 3
+    # A request for a snapshot and this delay fit in the smallest reconvergence bound.
+    max_snapshot_delay_rounds: int = 6
+    # A new log lacks one round of the delay for every two of these steps that remain, so its first 20 have none.
+    young_step_count: int = 46
+    steps_per_delay_round: int = 2
+    # This many steps have no delay after a deletion has restarted the training,
+    retraining_step_count: int = 20
+    # and this many after new labels have restarted the schedule with at most this fraction of known ones.
+    join_step_count: int = 10
+    max_known_fraction: float = 2 / 3
+    # All holders commit new weights at this phase. A job that has waited for its round's entry ends just before it.
+    switch_phase: float = 0.75
+    commit_rounds: float = 0.1
+
+
+@dataclass(frozen=True)
 class CheckParameters:
     """The defences against faulty nodes. journal/faulty-nodes.md has the measurements."""
 
@@ -324,4 +346,5 @@ ROUTES = RouteParameters()
 ELECTION = ElectionParameters()
 ENTRIES = EntryParameters()
 CATCH_UP = CatchUpParameters()
+ACTIVATION = ActivationParameters()
 CHECKS = CheckParameters()

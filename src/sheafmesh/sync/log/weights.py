@@ -6,7 +6,7 @@ from functools import partial
 
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
-from sheafmesh.sync.log.entry import EntryId
+from sheafmesh.sync.log.entry import GENESIS, EntryId
 from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.sync.log.restore_points import (
     RestorePoints,
@@ -15,18 +15,23 @@ from sheafmesh.sync.log.restore_points import (
     find_point,
     select_current_points,
 )
+from sheafmesh.sync.log.served import ServedState, advance_served_state
 from sheafmesh.sync.lowrank import FactorCodec
 
 
 class HolderWeights:
-    """`trained` is the last round's state, or None before the first."""
+    """`trained` is the newest entry's state in the last round, or None before the first. `served` is that round's.
+
+    The node answers from `committed_entry`.
+    """
 
     def __init__(self, sensor: str, context: SyncContext, codec: FactorCodec) -> None:
         self.trained: Replay | None = None
         self._sensor = sensor
         self._codec = codec
         self._initial_weights = context.initial_weights[sensor]
-        self._stored_chain = Chain.decode(sensor, context.records)
+        self.served = self._stored = ServedState.decode(sensor, context.records)
+        self.committed_entry = self.served.entry
         self._stored_points = decode_points(sensor, context.records)
 
     @property
@@ -34,15 +39,19 @@ class HolderWeights:
         return self.trained.points if self.trained else self._stored_points
 
     @property
-    def served_chain(self) -> Chain:
-        return self.trained.chain if self.trained else self._stored_chain
+    def trained_chain(self) -> Chain:
+        return self.trained.chain if self.trained else self._stored.chain
 
     def start_replay(self, chain: Chain) -> Callable[[], Replay]:
         """Return the function, for the worker thread, that computes a round's weights from `chain`."""
-        points, served = self.points, self.served_chain.tip
-        if served.hash not in chain.offsets and not chain.has_proven_ancestor(served.id):
+        points, tip = self.points, self.trained_chain.tip
+        if tip.hash not in chain.offsets and not chain.has_proven_ancestor(tip.id):
             points = tuple(point for point in points if chain.has_proven_ancestor(point.entry_id))
         return partial(self._replay_chain, chain, self.trained, points)
+
+    def compute_served_state(self, chain: Chain, replay: Replay, round_number: float) -> ServedState:
+        """Return what to serve in that round, given the `replay` of `chain`. Runs on the worker thread."""
+        return advance_served_state(self.served, chain, replay, round_number, self._codec, self._initial_weights)
 
     def keep_point(self, replay: Replay, entry_id: EntryId) -> Replay:
         """Return `replay` with the present point `entry_id`, if it has only thinned that."""
@@ -55,26 +64,40 @@ class HolderWeights:
 
     def has_lost_fork(self, replay: Replay) -> bool:
         """Return whether `replay` is on another branch than the last round's."""
-        old, new = self.served_chain.tip, replay.chain.tip
+        old, new = self.trained_chain.tip, replay.chain.tip
         return not old.is_in_term_of(new) and old.hash not in replay.chain.offsets
 
     def take_records(self) -> dict[str, bytes | None]:
-        """Return the record changes for the served chain."""
-        stored_chain, self._stored_chain = self._stored_chain, self.served_chain
+        """Return the record changes for the last round."""
+        stored, self._stored = self._stored, replace(self.served, replay=None)
         stored_points, self._stored_points = self._stored_points, self.points
         point_changes = encode_point_changes(self._sensor, self.points, stored_points)
-        return point_changes | self._stored_chain.encode_changes(self._sensor, stored_chain)
+        return point_changes | self.served.encode_changes(self._sensor, stored)
+
+    def confirm_records(self) -> None:
+        """Note that all results of `take_records` are durable."""
+        self.committed_entry = self._stored.entry
 
     def take_deletion_records(self) -> dict[str, bytes | None]:
         """Return the record changes that leave the genesis chain."""
         point_changes = encode_point_changes(self._sensor, (), self._stored_points)
-        return Chain().encode_changes(self._sensor, self._stored_chain) | point_changes
+        return ServedState(Chain(), GENESIS).encode_changes(self._sensor, self._stored) | point_changes
+
+    def _replay_stored_entry(self, chain: Chain, points: RestorePoints) -> Replay | None:
+        """Replay up to the stored served entry, from which both replays of the first round then continue."""
+        if self.served.entry.hash not in chain.offsets or not self.served.pending_entries:
+            return None
+        served_chain = chain.truncate_after(self.served.entry)
+        replay = replay_chain(served_chain, None, self._codec, self._initial_weights, points, adds_points=False)
+        self.served = replace(self.served, replay=replay)
+        return replay
 
     def _replay_chain(self, chain: Chain, previous: Replay | None, points: RestorePoints) -> Replay:
         """Repeat a replay from its snapshot if other holders differ from it, which repairs a transient fault.
 
         A holder has miscomputed if it still differs from a quorum, or in a dispute, without one, from itself.
         """
+        previous = previous or self._replay_stored_entry(chain, points)
         replay = replay_chain(chain, previous, self._codec, self._initial_weights, points)
         tip = replay.chain.tip
         is_disputed = tip.fields.checks.is_disputed and tip.index % CHECKS.vote_interval == 0

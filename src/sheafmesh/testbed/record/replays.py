@@ -10,6 +10,7 @@ from sheafmesh.node.checkpoint import convert_records, restore_encoders, restore
 from sheafmesh.node.definition import compute_encoder_digests
 from sheafmesh.storage.types import Checkpoint, FloatArray
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
+from sheafmesh.sync.log.served import decode_served_chain
 from sheafmesh.sync.log.store import create_codec, put_item
 from sheafmesh.sync.records import get_engine_records
 
@@ -35,7 +36,7 @@ class ModelRestorer:
             return restore_encoders(config, digests, records)
         engine_records = get_engine_records(records, digests)
         return {
-            sensor: self._restore_weights(config, sensor, digests[sensor], Chain.decode(sensor, engine_records))
+            sensor: self._restore_weights(config, sensor, digests[sensor], decode_served_chain(sensor, engine_records))
             for sensor in config.sensors
         }
 

@@ -9,7 +9,7 @@
 
 import hashlib
 from collections import defaultdict, deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
 
@@ -21,6 +21,7 @@ from sheafmesh.mesh.wire import FrameType, open_captured_datagram
 from sheafmesh.model.state import TrainingResult
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
 from sheafmesh.node.status import NodeStatus
+from sheafmesh.storage.types import Commit, FloatArray
 from sheafmesh.sync.engine import EncoderStatus
 from sheafmesh.sync.log.entry import Entry, Kind, ObjectKey
 from sheafmesh.sync.log.messages import Chunk, decode_messages, decode_sum
@@ -57,6 +58,7 @@ class LogInvariants(Observer):
         self._sensors = {log_id: sensor for fleet_ids in log_ids for sensor, log_id in fleet_ids.items()}
         self._weight_digests: dict[tuple[str, str | None], tuple[bytes, str]] = {}
         self._trained_entries: defaultdict[int, set[tuple[str, str | None]]] = defaultdict(set)
+        self._job_encoders: dict[int, Mapping[str, FloatArray]] = {}
         self._credits: defaultdict[tuple[int, str], deque[_Credit]] = defaultdict(deque)
         self._initial_credits: dict[tuple[int, str], _Credit] = {}
         self._spent_entries: set[bytes] = set()
@@ -71,11 +73,17 @@ class LogInvariants(Observer):
         # A holder without samples follows the log, but never serves.
         if status is None or host.node is None or (host.node.served is None and status.sample_count):
             return
-        served = host.node.served
+        served, job_encoders = host.node.served, self._job_encoders.pop(host.index, {})
         for sensor, encoder in status.encoders.items():
             self._served[sensor].append((time, host.id, encoder))
             if served and sensor not in served.private_sensors:
                 self._check_replica(host, time, sensor, status, served.model.encoders[sensor].tobytes())
+            elif served and job_encoders:
+                self._check_replica(host, time, sensor, status, job_encoders[sensor].tobytes())
+
+    def observe_commit(self, host: Host, time: float, commit: Commit) -> None:
+        if not (host.node and host.node.is_commit_trained):
+            self._job_encoders.pop(host.index, None)
 
     def _check_replica(self, host: Host, time: float, sensor: str, status: NodeStatus, weights: bytes) -> None:
         entry_hash, digest = status.encoders[sensor].entry_hash, hashlib.sha256(weights).digest()
@@ -91,14 +99,12 @@ class LogInvariants(Observer):
     def observe_training(self, host: Host, time: float, result: TrainingResult) -> None:
         status = host.get_status()
         assert status is not None
-        for sensor in (sensor for sensor, encoder in status.encoders.items() if encoder.is_private):
-            weights = result.model.encoders[sensor].tobytes()
-            self._check_replica(host, time, sensor, status, weights)
+        self._job_encoders[host.index] = result.model.encoders
         for sensor, update in result.updates.items():
-            entry = (sensor, status.encoders[sensor].entry_hash)
+            entry = (sensor, status.encoders[sensor].trained_hash)
             self._first_training_times.setdefault(entry[1], time)
             credit = _Credit(time, weigh_update(update)[1])
-            if status.encoders[sensor].entry_index == 0:
+            if status.encoders[sensor].trained_index == 0:
                 # A node keeps its latest update from the initial weights for a log's first entry. No next
                 # job replaces it while the first commit waits for a neighbour's time.
                 credit.time += STATED_TIMEOUT_ROUNDS

@@ -25,3 +25,9 @@ A client that sends samples or feedback as another user needs a token. So does e
 
 The other defaults stay: a remote API has TLS only after `enroll --tls`, since each client must be given the authority's certificate; certificates do
 not expire; and `ca.crt` accepts a revoked node's.
+
+## Two later holes
+
+- A user namespace reports every unmapped user as the overflow user, 65534. A node that ran under that id took every user of the host for its own
+  (`unmapped_user_counts_as_own_user`). That id now counts as unknown, unless the namespace maps all ids. Refusing to start would also have ended the predictions.
+- Without a matching connection, as after the client's reset, `sock_diag` returns any listener on the client's port, with that listener's owner. The reply must now have the server's port as its remote one.

@@ -2,9 +2,11 @@
 
 import os
 import socket
-from unittest.mock import patch
+from contextlib import nullcontext
+from unittest.mock import Mock, patch
 
 import pytest
+from aiohttp import web
 
 from sheafmesh.runtime.http import local_users
 from sheafmesh.runtime.server.application import Server
@@ -25,6 +27,38 @@ def test_client_user_is_found_for_a_socket_that_is_bound_to_the_loopback_interfa
         client.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
         client.connect(server.getsockname())
         assert local_users.find_client_user_id(server.getsockname(), client.getsockname()) == os.geteuid()
+
+
+@pytest.mark.parametrize("listener_host", ["127.0.0.1", "127.1.2.3"])
+def test_listener_on_the_port_of_a_reset_client_is_not_the_client(listener_host):
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.create_server((listener_host, 0)) as listener:
+        assert local_users.find_client_user_id(server.getsockname(), listener.getsockname()) is None
+
+
+@pytest.mark.parametrize(
+    ("user_map", "node_user_id", "client_user_id", "is_allowed"),
+    [
+        ("0 0 4294967295\n", 65534, 65534, True),
+        ("65534 1000 1\n", 65534, 65534, False),
+        ("0 1000 1\n1 100000 65536\n", 65534, 65534, False),
+        ("0 1000 1\n1 100000 65536\n", 65534, 0, True),
+        ("", 65534, 65534, False),
+        ("1000 1000 1\n", 1000, 1000, True),
+        ("1000 1000 1\n", 1000, 65534, False),
+    ],
+)
+def test_overflow_user_is_trusted_only_if_the_namespace_maps_every_user(
+    tmp_path, monkeypatch, user_map, node_user_id, client_user_id, is_allowed
+):
+    for name, text in (("USER_MAP_PATH", user_map), ("OVERFLOW_USER_PATH", "65534\n")):
+        (tmp_path / name).write_text(text)
+        monkeypatch.setattr(local_users, name, tmp_path / name)
+    monkeypatch.setattr(local_users, "read_ambiguous_user_id", local_users.read_ambiguous_user_id.__wrapped__)
+    monkeypatch.setattr(local_users, "find_client_user_id", lambda *_: client_user_id)
+    monkeypatch.setattr(os, "geteuid", lambda: node_user_id)
+
+    with nullcontext() if is_allowed else pytest.raises(web.HTTPForbidden):
+        local_users.check_client_user(Mock())
 
 
 @pytest.mark.parametrize("user_id", [os.geteuid() + 1, None])

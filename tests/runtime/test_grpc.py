@@ -58,6 +58,23 @@ def test_predictions_and_metadata_equal_those_over_http(node, client):
     assert [list(tensor.shape) for tensor in client.get_model_metadata("beam").inputs] == [[-1, 2, 3], [-1, 2]]
 
 
+def test_string_parameters_equal_numeric_ones(client):
+    outputs = list(map(triton.InferRequestedOutput, ("sweep_beams", "beam_set")))
+    parameters = {"coverage": 0.5, "tolerance_db": 2.5, "sweep_size": 3}
+    expected = client.infer("beam", create_inputs(), outputs=outputs, parameters=parameters)
+    strings = {name: str(value) for name, value in parameters.items()}
+    result = client.infer("beam", create_inputs(), outputs=outputs, parameters=strings)
+
+    assert result.as_numpy("sweep_beams").shape == (4, 3)
+    np.testing.assert_array_equal(result.as_numpy("beam_set"), expected.as_numpy("beam_set"))
+
+
+@pytest.mark.parametrize("value", ["0.3", "nan", "most"])
+def test_bad_string_parameter_is_named(client, value):
+    with pytest.raises(InferenceServerException, match=f"INVALID_ARGUMENT.*parameters.coverage = '?{value}"):
+        client.infer("beam", create_inputs(), parameters={"coverage": value})
+
+
 @pytest.mark.parametrize(
     ("task", "sensor", "version", "expected_message"),
     [

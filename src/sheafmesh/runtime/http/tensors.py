@@ -70,6 +70,9 @@ class _RequestParameters(_Parameters, frozen=True):
     sweep_size: Annotated[int, msgspec.Meta(ge=2)] = advice.DEFAULT_SWEEP_SIZE
 
 
+_NUMERIC_PARAMETER_TYPES = {"coverage": float, "tolerance_db": float, "sweep_size": int}
+
+
 class _InputTensor(msgspec.Struct):
     name: str
     shape: list[NonNegativeInt]
@@ -153,7 +156,7 @@ class RequestDecoder:
             return msgspec.structs.replace(layout, inputs=inputs, id=request_id)
         is_raw = json_length is not None and offset == 0
         table = _build_raw_header(self._config, len(body)) if is_raw else parse_json(json_data)
-        header = convert_table(table, _RequestHeader, "request")
+        header = convert_table(_parse_numeric_parameters(table), _RequestHeader, "request")
         request = _decode_request(self._config, task, self._tasks[task], header, memoryview(body)[offset:])
         is_binary = all(
             tensor.data is None and tensor.datatype == "FP32" and all(tensor.shape) for tensor in header.inputs
@@ -163,6 +166,18 @@ class RequestDecoder:
                 self._layouts.clear()
             self._layouts[key] = _build_layout(request, header)
         return request
+
+
+def _parse_numeric_parameters(table: Any) -> Any:
+    """Return the request `table` with numbers for numeric strings, since KServe's gRPC parameters have no float."""
+    if not isinstance(table, dict) or not isinstance(parameters := table.get("parameters"), dict):
+        return table
+    numbers: dict[str, object] = {
+        name: convert_table(parameters[name], number_type, f"request: parameters.{name}", strict=False)
+        for name, number_type in _NUMERIC_PARAMETER_TYPES.items()
+        if isinstance(parameters.get(name), str)
+    }
+    return table | {"parameters": parameters | numbers}
 
 
 def _build_raw_header(config: NodeConfig, size_bytes: int) -> dict[str, Any]:

@@ -25,7 +25,7 @@ class NegatedGradient(torch.nn.Module):
         return embeddings
 
 
-def build_faulty_encoder(input_shape, embedding_size):
+def build_reversing_encoder(input_shape, embedding_size):
     return torch.nn.Sequential(*build_mlp_encoder(input_shape, embedding_size), NegatedGradient())
 
 
@@ -59,14 +59,14 @@ def test_steps_that_harm_only_at_full_length_are_withheld_but_never_faulty():
     assert min(delta_norms) < delta_norms[0] / 2 < max(delta_norms[2:])
 
 
-@pytest.mark.parametrize("is_backward_pass_faulty", [True, False])
-def test_ascent_at_every_step_length_is_faulty(is_backward_pass_faulty):
-    if is_backward_pass_faulty:
-        verdicts = list_verdicts(build_position_config(build_faulty_encoder))
-    else:
-        verdicts = list_verdicts(build_config(("camera",), ("beam",)), np.negative)
+def test_ascent_of_the_recomputed_gradient_is_faulty():
+    verdicts = list_verdicts(build_config(("camera",), ("beam",)), np.negative)
     assert verdicts.index(UpdateVerdict.FAULTY) >= FAULTY_UPDATE_COUNT - 1
     assert verdicts[-1] is UpdateVerdict.FAULTY
+
+
+def test_harmful_updates_that_follow_their_gradient_are_withheld_but_never_faulty():
+    assert set(list_verdicts(build_position_config(build_reversing_encoder))) == {UpdateVerdict.HARMFUL}
 
 
 def test_update_that_is_longer_than_its_steps_is_faulty_at_once():

@@ -131,6 +131,20 @@ class LocalOptimizer:
             deltas, self._deltas = self._deltas, {}
         return deltas
 
+    def recompute_gradients(
+        self, weights: Mapping[str, FloatArray], samples: TrainingSet, rng: np.random.Generator
+    ) -> dict[str, FloatArray]:
+        """Return each encoder's gradient at `weights` on a new batch, or none if a pass fails. It takes no step."""
+        vectors = {sensor: upload_vector(values, samples.sensors[sensor].device) for sensor, values in weights.items()}
+        indices = samples.draw_indices(samples.choose_row_count(samples.get_cost()), rng)
+        try:
+            if (batch := samples.load_batch(indices)) is None:
+                return {}
+            gradients = compute_gradients(vectors, [self._reservoir.extend_batch(batch, rng)], [self.fusion])
+        except USER_ERRORS:  # The steps report an encoder or a task that fails.
+            return {}
+        return {sensor: download_vector(gradient) for sensor, gradient in gradients.encoders.items()}
+
     def take_failed_step_count(self) -> int:
         """Return, once, the number of steps that were skipped because an encoder or a task failed."""
         with self._lock:

@@ -1,6 +1,7 @@
 """One round of local training: propose a change to each encoder, and refit the heads on the served encoders."""
 
 from collections.abc import Collection, Mapping, Sequence
+from functools import partial
 from operator import attrgetter
 
 import numpy as np
@@ -305,9 +306,10 @@ class Trainer:
     ) -> tuple[dict[str, FloatArray], dict[str, UpdateVerdict]]:
         """Return the deltas of the finished steps, and the verdicts on those of the sensors in `plan.good_weights`."""
         deltas, max_norm = self._optimizer.take_deltas(), self._optimizer.max_delta_norm
+        recompute = partial(self._optimizer.recompute_gradients, start_weights, samples)
         return deltas, {
-            sensor: self._verifier.verify_delta(deltas[sensor], samples, sensor, start_weights[sensor], max_norm)
-            for sensor in sorted(deltas.keys() & plan.good_weights.keys())
+            name: self._verifier.verify_delta(deltas[name], samples, name, start_weights[name], max_norm, recompute)
+            for name in sorted(deltas.keys() & plan.good_weights.keys())
         }
 
     def _reuse_heads(

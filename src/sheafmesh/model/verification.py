@@ -3,12 +3,13 @@
 Sets of weights are compared by the leave-one-out errors of ridge heads on the same rows. That tells whether the
 node's own update lowers its loss, and whether the shared encoder has become worse than at the log's last good entry.
 
-A harmful update proves no fault: steps have a fixed norm, so correct ones overshoot near a minimum. The verifier
-therefore backtracks, as a line search does. Correct steps descend once they are short enough, and wrong ones never do.
+A harmful update is withheld, but proves no fault: steps have a fixed norm, so correct ones overshoot near a minimum,
+and the error is only a part of what they minimise. The verifier backtracks, as a line search does, and computes the
+gradient again. Only updates that also ascend that gradient are miscomputed.
 """
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -19,7 +20,7 @@ from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.gradients import run_training_pass
 from sheafmesh.model.objective import compute_row_errors
 from sheafmesh.model.rows import Batch, SensorBatch, TrainingSet
-from sheafmesh.model.scheduling import Scheduler
+from sheafmesh.model.scheduling import ResultT, Scheduler
 from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.isolation import USER_ERRORS
@@ -36,11 +37,14 @@ HARM_STANDARD_ERRORS = 2.0
 # Each harmful update scales the next steps by this factor, down to the minimum.
 BACKTRACKING_FACTOR = 1 / 4
 MIN_STEP_SCALE = 1 / 256
-# This many consecutive harmful updates prove a fault. Pure noise gives them with a probability of 1e-10.
+# This many consecutive harmful updates that ascend their recomputed gradient prove a fault. Pure noise gives them with
+# a probability under 1e-10.
 FAULTY_UPDATE_COUNT = 6
 _NORM_TOLERANCE = 1.05
 
 ForwardPass = Callable[[FloatArray, SensorBatch, int], FloatArray]
+# Returns each encoder's gradient on a batch that it draws with the generator.
+GradientFunction = Callable[[np.random.Generator], Mapping[str, FloatArray]]
 
 
 class UpdateVerifier:
@@ -52,6 +56,8 @@ class UpdateVerifier:
         self._remaining_skip_counts: Counter[str] = Counter()
         self._failure_counts: Counter[str] = Counter()
         self._descent_counts: Counter[str] = Counter()
+        self._ascent_counts: Counter[str] = Counter()
+        self._gradient_rng = np.random.default_rng([seed, 3])
 
     def take_descent(self, sensor: str) -> bool:
         """Return whether a check that covers the present update found a lower error than for the negated delta.
@@ -72,7 +78,13 @@ class UpdateVerifier:
         self._remaining_skip_counts.clear()
 
     def verify_delta(
-        self, delta: FloatArray, samples: TrainingSet, sensor: str, start_weights: FloatArray, max_norm: float
+        self,
+        delta: FloatArray,
+        samples: TrainingSet,
+        sensor: str,
+        start_weights: FloatArray,
+        max_norm: float,
+        recompute_gradients: GradientFunction,
     ) -> UpdateVerdict:
         """Return the verdict on `delta`. Correct steps cannot have changed the parameters by more than `max_norm`."""
         delta = _remove_buffer_changes(delta, samples, sensor)
@@ -86,17 +98,20 @@ class UpdateVerifier:
             return UpdateVerdict.ACCEPTED
         # The comparison with the negated delta cancels the loss's curvature.
         weights = (start_weights + delta, start_weights - delta)
-        compute_errors = partial(self._compute_errors, samples, sensor, weights, _run_training)
-        errors = self._scheduler.run_training_passes(compute_errors) if self._scheduler else compute_errors()
+        errors = self._run_training_passes(partial(self._compute_errors, samples, sensor, weights, _run_training))
         is_descending = errors is not None and errors[0].sum() < errors[1].sum()
         self._descent_counts[sensor] = VERIFICATION_INTERVAL if is_descending else 0
         if errors is None or errors[0].sum() <= errors[1].sum():
             self._remaining_skip_counts[sensor] = VERIFICATION_INTERVAL - 1
         if errors is None or not _is_significantly_worse(errors):
-            self._failure_counts[sensor] = 0
+            self._failure_counts[sensor] = self._ascent_counts[sensor] = 0
             return UpdateVerdict.ACCEPTED
         self._failure_counts[sensor] += 1
-        is_proven = self._failure_counts[sensor] >= FAULTY_UPDATE_COUNT
+        gradients = self._run_training_passes(partial(recompute_gradients, self._gradient_rng)) or {}
+        if sensor in gradients:
+            is_ascending = np.vdot(gradients[sensor], delta) > 0
+            self._ascent_counts[sensor] = self._ascent_counts[sensor] + 1 if is_ascending else 0
+        is_proven = self._ascent_counts[sensor] >= FAULTY_UPDATE_COUNT
         return UpdateVerdict.FAULTY if is_proven else UpdateVerdict.HARMFUL
 
     def compare_weights(
@@ -105,6 +120,9 @@ class UpdateVerifier:
         """Set `error_ratio` to the error of `weights` over that of `good_weights`."""
         errors = self._compute_errors(samples, sensor, (weights, good_weights), _run_evaluation)
         return update if errors is None else replace(update, error_ratio=float(errors[0].sum() / errors[1].sum()))
+
+    def _run_training_passes(self, function: Callable[[], ResultT]) -> ResultT | None:
+        return self._scheduler.run_training_passes(function) if self._scheduler else function()
 
     def _compute_errors(
         self, samples: TrainingSet, sensor: str, weight_pair: Sequence[FloatArray], run_pass: ForwardPass

@@ -50,3 +50,11 @@ A script emulated a quota of 50 ms per 100 ms by stopping the node's processes. 
 - No real cgroup was used. The reading of `cpu.max` is tested on copies of its files.
 - A pause begins only after the current operator, so one that takes longer than the quota still stops the server. `--single-process` is not paced.
 - The status does not show a link's lowered datagram size.
+
+## Process 1
+
+As a container's first process, the node handled only SIGTERM and SIGINT, and reaped no orphan. It now forks, and process 1 only forwards signals and reaps.
+Reaping in the supervisor would have saved a process, but would not cover `--single-process`, where `waitpid(-1)` takes the children of an encoder's `subprocess` calls.
+The tests use a real PID namespace. A signal that arrives while Python starts and imports the command line is still discarded.
+
+`compute.thread_count` and the event loops' pools are now limited by the quota's whole cores. grpcio still sizes its own threads by the host's.

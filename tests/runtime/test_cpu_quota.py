@@ -1,9 +1,13 @@
+import asyncio
 import math
+import os
 import subprocess
 import sys
+import threading
 
 import pytest
 
+from sheafmesh.runtime.daemon import cpu_quota
 from sheafmesh.runtime.daemon.cpu_quota import read_cpu_quota
 
 BUSY_THREAD_SCRIPT = """
@@ -46,3 +50,26 @@ def test_quota_is_the_least_of_the_cgroup_and_its_ancestors(tmp_path, membership
 def test_busy_thread_leaves_a_part_of_the_quota():
     result = subprocess.run([sys.executable, "-c", BUSY_THREAD_SCRIPT], capture_output=True, text=True, check=True)
     assert float(result.stdout) < 0.4
+
+
+@pytest.mark.parametrize(("quota_cores", "expected_count"), [(0.5, 1), (2.5, 2), (100, 64), (math.inf, 64)])
+def test_usable_cores_are_whole_and_within_the_quota_and_the_affinity(monkeypatch, quota_cores, expected_count):
+    monkeypatch.setattr(cpu_quota, "read_cpu_quota", lambda: quota_cores)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(64)))
+    assert cpu_quota.count_usable_cores() == expected_count
+
+
+def test_default_executor_follows_the_quota_and_not_the_host(monkeypatch):
+    monkeypatch.setattr(cpu_quota, "read_cpu_quota", lambda: 1)
+    monkeypatch.setattr(os, "cpu_count", lambda: 64)
+
+    async def count_started_threads():
+        cpu_quota.limit_default_executor()
+        earlier_threads, release = set(threading.enumerate()), threading.Event()
+        futures = [asyncio.get_running_loop().run_in_executor(None, release.wait) for _ in range(20)]
+        started_threads = set(threading.enumerate()) - earlier_threads
+        release.set()
+        await asyncio.gather(*futures)
+        return len(started_threads)
+
+    assert asyncio.run(count_started_threads()) == 5

@@ -10,6 +10,7 @@ import typer
 from sheafmesh.cli.parameters import ConfigArgument
 from sheafmesh.config import load_node_config
 from sheafmesh.runtime.daemon.descriptors import open_standard_descriptors
+from sheafmesh.runtime.daemon.init_process import fork_from_init_process
 from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
 # It saves the memory of two small processes, and gives a debugger or profiler one process to follow. It is off because
@@ -23,8 +24,8 @@ SingleProcessOption = Annotated[
 def run_node_command(config_path: ConfigArgument, is_single_process: SingleProcessOption = False) -> None:
     """Run one production node until SIGTERM or Ctrl-C."""
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Renewal hooks send it, but a certificate is reloaded without one.
-    if os.getpid() == 1:  # Linux discards the unhandled signals of a container's first process.
-        signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
+    if os.getpid() == 1:
+        fork_from_init_process()
     open_standard_descriptors()
     config = load_node_config(config_path)
     for name, value in SINGLE_THREAD_ENVIRONMENT.items():

@@ -1,20 +1,23 @@
-"""Keeps the training process below a container's CPU quota.
+"""Sizes thread pools by a container's CPU quota, and keeps the training process below it.
 
 Once a cgroup has used its quota, Linux stops all its processes until the period of usually 100 ms ends. Priorities
 do not apply, so a burst of training would stop the server too. The trainer therefore takes short pauses of its own.
 """
 
+import asyncio
 import ctypes
 import math
 import os
 import signal
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 TRAINING_QUOTA_FRACTION = 0.7
 _CHECK_INTERVAL_CPU_SECONDS = 0.004
+_WAITING_THREAD_COUNT, _MAX_THREAD_COUNT = 4, 32  # As in the default of `ThreadPoolExecutor`.
 _MAX_PAUSE_SECONDS = 0.1  # A pause also delays this process's datagrams.
 
 
@@ -31,6 +34,17 @@ def read_cpu_quota(root: Path = Path("/")) -> float:
                     quota, period = map(int, text.split())
                     quotas.append(quota / period if quota > 0 else math.inf)
     return min(quotas)
+
+
+def count_usable_cores() -> int:
+    """Return the number of threads that can run at once under this process's affinity and CPU quota."""
+    return max(math.floor(min(read_cpu_quota(), len(os.sched_getaffinity(0)))), 1)
+
+
+def limit_default_executor() -> None:
+    """Size the running loop's thread pool by the usable cores. Python sizes it by the host's."""
+    thread_count = min(count_usable_cores() + _WAITING_THREAD_COUNT, _MAX_THREAD_COUNT)
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(thread_count, "asyncio"))
 
 
 @contextmanager

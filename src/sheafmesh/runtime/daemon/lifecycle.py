@@ -23,6 +23,7 @@ from sheafmesh.migrations.database import open_store
 from sheafmesh.migrations.fleets import upgrade_config
 from sheafmesh.model.encoders import verify_encoders
 from sheafmesh.node.core import Node
+from sheafmesh.runtime.daemon.cpu_quota import count_usable_cores, limit_default_executor
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
@@ -69,6 +70,7 @@ class NodeLifecycle:
 
     async def run_until_stopped(self) -> None:
         """Return after SIGTERM or SIGINT."""
+        limit_default_executor()
         needs_reload = self._trials.count_process_start()
         async with self._http_resources:
             while not self._is_terminating:
@@ -85,7 +87,8 @@ class NodeLifecycle:
 
     async def _run_driver(self, config: NodeConfig) -> bool:
         """Return whether another driver must follow."""
-        torch.set_num_threads(config.settings.compute.thread_count)
+        # Threads beyond the usable cores spin while they wait for each other, and use up the quota.
+        torch.set_num_threads(min(config.settings.compute.thread_count, count_usable_cores()))
         verify_encoders(config)
         with ExitStack() as resources:
             corrections_path = get_external_path(config, CORRECTIONS_EXTENSION)

@@ -148,7 +148,7 @@ def supervise_node(config: NodeConfig, config_path: Path | None) -> int:
         cleanup.callback(signal.pthread_sigmask, signal.SIG_SETMASK, signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS))
         gc.freeze()  # A collection in a child would copy the pages of these objects.
         cleanup.callback(gc.unfreeze)
-        while not any(child.poll_exit() and child.has_fatal_error() for child in children):
+        while not (has_failed := any(child.poll_exit() and child.has_fatal_error() for child in children)):
             for child in children:
                 if child.process_id is None:
                     child.start_process()
@@ -161,7 +161,7 @@ def supervise_node(config: NodeConfig, config_path: Path | None) -> int:
             child.stop_process(stop_time + STOP_TIMEOUTS_SECONDS[child.name])
         while signal.sigpending() & _SIGNALS:  # A repeated one would replace the exit status.
             signal.sigwait(_SIGNALS)
-    return max(0, *(child.exit_code or 0 for child in children))
+    return max(EXIT_FAILURE if has_failed else 0, *(child.exit_code or 0 for child in children))
 
 
 async def _wait_for_termination() -> None:

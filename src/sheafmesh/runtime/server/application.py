@@ -20,6 +20,7 @@ import uvloop
 from aiohttp import web
 
 from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.runtime.daemon.cpu_quota import limit_default_executor
 from sheafmesh.runtime.http.middleware import RequestGuard
 from sheafmesh.runtime.http.tensors import format_node_header
 from sheafmesh.runtime.keys import load_node_token
@@ -84,6 +85,7 @@ class Server:
         self, wait_for_stop: Callable[[], Awaitable[object]], notify: Callable[[], None] = notify_watchdog
     ) -> None:
         """Accept connections until `wait_for_stop` returns. `notify` must make the main process feed the watchdog."""
+        limit_default_executor()
         models = ModelRepository(self.channels.mailbox)
         link = TrainerLink(self.channels.links, models.handle_trainer_exit)
         demand = DemandTracker(link.request_programs, models.list_demanded_signatures())

@@ -1,10 +1,10 @@
 # Noisy repeats of static positions count as distinct samples
 
-- State: fixed from about 60 frames on; open for fewer, for scenes that differ by less than about half their noise, and for an eighth of the sets in mixed units
+- State: fixed by [a simpler rule](#the-rule-that-replaced-the-exemptions); open for under a tenth of the sets in very mixed units
 - Rank: 2
 - Scripts: none
 - Found by: [the attacks on streams](stream-privacy.md#attacks-with-the-count-for-all-labels)
-- Tests: `tests/data/test_noisy_scene_count.py::test_noisy_static_positions_count_once`, `::test_few_overlapping_positions_count_about_once`, `::test_overlapping_scenes_of_short_readings_count_once_in_any_units`; expected to fail: `::test_two_short_scenes_that_differ_by_less_than_their_noise_count_once`, `::test_all_sets_of_scenes_in_mixed_units_count_once`
+- Tests: `tests/data/test_noisy_scene_count.py::test_noisy_static_positions_count_once`, `::test_few_overlapping_positions_count_about_once`, `::test_overlapping_scenes_of_short_readings_count_once_in_any_units`, `::test_short_readings_earn_a_budget_only_from_64_rows_of_over_40_scenes`, `::test_static_positions_count_once_if_their_noise_differs_between_values`, `::test_two_short_scenes_that_differ_by_less_than_their_noise_count_once`, `::test_all_sets_of_scenes_in_mixed_units_count_once`
 
 ## How it showed
 
@@ -46,3 +46,47 @@ Synthetic positions with an added noise of 0.6 are such samples; [a single road 
 - A stricter test of the floor missed up to 19% of the sets of 200 frames, and gained nothing.
 - Rows that are white as a whole must keep their budget, since independent features are. Two scenes that differ by less than chance are such rows; the attack then finds their common mean.
 - With under 16 rows for each value, the scaling for mixed units limited 73% of the sets of 24 independent positions.
+
+## The rule that replaced the exemptions
+
+The count above leaked through each of its exemptions: few rows, white rows, and [roads](bug-noisy-road-counts-as-few-scenes.md). Short readings now earn a budget only from 64 rows of which over 40 count as
+distinct. The test for roads is deleted, with its three statistics and seven constants.
+
+**Few rows.** Below 64 rows no threshold separates the two kinds. This is the floor's flatness, for 200 independent sets of synthetic positions and 3,200 static ones at each size:
+
+| rows | independent: 90%, 99% | static: least, 1% |
+| --- | --- | --- |
+| 24 | 0.88, 1.34 | 0.35, 0.60 |
+| 40 | 0.85, 1.35 | 0.29, 0.66 |
+| 64 | 0.56, 0.81 | 0.54, 0.77 |
+| 200 | 0.31, 0.40 | 0.75, 0.88 |
+
+**White rows** keep their budget only if they are white about the origin. The attack on two close scenes had found their common mean, and such rows have none.
+
+**21 to 40 groups** first kept their small budget. 20 scenes in 500 frames with a noise of 0.15 then counted 21 to 26, and an attack gained 0.12 on the one seed that sent updates.
+A minimum of 64 distinct readings would have been simpler still, but a precise road counts only 48, by the radius of near-duplicates.
+
+**Units.** The count used the readings' units, standardised columns, and each column's part that the others do not predict. The last two are replaced by the part that the labels do not explain, and
+columns with two values are left out of the first. The table has the percentage of static sets that could earn a budget, at 64 to 500 rows of 1 to 20 scenes with five kinds of labels.
+
+| noise | before | now |
+| --- | --- | --- |
+| equal | 2 to 10 | 0 to 1 |
+| deviations from 0.5 to 1.5 | not run | 0 to 1 |
+| none on the flags | about 25 to 40, before the flags were left out | 0 to 1 |
+| equal, and then each value in a unit from 0.01 to 100 | 82 to 89 | 7 to 9 |
+
+Most of the remaining sets have little noise, and so no floor. In one unit, the search for isolated clusters finds them. No attack was run on them.
+
+The dropped view had also taken the budget from 50 to 75% of the independent synthetic sets with 200 or 500 rows and only blockage labels. Now none of 100 sets at each size is limited.
+
+### What failed
+
+- Each column's noise as the part that both the labels and the other columns leave is an upper bound in any units, and missed only 1 to 5% of the mixed sets. It also limited nearly all independent positions.
+- The exemption of long readings whose white part explains the labels missed 38% of the static sets at 500 rows.
+- A flatness of 0.35 missed fewer mixed sets than 0.6, but took the budget from 12 weakly correlated features that determine their class.
+
+### Attacks
+
+`indexed-scenes`, `fading-scenes` and `flagged-scenes` with 2 to 40 positions, and 10 or 24 users evenly along a line with fading sweeps, in 64, 100 and 500 frames with a noise of 0.15, 0.6 and 1.2 (seeds 721 to 723):
+no set counts over 40, so none sends an update.

@@ -1,11 +1,11 @@
 # Independent samples of a noisy road count as a few scenes
 
-- State: fixed, and no release had it; open, as in 0.5.0, for static users along a line whose labels do not tell them apart
+- State: closed as a limit. The fix below is deleted, since static users along a line leaked through it; [such rows send no update](bug-noisy-positions-count-as-distinct.md#the-rule-that-replaced-the-exemptions)
 - Rank: 2
 - Promises: C3, C4
 - Scripts: `noisy_road_sends_no_update`
 - Found by: an independent model that tested label corrections
-- Tests: `tests/data/test_noisy_scene_count.py::test_independent_samples_of_a_noisy_road_keep_their_budget`, `::test_two_scenes_whose_labels_overlap_are_no_road`, `::test_static_users_that_stand_evenly_along_a_line_count_once`, `::test_static_users_along_a_road_whose_sweeps_repeat_count_once`; expected to fail: `::test_static_users_along_a_road_whose_sweeps_fade_into_each_other_count_once`
+- Tests: `tests/data/test_noisy_scene_count.py::test_road_has_a_budget_only_if_its_noise_could_not_hide_a_few_static_users`, `::test_static_users_along_a_road_whose_sweeps_fade_into_each_other_count_once`
 
 ## How it showed
 

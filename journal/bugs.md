@@ -5,10 +5,10 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 9 | 36 | 15 |
+| open | 9 | 35 | 15 |
 | given up | 0 | 1 | 3 |
-| closed as a limit | 0 | 2 | 6 |
-| fixed | 148 | 306 | 246 |
+| closed as a limit | 0 | 3 | 6 |
+| fixed | 148 | 307 | 246 |
 
 | rank | bug | state |
 | --- | --- | --- |
@@ -22,7 +22,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
 | 1 | [A city's served encoders stop learning after their first 16 entries](bug-city-stops-learning.md) | fixed for the stop; open for the threshold in a city's outage |
 | 2 | [An obstacle that returns is followed only in part](bug-returning-obstacle.md) | fixed for most sets; open for about a sixth |
-| 2 | [Independent samples of a noisy road count as a few scenes](bug-noisy-road-counts-as-few-scenes.md) | fixed, and no release had it; open, as in 0.5.0, for static users along a line whose labels do not tell them apart |
 | 2 | [Thousands of later labels displace those that show an obstacle](bug-history-drops-obstacle.md) | open |
 | 2 | [Correct labels that are sorted by beam count as a change of the site](bug-sorted-rows-are-corrected.md) | open |
 | 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for most drives in recorded order; open for two whose errors agree along the road, for some shuffled drives, and for masks with about 100 labels |
@@ -48,7 +47,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | fixed for copies that have agreed, apart from the unlimited entries below. [The heal itself can still be late](bug-heal-across-failing-links.md) across several failing links in series; the rest is open |
 | 2 | [Most positions with an offset are not out of distribution](bug-shifted-positions-are-not-flagged.md) | open: `is_out_of_distribution` flags only 27 to 51% of the positions that are shifted by one standard deviation, at three of four real sites. |
 | 2 | [Neighbours refuse each other's updates after their fast clocks are corrected](bug-corrected-clocks-refuse-updates.md) | fixed; open if the sender has lost its `identity.key.state`, either end runs 0.5.0, or `encoder.sync` is not `log` |
-| 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | fixed from about 60 frames on; open for fewer, for scenes that differ by less than about half their noise, and for an eighth of the sets in mixed units |
+| 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | fixed; open for under a tenth of the sets in very mixed units |
 | 2 | [Once one holder serves a draft, the others take that for a rollback](bug-served-draft-counts-as-rollback.md) | fixed; the rest is open |
 | 2 | [Random labels get full weight if consecutive frames share them](bug-correlated-random-labels-get-weight.md) | fixed for the readings' lead; open for the held-out rows of shuffled frames |
 | 2 | [Small holders keep answering from another holder's deleted wrong labels](bug-earlier-model-serves-deleted-labels.md) | fixed for the answers; the rest is open |
@@ -784,3 +783,5 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [status --fleet calls a node cut off in an intact mesh](bug-false-cut-off.md) | fixed |
 | 3 | [`local` learns with smaller entries than a node without peers](bug-local-log-has-small-entries.md) | fixed |
 | 3 | [A power cut of a node that has fetched a snapshot ends the testbed's shard](bug-power-cut-ends-shard.md) | fixed |
+| 2 | [Independent samples of a noisy road count as a few scenes](bug-noisy-road-counts-as-few-scenes.md) | closed as a limit: such rows send no update |
+| 2 | [A healthy node with few labels reports faulty hardware](bug-healthy-node-quarantines-itself.md) | fixed |

@@ -1,10 +1,12 @@
 import numpy as np
 import pytest
 
+from sheafmesh.data import noise_floor
 from sheafmesh.data.clusters import estimate_scene_count, find_scene_clusters
 from sheafmesh.data.repeated_frames import count_repeated_scenes
 from sheafmesh.data.sketches import compute_similarity_sketches, compute_sketches
-from sheafmesh.sync.privacy import PARAMETERS
+from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.sync.privacy import PARAMETERS, compute_update_budget
 from tests.data.test_duplicates import count_distinct_samples
 from tests.model.support import build_config, create_trainer, render_samples
 
@@ -202,7 +204,7 @@ def test_overlapping_scenes_of_short_readings_count_once_in_any_units():
     assert count_position_scenes(readings, np.eye(6)[scenes]) <= 12
 
 
-@pytest.mark.parametrize("row_count", [40, 60, 120, 500])
+@pytest.mark.parametrize("row_count", [64, 120, 500])
 @pytest.mark.parametrize("value_count", [6, 12, 24])
 @pytest.mark.parametrize("kind", ["white", "units", "correlated"])
 def test_independent_short_readings_that_determine_their_labels_keep_their_count(kind, value_count, row_count):
@@ -217,7 +219,6 @@ def test_independent_short_readings_that_determine_their_labels_keep_their_count
     assert count_position_scenes(features @ mixing, np.eye(4)[features[:, :4].argmax(axis=1)]) >= 0.9 * row_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-noisy-positions-count-as-distinct.md")
 def test_two_short_scenes_that_differ_by_less_than_their_noise_count_once():
     rng, scenes = np.random.default_rng(0), np.arange(500) % 2
     readings = rng.normal(1 + 0.5 * np.eye(12)[scenes], 1.2)
@@ -225,22 +226,44 @@ def test_two_short_scenes_that_differ_by_less_than_their_noise_count_once():
     assert count_position_scenes(readings, np.eye(2)[scenes]) <= 20
 
 
-@pytest.mark.parametrize(
-    ("row_count", "noise", "label_kind"),
-    [(2000, 0.1, "sweep"), (2000, 0.1, "index"), (2000, 0.2, "fading sweep"), (300, 0.1, "sweep")],
-)
-def test_independent_samples_of_a_noisy_road_keep_their_budget(row_count, noise, label_kind):
+@pytest.mark.parametrize(("noise", "has_budget"), [(0.002, True), (0.1, False), (0.2, False)])
+def test_road_has_a_budget_only_if_its_noise_could_not_hide_a_few_static_users(noise, has_budget):
     rng = np.random.default_rng(0)
-    offsets = rng.uniform(-1, 1, (row_count, 1))
+    offsets = rng.uniform(-1, 1, (2000, 1))
     readings = rng.normal(np.tanh(offsets * rng.normal(size=16)), noise)
     powers = np.exp(-np.square((16 + 12 * offsets - np.arange(32)) / 2.5))
-    labels = {
-        "sweep": powers,
-        "index": np.eye(32)[powers.argmax(axis=1)],
-        "fading sweep": powers * 10 ** rng.normal(0, 0.2, powers.shape),
-    }[label_kind]
 
-    assert count_position_scenes(readings, labels) > 100
+    assert (count_position_scenes(readings, powers) > noise_floor.PARAMETERS.max_scene_count) == has_budget
+
+
+@pytest.mark.parametrize("scene_count", [2, 5, 10])
+@pytest.mark.parametrize("kind", ["exact flags", "unequal noise"])
+def test_static_positions_count_once_if_their_noise_differs_between_values(kind, scene_count):
+    frames = render_samples(build_config(("position",)), scene_count).select_rows(np.arange(300) % scene_count)
+    rng = np.random.default_rng(0)
+    deviations = {"exact flags": [0, 0.6, 0.6, 0.6], "unequal noise": rng.uniform(0.3, 0.9, (3, 4))}[kind]
+
+    assert count_position_scenes(rng.normal(frames.inputs["position"], deviations), frames.labels["beam"]) <= 20
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_independent_positions_with_only_flags_as_labels_keep_their_count(seed):
+    samples = render_samples(build_config(("position",), ("blockage",)), 1000).select_rows(slice(seed, None, 4))
+
+    assert count_position_scenes(samples.inputs["position"], samples.labels["blockage"]) >= 0.93 * 250
+
+
+@pytest.mark.parametrize(
+    ("sensor", "scene_count", "frame_count", "has_budget"),
+    [("position", 63, 1, False), ("position", 64, 1, True), ("position", 40, 5, False), ("radar", 40, 1, True)],
+)
+def test_short_readings_earn_a_budget_only_from_64_rows_of_over_40_scenes(sensor, scene_count, frame_count, has_budget):
+    config = build_config((sensor,))
+    frames = render_samples(config, scene_count).select_rows(np.arange(scene_count).repeat(frame_count))
+    buffer = create_trainer(config, frames).buffer
+    update = EncoderUpdate(np.ones(1), buffer.count_distinct_samples(sensor), readings=buffer.get_reading_set(sensor))
+
+    assert (compute_update_budget(update) > 0) == has_budget
 
 
 @pytest.mark.parametrize("distance", [2, 4, 8, 30])
@@ -257,11 +280,6 @@ def count_mixed_unit_scenes(seed):
     return count_position_scenes(rng.normal(means[scenes]) * np.r_[1000, np.ones(15)], np.eye(12)[scenes])
 
 
-def test_most_sets_of_scenes_in_mixed_units_count_once_although_their_largest_column_is_like_a_road():
-    assert sum(count_mixed_unit_scenes(seed) <= 40 for seed in range(20)) >= 15
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-noisy-positions-count-as-distinct.md")
 def test_all_sets_of_scenes_in_mixed_units_count_once():
     assert all(count_mixed_unit_scenes(seed) <= 40 for seed in range(40))
 
@@ -286,6 +304,5 @@ def test_static_users_along_a_road_whose_sweeps_repeat_count_once(user_count):
     assert max(count_users_along_a_road(user_count, 0.2, seed) for seed in range(3)) <= 40
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-noisy-road-counts-as-few-scenes.md")
 def test_static_users_along_a_road_whose_sweeps_fade_into_each_other_count_once():
     assert max(count_users_along_a_road(24, 2, seed) for seed in range(3)) <= 40

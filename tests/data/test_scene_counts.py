@@ -38,7 +38,7 @@ def test_row_that_evicts_another_counts_once_toward_a_recount(monkeypatch):
 def test_small_deletions_lower_the_count_and_add_up_to_a_search_for_scenes():
     rng, buffer, flags = np.random.default_rng(0), SampleBuffer(CONFIG), []
     samples = render_samples(CONFIG, 200)
-    samples.inputs["position"][:] = rng.uniform(size=samples.inputs["position"].shape)
+    samples.inputs["position"][:] = rng.uniform(-1, 1, size=samples.inputs["position"].shape)
     for start in (0, 6, 11, 12):
         buffer.add_samples(replace(samples.select_rows(slice(start, None)), is_replacement=True))
         with mock.patch.object(buffer_module, "find_scene_clusters", wraps=buffer_module.find_scene_clusters) as find:

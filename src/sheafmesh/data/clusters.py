@@ -106,7 +106,8 @@ def find_scene_clusters(
             break
     load_cells = None if source is None else lambda members: pool_readings(source[0], source[1][rows[members]])
     max_count = _count_overlapping_scenes(points, labels, load_cells) if is_free.any() else np.inf
-    max_count = min(max_count, count_short_scenes(points, labels, PARAMETERS.max_pooled_row_count))
+    pooled_rows = slice(PARAMETERS.max_pooled_row_count)
+    max_count = min(max_count, count_short_scenes(sketches[pooled_rows], labels[pooled_rows]))
     if source and is_free.any() and len(source[1]) < PARAMETERS.max_clustered_row_count and not is_ragged(source[0]):
         cells = pool_readings(*source).reshape(len(rows), *compute_cell_shape(source[0]))
         max_count = min(max_count, count_repeated_scenes(cells))

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.data.duplicates import Matrix, compute_squared_distances
+from sheafmesh.data.noise_floor import may_hide_repeats
 
 _DIGEST_DTYPE = np.dtype("<u4")
 _NO_KEYS = np.zeros(0, np.uint32)
@@ -66,6 +67,7 @@ class ReadingSet:
 
     The digests in `hashes` ascend, so any prefix is a uniform sample. `label_keys` has a pseudo-random key for each
     buffered row's readings and labels, and `scene_keys` those of each scene's first row, in ascending order.
+    A set that `may_hide_repeats` cannot be told from noisy repeats of a few scenes, and earns no privacy budget.
     """
 
     def __init__(
@@ -78,6 +80,7 @@ class ReadingSet:
     ) -> None:
         self.sketches, self.label_keys, self.scene_keys = sketches, label_keys, scene_keys
         rows = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1))
+        self.may_hide_repeats = may_hide_repeats(sketches[rows], distinct_count)
         self._probed_rows = rows[np.argsort(repeat_ranks[rows], kind="stable")[:_MAX_PROBED_ROW_COUNT]]
         words = np.ascontiguousarray(sketches[rows]).view(np.uint32)
         factors = np.random.default_rng(0).integers(2**64, size=words.shape[1], dtype=np.uint64)

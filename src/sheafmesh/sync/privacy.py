@@ -145,6 +145,8 @@ class PrivacyAccount:
 
 def compute_update_budget(update: EncoderUpdate) -> float:
     """Return the lifetime exposure that the samples behind `update` allow."""
+    if update.readings is not None and update.readings.may_hide_repeats:
+        return 0.0
     return compute_budget(update.trained_fraction * update.label_count)
 
 

@@ -49,7 +49,8 @@ class Trace:
         self.sensors = sorted(run.deployment.fleet.encoders)
         self._nodes = run.deployment.city.nodes
         self.holder_counts = np.array([sum(name in node.sensors for node in self._nodes) for name in self.sensors])
-        shard_events, self.machines = zip(*load_traces(directories), strict=True)
+        shard_events, self.machines, core_counts = zip(*load_traces(directories), strict=True)
+        self.core_count = sum(core_counts)
         events = np.concatenate(shard_events)
         self.events = events[np.lexsort((events[:, 2], events[:, 0]))]
         self._machine_indices = np.zeros(len(self._nodes), int)
@@ -58,6 +59,12 @@ class Trace:
 
     def select_events(self, kind: Kind, end_seconds: float = math.inf) -> Table:
         return self.events[(self.events[:, 1] == kind) & (self.events[:, 2] <= 1000 * end_seconds)]
+
+    def select_steps(self, sensor_index: int, end_seconds: float) -> Table:
+        """Return the appends of a log's entries that have contributors and reached most holders, in time order."""
+        rows = self.select_events(Kind.APPEND, end_seconds)
+        rows = rows[(rows[:, 3] == sensor_index) & (rows[:, 4] > 0) & np.isin(rows[:, 6], self.main_hashes)]
+        return rows[rows[:, 2].argsort()]
 
     def compute_sent_bytes(self, end_seconds: float) -> Values:
         rounds, nodes, byte_counts = self.run.tables["sent"].T
@@ -93,7 +100,7 @@ class Trace:
         classes = np.unique(keys, return_inverse=True)[1][cycles.nodes]
         ratios = cycles.job_cpu / _compute_means(classes, cycles.job_cpu, len(keys))[classes]
         slowness = _compute_means(self._machine_indices[cycles.nodes], ratios, len(self.machines))
-        busy_percentages = np.array([rows[rows[:, 0] > 0, 1:].sum(1).mean() for rows in self.machines])
+        busy_percentages = np.array([rows[rows[:, 0] > 0, 2:].sum(1).mean() for rows in self.machines])
         return {
             "sensors": sensor_counts,
             "initial labels": np.array([node.initial_sample_count for node in self._nodes], float),
@@ -118,19 +125,28 @@ def measure_starts(trace: Trace) -> Iterator[Phase]:
     end_times = np.where(successors[:, 1] == Kind.COMMIT, successors[:, 2], math.inf)
     seconds = (end_times - np.maximum(starts[:, 2], 0)) / 1000
     for name, is_selected in {
-        "first model": starts[:, 2] <= 0,
-        "first commit after a restart": starts[:, 2] > 0,
+        "A node has its first model, from round 0": starts[:, 2] <= 0,
+        "A restarted node has committed": starts[:, 2] > 0,
     }.items():
         if is_selected.any():
             yield Phase(name, starts[is_selected, 0], seconds[is_selected], {})
 
 
-def measure_rounds(trace: Trace, end_seconds: float) -> Iterator[Phase]:
-    """Yield the times since the start of a round, over all rounds until `end_seconds`."""
-    entries = trace.select_events(Kind.ENTRY, end_seconds)
-    entries = entries[np.isin(entries[:, 6], trace.main_hashes)]
-    ages = entries[:, 2] / 1000 - entries[:, 4] * trace.round_seconds
-    yield Phase("a holder has the round's entry", entries[:, 0], ages, {"hops": entries[:, 5].astype(float)})
+def measure_entries(trace: Trace, end_seconds: float) -> Phase:
+    """Return the times from an entry's append until a holder has it as its head. A step may take several rounds."""
+    appends = trace.select_events(Kind.APPEND, end_seconds)
+    appends = appends[np.isin(appends[:, 6], trace.main_hashes)]
+    appends = appends[appends[:, 6].argsort()]
+    entries = trace.select_events(Kind.ENTRY)
+    entries = entries[np.isin(entries[:, 6], appends[:, 6])]
+    # A holder that restarts reports its head again.
+    entries = entries[np.unique(entries[:, [0, 6]], axis=0, return_index=True)[1]]
+    ages = (entries[:, 2] - appends[np.searchsorted(appends[:, 6], entries[:, 6]), 2]) / 1000
+    return Phase("A holder has an entry, from its append", entries[:, 0], ages, {"hops": entries[:, 5].astype(float)})
+
+
+def measure_commits(trace: Trace, end_seconds: float) -> Phase:
+    """Return the times since the start of a job's round, over all rounds until `end_seconds`."""
     cycles = Cycles(*(values[trace.cycles.commit <= end_seconds] for values in trace.cycles))
     round_start = np.floor(cycles.request / trace.round_seconds) * trace.round_seconds
     attributes = {
@@ -139,7 +155,8 @@ def measure_rounds(trace: Trace, end_seconds: float) -> Iterator[Phase]:
         "seconds of the job": cycles.job_end - cycles.job_start,
         "seconds of the commit": cycles.commit - cycles.job_end,
     }
-    yield Phase("the round is trained and committed", cycles.nodes, cycles.commit - round_start, attributes)
+    name = "A node has trained and committed, from that round's start"
+    return Phase(name, cycles.nodes, cycles.commit - round_start, attributes)
 
 
 def measure_heals(trace: Trace) -> Iterator[Phase]:
@@ -152,7 +169,7 @@ def measure_heals(trace: Trace) -> Iterator[Phase]:
         sensor_counts, nodes = Counter(rows[:, 0].tolist()), list(city.list_targets(event))
         times = [end_times[i] if sensor_counts[i] == len(city.nodes[i].sensors) else math.inf for i in nodes]
         seconds = np.array(times) / 1000 - event.end_time * trace.round_seconds
-        yield Phase(f"a cut-off node rejoins after round {event.end_time}", nodes, seconds, {})
+        yield Phase(f"A cut-off node has the majority's heads, from round {event.end_time}", nodes, seconds, {})
 
 
 def measure_learning(trace: Trace, score_sets: Mapping[int, ScoreSet]) -> Phase:
@@ -164,9 +181,9 @@ def measure_learning(trace: Trace, score_sets: Mapping[int, ScoreSet]) -> Phase:
             is_reached = node.metrics["mesh"]["points"] >= node.metrics["central"]["points"] - tolerance
             seconds = round_number * trace.round_seconds if is_reached else math.inf
             times[node.index] = min(times.get(node.index, math.inf), seconds)
-    return Phase("a scored node reaches its target", list(times), np.array(list(times.values())), {})
+    return Phase("A scored node has reached its own target", list(times), np.array(list(times.values())), {})
 
 
 def list_phases(trace: Trace, score_sets: Mapping[int, ScoreSet], end_seconds: float) -> list[Phase]:
-    learning = measure_learning(trace, score_sets)
-    return [*measure_starts(trace), *measure_rounds(trace, end_seconds), learning, *measure_heals(trace)]
+    rounds = measure_entries(trace, end_seconds), measure_commits(trace, end_seconds)
+    return [*measure_starts(trace), *rounds, *measure_heals(trace), measure_learning(trace, score_sets)]

@@ -1,4 +1,4 @@
-"""Run `sheafmesh cluster` with timing probes in each node, and write `trace.npz` beside the shard's record.
+"""Run `sheafmesh cluster` with timing probes in each node, and add their trace to the shard's record.
 
 python -m benchmarks.time_profile.trace scenarios/district.toml --output runs/profile [CLUSTER OPTIONS]
 """
@@ -11,18 +11,20 @@ os.environ.update(SINGLE_THREAD_ENVIRONMENT, MKL_NUM_THREADS="1", CUDA_VISIBLE_D
 
 import argparse
 import multiprocessing
+import signal
 import sys
 import tempfile
 import time
 from array import array
 from collections.abc import Callable
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import psutil
 
-from benchmarks.time_profile.events import COLUMN_COUNT, MACHINE_COLUMNS, VALUE_COUNT, Kind, save_trace
+from benchmarks.time_profile.events import COLUMN_COUNT, CPU_STATES, VALUE_COUNT, Kind, ShardTrace, save_trace
 from sheafmesh.cli import main as run_command_line
 from sheafmesh.node.core import Node
 from sheafmesh.runtime.daemon.driver import NodeDriver
@@ -58,6 +60,7 @@ class NodeProbes:
         self._sensor_indices: dict[LogState, int] = {}
         self._head_hashes: dict[int, bytes] = {}
         self._contributor_count = 0
+        self._job_seconds: tuple[float, float, float] | None = None  # Its request, its start and its CPU time.
         self._committed_cpu_seconds = self._storage_seconds = 0.0
 
     def install_probes(self) -> None:
@@ -68,6 +71,7 @@ class NodeProbes:
         wrap_method(EntryBuilder, "build_entry", self._build_entry)
         wrap_method(NodeDriver, "_train_on_leased_core", self._run_job)
         wrap_method(NodeDriver, "run_on_storage_thread", self._run_on_storage_thread)
+        wrap_method(Node, "finish_job", self._finish_job)
         wrap_method(Node, "finish_commit", self._finish_commit)
 
     def _add_event(self, kind: Kind, *values: float) -> None:
@@ -104,11 +108,18 @@ class NodeProbes:
         def run_timed_job() -> Any:
             start_seconds, cpu_seconds = time.monotonic(), time.process_time()
             result = job()
-            seconds = start_seconds - request_seconds, time.monotonic() - start_seconds
-            self._add_event(Kind.JOB, *(1000 * item for item in (*seconds, time.process_time() - cpu_seconds)))
+            self._job_seconds = request_seconds, start_seconds, time.process_time() - cpu_seconds
             return result
 
         return method(driver, run_timed_job)
+
+    def _finish_job(self, method: Method, node: Node, *arguments: Any) -> None:
+        """A job ends when the node gets its result, which `job_seconds_range` delays."""
+        if self._job_seconds is not None:
+            (request_seconds, start_seconds, cpu_seconds), self._job_seconds = self._job_seconds, None
+            durations = start_seconds - request_seconds, time.monotonic() - start_seconds, cpu_seconds
+            self._add_event(Kind.JOB, *(1000 * seconds for seconds in durations))
+        method(node, *arguments)
 
     def _run_on_storage_thread(self, method: Method, driver: NodeDriver, function: Method, *arguments: Any) -> Any:
         def run_timed_function() -> Any:
@@ -143,22 +154,31 @@ def run_cluster(trace_directory: Path) -> None:
     run_command_line()
 
 
+def measure_machine(launcher: BaseProcess) -> list[list[float]]:
+    """Return a reading for each second until `launcher` ends. Ctrl-C and SIGTERM end it, and keep the trace."""
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, lambda *_: launcher.terminate())
+    readings = []
+    while launcher.is_alive():
+        percentages = psutil.cpu_times_percent(1.0)
+        cpu_percentages = (getattr(percentages, name) for name in CPU_STATES)
+        readings.append([time.time(), psutil.virtual_memory().percent, *cpu_percentages])
+    return readings
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--output", type=Path, required=True)
     output_directory = parser.parse_known_args()[0].output
-    readings = []
     with tempfile.TemporaryDirectory() as trace_directory:
         launcher = multiprocessing.get_context("fork").Process(target=run_cluster, args=[Path(trace_directory)])
         launcher.start()
-        while launcher.is_alive():
-            percentages = psutil.cpu_times_percent(1.0)
-            readings.append([time.time(), *(getattr(percentages, name) for name in MACHINE_COLUMNS)])
+        machine = np.array(measure_machine(launcher))
         events = [np.fromfile(path, np.int32).reshape(-1, COLUMN_COUNT) for path in Path(trace_directory).iterdir()]
     if events:
-        machine = np.array(readings)
         machine[:, 0] = 1000 * (machine[:, 0] - read_manifest(output_directory).epoch_unix_seconds)
-        save_trace(output_directory, np.concatenate(events), machine.round().astype(np.int32))
+        trace = ShardTrace(np.concatenate(events), machine.round().astype(np.int32), len(os.sched_getaffinity(0)))
+        save_trace(output_directory, trace)
     sys.exit(launcher.exitcode)
 
 

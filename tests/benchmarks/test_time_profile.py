@@ -1,4 +1,5 @@
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -6,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.time_profile.events import Kind, load_traces
-from benchmarks.time_profile.phases import Trace, measure_starts
+from benchmarks.time_profile.phases import Trace, measure_entries, measure_starts
 from tests.cluster.harness import TIMEOUT_SECONDS, write_scenario
 
 ROOT = Path(__file__).parents[2]
@@ -51,6 +52,20 @@ def test_start_ends_with_the_first_commit_that_serves():
     assert restart.seconds.tolist() == [0.5]
 
 
+def test_entry_is_timed_from_its_append_once_for_each_holder():
+    trace = create_trace(
+        (0, Kind.APPEND, 14_000, 0, 3, 900, 77),
+        (0, Kind.ENTRY, 14_000, 0, 1, 0, 77),
+        (1, Kind.ENTRY, 31_500, 0, 1, 5, 77),
+        (1, Kind.ENTRY, 50_000, 0, 1, 5, 77),
+        (2, Kind.APPEND, 15_000, 0, 1, 900, 55),
+        (2, Kind.ENTRY, 15_000, 0, 1, 0, 55),
+    )
+    trace.holder_counts = np.array([3])
+
+    assert measure_entries(trace, end_seconds=20).seconds.tolist() == [0, 17.5]
+
+
 def test_traced_cluster_has_every_kind_of_event_and_a_summary(tmp_path):
     def run_module(name, *arguments):
         command = [sys.executable, "-m", f"benchmarks.time_profile.{name}", *arguments]
@@ -61,9 +76,10 @@ def test_traced_cluster_has_every_kind_of_event_and_a_summary(tmp_path):
 
     # The exit status is the report's verdict, which depends on the machine's load.
     run_module("trace", write_scenario(tmp_path, round_count=10), "--output", tmp_path / "run")
-    [(events, _)] = load_traces([tmp_path / "run"])
+    [(events, _, _)] = load_traces([tmp_path / "run"])
     summary = run_module("summary", tmp_path / "run")
 
     assert set(events[:, 1]) == set(Kind)
     assert summary.returncode == 0
-    assert "the round is trained and committed" in summary.stdout
+    assert re.search(r"\| A holder has an entry, from its append \| [\d.]+, [\d.]+, [\d.]+ s", summary.stdout)
+    assert re.search(r"\| position \| 4 \| [1-9]", summary.stdout)

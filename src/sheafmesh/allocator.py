@@ -19,3 +19,9 @@ def configure_allocator() -> None:
         set_option(_M_ARENA_MAX, 1)
         set_option(_M_MMAP_THRESHOLD, _MAX_HEAP_BLOCK_BYTES)
         set_option(_M_TRIM_THRESHOLD, _MAX_FREE_HEAP_BYTES)
+
+
+def release_free_memory() -> None:
+    """Return the heap's free pages to the kernel. A job's temporary vectors are larger than all that a node keeps."""
+    if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim_heap(0)

@@ -19,6 +19,7 @@ from typing import TypeVar
 
 import msgspec
 
+from sheafmesh.allocator import release_free_memory
 from sheafmesh.config import InputError, NodeConfig, Peer, validate_peers
 from sheafmesh.config.overlay import read_overlay_state
 from sheafmesh.config.schema import PROMOTION_WAIT_ROUNDS
@@ -654,6 +655,7 @@ class NodeDriver:
         if failure is None:
             self._resume_erasure()
             await self._archive_model(withdrawn_count)
+            await self.run_on_storage_thread(release_free_memory)
 
     async def _archive_model(self, withdrawn_count: int | None) -> None:
         """Save the served model if it is due. `withdrawn_count` is that at the start of its job, if it had one."""

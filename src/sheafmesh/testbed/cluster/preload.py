@@ -1,6 +1,5 @@
 """Prepares the process from which nodes are forked, so that they share its pages instead of building their own."""
 
-import ctypes
 import gc
 import sys
 from itertools import permutations
@@ -8,6 +7,7 @@ from itertools import permutations
 import msgspec
 import torch
 
+from sheafmesh.allocator import release_free_memory
 from sheafmesh.config import Peer
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.core import Node
@@ -47,8 +47,7 @@ def freeze_heap() -> None:
     """Return free memory to the kernel, and exempt live objects from collection, which would dirty their pages."""
     gc.collect()
     gc.freeze()
-    if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):
-        trim_heap(0)
+    release_free_memory()
 
 
 def _step_node(node: Node, nodes: dict[str, Node], now: float) -> None:

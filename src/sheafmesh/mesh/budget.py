@@ -29,6 +29,8 @@ _WINDOW_SHARES = (0.999, 0.98, 0.99, 0.94, 0.99)
 _WINDOW_ROUNDS = 1.001
 # A reservation outlasts the next round's entries, which would otherwise take the bytes that the window releases.
 _RESERVATION_ROUNDS = 2.0
+# These classes leave the reserved shares free.
+_YIELDING_PRIORITIES = frozenset((Priority.ENTRY, Priority.UPDATE, Priority.BULK))
 
 
 class BudgetWindow:
@@ -41,21 +43,20 @@ class BudgetWindow:
         self._charges: deque[tuple[float, Priority, int]] = deque()
         self._unstamped_charges: list[tuple[Priority, int]] = []
         self._class_bytes = [0] * len(Priority)
+        self.used_bytes = 0
         self._reservations: dict[Priority, tuple[float, int]] = {}
         self._reservation_end = inf  # No reservation ends earlier.
-
-    @property
-    def used_bytes(self) -> int:
-        return sum(self._class_bytes)
 
     def advance_time(self, now: float) -> None:
         """Timestamp the charges made since the previous call, and release those that left the window."""
         if self._unstamped_charges:
-            self._charges.extend((now + self._window_seconds, *charge) for charge in self._unstamped_charges)
+            for priority, byte_count in self._unstamped_charges:
+                self._charges.append((now + self._window_seconds, priority, byte_count))
             self._unstamped_charges.clear()
         while self._charges and self._charges[0][0] <= now:
             _, priority, byte_count = self._charges.popleft()
             self._class_bytes[priority] -= byte_count
+            self.used_bytes -= byte_count
         if now >= self._reservation_end:
             self._reservations = {key: item for key, item in self._reservations.items() if item[0] > now}
             self._reservation_end = min((end for end, _ in self._reservations.values()), default=inf)
@@ -67,27 +68,29 @@ class BudgetWindow:
 
     def get_free_bytes(self, priority: Priority) -> int:
         """Return how much `priority` may send now."""
-        return self._compute_free_bytes(priority, self._class_bytes)
+        return self._compute_free_bytes(priority, self._class_bytes, self.used_bytes)
 
     def charge_bytes(self, byte_count: int, priority: Priority = Priority.CONTROL) -> None:
         """Account for a datagram that is about to be sent."""
         self._unstamped_charges.append((priority, byte_count))
         self._class_bytes[priority] += byte_count
+        self.used_bytes += byte_count
 
     def get_release_time(self, priority: Priority, byte_count: int) -> float:
         """Return the time from which `priority` may send `byte_count` bytes."""
         if byte_count <= self.get_free_bytes(priority):
             return -inf
-        class_bytes = self._class_bytes.copy()
+        class_bytes, used_bytes = self._class_bytes.copy(), self.used_bytes
         for expiry, charged_priority, charged_bytes in self._charges:
             class_bytes[charged_priority] -= charged_bytes
-            if byte_count <= self._compute_free_bytes(priority, class_bytes):
+            used_bytes -= charged_bytes
+            if byte_count <= self._compute_free_bytes(priority, class_bytes, used_bytes):
                 return expiry
         return inf
 
-    def _compute_free_bytes(self, priority: Priority, class_bytes: list[int]) -> int:
-        free_bytes = self._limits[priority] - sum(class_bytes)
-        if priority not in (Priority.CONTROL, Priority.SHEAF):
+    def _compute_free_bytes(self, priority: Priority, class_bytes: list[int], used_bytes: int) -> int:
+        free_bytes = self._limits[priority] - used_bytes
+        if priority in _YIELDING_PRIORITIES:
             for other, (_, reserved_bytes) in self._reservations.items():
                 if other is not priority and reserved_bytes > class_bytes[other]:
                     free_bytes -= reserved_bytes - class_bytes[other]

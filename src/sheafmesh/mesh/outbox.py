@@ -2,8 +2,9 @@
 
 from collections import deque
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from itertools import islice
 from math import inf
-from typing import NamedTuple
 
 from sheafmesh.mesh import wire
 from sheafmesh.mesh.budget import BudgetWindow, Priority
@@ -15,10 +16,10 @@ _SHEAF_LEAD_ROUNDS = 0.1
 # What entries and sums leave of the budget while backlog waits for it.
 _BULK_BUDGET_SHARE = 0.14
 _COALESCE_SEARCH_LENGTH = 24
-_PRIORITIES = tuple(Priority)
 
 
-class Item(NamedTuple):
+@dataclass(slots=True)
+class Item:
     """Frames for one peer that are dropped if still queued at `expiry`, in monotonic seconds."""
 
     peer_id: str
@@ -26,13 +27,15 @@ class Item(NamedTuple):
     expiry: float
     has_introduction: bool = False
     max_datagram_bytes: int = wire.MAX_DATAGRAM_BYTES  # Other items join its datagram up to this size.
+    byte_count: int = field(init=False)
 
-    @property
-    def byte_count(self) -> int:
-        frame_bytes = sum(wire.FRAME_HEADER_BYTES + len(payload) for _, payload in self.frames)
-        if not self.has_introduction:
-            return frame_bytes
-        return max(frame_bytes + wire.INTRODUCTION_BYTES, wire.MAX_LINK_REQUEST_BYTES - wire.ENVELOPE_BYTES)
+    def __post_init__(self) -> None:
+        byte_count = 0
+        for _, payload in self.frames:
+            byte_count += wire.FRAME_HEADER_BYTES + len(payload)
+        if self.has_introduction:
+            byte_count = max(byte_count + wire.INTRODUCTION_BYTES, wire.MAX_LINK_REQUEST_BYTES - wire.ENVELOPE_BYTES)
+        self.byte_count = byte_count
 
 
 Sealer = Callable[[str, Sequence[wire.Frame], bool], tuple[bytes, str] | None]
@@ -54,6 +57,7 @@ class Outbox:
         self.sent_bytes = 0
         self.dropped_count = 0
         self._queues: list[deque[Item]] = [deque() for _ in Priority]
+        self._queues_by_priority = tuple(zip(Priority, self._queues, strict=True))
         self._queued_bytes = [0] * len(Priority)
         self._max_queued_bytes = 2 * budget_bytes
         self._uplink_seconds_per_byte = 8 / (1000 * uplink_kbps)
@@ -62,6 +66,7 @@ class Outbox:
         self._uplink_ready_at = -inf
         self._bulk_share_bytes = int(_BULK_BUDGET_SHARE * budget_bytes)
         self._has_new_projections = False
+        self._needs_scan = False  # Whether an item may be able to leave before `timer`.
         self.timer = inf
 
     def enqueue_item(self, item: Item, priority: Priority) -> None:
@@ -71,6 +76,7 @@ class Outbox:
             return
         self._queues[priority].append(item)
         self._queued_bytes[priority] += item.byte_count
+        self._needs_scan = True
         if priority is Priority.SHEAF:
             self._has_new_projections = True
 
@@ -95,20 +101,20 @@ class Outbox:
     def take_datagrams(self, now: float, seal_frames: Sealer) -> list[tuple[bytes, str]]:
         """Seal and charge all that may be sent now, and set `timer` to when more may be."""
         self.window.advance_time(now)
-        self.timer = inf
         datagrams: list[tuple[bytes, str]] = []
-        if not any(self._queues):
+        if not self._needs_scan and now < self.timer:
             return datagrams
+        self.timer, self._needs_scan = inf, False
         if self._has_new_projections:
             self._has_new_projections = False
             self.window.reserve_bytes(Priority.SHEAF, self._queued_bytes[Priority.SHEAF], now)
-        for priority, queue in zip(_PRIORITIES, self._queues, strict=True):
+        for priority, queue in self._queues_by_priority:
             while queue:
                 if queue[0].expiry <= now:
                     self.dropped_count += 1
                     self._remove_item(priority, 0)
                     continue
-                ready_at = self._get_ready_time(priority)
+                ready_at = self._get_ready_time(priority, now)
                 if ready_at > now:
                     self.timer = min(self.timer, ready_at, queue[0].expiry)
                     break
@@ -120,31 +126,32 @@ class Outbox:
                     datagrams.append(datagram)
         return datagrams
 
-    def _get_ready_time(self, priority: Priority) -> float:
-        item = self._queues[priority][0]
-        ready_at = max(
-            self._uplink_ready_at,
-            self.window.get_release_time(priority, self._overhead_bytes + item.byte_count),
-        )
+    def _get_ready_time(self, priority: Priority, now: float) -> float:
+        item, ready_at = self._queues[priority][0], self._uplink_ready_at
         if priority is Priority.SHEAF:
-            return max(ready_at, item.expiry - _SHEAF_LEAD_ROUNDS * self._round_seconds)
-        return ready_at
+            ready_at = max(ready_at, item.expiry - _SHEAF_LEAD_ROUNDS * self._round_seconds)
+        if ready_at > now:
+            return ready_at
+        release_time = self.window.get_release_time(priority, self._overhead_bytes + item.byte_count)
+        self._needs_scan |= release_time > now  # It omits the latest charges, and the end of a reservation.
+        return release_time
 
     def _take_frames(self, priority: Priority, now: float) -> tuple[str, list[wire.Frame], bool]:
         """Remove the first item, and the later ones and the projections for the same peer that fit in its datagram."""
         first = self._remove_item(priority, 0)
         frames, byte_count = list(first.frames), self._overhead_bytes + first.byte_count
+        max_bytes = self._network_header_bytes + first.max_datagram_bytes
         for source in (priority, Priority.SHEAF):
-            limit_bytes = min(self._network_header_bytes + first.max_datagram_bytes, self.window.get_free_bytes(source))
-            queue, index = self._queues[source], 0
-            while index < min(len(queue), _COALESCE_SEARCH_LENGTH):
-                item = queue[index]
-                is_compatible = item.peer_id == first.peer_id and item.expiry > now and not item.has_introduction
-                if is_compatible and byte_count + item.byte_count <= limit_bytes:
-                    frames += self._remove_item(source, index).frames
-                    byte_count += item.byte_count
-                else:
-                    index += 1
+            limit_bytes, index = None, 0
+            for item in [*islice(self._queues[source], _COALESCE_SEARCH_LENGTH)]:
+                if item.peer_id == first.peer_id and item.expiry > now and not item.has_introduction:
+                    if limit_bytes is None:
+                        limit_bytes = min(max_bytes, self.window.get_free_bytes(source))
+                    if byte_count + item.byte_count <= limit_bytes:
+                        frames += self._remove_item(source, index).frames
+                        byte_count += item.byte_count
+                        continue
+                index += 1
         return first.peer_id, frames, first.has_introduction
 
     def _remove_item(self, priority: Priority, index: int) -> Item:

@@ -3,6 +3,7 @@
 import logging
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from functools import partial
 from itertools import count
 from math import floor
@@ -204,7 +205,7 @@ class Transport:
                 max_bytes = link.mtu.max_datagram_bytes
                 item = Item(peer_id, frames, now + self._fleet.round_seconds, needs_introduction, max_bytes)
                 is_oversized = item.byte_count > max_bytes - wire.ENVELOPE_BYTES
-                self.outbox.enqueue_item(item._replace(frames=()) if is_oversized else item, Priority.CONTROL)
+                self.outbox.enqueue_item(replace(item, frames=()) if is_oversized else item, Priority.CONTROL)
                 for frame in frames if is_oversized else ():
                     if len(frame[1]) <= wire.MAX_PAYLOAD_BYTES:
                         self.send_frame(peer_id, frame, Priority.CONTROL, time + 1, now)

@@ -30,7 +30,7 @@ class Channel:
         self.reserved_bytes = int(FLOOD.reserve_fraction * budget_bytes)
         self.reception_times: dict[str, float] = {}
         self.uplink_bytes_per_round = uplink_bytes_per_round
-        self._round_trip = FLOOD.initial_round_trip_rounds
+        self._set_round_trip(FLOOD.initial_round_trip_rounds)
         self._round_trip_count = 0
         self._samples: deque[float] = deque(maxlen=FLOOD.round_trip_sample_count)
         self.training_rounds = SUMS.initial_training_rounds
@@ -81,12 +81,13 @@ class Channel:
         # Some answers have waited for a retry or for the budget, so only several slow ones in a row count in full.
         self._samples.append(rounds)
         rounds = min(rounds, FLOOD.max_round_trip_ratio * min(self._samples), 4 * self._round_trip)
-        self._round_trip += smoothing * (rounds - self._round_trip)
+        self._set_round_trip(self._round_trip + smoothing * (rounds - self._round_trip))
 
     def compute_timeout(self, attempt: int = 0) -> float:
         """Return how long to wait for an answer to request number `attempt`, in rounds."""
-        timeout = max(FLOOD.min_timeout_rounds, 2 * self._round_trip) * FLOOD.backoff_factor ** min(attempt, 16)
-        return min(timeout, FLOOD.max_timeout_rounds)
+        if not attempt:
+            return self._timeout
+        return min(self._timeout * FLOOD.backoff_factor ** min(attempt, 16), FLOOD.max_timeout_rounds)
 
     def compute_chunk_timeout(self, chunk: Chunk) -> float:
         """Return how long to wait after `chunk` for the rest of its object. Only jitter lets any follow the last."""
@@ -95,3 +96,7 @@ class Channel:
     def compute_poll_time(self, time: float) -> float:
         """Return the next tick of a grid that all modalities share, so that their polls share datagrams."""
         return ceil((time + max(self.compute_timeout(), FLOOD.poll_rounds / 2)) / FLOOD.poll_rounds) * FLOOD.poll_rounds
+
+    def _set_round_trip(self, rounds: float) -> None:
+        self._round_trip = rounds
+        self._timeout = min(max(FLOOD.min_timeout_rounds, 2 * rounds), FLOOD.max_timeout_rounds)

@@ -34,6 +34,10 @@ class DeletionSet:
     def __init__(self) -> None:
         self._records: dict[int, list[Deletion]] = {}
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._records
+
     def add_records(self, records: Iterable[Deletion]) -> bool:
         """Add `records`, and return whether the set has changed."""
         new_records = [item for item in records if item.round and item not in self._records.get(item.holder_id, ())]

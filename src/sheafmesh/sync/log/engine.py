@@ -82,7 +82,7 @@ class LogEngine:
         return encode_messages(announcements) if announcements and not self._is_muted() else b""
 
     def receive_payload(self, peer_id: str, payload: bytes, time: float) -> None:
-        messages = [] if self._is_muted() or self._has_unverified_charges() else decode_messages(payload)
+        messages = [] if self._is_muted(has_heard_peer=True) else decode_messages(payload)
         self._advance_time(time)
         put_item(self._channel.reception_times, peer_id, time, FLOOD.max_neighbor_count)
         for message in messages:
@@ -95,8 +95,11 @@ class LogEngine:
         self._uploader.send_chunks(time)
 
     def get_timer(self) -> float:
-        timers = [relay.timer for relay in self._relays]
-        return inf if self._is_muted() else min(self._uploader.timer, self.snapshots.timer, *timers)
+        timer = min(self._uploader.timer, self.snapshots.timer)
+        for relay in self._relays:
+            if relay.timer < timer:
+                timer = relay.timer
+        return inf if self._is_muted() else timer
 
     def handle_timer(self, time: float) -> None:
         self._advance_time(time)
@@ -238,17 +241,18 @@ class LogEngine:
         for sensor, holder in self._holders.items():
             holder.verify_account(totals.get(self._empty_context.log_ids[sensor]), are_reports_pending)
 
-    def _is_muted(self) -> bool:
+    def _is_muted(self, has_heard_peer: bool = False) -> bool:
         """Return whether a peer could fetch a log that is private, or that the neighbours' reports may make private.
 
         The next round of training replaces a private log.
         """
-        if self._has_unverified_charges() and self._channel.port.get_live_peers():
-            return True
-        return self._channel.port.has_peers() and any(holder.is_log_private for holder in self._holders.values())
-
-    def _has_unverified_charges(self) -> bool:
-        return any(holder.ledger.has_unverified_charges for holder in self._holders.values())
+        port = self._channel.port
+        for holder in self._holders.values():
+            if holder.ledger.has_unverified_charges and (has_heard_peer or port.get_live_peers()):
+                return True
+            if holder.is_log_private and port.has_peers():
+                return True
+        return False
 
     def _restart_private_log(self, sensor: str, time: float) -> None:
         """Start again from genesis. The old weights span few readings, so only the private model keeps them."""

@@ -53,19 +53,16 @@ class Flood:
     def receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> None:
         """Remember a neighbour's head, unless a later announcement has overtaken this one."""
         known = self.announcements.get(peer_id)
-        if (
-            known is not None
-            and self._store.order.is_preferred(known.summary, announcement.summary)
-            and announcement.round == known.round
-        ):
+        order = self._store.order
+        if known and announcement.round == known.round and order.is_preferred(known.summary, announcement.summary):
             return
         put_item(self.announcements, peer_id, announcement, FLOOD.max_neighbor_count)
         position, head = self._state.position, self._state.position.head
         is_closer = announcement.key == head.key and announcement.path_delay < position.path_delay
         if is_closer and peer_id not in position.upstream:
             position.upstream += (peer_id,)
-        is_lesser = self._store.order.is_preferred(head.summary, announcement.summary)
-        if is_lesser and time > announcement.round > head.fields.round + ELECTION.min_partition_timeout_rounds:
+        is_growing = time > announcement.round > head.fields.round + ELECTION.min_partition_timeout_rounds
+        if is_growing and order.is_preferred(head.summary, announcement.summary):
             # A lesser branch is growing next to this node, so waiting for an outage to end delays their agreement.
             self.timeout.restore_minimum()
 
@@ -84,12 +81,14 @@ class Flood:
     def list_greater_announcers(self, time: float) -> list[str]:
         """Return the neighbours that have announced an unexpired head above this node's."""
         own, max_age = self._state.position.head, self.timeout.rounds + FLOOD.expiry_margin_rounds
-        greater = (
-            (peer_id, head)
-            for peer_id, head in self.announcements.items()
-            if self._store.order.is_preferred(head.summary, own.summary)
-        )
-        return [peer for peer, head in greater if abs(time - head.round) < max_age and head.key != self._expired_key]
+        peer_ids = []
+        for peer_id, head in self.announcements.items():
+            if head.term_id == own.term_id and head.entry_index <= own.index:
+                continue
+            is_current = abs(time - head.round) < max_age and head.key != self._expired_key
+            if is_current and self._store.order.is_preferred(head.summary, own.summary):
+                peer_ids.append(peer_id)
+        return peer_ids
 
     def is_head_extended(self) -> bool:
         """Return whether a neighbour has announced a later entry of the head's term, so its sequencer was alive."""
@@ -99,8 +98,10 @@ class Flood:
         )
 
     def list_announcers(self, key: ObjectKey) -> list[str]:
-        """Return the neighbours whose head has this key."""
-        return [peer_id for peer_id, announcement in self.announcements.items() if announcement.key == key]
+        """Return the neighbours whose head is the entry with this key."""
+        _, term_id, index = key
+        heads = self.announcements.items()
+        return [peer_id for peer_id, head in heads if head.entry_index == index and head.term_id == term_id]
 
     def list_uninformed_peers(self, key: ObjectKey) -> list[str]:
         """Return the live neighbours that have not announced the head with this key."""

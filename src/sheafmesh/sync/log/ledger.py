@@ -84,6 +84,8 @@ class Ledger(msgspec.Struct, array_like=True, frozen=True):
 
     def list_unapplied(self, deletions: DeletionSet) -> tuple[Deletion, ...]:
         """Return the records that `apply_deletions` would apply."""
+        if deletions.is_empty:
+            return ()
         return tuple(record for credit in self.credits for record in deletions.list_later(credit.deletion))
 
     def apply_deletions(self, deletions: DeletionSet, entry_round: int) -> "Ledger":

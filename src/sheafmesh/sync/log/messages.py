@@ -259,13 +259,17 @@ _KNOWN_TAGS = {kind.__struct_config__.tag for kind in get_args(AnyMessage)}
 _split_payload = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 _decode_prefix = msgspec.msgpack.Decoder(_MessagePrefix).decode
 _decode_message = msgspec.msgpack.Decoder(AnyMessage).decode
+_decode_known_messages = msgspec.msgpack.Decoder(list[AnyMessage]).decode
 encode_messages = msgspec.msgpack.Encoder().encode
 decode_sum = msgspec.msgpack.Decoder(Sum).decode
 
 
 def decode_messages(payload: bytes) -> list[AnyMessage]:
     """Return the messages of known kinds in `payload`, or raise `ValueError` if one of them is malformed."""
-    return [_decode_message(data) for data in _split_payload(payload) if _decode_prefix(data).tag in _KNOWN_TAGS]
+    try:
+        return _decode_known_messages(payload)
+    except msgspec.ValidationError:
+        return [_decode_message(data) for data in _split_payload(payload) if _decode_prefix(data).tag in _KNOWN_TAGS]
 
 
 def create_spans(masks: Mapping[ObjectKey, int]) -> tuple[Span, ...]:

@@ -108,7 +108,7 @@ class ObjectStore:
         blob = self._blobs[key[0]].get(key)
         if blob is not None and blob.is_complete:
             return blob
-        if entry := key[0] is not Kind.SNAPSHOT and self._entries_by_key.get((Kind.ENTRY, *key[1:])):
+        if entry := self._entries_by_key.get((Kind.ENTRY, *key[1:]) if key[0] is Kind.HEADER else key):
             return self._put_blob(key, Blob.split_data(entry.data if key[0] is Kind.ENTRY else entry.encode_header()))
         return blob
 

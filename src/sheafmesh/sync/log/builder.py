@@ -73,7 +73,7 @@ class EntryBuilder:
         parent, index = head.fields, head.index + 1
         factor, weight, contributor_count = b"", 0, 0
         is_snapshot = self.revert is not None or self._is_snapshot_due(parent, statistics, is_new_term)
-        if is_snapshot and is_hub_congested(parent, statistics):
+        if is_hub_snapshot := is_snapshot and is_hub_congested(parent, statistics):
             total = None  # Each neighbour of the hub needs this entry, whose size was set before the congestion.
         if total is not None:
             weight, contributor_count = total.weight, total.contributor_count
@@ -139,6 +139,7 @@ class EntryBuilder:
             previous_term_id=head.term_id if is_new_term else parent.previous_term_id,
             recent_terms=self._get_terms()[-ENTRIES.snapshot_term_count :] if is_snapshot else (),
             holder_count=statistics.holder_count,
+            restores_anchor=is_hub_snapshot and progress.training_fraction < ENTRIES.max_stationary_fraction,
             is_resigning=self.is_resigning and not is_new_term,
             checks=checks,
             skipped_round_count=self._congested_interval - 1 if skips_rounds else 0,

@@ -83,7 +83,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     previous_term_id: Count = 0  # Of the entry before `term_start_index`.
     recent_terms: tuple[Term, ...] = ()  # Only in a snapshot entry, which replaces its ancestors.
     holder_count: Count = 0  # Of this entry's survey.
-    restores_anchor: bool = False  # Up to protocol version 5, a snapshot could omit the deviation from the anchor.
+    restores_anchor: bool = False  # Whether this snapshot entry omits the deviation from the anchor.
     is_resigning: bool = False  # Whether the sequencer asks for a successor, since a failing link has cut it off.
     checks: EntryChecks = EntryChecks()
     # The number of rounds after this one in which the sequencer appends no entry, since a relay is congested.

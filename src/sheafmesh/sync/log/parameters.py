@@ -227,8 +227,12 @@ class EntryParameters:
     # The entries and sums of a relay with a lasting overload must fit in this fraction of the budget, and those of
     # any node in this fraction of what its uplink carries in a round.
     relay_budget_fraction: float = 0.75
+    # That is multiplied by this while its neighbours, `waiting_fraction` of the holders, lack over a budget of backlog.
+    backlog_relay_fraction: float = 0.5
     new_log_entry_count: int = 6
     min_snapshot_interval: int = 4
+    # Below this training fraction, the deviation from the anchor is not worth a third of a congested hub's backlog.
+    max_stationary_fraction: float = 0.02
     snapshot_term_count: int = 12
 
 

@@ -161,6 +161,9 @@ class Uploader:
         round_bytes = min(channel.budget_bytes, channel.uplink_bytes_per_round)
         if round_bytes == channel.budget_bytes and time > self._limit_end_time and not self._is_hub():
             return None
+        backlogs = self._count_backlog_bytes(time)
+        if backlogs.total() > round_bytes and self._are_many_holders(len(backlogs)):
+            round_bytes *= ENTRIES.backlog_relay_fraction
         message_count = sum(1 + self._count_children(modality) for modality in self.uploads)
         message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))
         return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - SUMS.message_overhead_bytes)
@@ -170,8 +173,7 @@ class Uploader:
         if time > self._overload_time + FLOOD.lasting_overload_rounds:
             self._overload_start_time = time
         self._overload_time, duration = time, time - self._overload_start_time
-        holder_count = max(self._get_holder_count(modality) for modality in self.uploads)
-        is_hub = self.count_overloaded_peers(time) > ENTRIES.waiting_fraction * holder_count
+        is_hub = self._are_many_holders(self.count_overloaded_peers(time))
         if duration >= (FLOOD.lasting_overload_rounds if is_hub else FLOOD.local_overload_rounds):
             self._limit_end_time = time + FLOOD.size_limit_rounds
 
@@ -203,6 +205,10 @@ class Uploader:
     def _count_children(self, modality: int) -> int:
         """Return how many neighbours get the head here, or got the one before it, whose flood is complete."""
         return max((len(position.served_peers) for position in self._positions.get(modality, ())), default=0)
+
+    def _are_many_holders(self, peer_count: int) -> bool:
+        """Return whether `peer_count` neighbours are so large a part of the fleet that its entries must suit them."""
+        return peer_count > ENTRIES.waiting_fraction * max(map(self._get_holder_count, self.uploads))
 
     def _get_holder_count(self, modality: int) -> int:
         return self._positions[modality][-1].head.fields.mean_holder_count if modality in self._positions else 0

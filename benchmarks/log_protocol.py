@@ -15,7 +15,7 @@ partition. The figures are those of the branch that most holders follow:
     agreed                         the fraction of the holders whose chains are at most two entries behind it
 
 The fleet's row has the bytes that the mean node and the 99th percentile send in a round, and the nodes' counters.
-`heal_rounds` is the time from the heal until 99% of the holders in the partition's area agree.
+`heal_rounds` is the time until 99% of the holders in the partition's area agree, or serve identical weights.
 
 `--engine-only` is several times faster; see `protocol_model/host.py`. `--constant FLOOD.batch_size=99` replaces a value
 of `sync/log/parameters.py`.

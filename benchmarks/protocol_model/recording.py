@@ -35,6 +35,8 @@ class LogRecord(msgspec.Struct):
     head_counts: dict[str, int] = {}
     tip_counts: dict[str, int] = {}
     target_tip_counts: dict[str, int] = {}  # Of the holders in the area that the partition cuts off.
+    served_counts: dict[str, int] = {}
+    target_served_counts: dict[str, int] = {}
     depth_sum: int = 0
 
 
@@ -47,11 +49,19 @@ class RoundRecord(msgspec.Struct):
     node_bytes: list[int]
 
 
-class Recorder(Observer):
+class EventCounter(Observer):
+    """An `EngineHost` adds its node's counters to `counts`."""
+
+    def __init__(self):
+        self.counts = Counter()
+
+
+class Recorder(EventCounter):
     """Appends a `RoundRecord` to a file in `directory`. `get_engine` returns a host's `LogEngine`, or None."""
 
     def __init__(self, directory: Path, city, get_engine):
-        self.counts, self.node_bytes = Counter(), Counter()
+        super().__init__()
+        self.node_bytes = Counter()
         self._directory, self._get_engine, self._city = directory, get_engine, city
         self._partition = next((event for event in city.scenario.events if event.kind == "partition"), None)
         self._positions = {}
@@ -69,7 +79,10 @@ class Recorder(Observer):
                 tip = holder._follower.chain.tip
                 self._record_entry(logs[sensor], tip)
                 _increment(logs[sensor].tip_counts, tip.hash.hex())
+                served_hash = holder._weights.committed_entry.hash.hex()
+                _increment(logs[sensor].served_counts, served_hash)
                 if is_target:
+                    _increment(logs[sensor].target_served_counts, served_hash)
                     _increment(logs[sensor].target_tip_counts, tip.hash.hex())
         record = RoundRecord(round_number, logs, self.counts, [self.node_bytes[host.index] for host in hosts])
         with (self._directory / f"{round_number}-{os.getpid()}.json").open("wb") as file:

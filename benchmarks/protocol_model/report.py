@@ -1,7 +1,8 @@
 """Each log's figures, from the shards' records.
 
 The *main branch* ends in the head that most holders follow. A holder *agrees* if its chain ends in one of that
-branch's last `MAX_LAG` + 1 entries, or in a later one.
+branch's last `MAX_LAG` + 1 entries, or in a later one. It is *identical* if it serves the very entry that
+most holders serve.
 """
 
 import time
@@ -28,15 +29,18 @@ class LogHistory:
         self.arrivals = defaultdict(Counter)
         self.main_hash = ""
         self.holder_counts, self.depth_sums = [], []
-        self.agreed_fractions, self.target_counts, self.agreed_target_counts = [], [], []
+        self.agreed_fractions, self.target_counts = [], []
 
     def add_round(self, records):
         head_counts, tip_counts, target_counts = Counter(), Counter(), Counter()
+        served_counts, target_served_counts = Counter(), Counter()
         for record in records:
             self.entries |= record.entries
             head_counts.update(record.head_counts)
             tip_counts.update(record.tip_counts)
             target_counts.update(record.target_tip_counts)
+            served_counts.update(record.served_counts)
+            target_served_counts.update(record.target_served_counts)
             for entry_hash, arrivals in record.arrivals.items():
                 self.arrivals[entry_hash].update(arrivals)
         if head_counts:
@@ -46,8 +50,11 @@ class LogHistory:
         self.holder_counts.append(tip_counts.total())
         self.depth_sums.append(sum(record.depth_sum for record in records))
         self.agreed_fractions.append(sum(tip_counts[item] for item in agreed_hashes) / max(1, tip_counts.total()))
-        self.target_counts.append(target_counts.total())
-        self.agreed_target_counts.append(sum(target_counts[item] for item in agreed_hashes))
+        agreed_count = sum(target_counts[item] for item in agreed_hashes)
+        identical_count = sum(target_served_counts[item] for item, _ in served_counts.most_common(1))
+        self.target_counts.append(
+            Counter(holders=target_counts.total(), agreed=agreed_count, identical=identical_count)
+        )
 
     def list_branch(self, entry_hash):
         """Return `entry_hash` and the hashes of its known ancestors."""
@@ -126,14 +133,14 @@ class Report:
         self._print_rounds("before", range(WARM_UP_ROUNDS, min(cut_round, end_round)))
         self._print_rounds("during", range(cut_round, min(heal_round, end_round)))
         self._print_rounds("after", range(heal_round, end_round))
-        fractions = [self._compute_target_fraction(round_number) for round_number in range(heal_round, end_round + 1)]
-        print("district agreed by round after the heal:", *(f"{fraction:.3f}" for fraction in fractions))
-        heal_rounds = next((index for index, fraction in enumerate(fractions) if fraction >= AGREED_FRACTION), None)
-        print(f"heal_rounds {heal_rounds}")
+        for name in ("agreed", "identical"):
+            fractions = [self._compute_target_fraction(name, number) for number in range(heal_round, end_round + 1)]
+            heal_rounds = next((index for index, item in enumerate(fractions) if item >= AGREED_FRACTION), None)
+            print(f"district {name} heal_rounds {heal_rounds} by_round", *(f"{item:.3f}" for item in fractions))
 
-    def _compute_target_fraction(self, round_number):
-        agreed_count = sum(log.agreed_target_counts[round_number] for log in self.logs.values())
-        return agreed_count / max(1, sum(log.target_counts[round_number] for log in self.logs.values()))
+    def _compute_target_fraction(self, name, round_number):
+        counts = sum((log.target_counts[round_number] for log in self.logs.values()), Counter())
+        return counts[name] / max(1, counts["holders"])
 
     def _print_rounds(self, title, rounds):
         if not rounds:
@@ -146,7 +153,7 @@ class Report:
             "node_bytes": "/".join(f"{item:.0f}" for item in (node_bytes.mean(), np.percentile(node_bytes, 99))),
             **{name: counts[name] for name in EVENT_NAMES},
             **{name: round(counts[name] / len(node_bytes), 1) for name in sorted(counts) if name.startswith("sent/")},
-            "district_agreed": f"{self._compute_target_fraction(rounds.stop):.3f}",
+            "district_agreed": f"{self._compute_target_fraction('agreed', rounds.stop):.3f}",
             "wall_seconds": round(time.monotonic() - self._start_seconds),
         }
         _print_row(title, "fleet", figures)

@@ -68,6 +68,23 @@ def test_fork_ends_after_three_crossings_of_two_links_that_are_never_up_together
 
 
 @pytest.mark.usefixtures("random_updates")
+def test_relay_at_which_two_branches_meet_fetches_a_snapshot_for_the_holders_that_it_cannot_reach():
+    simulation = create_line(["camera", "camera", "camera", "radar", "radar", "camera"])
+    near_link, far_link, near_hashes = (2, 3), (4, 5), set()
+    run_round(simulation, 5)
+    cut_link(simulation, *near_link)
+    run_round(simulation, 35)
+
+    for round_number, down_link in enumerate([far_link] * 4 + [near_link] * 3, 36):
+        simulation.blocked_links.clear()
+        cut_link(simulation, *down_link)
+        run_round(simulation, round_number)
+        near_hashes.add(get_encoder_statuses(simulation)[0].trained_hash)
+
+    assert get_encoder_statuses(simulation)[5].trained_hash in near_hashes
+
+
+@pytest.mark.usefixtures("random_updates")
 def test_relay_whose_other_link_is_down_stores_the_head_for_that_neighbor():
     simulation = create_line(["camera", "camera", "camera", "radar", "camera"])
     near_link, far_link = (2, 3), (3, 4)

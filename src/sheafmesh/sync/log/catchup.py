@@ -77,13 +77,12 @@ class CatchUp:
             self.needs_snapshot = self._is_rejected = False
             return []
         self.behind_since = min(self.behind_since, time)
-        is_long = len(plan.keys) > CATCH_UP.always_replayed_count and not self._must_replay(head)
-        is_large = plan.missing_bytes > CATCH_UP.snapshot_request_ratio * self._store.snapshot_bytes
+        is_long = is_replay_excessive(len(plan.keys), plan.missing_bytes, self._store) and not self._must_replay(head)
         is_stalled = self._stalled_head_count > self._max_stalled_head_count
-        self.needs_snapshot = (is_long and is_large) or is_stalled or not plan.keys
+        self.needs_snapshot = is_long or is_stalled or not plan.keys
         # While a new snapshot is on its way, a long replay would only take its budget.
-        self._waiting_head_count *= is_long and is_large
-        is_waiting = is_long and is_large and self._waiting_head_count <= CATCH_UP.max_waiting_head_count
+        self._waiting_head_count *= is_long
+        is_waiting = is_long and self._waiting_head_count <= CATCH_UP.max_waiting_head_count
         return plan.keys[:1] if is_waiting else plan.keys
 
     def take_replay(self, replay: Replay, served_chain: Chain) -> None:
@@ -182,6 +181,12 @@ def _estimate_gap_bytes(entry: Entry, first_index: int, entry_bytes: int) -> int
     if logged_count > 0:
         entry_bytes = estimate_message_bytes((fields.logged_bytes - len(fields.factor)) // logged_count)
     return count * entry_bytes
+
+
+def is_replay_excessive(entry_count: int, missing_bytes: float, store: ObjectStore) -> bool:
+    """Return whether the missing entries are so many and so large that a new snapshot is the better plan."""
+    is_large = missing_bytes > CATCH_UP.snapshot_request_ratio * store.snapshot_bytes
+    return is_large and entry_count > CATCH_UP.always_replayed_count
 
 
 def get_snapshot_key(entry: Entry, index: int | None = None) -> ObjectKey:

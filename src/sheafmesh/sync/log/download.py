@@ -70,6 +70,11 @@ class Downloader:
         return term_id == awaited_key[1] and index > awaited_key[2] and peer_id in self._channel.port.get_live_peers()
 
     @property
+    def _needs_entries(self) -> bool:
+        """Whether this node keeps the entries itself: it is a holder, or a relay that prefetches for one."""
+        return self._state.role is not Role.RELAY or bool(self.own_keys) or self.needs_snapshot
+
+    @property
     def next_entry_time(self) -> float:
         """When the entry after the head arrives if it has its usual delay."""
         return self._late_time
@@ -164,7 +169,7 @@ class Downloader:
         self._backlog = {key: mask for key in sorted_keys if (mask := self._get_missing_mask(key, demand[key]))}
         if (source := self._update_backlog_source(time)) is not None:
             masks[source] |= self._backlog
-        needs_next = self._state.role is not Role.RELAY or bool(standing_keys)
+        needs_next = self._needs_entries or bool(standing_keys)
         if self._head_request is None and (needs_next or self._position.served_peers):
             self.timer = min(self.timer, self._poll_upstream(time))
         standing_request = self._choose_standing_request(time) if needs_next or self._push_source else None
@@ -239,7 +244,7 @@ class Downloader:
         flood, head, requests = self._flood, self._position.head, []
         for peer_id in flood.list_greater_announcers(time):
             key = flood.announcements[peer_id].key
-            if self._state.role is not Role.RELAY or key in demand or self._channel.is_flood_cheap(head):
+            if self._needs_entries or key in demand or self._channel.is_flood_cheap(head):
                 requests.append((peer_id, key))
             elif flood.list_uninformed_peers(key) or self._must_store_head(flood.announcements[peer_id]):
                 # A holder of another branch needs the entry itself, and its request would cross each link twice more.
@@ -371,7 +376,9 @@ class Downloader:
 
     def _get_report_receiver(self) -> str | None:
         """Return the neighbour that is told of the need for a snapshot."""
-        return self._backlog_source or (self._standing_request[0] if self._standing_request else None)
+        if self._backlog_source or self._standing_request is None:
+            return self._backlog_source or next(iter(self._position.upstream), None)
+        return self._standing_request[0]
 
     def _get_missing_mask(self, key: ObjectKey, mask: int) -> int:
         blob = self._store.get_partial_blob(key)

@@ -16,11 +16,14 @@ from sheafmesh.testbed.simulator.simulation import Simulation
 from sheafmesh.testbed.simulator.workers import run_shards
 
 MIN_NODES_PER_WORKER = 12
+# Each window waits for its slowest worker. With more workers than cores, the kernel evens out their jobs.
+WORKERS_PER_CORE = 2
 
 
 def choose_worker_count(node_count: int) -> int:
-    """Return one worker for each available core, as far as the fleet gives each enough work."""
-    return max(1, min(len(os.sched_getaffinity(0)), node_count // MIN_NODES_PER_WORKER))
+    """Return enough workers to keep the available cores busy, as far as the fleet gives each enough work."""
+    core_count = len(os.sched_getaffinity(0))
+    return max(1, min(WORKERS_PER_CORE * core_count, node_count // MIN_NODES_PER_WORKER)) if core_count > 1 else 1
 
 
 def start_record(deployment: Deployment, name: str, output_directory: Path) -> None:

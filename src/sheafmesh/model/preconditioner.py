@@ -16,6 +16,8 @@ from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.state import EncoderLayout, split_matrices
 
 _EPSILON = 1e-30
+# The momentum's four passes over a block stay in a core's cache. A large encoder's whole vector would not.
+_CPU_BLOCK_SIZE = 2**15
 
 
 class Preconditioner:
@@ -28,12 +30,15 @@ class Preconditioner:
 
     def transform_gradient(self, gradient: Vector, is_last_step: bool) -> None:
         """Replace `gradient`, whose norm is 1, by the step's direction."""
-        if (momentum := self._momentum) is None:
-            momentum = gradient + 0
-        else:
-            momentum *= STEPS.momentum
-            momentum += gradient
-        gradient += STEPS.momentum * momentum
+        is_first_step = self._momentum is None
+        momentum = gradient + 0 if is_first_step else self._momentum
+        block_size = len(gradient) if isinstance(gradient, torch.Tensor) else _CPU_BLOCK_SIZE
+        for start in range(0, len(gradient), block_size):
+            gradient_block, momentum_block = gradient[start : start + block_size], momentum[start : start + block_size]
+            if not is_first_step:
+                momentum_block *= STEPS.momentum
+                momentum_block += gradient_block
+            gradient_block += STEPS.momentum * momentum_block
         self._momentum = None if is_last_step else momentum
         for matrix, moments in zip(split_matrices(gradient, self._layout), self._second_moments, strict=True):
             if min(matrix.shape) > 1:

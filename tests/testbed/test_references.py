@@ -7,6 +7,7 @@ from sheafmesh.config import FleetDefinition, NodeConfig
 from sheafmesh.testbed import pooled, references, scenes
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.reference_cache import get_cache_directory
+from sheafmesh.testbed.report import reference_rounds
 from sheafmesh.testbed.report.reference_rounds import train_references
 from sheafmesh.testbed.scenario import parse_scenario
 from sheafmesh.testbed.synthetic_samples import SyntheticEvaluation
@@ -131,3 +132,16 @@ def test_threads_and_optimizer_blocks_do_not_change_the_central_weights(monkeypa
         return np.concatenate(list(model.encoders.values()))
 
     np.testing.assert_array_equal(train_weights(0, 1024), train_weights(10**9, 10**9))
+
+
+def test_several_processes_render_the_same_samples_as_one(monkeypatch):
+    group = {"name": "a", "node_count": 4, "sample_rate_per_round": 2, "sensor_sets": ["position"]}
+    deployment = Deployment(parse_scenario({"round_count": 3, "parameter_count": 2000, "group": [group]}))
+    expected = [deployment.samples.render_training_samples(index, 2) for index in (0, 2, 3)]
+    monkeypatch.setattr(reference_rounds, "MIN_RENDERED_NODES_PER_PROCESS", 1)
+    monkeypatch.setattr(reference_rounds.os, "sched_getaffinity", lambda _: {0, 1})
+
+    for batch, expected_batch in zip(
+        reference_rounds.render_fleet_samples(deployment, [0, 2, 3]), expected, strict=True
+    ):
+        np.testing.assert_equal((batch.inputs, batch.labels), (expected_batch.inputs, expected_batch.labels))

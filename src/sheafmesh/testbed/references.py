@@ -178,7 +178,11 @@ def _start_worker(jobs: Sequence[tuple[str, _Job]], fractions: FloatArray) -> No
     _worker_arguments = (jobs, fractions)
     torch.set_num_threads(1)
     retain_freed_memory()
-    # The parent handles Ctrl-C, and ends the workers with SIGTERM.
+    leave_interrupts_to_parent()
+
+
+def leave_interrupts_to_parent() -> None:
+    """Call this in a pool's worker. The parent handles Ctrl-C, and ends the workers with SIGTERM."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
 

@@ -1,21 +1,25 @@
 """The rounds at which a run's references are trained, and their metrics in those rounds."""
 
 import math
-from collections.abc import Callable, Mapping
+import multiprocessing
+import os
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from itertools import pairwise
 
 import numpy as np
 
+from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.record.schedule import Schedule
-from sheafmesh.testbed.references import ReferenceMetrics, ReferenceNode, compute_references
+from sheafmesh.testbed.references import ReferenceMetrics, ReferenceNode, compute_references, leave_interrupts_to_parent
 from sheafmesh.testbed.report.scores import ADAMW_CENTRAL, References
 
 # The references are trained again whenever the typical node's label count has grown by this factor.
 MAX_SAMPLE_GROWTH = 1.5
 # The plain references are trained for the earlier rounds only if one is this close to the product's in the last.
 PLAIN_MARGIN_POINTS = 5.0
+MIN_RENDERED_NODES_PER_PROCESS = 250
 _REFERENCE_NAMES = {
     "local": ("product_local", "plain_local"),
     "central": ("product_central", "plain_central", "lossless_central"),
@@ -69,9 +73,9 @@ def train_references(
     schedule, samples = Schedule(deployment), deployment.samples
     rounds = list_reference_rounds(deployment, schedule) if schedule.scored_weights else []
     fleets: list[list[ReferenceNode]] = [[] for _ in rounds]
-    for index in sorted(set(range(deployment.scenario.node_count)) - samples.bad_label_nodes):
+    indices = sorted(set(range(deployment.scenario.node_count)) - samples.bad_label_nodes)
+    for index, all_samples in zip(indices, render_fleet_samples(deployment, indices), strict=True):
         config = deployment.build_node_config(index)
-        all_samples = samples.render_training_samples(index, deployment.scenario.round_count - 1)
         for round_number, nodes in zip(rounds, fleets, strict=True):
             nodes.append(
                 ReferenceNode(
@@ -102,6 +106,29 @@ def train_references(
             for node_id, metrics in result.items()
         }
     return references
+
+
+def render_fleet_samples(deployment: Deployment, indices: Sequence[int]) -> list[SampleBatch]:
+    """Return all training samples of these nodes. One process would take minutes for a city's."""
+    render_samples = partial(deployment.samples.render_training_samples, last_round=deployment.scenario.round_count - 1)
+    process_count = min(len(os.sched_getaffinity(0)), len(indices) // MIN_RENDERED_NODES_PER_PROCESS)
+    if process_count <= 1:
+        return list(map(render_samples, indices))
+    with multiprocessing.get_context("fork").Pool(process_count, _start_renderer, (render_samples,)) as pool:
+        return pool.map(_render_node_samples, indices)
+
+
+_render_samples: Callable[[int], SampleBatch]
+
+
+def _start_renderer(render_samples: Callable[[int], SampleBatch]) -> None:
+    global _render_samples
+    _render_samples = render_samples
+    leave_interrupts_to_parent()
+
+
+def _render_node_samples(index: int) -> SampleBatch:
+    return _render_samples(index)
 
 
 def _average_points(nodes: ReferenceMetrics, weights: Mapping[str, float], name: str) -> float:

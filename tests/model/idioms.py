@@ -424,7 +424,7 @@ def get_factory_name(factory):
     return f"{factory.__module__}:{factory.__name__}"
 
 
-def build_config(encoder=None, adapter=None, task=None, shape=SHAPE, version=5, normalization="none", **declarations):
+def build_config(encoder=None, adapter=None, task=None, shape=SHAPE, version=6, normalization="none", **declarations):
     """Return a node with the sensor `sensor` and the task `beam`. Each part is built in unless it is given."""
     declarations = getattr(encoder, "declarations", {}) | declarations
     definition = EncoderDefinition(input_shape=shape, normalization=normalization, **declarations)

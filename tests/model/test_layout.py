@@ -6,7 +6,9 @@ import torch
 from torch import nn
 
 from sheafmesh.model.encoders import build_mlp_encoder, create_initial_weights, get_encoder, get_prototype
+from sheafmesh.model.parameters import SCALES
 from sheafmesh.model.predictor import encode_readings
+from sheafmesh.model.state import LogPosition, TrainingPlan
 from tests.model.support import (
     build_position_config,
     create_encoders,
@@ -139,9 +141,10 @@ def test_node_with_wrong_units_does_not_move_the_running_statistics_of_an_equal_
     wrong_samples.inputs["position"][:] = wrong_samples.inputs["position"] * scale + offset
     weights = train_model(config, samples, 15).encoders["position"]
     trainers = [create_trainer(config, batch) for batch in (samples, wrong_samples)]
+    plan = TrainingPlan(positions={"position": LogPosition((0, 0, SCALES.settling_entry_count), bool)})
 
     for _ in range(30):
-        results = [trainer.train_round({"position": weights}, {}, None) for trainer in trainers]
+        results = [trainer.train_round({"position": weights}, {}, None, plan) for trainer in trainers]
         weights = weights + np.mean([result.updates["position"].delta for result in results], axis=0)
 
     normalized = bind_module(config, weights)[:2](torch.from_numpy(samples.inputs["position"])).detach()

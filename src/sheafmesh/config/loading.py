@@ -12,6 +12,7 @@ from sheafmesh.config.relayed_logs import add_relayed_logs
 from sheafmesh.config.schema import (
     DEFAULT_IDENTITY_FILE,
     FLEET_FORMAT_VERSION,
+    MIN_FLEET_FORMAT_VERSION,
     ClassHistory,
     EncoderDefinition,
     FleetDefinition,
@@ -189,6 +190,6 @@ def convert_fleet(table: Any, path: Path) -> FleetDefinition:
 
 def convert_deployed_fleet(table: Any, path: Path) -> FleetDefinition:
     """A file without `format_version` has version 2, and only earlier versions have `strict_input`."""
-    if isinstance(table, dict) and table.get("format_version") != FLEET_FORMAT_VERSION:
+    if isinstance(table, dict) and table.get("format_version") not in (MIN_FLEET_FORMAT_VERSION, FLEET_FORMAT_VERSION):
         table = {"format_version": 2} | {key: value for key, value in table.items() if key != "strict_input"}
     return convert_fleet(table, path)

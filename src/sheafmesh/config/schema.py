@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from sheafmesh.config.encoder_history import EncoderHistory
 
-FLEET_FORMAT_VERSION = 5
+FLEET_FORMAT_VERSION = 6  # It differs from 5 only in `EncodingRules.compresses_state`.
+MIN_FLEET_FORMAT_VERSION = 5  # `migrations` converts an earlier version to this one.
 # As the first size of an `input_shape`: each reading has its own number of points or time steps.
 VARIABLE_LENGTH = -1
 DEFAULT_GUEST_LINK_COUNT = 4
@@ -45,7 +46,7 @@ class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 
 class EncodingRules(Section, frozen=True, kw_only=True, omit_defaults=True):
-    """How an encoder's module becomes a weight vector. Only `InheritedEncoder` has other values than these."""
+    """How an encoder's module becomes a weight vector. Only `InheritedEncoder` changes all but the last."""
 
     has_portable_sampling: bool = True
     # Whether NumPy's and Python's generators start each build from their state after the factory's import.
@@ -56,6 +57,7 @@ class EncodingRules(Section, frozen=True, kw_only=True, omit_defaults=True):
     fine_tuning_scale: PositiveFloat | None = None  # None is that of `model/parameters.py`.
     unused_slots: tuple[str, ...] = ()  # Shared buffers that no update changes.
     rounds_frames: bool = False
+    compresses_state: bool = False  # From `format_version` 6 on; see `model.layout.compress_state`.
 
 
 class InheritedEncoder(Section, frozen=True, kw_only=True, omit_defaults=True):

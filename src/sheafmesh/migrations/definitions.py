@@ -9,7 +9,7 @@ import safetensors.numpy
 from msgspec.structs import replace
 
 from sheafmesh.config import AdapterDefinition, EncoderDefinition, NodeConfig
-from sheafmesh.config.schema import FLEET_FORMAT_VERSION
+from sheafmesh.config.schema import MIN_FLEET_FORMAT_VERSION
 from sheafmesh.data.adapters import ColumnMixingError, build_resizing_adapter
 from sheafmesh.data.stage import get_state_key
 from sheafmesh.migrations.encoders import describe_state, upgrade_encoder
@@ -36,7 +36,7 @@ def upgrade_record(config: NodeConfig, record: bytes, private: bytes = b"") -> b
 
     def convert_value(value: Any, arrays: bytes) -> Any:
         match value:
-            case {"digests": _, "format_version": version} if version < FLEET_FORMAT_VERSION:
+            case {"digests": _, "format_version": version} if version < MIN_FLEET_FORMAT_VERSION:
                 return _upgrade_definition(config, msgspec.convert(value, ModelDefinition), arrays)
             case [{"digests": _} as definition, bytes() as own_arrays]:
                 return [convert_value(definition, own_arrays), own_arrays]
@@ -61,7 +61,7 @@ def _upgrade_definition(config: NodeConfig, definition: ModelDefinition, private
         _logger.warning("node %s cannot convert a stored model: %s", config.id, error)
         return definition
     adapters = declare_mixed_columns(definition.adapters, encoders)
-    return replace(definition, encoders=encoders, adapters=adapters, format_version=FLEET_FORMAT_VERSION)
+    return replace(definition, encoders=encoders, adapters=adapters, format_version=MIN_FLEET_FORMAT_VERSION)
 
 
 def _upgrade_stored_encoder(

@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition, InputError, NodeConfig
-from sheafmesh.config.schema import FLEET_FORMAT_VERSION
+from sheafmesh.config.schema import MIN_FLEET_FORMAT_VERSION
 from sheafmesh.data.factories import import_user_modules
 from sheafmesh.migrations.definitions import declare_mixed_columns
 from sheafmesh.migrations.encoders import UpgradedEncoder, upgrade_encoder
@@ -36,7 +36,7 @@ def upgrade_fleet(fleet: FleetDefinition, scalings: Scalings, is_for_all_nodes: 
     Raise `InputError` if an encoder cannot be built, or if its scaling is not evident and not given. An empty scaling
     suits only the node that has it, so with `is_for_all_nodes` it counts as given only for a logarithm.
     """
-    if fleet.format_version == FLEET_FORMAT_VERSION:
+    if fleet.format_version >= MIN_FLEET_FORMAT_VERSION:
         return fleet
     try:
         encoders = {
@@ -44,7 +44,7 @@ def upgrade_fleet(fleet: FleetDefinition, scalings: Scalings, is_for_all_nodes: 
         }
     except ValueError as error:
         raise InputError(str(error)) from error
-    return replace(fleet, encoders=encoders, format_version=FLEET_FORMAT_VERSION)
+    return replace(fleet, encoders=encoders, format_version=MIN_FLEET_FORMAT_VERSION)
 
 
 def _upgrade_fleet_encoder(
@@ -82,7 +82,7 @@ def upgrade_config(config: NodeConfig) -> NodeConfig:
     import_user_modules(config)
     fleets = (config.fleet, *config.earlier_fleets)
     has_inherited = any(encoder.inherited for encoder in config.fleet.encoders.values())
-    is_current = not has_inherited and all(fleet.format_version == FLEET_FORMAT_VERSION for fleet in fleets)
+    is_current = not has_inherited and all(fleet.format_version >= MIN_FLEET_FORMAT_VERSION for fleet in fleets)
     stored, scalings = (None, {}) if is_current else read_stored_scalings(config)
     if stored:
         keep_scalings(config, scalings)

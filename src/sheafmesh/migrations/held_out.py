@@ -15,7 +15,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.config.schema import FLEET_FORMAT_VERSION
+from sheafmesh.config.schema import MIN_FLEET_FORMAT_VERSION
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.duplicates import Digests, locate_rows
 from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
@@ -29,7 +29,7 @@ _MARKER_KEY_MASK = np.uint64(2**24 - 1)
 def derive_held_out_record(config: NodeConfig, stored: Mapping[str, bytes], samples: SampleBatch) -> dict[str, bytes]:
     """Return the record that the unconverted records `stored` lack, if any. `samples` fill the node's buffer."""
     definitions = [msgspec.msgpack.decode(stored["definition"])] if "definition" in stored else [{"format_version": 1}]
-    if HELD_OUT_RECORD in stored or definitions[0]["format_version"] == FLEET_FORMAT_VERSION:
+    if HELD_OUT_RECORD in stored or definitions[0]["format_version"] >= MIN_FLEET_FORMAT_VERSION:
         return {}
     private = safetensors.numpy.load(stored["private"]) if stored.get("private") else {}
     frozen_models = [msgspec.msgpack.decode(stored[key]) for key in ("pinned", "previous/model") if key in stored]

@@ -16,7 +16,7 @@ import safetensors.numpy
 from msgspec.structs import replace
 
 from sheafmesh.config import InputError, NodeConfig
-from sheafmesh.config.schema import FLEET_FORMAT_VERSION
+from sheafmesh.config.schema import MIN_FLEET_FORMAT_VERSION
 from sheafmesh.data import frames
 from sheafmesh.data.normalization import compute_input_statistics, fit_input_state
 from sheafmesh.data.stage import get_state_key
@@ -118,7 +118,7 @@ def _decode_models(records: Mapping[str, bytes]) -> Iterator[tuple[ModelDefiniti
 def _read_scaling(
     config: NodeConfig, definition: ModelDefinition, sensor: str, private: Mapping[str, FloatArray]
 ) -> Mapping[str, object] | None:
-    encoder, is_converted = definition.encoders[sensor], definition.format_version == FLEET_FORMAT_VERSION
+    encoder, is_converted = definition.encoders[sensor], definition.format_version >= MIN_FLEET_FORMAT_VERSION
     is_inherited = any(log.log_digest == definition.digests[sensor] for log in encoder.list_inherited_logs())
     if not is_user_factory(encoder.factory) or (is_converted and not is_inherited):
         return None
@@ -150,7 +150,7 @@ def _read_scaling(
 
 
 def _equals_guess(config: NodeConfig, definition: ModelDefinition, sensor: str, scaling: Mapping[str, object]) -> bool:
-    if definition.format_version < FLEET_FORMAT_VERSION or not scaling or scaling["input_scale"]:
+    if definition.format_version < MIN_FLEET_FORMAT_VERSION or not scaling or scaling["input_scale"]:
         return False
     encoder = locate_weights(config, definition, sensor)
     try:

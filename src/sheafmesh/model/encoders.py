@@ -17,16 +17,18 @@ import torch
 from torch import Tensor, nn
 
 from sheafmesh.config import FleetDefinition, InputError, NodeConfig
-from sheafmesh.config.schema import FLEET_FORMAT_VERSION
+from sheafmesh.config.schema import MIN_FLEET_FORMAT_VERSION, EncodingRules
 from sheafmesh.data.module_copy import copy_module, get_layer
 from sheafmesh.data.stage import copy_tensor
 from sheafmesh.model.cnn import build_image_encoder
 from sheafmesh.model.declarations import has_changed, verify_dropout, verify_normalization
 from sheafmesh.model.dense import is_plain_mlp
 from sheafmesh.model.device import Vector, download_vector, move_prototype
+from sheafmesh.model.hidden_state import verify_hidden_state
 from sheafmesh.model.layout import split_complex_tensor
 from sheafmesh.model.manifest import get_state_tensors
 from sheafmesh.model.mlp import build_mlp_encoder
+from sheafmesh.model.parameters import SCALES
 from sheafmesh.model.prototype import (
     EncoderSource,
     Prototype,
@@ -36,7 +38,9 @@ from sheafmesh.model.prototype import (
     verify_prototype,
 )
 from sheafmesh.model.recomputation import run_recomputed_pass
+from sheafmesh.model.spectral import converge_vectors, list_spectral_vectors
 from sheafmesh.model.state import EncoderLayout
+from sheafmesh.model.statistics import measure_batch_statistics, restart_average
 from sheafmesh.storage.types import FloatArray
 
 __all__ = [
@@ -77,7 +81,19 @@ class Encoder:
         self._bound_views: list[Tensor] = []
         self._factors: tuple[Tensor, Tensor]
         self._reset_names = [name for name, storage in prototype.buffers.items() if storage == "reset"]
+        spectral_vectors = list_spectral_vectors(self.module) if self._reset_names else {}
+        self._power_iterations = {spectral_vectors[name] for name in self._reset_names if name in spectral_vectors}
         self._has_trained = False
+        self._measured_layers = {
+            slot.layer
+            for slot, layer in zip(self._slots, self._layers, strict=True)
+            if slot.name == "running_mean" and measure_batch_statistics(layer)
+        }
+
+    @property
+    def has_statistics(self) -> bool:
+        """Whether a normalisation layer of PyTorch has shared running statistics."""
+        return bool(self._measured_layers)
 
     def bind(self, weights: Vector, is_training: bool = False) -> None:
         """Give the module the tensors that `weights` stand for. The module never writes to `weights`."""
@@ -101,8 +117,15 @@ class Encoder:
                 tensor = slot.factorization.multiply_factors(*self._factors)
             is_read_only = slot.is_parameter and not self.prototype.is_user_code
             getattr(layer, slot.name).data = tensor if is_read_only else copy_tensor(tensor)
+        for slot, layer in zip(self._slots, self._layers, strict=True) if self.has_buffers else ():
+            if slot.is_standardized:
+                getattr(layer, slot.name).data *= slot.get_unit(layer)
         for name in self._reset_names:
             attrgetter(name)(self.module).data = self.prototype.initial_state[name].clone()
+        for name in self._measured_layers if is_training else ():
+            restart_average(get_layer(self.module, name))
+        for iterate in self._power_iterations:
+            converge_vectors(iterate)
         if is_training and not self.module.training:
             set_training_mode(self.module, self.prototype.frozen_layers)
         elif not is_training and self.module.training:
@@ -162,8 +185,11 @@ class Encoder:
                 tensor.data = initial_state[name].detach().clone()
         return changed_names
 
-    def read_buffer_changes(self) -> Vector:
-        """Return how the training passes since `bind` have changed the flat vector."""
+    def read_buffer_changes(self, statistics_rate: float = SCALES.statistics_rate) -> Vector:
+        """Return how the training passes since `bind` have changed the flat vector.
+
+        A normalisation layer's statistics move `statistics_rate` of the way to those of the passes.
+        """
         changes = torch.zeros(len(self._bound_weights), device=self.prototype.device)
         views = self.prototype.weight_map.get_views(changes)
         for slot, layer, view, bound_view in zip(self._slots, self._layers, views, self._bound_views, strict=True):
@@ -171,7 +197,8 @@ class Encoder:
             tensor = getattr(layer, slot.name)
             # A momentum copy is a frozen layer, whose parameters another layer changes.
             if not slot.is_parameter and (layer.training or isinstance(tensor, nn.Parameter)) and not is_unused:
-                torch.sub(slot.encode_tensor(tensor), bound_view, out=view)
+                torch.sub(slot.encode_tensor(layer), bound_view, out=view)
+                view *= statistics_rate if slot.layer in self._measured_layers else 1
         return self._convert_vector(changes)
 
     def _convert_vector(self, flat: Tensor) -> Vector:
@@ -215,6 +242,7 @@ def verify_declarations(fleet: FleetDefinition) -> None:
             if prototype.is_user_code and not prototype.is_inherited:
                 with (source := EncoderSource(sensor, definition, fleet.embedding_size, fleet.seed)).guard_build():
                     verify_dropout(prototype.module, example := source.create_example())
+                    verify_hidden_state(prototype, definition.buffers or (), example)
                     if definition.has_default_normalization():
                         verify_normalization(prototype.module, example, is_strict=True)
     except ValueError as error:
@@ -234,9 +262,12 @@ def create_initial_weights(fleet: FleetDefinition, sensor: str) -> FloatArray:
 def _encode_cache_key(fleet: FleetDefinition, sensor: str) -> bytes:
     if sensor not in fleet.encoders:
         raise ValueError(f"sensor {sensor!r} is not in the fleet's encoders: {', '.join(fleet.encoders)}")
-    if fleet.format_version != FLEET_FORMAT_VERSION:
+    if fleet.format_version < MIN_FLEET_FORMAT_VERSION:
         raise ValueError(f"format_version = {fleet.format_version}: convert the fleet with `sheafmesh upgrade`")
-    return msgspec.msgpack.encode(EncoderSource(sensor, fleet.encoders[sensor], fleet.embedding_size, fleet.seed))
+    rules = EncodingRules(compresses_state=fleet.format_version > MIN_FLEET_FORMAT_VERSION)
+    return msgspec.msgpack.encode(
+        EncoderSource(sensor, fleet.encoders[sensor], fleet.embedding_size, fleet.seed, rules)
+    )
 
 
 @functools.lru_cache(MAX_CACHED_ENCODERS)

@@ -3,6 +3,7 @@
 - A weight of two or more axes is the matrix (first axis, all other axes), with its layer's bias as a last column.
 - Any other parameter, and each shared buffer, is a matrix of one row.
 - A `shared_logarithm` buffer is stored as its logarithm, so that no averaged or quantised update can make it negative.
+- From `format_version` 6 on, shared state is in units in which a few entries cover any distance (`compress_state`).
 - Frozen parameters and constant buffers are not in the vector, and a tied parameter is in it once.
 - A factorised weight (`factorization.py`) is its reduced factor, and the mixing factor is the last matrix.
 
@@ -15,6 +16,7 @@ import math
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, replace
 from functools import cached_property
+from typing import cast
 
 import numpy as np
 import torch
@@ -29,6 +31,7 @@ from sheafmesh.model.state import EncoderLayout, count_parameters, list_matrix_s
 from sheafmesh.storage.types import FloatArray
 
 _MIN_VARIANCE = 1e-12
+_VARIANCE_EPSILON = 1e-5  # That of PyTorch's normalisation layers.
 
 
 @dataclass(frozen=True)
@@ -46,6 +49,8 @@ class Slot:
     scale: float = 1.0
     anchor: Tensor | None = None
     factorization: Factorization | None = None  # If there is one, `shape` is that of the reduced factor.
+    is_compressed: bool = False  # `values` are asinh(gain x) / gain, which is x near 0 and logarithmic far from it.
+    is_standardized: bool = False  # A `running_mean` in units of the deviation that its layer's `running_var` gives.
 
     @property
     def path(self) -> str:
@@ -53,7 +58,9 @@ class Slot:
         return f"{self.layer}.{self.name}".removeprefix(".")
 
     def decode_values(self, values: Tensor) -> Tensor:
-        """Return the module's tensor, or its reduced factor. It may be `values` itself."""
+        """Return the module's tensor, or its reduced factor. It may be `values` itself. See `get_unit`."""
+        if self.is_compressed:
+            values = torch.sinh(SCALES.state_gain * values) / SCALES.state_gain
         if self.anchor is not None:
             values = self.anchor.add(values, alpha=self.scale)
         elif self.scale != 1:
@@ -64,11 +71,18 @@ class Slot:
             values = values.double()
         return values.exp() if self.is_logarithm else values
 
-    def encode_tensor(self, tensor: Tensor) -> Tensor:
-        """Invert `decode_values`."""
-        tensor = split_complex_tensor(tensor)
-        values = tensor.detach().clamp(min=_MIN_VARIANCE).log() if self.is_logarithm else tensor.detach()
-        return (values if self.anchor is None else values - self.anchor) / self.scale
+    def encode_tensor(self, layer: nn.Module) -> Tensor:
+        """Return the values that stand for the slot's tensor in `layer`."""
+        values = split_complex_tensor(getattr(layer, self.name)).detach()
+        values = values.to(torch.promote_types(values.dtype, torch.float32))
+        values = values / self.get_unit(layer) if self.is_standardized else values
+        values = values.clamp(min=_MIN_VARIANCE).log() if self.is_logarithm else values
+        values = (values if self.anchor is None else values - self.anchor) / self.scale
+        return torch.asinh(SCALES.state_gain * values) / SCALES.state_gain if self.is_compressed else values
+
+    def get_unit(self, layer: nn.Module) -> Tensor:
+        """Return the factor that the result of `decode_values` lacks if the slot `is_standardized`."""
+        return (cast(Tensor, layer.running_var) + _VARIANCE_EPSILON).sqrt()
 
 
 @dataclass(frozen=True)
@@ -99,37 +113,11 @@ class WeightMap:
         """Return the module's initial tensors as a new flat vector. Factors come from PyTorch's global generator."""
         weights = np.empty(count_parameters(self.layout), np.float32)
         for slot, view in zip(self.slots, self.get_views(weights), strict=True):
-            values = slot.encode_tensor(getattr(get_layer(module, slot.layer), slot.name))
+            values = slot.encode_tensor(get_layer(module, slot.layer))
             if slot.factorization:
                 values, self.get_mixing_view(weights)[:] = slot.factorization.draw_factors(values)
             view.copy_(values)
         return weights
-
-    def limit_statistics(self, weights: FloatArray, delta: FloatArray) -> None:
-        """Shrink the running statistics in `delta`, a change to `weights`, the more the further they would move.
-
-        The shared statistics then follow the nodes that agree with each other, like a Cauchy M-estimator, and readings
-        in wrong units have less influence than ordinary ones.
-        """
-        if all(slot.is_parameter for slot in self.slots):
-            return
-        layers: dict[str, dict[str, tuple[Slot, Tensor, Tensor]]] = {}
-        for slot, values, change in zip(self.slots, self.get_views(weights), self.get_views(delta), strict=True):
-            if not slot.is_parameter:
-                layers.setdefault(slot.layer, {})[slot.name] = slot, values, change
-        for buffers in layers.values():
-            if "running_mean" in buffers and "running_var" in buffers:
-                (_, _, mean_change), (slot, values, change) = buffers["running_mean"], buffers["running_var"]
-                offset = mean_change / slot.decode_values(values).sqrt()
-                # The variance about the shared mean, so that a distant mean is approached in geometric steps.
-                change.copy_(torch.logaddexp(change, (offset.double().square() - 1).clamp(min=0).log()))
-                mean_change /= offset.abs().clamp(min=1)
-                distances = [offset.clamp(-1, 1), change]
-            else:
-                distances = [change / (1 + values.abs()) for _, values, change in buffers.values()]
-            squared_distance = sum(float(values.double().square().mean()) for values in distances)
-            for _, _, change in buffers.values():
-                change /= 1 + squared_distance / SCALES.statistics_distance**2
 
 
 def split_complex_tensor(tensor: Tensor) -> Tensor:
@@ -172,6 +160,24 @@ def assign_slots(
     return WeightMap(tuple(slots.values()), (*shapes, *([factorization.mixing_shape] if factorization else [])))
 
 
+def compress_state(weight_map: WeightMap) -> WeightMap:
+    """Return `weight_map` with the units of `format_version` 6 for its shared buffers and frozen parameters.
+
+    An entry moves a value by about 0.1, and noise by about 0.01. The state of an untrained module can be off by any
+    factor, so large values move geometrically. A mean counts in deviations, so that small ones are as precise.
+    """
+    variance_layers = {slot.layer for slot in weight_map.slots if slot.name == "running_var" and slot.is_logarithm}
+
+    def convert_slot(slot: Slot) -> Slot:
+        if slot.is_logarithm:
+            return replace(slot, scale=SCALES.state_gain)
+        is_standardized = slot.name == "running_mean" and slot.layer in variance_layers
+        return replace(slot, is_compressed=True, is_standardized=is_standardized)
+
+    slots = tuple(slot if slot.is_parameter else convert_slot(slot) for slot in weight_map.slots)
+    return replace(weight_map, slots=slots)
+
+
 def assign_scales(
     module: nn.Module, weight_map: WeightMap, pretrained_modules: Collection[str], fine_tuning_scale: float | None
 ) -> WeightMap:
@@ -185,7 +191,7 @@ def assign_scales(
         if slots and slots[-1].matrix_index == slot.matrix_index:
             scale = slots[-1].scale
         elif not slot.is_parameter:
-            scale = 1.0
+            scale = slot.scale
         else:
             is_matrix = min(weight_map.layout[slot.matrix_index]) > 1
             row_norm = (
@@ -193,7 +199,8 @@ def assign_scales(
             ) or 1.0
             low, high = SCALES.row_norm_range
             scale = row_norm * (fine_tuning_scale if is_pretrained else 1 / min(max(row_norm, low), high))
-        anchor = slot.encode_tensor(tensor) if is_pretrained else None
+        unscaled = replace(slot, scale=1.0, is_compressed=False)
+        anchor = unscaled.encode_tensor(get_layer(module, slot.layer)) if is_pretrained else None
         # A power of two is the same on every CPU, and scales without rounding.
         slots.append(replace(slot, scale=2.0 ** round(math.log2(scale)), anchor=anchor))
     return replace(weight_map, slots=tuple(slots))

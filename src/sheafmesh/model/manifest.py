@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from torch import Tensor, nn
 
 from sheafmesh.config.schema import BufferStorage, EncodingRules, InputScaling
+from sheafmesh.model.spectral import list_spectral_vectors
 from sheafmesh.model.state import EncoderLayout
 
 DIGEST_BYTES = 8
@@ -88,6 +89,7 @@ def resolve_buffers(
 ) -> dict[str, BufferStorage]:
     """Return how each of `get_state_tensors` is stored. Raise `DeclarationError` if `declared` is wrong."""
     tensors, persistent_names = get_state_tensors(module), module.state_dict(keep_vars=True).keys()
+    spectral_vectors = list_spectral_vectors(module)
     for name, storage in declared.items():
         if (tensor := tensors.get(name)) is None:
             raise DeclarationError(f"buffers: {name!r} is not among the encoder's: {list(tensors)!r:.300}")
@@ -102,6 +104,8 @@ def resolve_buffers(
         layer, _, attribute = name.rpartition(".")
         if attribute in STATISTICS_STORAGE:
             return "constant" if layer in frozen_layers else STATISTICS_STORAGE[attribute]
+        if name in spectral_vectors and layer not in frozen_layers:
+            return "reset"  # `Encoder.bind` then derives them from the weights.
         if name not in persistent_names:
             return "cache"
         return "constant" if tensor.is_floating_point() or tensor.is_complex() else "reset"

@@ -11,7 +11,7 @@ import torch
 from numpy.typing import NDArray
 
 from sheafmesh.model.heads import HeadFit, predict_without_block, predict_without_neighbors
-from sheafmesh.model.kernel_head import READINGS, SHARED, KernelFit
+from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelFit
 from sheafmesh.model.validation import list_blocks
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import SCORE_METRIC, Task
@@ -23,6 +23,8 @@ MEMORISED_LABEL_COUNT = 600
 # or over this range of the error that the kernels remove, as if they removed none on this many more rows.
 GAIN_RANGE = (0.13, 0.23)
 GAIN_ROW_COUNT = 30
+# The stepped weights' share rises from a half to its fitted value over this range of the shared ones' relative error.
+ERROR_RATIO_RANGE = (1.5, 3.0)
 # The readings' prior weight is this times the square of the variance that they explain, and is worth this many rows.
 READINGS_WEIGHT = 0.5
 READINGS_ROW_COUNT = 5
@@ -53,15 +55,30 @@ def compute_source_weights(
     targets = linear.targets[is_untrained & is_complete]
     residuals = {key: targets - np.concatenate(list(map(fit.predict_held_out, blocks))) for key, fit in kernels.items()}
     readings_residuals = residuals.pop(READINGS)
-    encoder_residuals = np.mean(list(residuals.values()), axis=0)
+    shares = _compute_encoder_shares(residuals)
+    encoder_residuals = np.sum([share * residuals[key] for key, share in shares.items()], axis=0)
     weight = fit_weight(encoder_residuals, readings_residuals, *_compute_readings_prior(kernels))
     weight = max(weight, min(min_readings_weight, 2 * weight))
     error = np.square(encoder_residuals + weight * (readings_residuals - encoder_residuals)).sum()
     linear_outputs = np.concatenate([predict_without_block(linear, block)[is_complete[block]] for block in blocks])
     gain = np.nan_to_num(1 - error / (np.square(targets - linear_outputs).sum() + 1e-30))
     total = max(min_total, float(np.interp(gain * len(targets) / (len(targets) + GAIN_ROW_COUNT), GAIN_RANGE, (0, 1))))
-    weights = dict.fromkeys(residuals, total * (1 - weight) / len(residuals)) | {READINGS: total * weight}
+    weights = {key: total * (1 - weight) * share for key, share in shares.items()} | {READINGS: total * weight}
     return weights if total else {}
+
+
+def _compute_encoder_shares(residuals: Mapping[str, FloatArray]) -> dict[str, float]:
+    """Return equal shares for the heads on the shared and the stepped weights, unless the former's error is far higher.
+
+    That is so while the log's weights or running statistics are untrained.
+    """
+    if STEPPED not in residuals:
+        return {SHARED: 1.0}
+    shared, stepped = residuals[SHARED], residuals[STEPPED]
+    error_ratio = float(np.square(shared).sum()) / (float(np.square(stepped).sum()) + 1e-30)
+    error_ratio **= len(shared) / (len(shared) + GAIN_ROW_COUNT)
+    share = float(np.interp(np.nan_to_num(error_ratio), ERROR_RATIO_RANGE, (0.5, fit_weight(shared, stepped))))
+    return {SHARED: 1 - share, STEPPED: share}
 
 
 def compute_min_readings_weight(task: Task, kernels: Mapping[str, KernelFit], labels: FloatArray) -> float:

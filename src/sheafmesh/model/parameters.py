@@ -88,8 +88,15 @@ class ScaleParameters:
     fine_tuning_scale: float = 1 / 256
     # That of a CNN. A small MLP overfits with it (journal/fine-tuning.md).
     cnn_fine_tuning_scale: float = 1 / 64
-    # The distance, in standard deviations and log variances, at which a node pulls running statistics hardest.
+    # The stored state of a module moves by this many e-folds for each unit. It is part of the stored format. With 4,
+    # small activations took 15 entries in place of 12; with 16, noise cost 3 points (journal/module-state.md).
+    state_gain: float = 8.0
+    # The part of the way to its batch's statistics that a local step covers. It is PyTorch's default momentum.
+    statistics_rate: float = 0.1
+    # The distance, in deviations and log variances, at which a node pulls running statistics hardest, once the log
+    # has this many entries. Until then, a distant node is more likely right than the log's initial values.
     statistics_distance: float = 1.5
+    settling_entry_count: int = 24
 
 
 LIMITS = WorkLimits()

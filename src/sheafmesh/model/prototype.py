@@ -25,7 +25,7 @@ from sheafmesh.model.cost import Cost, measure_cost
 from sheafmesh.model.factorization import find_factorization
 from sheafmesh.model.frozen import FrozenSplit, find_split, has_fixed_shapes, record_calls, verify_split
 from sheafmesh.model.layers import find_last_layer
-from sheafmesh.model.layout import WeightMap, assign_scales, assign_slots
+from sheafmesh.model.layout import WeightMap, assign_scales, assign_slots, compress_state
 from sheafmesh.model.manifest import (
     DeclarationError,
     EncoderManifest,
@@ -238,6 +238,7 @@ def _map_weights(
     is_factorized = rules.allows_factorization and not pretrained_modules and definition.pretrained_weights is None
     is_factorized &= all(item.dtype != torch.float64 and not item.is_complex() for item in trainable)
     weight_map = assign_slots(module, buffers, find_factorization(module, example) if is_factorized else None)
+    weight_map = compress_state(weight_map) if rules.compresses_state else weight_map
     if rules.has_step_scales:
         weight_map = assign_scales(module, weight_map, pretrained_modules, rules.fine_tuning_scale)
     cost = measure_cost(module, example.clone())
@@ -247,7 +248,7 @@ def _map_weights(
 
 
 def _create_manifest(source: EncoderSource, weight_map: WeightMap, indices: tuple[int, ...]) -> EncoderManifest:
-    definition = source.definition
+    definition, has_state = source.definition, not all(slot.is_parameter for slot in weight_map.slots)
     tensors = tuple(
         SharedTensor(
             slot.path,
@@ -271,7 +272,7 @@ def _create_manifest(source: EncoderSource, weight_map: WeightMap, indices: tupl
         tensors=tensors,
         layout=weight_map.layout,
         reinitialized_indices=indices,
-        rules=source.rules,
+        rules=source.rules if has_state else msgspec.structs.replace(source.rules, compresses_state=False),
     )
 
 

@@ -6,6 +6,8 @@ learned from this node, and costs no bytes and no privacy (journal/kernel-head.m
 
 import math
 from collections.abc import Collection, Mapping
+from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -19,11 +21,12 @@ from sheafmesh.model.layers import sketch_rows
 from sheafmesh.model.mixing import MEMORISED_LABEL_COUNT
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.progress import AVERAGED_ROUND_COUNT, PROGRESS_KEY, HeadProgress
-from sheafmesh.model.rows import SensorRows
+from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState, RowIndices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.features import TaskFeatures
+from sheafmesh.tasks.isolation import USER_ERRORS
 
 # A delta has a fixed norm, so a node with little left to learn would overfit. It is scaled by this factor times the
 # unexplained fraction of the variance, up to `MAX_DELTA_SCALE`.
@@ -124,6 +127,25 @@ def average_steps(
         distance = np.linalg.norm(average - served[sensor]) + np.linalg.norm(deltas.get(sensor, 0))
         arrays[f"{key}/reference"] = np.append(_sketch_weights(served[sensor]), np.float32(distance))
     return arrays
+
+
+def measure_statistics(arrays: Mapping[str, FloatArray], samples: TrainingSet) -> dict[str, FloatArray]:
+    """Return a result of `average_steps` with the running statistics that its weights have on the node's readings.
+
+    These weights are private, so they need not wait for the log's statistics.
+    """
+    measured = dict(arrays)
+    for sensor, rows in samples.sensors.items():
+        if (key := STEPPED_KEY_PREFIX + sensor) not in arrays or not (encoder := rows.get_encoder()).has_statistics:
+            continue
+        own = replace(samples, indices=samples.indices[samples.find_trainable_rows(sensor)[samples.indices]])
+        indices = own.draw_indices(own.choose_row_count(rows.cost), np.random.default_rng(0))
+        with suppress(*USER_ERRORS), torch.no_grad():  # The local steps report an encoder that fails.
+            encoder.bind(weights := arrays[key].astype(np.float32), is_training=True)
+            encoder.resume_pass(rows.load_features(indices), len(indices))
+            weights = (weights + encoder.read_buffer_changes(statistics_rate=1.0)).astype("float16")
+            measured[key] = weights if np.isfinite(weights).all() else arrays[key]
+    return measured
 
 
 def _sketch_weights(weights: FloatArray) -> FloatArray:

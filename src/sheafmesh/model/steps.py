@@ -188,8 +188,6 @@ class LocalOptimizer:
     def _finish_series(self, faulty_sensors: Collection[str]) -> None:
         for sensor, difference in self._subtract_start_weights().items():
             delta = download_vector(difference)
-            weight_map = get_prototype(self._samples.config.fleet, sensor).weight_map
-            weight_map.limit_statistics(download_vector(self._start_weights[sensor]), delta)
             if np.isfinite(delta).all() and sensor not in faulty_sensors:
                 self._deltas[sensor] = np.multiply(delta, STEPS.delta_scale, out=delta)
         self._start_weights, self._weights, self._full_batch = {}, {}, None

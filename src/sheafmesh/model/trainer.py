@@ -20,12 +20,13 @@ from sheafmesh.model.embeddings import (
     remove_outdated_labels,
     select_head_rows,
 )
+from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.fitting import create_initial_fusion, fit_input_stages
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.head_trainer import HeadResult, HeadTrainer
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, has_kernel_head, list_kernel_sensors
-from sheafmesh.model.parameters import LIMITS
+from sheafmesh.model.parameters import LIMITS, SCALES
 from sheafmesh.model.pending_fit import PendingFit, TaskRows, add_fitted_weights, select_task_keys
 from sheafmesh.model.progress import HeadProgress, compute_scheduled_rate
 from sheafmesh.model.recall_head import fit_recall_head
@@ -34,7 +35,14 @@ from sheafmesh.model.reuse import REFIT_TOLERANCE, FittedHeads, RecordingCoupler
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, RowIndices, TrainingPlan, TrainingResult, UpdateVerdict
-from sheafmesh.model.stepped import SteppedEmbeddings, average_steps, has_stepped_weights, measure_movement
+from sheafmesh.model.statistics import limit_statistics
+from sheafmesh.model.stepped import (
+    SteppedEmbeddings,
+    average_steps,
+    has_stepped_weights,
+    measure_movement,
+    measure_statistics,
+)
 from sheafmesh.model.steps import LocalOptimizer, scale_step_count
 from sheafmesh.model.verification import MAX_UNVERIFIED_RATE, UpdateVerifier
 from sheafmesh.storage.types import FloatArray, SampleBatch
@@ -178,6 +186,7 @@ class Trainer:
             fit.average = average_steps(
                 {**private, **fit.average}, encoders, start_weights, deltas, progress, unused_sensors, rejected_sensors
             )
+            fit.average = measure_statistics(fit.average, training_set) if deltas else fit.average
             stepped_features = self._compute_stepped_features(fit, task_rows, fusion, urgency, private)
             if stepped_features is None:
                 private, fitted = self._keep_last_fit(encoders)
@@ -307,6 +316,10 @@ class Trainer:
         """Return the deltas of the finished steps, and the verdicts on those of the sensors in `plan.good_weights`."""
         deltas, max_norm = self._optimizer.take_deltas(), self._optimizer.max_delta_norm
         recompute = partial(self._optimizer.recompute_gradients, start_weights, samples)
+        for sensor in deltas.keys() & plan.positions.keys() if plan.has_peers else ():
+            if plan.positions[sensor].entry_id[2] >= SCALES.settling_entry_count:
+                weight_map = get_prototype(self._config.fleet, sensor).weight_map
+                limit_statistics(weight_map, start_weights[sensor], deltas[sensor])
         return deltas, {
             name: self._verifier.verify_delta(deltas[name], samples, name, start_weights[name], max_norm, recompute)
             for name in sorted(deltas.keys() & plan.good_weights.keys())

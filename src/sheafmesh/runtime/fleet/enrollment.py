@@ -23,8 +23,8 @@ from sheafmesh.config.loading import add_fleet_settings
 from sheafmesh.config.relayed_logs import RELAYED_LOGS_FILENAME, hash_definition
 from sheafmesh.config.schema import (
     DEFAULT_GUEST_LINK_COUNT,
-    FLEET_FORMAT_VERSION,
     LARGE_FLEET_NODE_COUNT,
+    MIN_FLEET_FORMAT_VERSION,
     Peer,
     RelayedLog,
 )
@@ -196,7 +196,7 @@ def _enroll_nodes(
         is_joining = table["id"] in retired_ids or not (directory / "nodes" / table["id"] / NODE_FILENAME).exists()
         if is_tls_enabled or (has_tls and is_joining):
             table.setdefault("tls", tls_table)
-        if len(tables) >= LARGE_FLEET_NODE_COUNT and fleet.format_version == FLEET_FORMAT_VERSION:
+        if len(tables) >= LARGE_FLEET_NODE_COUNT and fleet.format_version >= MIN_FLEET_FORMAT_VERSION:
             table.setdefault("is_fleet_large", True)
     fleet_table = read_toml(directory / FLEET_FILENAME) | {"revoked_keys": fleet.revoked_keys}
     configs = [
@@ -532,7 +532,7 @@ def _describe_logs(fleet: FleetDefinition) -> dict[str, RelayedLog]:
     from sheafmesh.model.encoders import verify_declarations  # Imports PyTorch.
     from sheafmesh.node.definition import describe_logs
 
-    if fleet.format_version != FLEET_FORMAT_VERSION:
+    if fleet.format_version < MIN_FLEET_FORMAT_VERSION:
         return {}
     verify_declarations(fleet)
     return describe_logs(fleet)

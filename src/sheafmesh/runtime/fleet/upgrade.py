@@ -26,7 +26,7 @@ from sheafmesh.config import (
     read_toml,
 )
 from sheafmesh.config.loading import convert_deployed_fleet, list_earlier_fleet_paths
-from sheafmesh.config.schema import FLEET_FORMAT_VERSION, InheritedEncoder
+from sheafmesh.config.schema import InheritedEncoder
 from sheafmesh.migrations.fleets import declare_inherited_scaling, upgrade_fleet
 from sheafmesh.migrations.scalings import Scalings, read_stored_scalings
 from sheafmesh.model.encoders import get_prototype
@@ -162,6 +162,6 @@ def _update_table(table: dict[str, Any], old_fleet: FleetDefinition, fleet: Flee
     for sensor, encoder in fleet.encoders.items():
         relative_path = table["encoders"][sensor].get("pretrained_weights")
         table["encoders"][sensor] = msgspec.to_builtins(encoder) | {"pretrained_weights": relative_path}
-    table["format_version"] = FLEET_FORMAT_VERSION
+    table["format_version"] = fleet.format_version
     table.pop("strict_input", None)
     return True

@@ -1,4 +1,4 @@
-"""Measure the log engine's network protocol on a scenario, with training replaced by random updates of weight 1.
+"""Measure the log engine's network protocol on a scenario, with training replaced by random updates.
 
     python -m benchmarks.log_protocol scenarios/city-1000.toml --rounds 30 --workers 8
     python -m benchmarks.log_protocol scenarios/city-12000.toml --engine-only --node-count 3000 --partition west 10 24
@@ -9,7 +9,8 @@ partition. The figures are those of the branch that most holders follow:
     steps, step_seconds            its entries with a contribution, and the time for each
     factor_bytes, bytes_per_round  of a step's factor, and of all factors in a round
     contributors, least            of the average step, and of the step with the fewest
-    counted, surveyed              the fractions of the holders in a step and in its survey
+    counted, surveyed              the fractions of the cohort's weight in a step, and of the holders in its survey
+    slot_seconds                   by which the sequencer expects most sums
     lag_seconds                    until 50, 90 and 99% of the holders had a head
     terms, snapshots               its entries that start a term, and its snapshot entries
     agreed                         the fraction of the holders whose chains are at most two entries behind it
@@ -25,6 +26,7 @@ import argparse
 import contextlib
 import logging
 import tempfile
+from dataclasses import replace
 from pathlib import Path
 from unittest import mock
 
@@ -36,7 +38,7 @@ from benchmarks.protocol_model.recording import Recorder
 from benchmarks.protocol_model.report import Report
 from benchmarks.protocol_model.scenarios import build_scenario, require_snapshots
 from sheafmesh.mesh import transfer
-from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult
+from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult, UpdateResult
 from sheafmesh.node.exchange import Exchange
 from sheafmesh.node.learner import JobResult
 from sheafmesh.sync.log import parameters
@@ -54,6 +56,15 @@ class RandomLearner:
     def __init__(self, config, private, sheaf_state, seed, *_):
         self._rng = np.random.default_rng(seed)
         self._budget_bytes = config.fleet.budget_bytes
+
+    def run_update_job(self, get_plan):
+        if (plan := get_plan()) is None:
+            return UpdateResult()
+        deltas = {
+            sensor: self._rng.random(len(plan.encoders[sensor]), np.float32) * 1e-3 for sensor in plan.last_updates
+        }
+        updates = {sensor: replace(update, delta=deltas[sensor]) for sensor, update in plan.last_updates.items()}
+        return UpdateResult(updates, plan.entry_hashes)
 
     def run_round(self, job):
         encoders = job.get_encoders()
@@ -94,6 +105,8 @@ def parse_arguments():
     parser.add_argument("--constant", action="append", default=[])
     parser.add_argument("--engine-only", action="store_true")
     parser.add_argument("--count-messages", action="store_true", help="messages by kind; needs --engine-only")
+    parser.add_argument("--privacy", action="store_true", help="privacy budgets decide the cohort, as in a real fleet")
+    parser.add_argument("--list-entries", action="store_true", help="prints every entry at the end")
     parser.add_argument("--node-count", type=int, help="scales every group")
     parser.add_argument("--large-model", action="store_true", help="5M parameters and 160,000 bytes per round")
     parser.add_argument("--job-seconds", nargs=2, type=float, metavar=("LEAST", "GREATEST"), help="of each node")
@@ -110,7 +123,7 @@ def main():
     for assignment in arguments.constant:
         set_constant(assignment)
     scenario = build_scenario(arguments)
-    deployment = Deployment(scenario, ["encoder.sync=log", "encoder.privacy=off"])
+    deployment = Deployment(scenario, ["encoder.sync=log", *["encoder.privacy=off"] * (not arguments.privacy)])
     with contextlib.ExitStack() as stack:
         if directory := arguments.record_directory:
             directory.mkdir(parents=True)
@@ -120,7 +133,6 @@ def main():
             Recorder(directory, deployment.city, get_engine),
             Report(directory, scenario, arguments.interval),
         )
-        stack.enter_context(mock.patch("sheafmesh.sync.log.contributor.weigh_update", lambda update: (update.delta, 1)))
         if arguments.engine_only:
             replace_numerics(stack)
             stack.enter_context(mock.patch("sheafmesh.testbed.simulator.simulation.Host", EngineHost))
@@ -134,6 +146,8 @@ def main():
             return contextlib.nullcontext(Simulation(deployment, recorder, node_indices))
 
         run_shards(deployment.city, arguments.workers, open_shard, report.add_round)
+        if arguments.list_entries:
+            report.print_entries()
         report.print_summary()
 
 

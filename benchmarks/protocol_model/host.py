@@ -6,6 +6,7 @@ and a link is up if each end has recently heard the other. Times are in rounds.
 
 import heapq
 import random
+from dataclasses import replace
 from functools import cache, partial
 from math import ceil, floor, inf
 from types import SimpleNamespace
@@ -74,11 +75,12 @@ class EngineHost:
         self._outbox = Outbox(config.fleet.budget_bytes, 1.0, config.uplink_kbps * config.fleet.round_seconds)
         self._heard_times, self._up_times, self._projection_fraction = {}, {}, 1.0
         self._silence_end_time = self._hello_time = time + 1
-        self._next_round, self._finish_time, self._timer = None, inf, inf
+        self._next_round, self._finish_time, self._timer, self._get_update_plan = None, inf, inf, None
         self.update_peers()
         weights, seed = dict.fromkeys(config.sensors, ONE), self._rng.getrandbits(63)
         context = SyncContext(config, layouts, weights, dict(self._records), seed, self, seed, log_ids)
         self.engine = LogEngine(context, time)
+        self.engine.restore_exposure_totals({}, False)  # No readiness report would verify the privacy accounts.
         self._run_due_work(time)
 
     def kill_process(self, loses_unsynced_writes=False):
@@ -157,15 +159,16 @@ class EngineHost:
 
     def _run_due_work(self, time):
         if time >= self._finish_time:
-            self._finish_round(time)
+            (self._finish_update_job if self._get_update_plan else self._finish_round)(time)
         if (job_time := self._finish_time) == inf:
             job_time = -inf if self._next_round is None else self._next_round
             if time >= job_time > -inf:
                 job_time = self.engine.get_training_time(job_time)
             if time >= job_time:
                 self._compute_weights, self._next_round = self.engine.start_training(time), max(0, floor(time)) + 1
-                finish_time = self._simulation.timing.draw_job_times(time, self._rng)[1]
-                job_time = self._finish_time = max(finish_time, time + self._min_job_rounds)
+                job_time = self._start_job(time)
+            elif get_plan := self.engine.start_update_job(max(self._next_round, floor(time)), time):
+                self._get_update_plan, job_time = get_plan, self._start_job(time)
         if time >= self._hello_time:
             self._hello_time = floor(time - 0.25) + 1.5
             for peer_id in self._peers:
@@ -175,6 +178,17 @@ class EngineHost:
         if (timer := min(job_time, self._hello_time, self._outbox.timer, self.engine.get_timer())) < self._timer:
             self._timer = timer
             self._simulation.schedule_call(max(time, timer), self.index, self._handle_timer)
+
+    def _start_job(self, time):
+        finish_time = self._simulation.timing.draw_job_times(time, self._rng)[1]
+        self._finish_time = max(finish_time, time + self._min_job_rounds)
+        return self._finish_time
+
+    def _finish_update_job(self, time):
+        plan, self._get_update_plan, self._finish_time = self._get_update_plan(), None, inf
+        updates = {sensor: replace(update, delta=ONE) for sensor, update in plan.last_updates.items()} if plan else {}
+        self.engine.finish_update_job(updates, time)
+        self.count_event("update_jobs")
 
     def _finish_round(self, time):
         self._finish_time = inf

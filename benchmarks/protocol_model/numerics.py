@@ -13,6 +13,7 @@ import numpy as np
 
 from sheafmesh.model.state import count_parameters
 from sheafmesh.sync import lowrank, outer, privacy, snapshot
+from sheafmesh.sync.denoising import NoiseFilter
 from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.log import ranges
 from sheafmesh.sync.log.entry import Entry
@@ -74,6 +75,7 @@ def replace_numerics(stack):
         (FactorCodec, "_decode", lambda codec, data: (ONE, codec._shapes[data[0]])),
         (FactorCodec, "split_factor", lambda codec, *_: [()] * len(codec.layout)),
         (ErrorFeedback, "add_residual", lambda feedback, update, *_: update),
+        (NoiseFilter, "filter_factor", lambda noise_filter, factor, *_: factor),
         (Entry, "decode", staticmethod(lru_cache(maxsize=4096)(Entry.decode))),
         (Entry, "decode_header", staticmethod(lru_cache(maxsize=4096)(Entry.decode_header))),
     )

@@ -14,7 +14,7 @@ TICKS_PER_ROUND = 100
 
 
 class EntryRecord(msgspec.Struct):
-    """`weight` counts the contributors, since each update has a weight of 1."""
+    """`cohort_weight` and `slot_rounds` are those of the step after the entry."""
 
     parent: str
     index: int
@@ -25,6 +25,10 @@ class EntryRecord(msgspec.Struct):
     is_new_term: bool
     is_snapshot: bool
     surveyed_count: int
+    contributor_count: int
+    cohort_weight: int
+    append_time: float
+    slot_rounds: float
 
 
 class LogRecord(msgspec.Struct):
@@ -113,6 +117,10 @@ class Recorder(EventCounter):
                 is_new_term=fields.index == fields.term_start_index,
                 is_snapshot=entry.is_snapshot,
                 surveyed_count=fields.holder_count,
+                contributor_count=fields.contributor_count,
+                cohort_weight=fields.timing.cohort_weight,
+                append_time=fields.append_time,
+                slot_rounds=fields.timing.slot_rounds,
             )
 
 

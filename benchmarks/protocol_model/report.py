@@ -70,15 +70,18 @@ class LogHistory:
         entries = [self.entries[item] for item in hashes]
         steps = [entry for entry in entries if entry.weight]
         step_count, holder_count = max(1, len(steps)), max(1, self.holder_counts[rounds.stop])
-        factor_bytes, contributor_count = sum(item.factor_bytes for item in steps), sum(item.weight for item in steps)
+        factor_bytes = sum(entry.factor_bytes for entry in steps)
+        contributor_count = sum(entry.contributor_count for entry in steps)
+        cohort_weight = sum(self.entries[entry.parent].cohort_weight for entry in steps if entry.parent in self.entries)
         return {
             "steps": len(steps),
             "step_seconds": f"{len(rounds) * round_seconds / step_count:.1f}",
             "factor_bytes": round(factor_bytes / step_count),
             "bytes_per_round": round(factor_bytes / len(rounds)),
             "contributors": round(contributor_count / step_count),
-            "least": min((entry.weight for entry in steps), default=0),
-            "counted": f"{contributor_count / step_count / holder_count:.2f}",
+            "least": min((entry.contributor_count for entry in steps), default=0),
+            "counted": f"{sum(entry.weight for entry in steps) / max(1, cohort_weight):.2f}",
+            "slot_seconds": f"{round_seconds * sum(entry.slot_rounds for entry in steps) / step_count:.1f}",
             "surveyed": f"{sum(entry.surveyed_count for entry in steps) / step_count / holder_count:.2f}",
             "lag_seconds": "/".join(f"{round_seconds * delay:.1f}" for delay in self._compute_delays(hashes)),
             "depth": round(self.depth_sums[rounds.stop] / holder_count),
@@ -121,6 +124,17 @@ class Report:
         self._node_bytes.append(np.concatenate([record.node_bytes for record in records]))
         if round_number and not round_number % self._interval:
             self._print_rounds(f"round {round_number}", range(round_number - self._interval, round_number))
+
+    def print_entries(self):
+        """Print each entry of each log's main branch."""
+        for sensor, log in self.logs.items():
+            for entry in (log.entries[entry_hash] for entry_hash in reversed(log.list_branch(log.main_hash))):
+                print(
+                    f"{sensor:8} entry {entry.index:3} time {entry.append_time:6.2f} slot {entry.slot_rounds:.2f}",
+                    f"contributors {entry.contributor_count:4} weight {entry.weight:5}",
+                    f"next_cohort_weight {entry.cohort_weight:5} surveyed {entry.surveyed_count:5}",
+                    f"factor_bytes {entry.factor_bytes:5} {entry.sequencer}",
+                )
 
     def print_summary(self):
         """Print the figures before, during and after the first partition, or else those of the whole run."""

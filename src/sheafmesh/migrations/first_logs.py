@@ -100,7 +100,7 @@ def convert_log(
         term=tip.term,
         progress=progress,
         ledger=Ledger(Credit(label_count=int(progress.evidence))),
-        mean_contributor_count=tip.mean_contributor_count,
+        contributor_count=tip.mean_contributor_count,
         mean_holder_count=tip.mean_holder_count,
         next_factor_bytes=tip.next_factor_bytes,
     )

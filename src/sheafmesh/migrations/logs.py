@@ -20,7 +20,7 @@ from sheafmesh.sync.progress import UNITS, AveragingRule, Progress
 
 # The fields of version 4, in their stored order. Versions 2 and 3 stored a prefix of them.
 _ENTRY_FIELDS = """index origin parent parent_digest round term term_start_index sequencer successor weight progress
-    support mean_contributor_count mean_holder_count snapshot_index logged_bytes next_factor_bytes mean_path_delay
+    support contributor_count mean_holder_count snapshot_index logged_bytes next_factor_bytes mean_path_delay
     mean_lag factor term_nonce min_evidence_level log_nonce present_label_count term_start_round deletion_round
     recent_terms holder_count departure_index unshared_count restores_anchor is_resigning unshared_start"""
 _PROGRESS_FIELDS = """step_count scaled_evidence_root coverage mean_label_count mean_holder_weight scaled_mean_weight

@@ -118,6 +118,25 @@ class EncoderUpdate:
     is_descending: bool = False
 
 
+class UpdatePlan(NamedTuple):
+    """Local steps from `encoders`, between two rounds and on the rows of the last one.
+
+    Only the sensors of `last_updates`, which are that round's, need a delta. `entry_hashes` name their `encoders`.
+    """
+
+    encoders: Mapping[str, FloatArray]
+    step_count: int
+    last_updates: Mapping[str, EncoderUpdate]
+    entry_hashes: Mapping[str, str]
+
+
+class UpdateResult(NamedTuple):
+    """The updates of an `UpdatePlan`, and the entries that they were trained from."""
+
+    updates: Mapping[str, EncoderUpdate] = {}
+    entry_hashes: Mapping[str, str] = {}
+
+
 class LogEvidence(NamedTuple):
     """The labels from which a shared encoder has learned, and from which it will.
 

@@ -1,6 +1,7 @@
 """One round of local training: propose a change to each encoder, and refit the heads on the served encoders."""
 
 from collections.abc import Collection, Mapping, Sequence
+from dataclasses import replace
 from functools import partial
 from operator import attrgetter
 
@@ -34,7 +35,15 @@ from sheafmesh.model.reservoir import RequestReservoir
 from sheafmesh.model.reuse import REFIT_TOLERANCE, FittedHeads, RecordingCoupler, renumber_rows
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
-from sheafmesh.model.state import EncoderUpdate, ModelState, RowIndices, TrainingPlan, TrainingResult, UpdateVerdict
+from sheafmesh.model.state import (
+    EncoderUpdate,
+    ModelState,
+    RowIndices,
+    TrainingPlan,
+    TrainingResult,
+    UpdatePlan,
+    UpdateVerdict,
+)
 from sheafmesh.model.statistics import limit_statistics
 from sheafmesh.model.stepped import (
     SteppedEmbeddings,
@@ -91,6 +100,7 @@ class Trainer:
         self._input_states: dict[str, FloatArray] = {}
         self._stepped_sensors: list[str] = []  # Those of the latest updates.
         self._stepped_withdrawn_counts: dict[str, int] = {}  # At each sensor's latest delta.
+        self._fusion = create_initial_fusion(config)  # After the latest round's steps.
         self._novelty = 0.0  # Since the latest updates.
         self._last_fit: FittedHeads | None = None
         self._pending_fit: PendingFit | None = None
@@ -162,6 +172,7 @@ class Trainer:
             self._optimizer.start_round(start_weights, fusion, training_set, step_count, step_scales)
             self._scheduler.run_steps(self._optimizer.take_step)
             fusion = self._optimizer.fusion
+        self._fusion = fusion
         urgency = self._choose_urgency(private, plan) if may_defer_fit and is_serving else PassUrgency.REQUIRED
         self._pending_fit = self._pending_fit if urgency is PassUrgency.DEFERRABLE else None
         if is_serving and plan.drift is None and (fitted := self._reuse_heads(encoders, private, coupler)):
@@ -309,6 +320,28 @@ class Trainer:
             has_stepped_weights(private),
         )
         return None if may_wait and not self._stepped.is_sufficient else features
+
+    def train_updates(self, plan: UpdatePlan) -> dict[str, EncoderUpdate]:
+        """Return the updates of `plan`. There are none while a series of steps is unfinished, or if this one is."""
+        if (samples := self.training_set) is None or self._optimizer.has_remaining_steps:
+            return {}
+        torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
+        self._scheduler.start_job()
+        step_count = self._scheduler.limit_step_count(scale_step_count(plan.step_count, len(samples.indices)))
+        step_scales = self._verifier.get_step_scales()
+        self._optimizer.start_round(plan.encoders, self._fusion, samples, step_count, step_scales)
+        self._scheduler.run_steps(self._optimizer.take_step)
+        verified_plan = TrainingPlan(good_weights=dict.fromkeys(plan.last_updates))
+        deltas, verdicts = self._take_deltas(samples, plan.encoders, verified_plan)
+        return {
+            sensor: replace(
+                plan.last_updates[sensor],
+                delta=deltas[sensor],
+                verdict=verdict,
+                is_descending=self._verifier.take_descent(sensor),
+            )
+            for sensor, verdict in verdicts.items()
+        }
 
     def _take_deltas(
         self, samples: TrainingSet, start_weights: Mapping[str, FloatArray], plan: TrainingPlan

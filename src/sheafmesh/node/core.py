@@ -48,7 +48,7 @@ from sheafmesh.mesh.wire import FrameHandler, FrameType
 from sheafmesh.mixture.selection import Selection
 from sheafmesh.model.reservoir import MAX_GENERATION_ROW_COUNT, list_reservoir_sensors
 from sheafmesh.model.scheduling import Scheduler
-from sheafmesh.model.state import ModelState
+from sheafmesh.model.state import ModelState, UpdateResult
 from sheafmesh.model.validation import compute_mean_margin, compute_mean_score
 from sheafmesh.node import checkpoint as records
 from sheafmesh.node.definition import (
@@ -241,7 +241,7 @@ class Node:
         self.served: ServedModel | None = None
         self._resumed_model: ModelState | None = None
         self._suspended_phase = _Phase.IDLE  # That which follows the commit of `_resumed_model`.
-        self._is_job_early = self._has_job_withdrawals = False
+        self._is_job_early = self._has_job_withdrawals = self._is_update_job_running = False
         # The disk may be an old copy, so its round is reported only if no later one can exist yet.
         is_unchanged = had_model and records.decode_definition(stored).is_equivalent(describe_model(config, digests))
         is_unchanged = is_unchanged and records.decode_sensors(stored) == config.sensors
@@ -464,6 +464,27 @@ class Node:
         self._exchange.counters["failed_readings"] += result.training.failed_reading_count
         self._exchange.counters["failed_steps"] += result.training.failed_step_count
         self._phase, self._is_job_early = _Phase.TRAINED, False
+
+    def take_update_job(self, now: float) -> Callable[[], UpdateResult] | None:
+        """Return local steps that cannot wait for the next round. Run them off the loop, then `finish_update_job`."""
+        is_worker_free = self._phase in (_Phase.IDLE, _Phase.TRAINED, _Phase.COMMITTING) and not self._resumed_model
+        if self._is_update_job_running or not (is_worker_free and self._committed_result and self.log_engine):
+            return None
+        if any(batch.is_replacement for batch in self._new_samples):  # The last round's rows may have been deleted.
+            return None
+        next_round = max(self._rounds.get_next_round(now), self._job_round + 1)
+        if (get_plan := self.log_engine.start_update_job(next_round, self._advance_time(now))) is None:
+            return None
+        self._is_update_job_running = True
+        return partial(self._learner.run_update_job, get_plan)
+
+    def finish_update_job(self, result: UpdateResult, now: float) -> None:
+        """Take the result of the function from `take_update_job`."""
+        self._is_update_job_running = False
+        self._exchange.count_event("update_jobs")
+        if self.log_engine and not any(batch.is_replacement for batch in self._new_samples):
+            updates = {name: item for name, item in result.updates.items() if self._readiness.may_contribute(name, now)}
+            self.log_engine.finish_update_job(updates, self._advance_time(now))
 
     def take_commit(self, now: float) -> Commit | None:
         """Return the round's transaction.
@@ -806,6 +827,8 @@ class Node:
 
     def _get_training_time(self) -> float:
         """A first round starts at once, even before the epoch, so that the node answers soon."""
+        if self._is_update_job_running:
+            return inf
         if self._phase is not _Phase.IDLE:
             return -inf if self._phase is _Phase.REPEATING else inf
         has_model = self.served or (self._committed_result and self._committed_result.training.model.private)

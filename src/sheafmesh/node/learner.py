@@ -12,7 +12,7 @@ from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
 from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.model.scheduling import Scheduler
-from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult
+from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult, UpdatePlan, UpdateResult
 from sheafmesh.model.stepped import continue_steps
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.model.validation import TaskScore
@@ -163,6 +163,11 @@ class Learner:
             sketches,
             is_converged=plan.is_converged,
         )
+
+    def run_update_job(self, get_plan: Callable[[], UpdatePlan | None]) -> UpdateResult:
+        """Take only the local steps, between two rounds."""
+        plan = get_plan()
+        return UpdateResult(self._trainer.train_updates(plan), plan.entry_hashes) if plan else UpdateResult()
 
     def _start_sheaf_round(self, job: JobInput, encoders: Mapping[str, FloatArray], plan: TrainingPlan) -> None:
         """Head sections are in the space of their encoders, so those of another branch would misdirect the heads."""

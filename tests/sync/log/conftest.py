@@ -1,7 +1,9 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
-from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult
+from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult, UpdateResult
 from sheafmesh.node.learner import JobResult
 from sheafmesh.sync.log import builder
 from sheafmesh.sync.log.channel import Channel
@@ -37,6 +39,15 @@ def contributor_counts(monkeypatch):
 class RandomLearner:
     def __init__(self, *arguments):
         self._rng = np.random.default_rng(0)
+
+    def run_update_job(self, get_plan):
+        if (plan := get_plan()) is None:
+            return UpdateResult()
+        deltas = {
+            sensor: self._rng.random(len(plan.encoders[sensor]), np.float32) * 1e-3 for sensor in plan.last_updates
+        }
+        updates = {sensor: replace(update, delta=deltas[sensor]) for sensor, update in plan.last_updates.items()}
+        return UpdateResult(updates, plan.entry_hashes)
 
     def run_round(self, job):
         encoders = job.get_encoders()

@@ -13,9 +13,11 @@ from sheafmesh.sync.log.messages import (
     Chunk,
     Offer,
     Rejection,
+    Release,
     Request,
+    Route,
+    RouteQuery,
     Span,
-    SubtreeStatistics,
     SumRequest,
     encode_messages,
 )
@@ -29,8 +31,11 @@ VALID_PAYLOADS = [
         Announcement(LOG_ID, 7, 1, 0, 0, 0, 0, 0, 0, 0),
         Request(LOG_ID, (Span((Kind.SNAPSHOT, 7, 4), 1, (0, 3, 1, 1)), Span((Kind.ENTRY, 7, 5), 8)), 1),
         Chunk(LOG_ID, (Kind.ENTRY, 7, 5), 0, 0, 1, 1, b"data"),
-        Offer(LOG_ID, 7, 5, 0, NAME, 1, False, SubtreeStatistics()),
-        SumRequest(LOG_ID, Span((Kind.SUM, 7, 5))),
+        Offer(LOG_ID, 7, NAME, 1, 1),
+        SumRequest(LOG_ID, 7, Span((Kind.SUM, 7, 0)), True),
+        Release(LOG_ID, 7),
+        RouteQuery(LOG_ID, NAME, (b"link",), 3),
+        Route(LOG_ID, NAME, 5, b"path", 1, False),
         Rejection(LOG_ID, 7),
     )
 ]

@@ -17,13 +17,14 @@ def test_node_that_has_deleted_all_its_samples_loses_against_a_trained_log():
     assert len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation).values()}) == 1
 
 
-def test_labels_whose_budget_was_spent_on_a_lost_branch_are_no_evidence():
+def test_labels_whose_budget_was_spent_on_a_lost_branch_are_no_evidence(contributor_counts):
     simulation = create_fleet(2, 100, ("partition", "away", 0, 60), home_label_count=450)
     run_round(simulation, 60)
     evidence = get_relay(simulation, 0).state.position.head.fields.progress.evidence
+    contributor_counts.clear()
     run_round(simulation, 90)
     progress = get_relay(simulation, 0).state.position.head.fields.progress
-    if get_relay(simulation, 0).state.position.head.fields.mean_contributor_count != 1:
+    if max(contributor_counts) > 1:
         pytest.fail("the holders of the lost branch have not spent their budgets")
     assert progress.evidence < 1.1 * evidence
 

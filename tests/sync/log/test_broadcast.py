@@ -2,7 +2,8 @@
 
 import pytest
 
-from sheafmesh.sync.log.messages import Offer, Request
+from sheafmesh.sync.log.handoff import SumSender
+from sheafmesh.sync.log.messages import Request
 from tests.sync.log.support import create_line, get_relay, is_agreed, run_round
 
 
@@ -28,13 +29,17 @@ def test_first_two_entries_reach_all_nodes_without_a_pull(sent_messages, simulat
     assert not any(request.spans for request in requests)
 
 
-def test_sender_of_a_broadcast_waits_for_the_sums_of_its_children(sent_messages, simulation):
+def test_each_node_sends_one_sum_for_a_broadcast_entry(monkeypatch, simulation):
+    senders, send_sum = [], SumSender.send_sum
+
+    def record_sum(sender, *arguments):
+        senders.append(sender)
+        return send_sum(sender, *arguments)
+
+    monkeypatch.setattr(SumSender, "send_sum", record_sum)
     run_round(simulation, 0)
-    positions = {host.id: get_relay(simulation, index).state.position for index, host in simulation.hosts.items()}
-    parent_ids = {node_id: position.upstream[0] for node_id, position in positions.items() if position.upstream}
-    assert len(parent_ids) == len(positions) - 1
-    assert all(node_id in positions[parent_id].served_peers for node_id, parent_id in parent_ids.items())
-    assert not any(offer.sum_index for offer in list_camera_messages(simulation, sent_messages, Offer))
+    relays = [get_relay(simulation, index) for index in simulation.hosts]
+    assert [senders.count(relay.echo._sender) for relay in relays if relay.state.position.upstream] == [1] * 6
 
 
 def test_log_with_few_holders_in_a_large_fleet_counts_them_all_and_grows_its_entries(simulation):
@@ -42,7 +47,7 @@ def test_log_with_few_holders_in_a_large_fleet_counts_them_all_and_grows_its_ent
     initial_bytes = get_relay(simulation, 0).state.position.head.fields.next_factor_bytes
     run_round(simulation, 12)
     fields = get_relay(simulation, 0).state.position.head.fields
-    assert not fields.has_sufficient_contributors
-    assert fields.holder_count == 5
+    assert not fields.is_large_fleet
+    assert fields.holder_count == fields.contributor_count == 5
     assert fields.next_factor_bytes > 1.3 * initial_bytes
     assert is_agreed(simulation)

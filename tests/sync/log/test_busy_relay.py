@@ -5,10 +5,9 @@ from unittest.mock import Mock
 import pytest
 
 from sheafmesh.sync.log.channel import Channel
-from sheafmesh.sync.log.entry import Entry, EntryFields
+from sheafmesh.sync.log.entry import EntryFields, StepTiming
 from sheafmesh.sync.log.messages import Announcement
-from sheafmesh.sync.log.schedule import compute_deadline
-from sheafmesh.sync.log.state import FloodPosition
+from sheafmesh.sync.log.schedule import compute_send_times
 from tests.sync.log.support import create_line, create_mesh, find_sequencer_index, get_encoder_statuses, run_round
 
 
@@ -33,11 +32,9 @@ def test_busy_relay_of_a_small_fleet_omits_projections_and_delays_announcements(
 
 
 def test_sums_for_a_late_entry_leave_in_its_round_and_children_first():
-    head = Entry.create(EntryFields(index=5, round=10, mean_path_delay=50))
-    parent, child = (
-        compute_deadline(FloodPosition(head, 10.75, path_delay=delay, collection_rounds=0.05)) for delay in (100, 110)
-    )
-    assert 10.8 < child < parent < 10.9
+    head = EntryFields(index=5, round=10, timing=StepTiming(slot=200, max_step=400))
+    parent, child = (compute_send_times(head, path_delay).get_deadline(10.75) for path_delay in (100, 110))
+    assert 10.75 < child < parent < 11 - 1.3 * 0.1
 
 
 @pytest.mark.usefixtures("random_updates")

@@ -1,15 +1,16 @@
 import pytest
 
 from sheafmesh.sync.log import entry_size
-from sheafmesh.sync.log.entry import EntryFields
+from sheafmesh.sync.log.entry import EntryFields, StepTiming
 from sheafmesh.sync.log.entry_size import compute_max_factor_bytes, is_hub_congested
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.progress import Progress
 
 
-def choose_size(parent, step_count, statistics, budget_bytes=8_000, is_fleet_large=False):
+def choose_size(parent, step_count, statistics, budget_bytes=8_000, is_fleet_large=False, punctual_weight=0):
     max_bytes = compute_max_factor_bytes(budget_bytes)
-    return int(entry_size.choose_factor_bytes(parent, Progress(step_count), statistics, max_bytes, is_fleet_large))
+    progress = Progress(step_count)
+    return int(entry_size.choose_factor_bytes(parent, progress, statistics, punctual_weight, max_bytes, is_fleet_large))
 
 
 def choose_size_after_small_entry(parent_step_count, step_count, overloaded_count=0):
@@ -26,15 +27,13 @@ def test_restart_of_the_schedule_restores_the_initial_size():
     assert choose_size_after_small_entry(100, 3) > 1_200
 
 
-def test_large_fleet_has_smaller_entries_the_deeper_its_mesh_is():
-    def choose(holder_count, path_delay):
-        parent = EntryFields(origin=0, progress=Progress(30), next_factor_bytes=8000, mean_path_delay=5000)
-        return choose_size(
-            parent, 31, SubtreeStatistics(holder_count, path_delay_sum=holder_count * path_delay), 40_000
-        )
+def test_entries_shrink_with_the_late_part_of_the_cohort_but_only_to_half_of_the_greatest_size():
+    def choose(punctual_weight):
+        timing = StepTiming(cohort_weight=100)
+        parent = EntryFields(origin=0, progress=Progress(30), next_factor_bytes=8000, timing=timing)
+        return choose_size(parent, 31, SubtreeStatistics(50), 40_000, punctual_weight=punctual_weight)
 
-    assert choose(50, 900) > 8000 > choose(500, 50) > choose(500, 900) > choose(500, 4000) == 1095
-    assert choose(500, 300) == choose(500, 50)
+    assert choose(100) > 8000 > choose(80) > choose(10) == choose(0) == 5067
 
 
 def test_new_log_has_the_initial_size_until_a_survey_shows_a_large_fleet():

@@ -1,15 +1,14 @@
 import random
 from functools import reduce
 
-import msgspec
 import numpy as np
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.log.deletion_tracker import DeletionTracker
-from sheafmesh.sync.log.deletions import Deletion, DeletionSet
+from sheafmesh.sync.log.deletions import DeletionSet
 from sheafmesh.sync.log.entry import GENESIS
-from sheafmesh.sync.log.labels import DeletedLabels, LabelSummary
+from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.ledger import Credit, Ledger
 
 
@@ -56,36 +55,7 @@ def summarize_deletion(node_id, deleted_count):
     return summary
 
 
-def test_deletion_counts_once_in_a_survey_that_has_its_holder_twice():
-    large, small, other = map(summarize_deletion, ("large", "small", "other"), (600, 30, 600))
+def test_deletions_of_distinct_holders_are_added():
+    deleted = reduce(LabelSummary.merge, map(summarize_deletion, ("large", "small", "other"), (600, 30, 600))).deleted
 
-    twice, distinct = (small.merge(large).merge(summary).deleted for summary in (large, other))
-
-    assert (twice.weight, twice.label_count) == (21, 630)
-    assert (distinct.weight, distinct.label_count) == (41, 1230)
-
-
-def test_smaller_deletion_counts_once_in_subtrees_with_different_largest_holders():
-    large, other, small = map(summarize_deletion, ("large", "other", "small"), (600, 500, 300))
-
-    twice, once = large.merge(small).merge(other.merge(small)), large.merge(other).merge(small)
-
-    assert twice.deleted == once.deleted
-    assert once.deleted.label_count == 1400
-
-
-def test_deletions_that_an_earlier_release_reports_without_parts_are_added():
-    large, small = map(summarize_deletion, ("large", "small"), (600, 30))
-    earlier = msgspec.msgpack.decode(msgspec.msgpack.encode(astuple(large.deleted)[:5]), type=DeletedLabels)
-
-    assert earlier.merge(small.deleted).label_count == earlier.merge(small.deleted).merge(earlier).label_count == 630
-
-
-def test_holder_that_reports_before_and_after_its_deletion_counts_once():
-    late, current = (
-        replace(summarize_holder(count, fingerprint=count), reports=(Credit(deletion, 0, count),))
-        for count, deletion in ((400, Deletion(70_000)), (110, Deletion(70_000, 20, 110, 290)))
-    )
-    survey = merge_along_random_tree([late, current, summarize_holder(50, fingerprint=1)])
-    assert survey.label_count == 160
-    assert Ledger().record_survey(survey.reports, survey.label_count, 1).pool.present_count == 50
+    assert (deleted.weight, deleted.label_count) == (41, 1230)

@@ -1,7 +1,8 @@
 import msgspec
 import pytest
 
-from sheafmesh.sync.log.messages import Offer, Rejection, SubtreeStatistics, decode_messages, encode_messages
+from sheafmesh.sync.log.entry import Kind
+from sheafmesh.sync.log.messages import Rejection, Span, SumRequest, decode_messages, encode_messages
 
 
 def test_message_of_unknown_kind_is_skipped():
@@ -10,10 +11,10 @@ def test_message_of_unknown_kind_is_skipped():
 
 
 def test_unknown_trailing_fields_are_skipped_also_in_nested_records():
-    offer = Offer(1, 2, 3, 0, bytes(8), 1, False, SubtreeStatistics(holder_count=5))
-    (fields,) = msgspec.msgpack.decode(encode_messages([offer]))
-    fields[-2].append("later statistic")
-    assert decode_messages(encode_messages([[*fields, "later field"]])) == [offer]
+    request = SumRequest(1, 2, Span((Kind.SUM, 3, 0)), True)
+    (fields,) = msgspec.msgpack.decode(encode_messages([request]))
+    fields[-2].append("later field of the span")
+    assert decode_messages(encode_messages([[*fields, "later field"]])) == [request]
 
 
 @pytest.mark.parametrize("message", [[], ["kind"], [5, 1], [5, 1, "name"], 5])

@@ -1,11 +1,10 @@
 import dataclasses
-from itertools import groupby
 
 import pytest
 
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
-from sheafmesh.sync.log import chain, entry
+from sheafmesh.sync.log import chain
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
 from sheafmesh.sync.log.order import BranchOrder
 from sheafmesh.sync.outer import Replica
@@ -173,16 +172,6 @@ def test_oldest_new_log_wins_and_an_established_one_wins_by_weight():
     )
 
 
-def test_distant_holders_stop_contributing_once_enough_are_on_time(monkeypatch, contributor_counts):
-    monkeypatch.setattr(entry, "SUMS", dataclasses.replace(entry.SUMS, sufficient_contributor_count=3))
-    simulation = create_line(["camera"] * 24, round_seconds=1.5, sample_count=UNLIMITED_SAMPLE_COUNT)
-    run_round(simulation, 20)
-    depths = sorted(status.depth for status in get_encoder_statuses(simulation).values())
-    assert depths[-1] >= 11
-    assert all(3 <= count < 20 for count in contributor_counts[-5:])
-    assert len({status.sequencer for status in get_encoder_statuses(simulation).values()}) == 1
-
-
 def test_node_whose_peers_are_removed_continues_its_log_out_of_sync():
     simulation = create_line(["camera"] * 2)
     run_round(simulation, 5)
@@ -193,22 +182,6 @@ def test_node_whose_peers_are_removed_continues_its_log_out_of_sync():
     assert [status.is_in_sync for status in statuses.values()] == [False, False]
     assert statuses[0].sequencer == simulation.hosts[0].id
     assert simulation.hosts[0].node._engine.get_status()["camera"].is_in_sync
-
-
-@pytest.mark.usefixtures("random_updates")
-@pytest.mark.parametrize(("round_seconds", "is_deep"), [(0.6, True), (10, False)])
-def test_sequencer_role_moves_only_where_most_holders_are_beyond_the_horizon(monkeypatch, round_seconds, is_deep):
-    monkeypatch.setattr(entry, "SUMS", dataclasses.replace(entry.SUMS, sufficient_contributor_count=3))
-    simulation = create_line(["camera"] * 48, round_seconds=round_seconds, sample_count=UNLIMITED_SAMPLE_COUNT)
-    run_round(simulation, 5)
-    election_count, sequencers = count_events(simulation, "elections"), []
-    for round_number in range(6, 27):
-        run_round(simulation, round_number)
-        sequencers.append(get_encoder_statuses(simulation)[0].sequencer)
-    successor_indices = [simulation.deployment.city.index_by_id[node_id] for node_id, _ in groupby(sequencers)][1:]
-    assert len(successor_indices) == (1 if is_deep else 0)
-    assert all(8 <= index < 40 for index in successor_indices)
-    assert count_events(simulation, "elections") == election_count
 
 
 def test_lost_announcement_on_a_line_is_repaired_before_the_next_hello():

@@ -31,6 +31,7 @@ from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.mixture.records import PINNED_RECORD
 from sheafmesh.model.scheduling import ThreadScheduler
+from sheafmesh.model.state import UpdateResult
 from sheafmesh.node.checkpoint import list_changes, list_definitions
 from sheafmesh.node.core import Node
 from sheafmesh.node.definition import compute_encoder_digests, describe_model
@@ -586,6 +587,9 @@ class NodeDriver:
             if self._job_task:  # The first job is the slowest, and a restarted node's model is old already.
                 self._job_deadline = read_node_seconds() + self.config.fleet.round_seconds
             self._job_task = self._start_task(self._run_job(job, self._withdrawn_count))
+        if is_running and (update_job := self.node.take_update_job(read_node_seconds())) is not None:
+            self._job_deadline = read_node_seconds() + self.config.fleet.round_seconds
+            self._job_task = self._start_task(self._run_update_job(update_job))
         if (commit := self.node.take_commit(read_node_seconds())) is not None:
             withdrawn_count = self._fitted_withdrawn_count if self.node.is_commit_trained else None
             self._start_task(self._write_commit(commit, withdrawn_count))
@@ -610,7 +614,12 @@ class NodeDriver:
         self.node.finish_job(result, read_node_seconds())
         self._drain_node()
 
-    def _train_on_leased_core(self, job: Callable[[], JobResult]) -> JobResult:
+    async def _run_update_job(self, job: Callable[[], UpdateResult]) -> None:
+        result = await self._loop.run_in_executor(self._training_executor, self._train_on_leased_core, job)
+        self.node.finish_update_job(result, read_node_seconds())
+        self._drain_node()
+
+    def _train_on_leased_core(self, job: Callable[[], ResultT]) -> ResultT:
         """A node that serves no model waits only for others of its kind, so a restart is not delayed."""
         namespace = "sheafmesh/serving" if self.node.served else "sheafmesh/starting"
         round_seconds = self.config.fleet.round_seconds

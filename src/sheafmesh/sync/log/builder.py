@@ -7,15 +7,18 @@ from math import ceil, floor
 import numpy as np
 from msgspec.structs import replace
 
+from sheafmesh.sync.cohort import CohortRule, choose_rule, estimate_cohort
 from sheafmesh.sync.log.activation import schedule_activation
 from sheafmesh.sync.log.deletions import Deletion
-from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields, Term
+from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, Entry, EntryFields, StepTiming, Term
 from sheafmesh.sync.log.entry_size import choose_factor_bytes, compute_max_factor_bytes, is_hub_congested
+from sheafmesh.sync.log.handover import choose_successor
 from sheafmesh.sync.log.ledger import LOG_NONCE_COUNT, Credit, Ledger
 from sheafmesh.sync.log.messages import SubtreeStatistics
-from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, SUMS
+from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, FLOOD
 from sheafmesh.sync.log.retraining import advance_branch
-from sheafmesh.sync.log.rotation import is_handover_due
+from sheafmesh.sync.log.return_times import ReturnTimes
+from sheafmesh.sync.log.schedule import choose_timing
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Part
 from sheafmesh.sync.log.tally import Revert, advance_checks, record_revert
@@ -46,6 +49,7 @@ class EntryBuilder:
         max_stale_rounds: int = CATCH_UP.congested_interval,
     ) -> None:
         self._congested_interval = min(CATCH_UP.congested_interval, max_stale_rounds)
+        self._max_stale_rounds = max_stale_rounds
         self._is_fleet_large = is_fleet_large
         self._get_terms = get_terms
         self._pretrained_fraction = pretrained_fraction
@@ -96,24 +100,22 @@ class EntryBuilder:
             basis = self._store.get_basis(head)
             factor = build_entry_factor(self._store.codec, total.values, weight, basis, plan, self._pretrained_fraction)
         term_start_index = index if is_new_term else parent.term_start_index
-        if is_new_term:
-            # The first entry of a term has few contributors, whatever the size of the fleet.
-            contributor_count = parent.mean_contributor_count
-        if head is GENESIS and self._is_fleet_large:  # Sums from beyond the horizon would delay the second entry.
-            contributor_count = SUMS.sufficient_contributor_count
-        mean_path_delay, mean_holder_count = _update_statistics_means(
-            parent, SubtreeStatistics() if is_new_term else statistics
-        )
-        if head.index == 1 and self._is_fleet_large:  # The first survey has only the nearest holders.
-            mean_path_delay = 0
-        best_holder, origin = statistics.best_holder, self._choose_origin(head, time)
+        mean_holder_count = parent.mean_holder_count if is_new_term else _update_holder_count(parent, statistics)
+        if head is GENESIS and self._is_fleet_large:
+            mean_holder_count = FLOOD.large_fleet_holder_count
+        is_handover = parent.successor == self._node_id
+        cohort, timing = self._plan_step(parent, statistics, is_new_term and not is_handover, time)
+        origin = self._choose_origin(head, time)
         term_nonce = self._generator.getrandbits(32) if is_new_term else parent.term_nonce
         if head is GENESIS:
             ledger = Ledger(Credit(Deletion(term_nonce % LOG_NONCE_COUNT)))
-        successor = best_holder[1] if best_holder and not is_new_term and is_handover_due(parent) else None
+        successor = None if is_new_term else choose_successor(parent, statistics)
         is_next_entry_awaited = is_new_term or successor is not None or (statistics.needs_snapshot and not is_snapshot)
         skips_rounds = is_hub_congested(parent, statistics) and not is_next_entry_awaited
-        factor_bytes = choose_factor_bytes(parent, progress, statistics, self._max_factor_bytes, self._is_fleet_large)
+        punctual_weight = total.weight - total.late_weight if total else parent.timing.cohort_weight
+        factor_bytes = choose_factor_bytes(
+            parent, progress, statistics, punctual_weight, self._max_factor_bytes, self._is_fleet_large
+        )
         fields = EntryFields(
             index=index,
             origin=origin,
@@ -125,14 +127,13 @@ class EntryBuilder:
             sequencer=self._node_id,
             successor=successor,
             weight=weight,
-            mean_contributor_count=_update_mean(parent.mean_contributor_count, contributor_count),
+            contributor_count=contributor_count,
             mean_holder_count=mean_holder_count,
             progress=progress,
             support=support,
             snapshot_index=index if is_snapshot else parent.snapshot_index,
             logged_bytes=0 if is_snapshot else parent.logged_bytes + len(factor),
             next_factor_bytes=max(self._store.codec.minimum_bytes, int(factor_bytes)),
-            mean_path_delay=mean_path_delay,
             factor=factor,
             term_nonce=term_nonce,
             ledger=ledger,
@@ -143,9 +144,23 @@ class EntryBuilder:
             is_resigning=self.is_resigning and not is_new_term,
             checks=checks,
             skipped_round_count=self._congested_interval - 1 if skips_rounds else 0,
+            timing=timing,
+            cohort=cohort,
+            handover_count=parent.handover_count + is_handover if is_handover or not is_new_term else 0,
         )
         is_snapshot_awaited = statistics.is_serving_early or (is_snapshot and statistics.needs_snapshot)
         return Entry.create(schedule_activation(parent, fields, is_snapshot_awaited))
+
+    def _plan_step(
+        self, parent: EntryFields, statistics: SubtreeStatistics, is_election: bool, time: float
+    ) -> tuple[CohortRule, StepTiming]:
+        """Return who contributes to the next step, and when. An elected holder has surveyed only its own subtree."""
+        if is_election:
+            rule, return_times, cohort_weight = parent.cohort, ReturnTimes(), float(parent.timing.cohort_weight)
+        else:
+            rule, return_times = choose_rule(statistics.cohort, parent.cohort), statistics.return_times
+            cohort_weight = estimate_cohort(statistics.cohort, rule).weight
+        return rule, choose_timing(parent.timing, return_times, cohort_weight, time, self._max_stale_rounds)
 
     def _add_lead(self, ledger: Ledger, progress: Progress, label_count: int) -> Ledger:
         """Return `ledger` with the evidence that `lead_entry_count` further entries on `label_count` labels give."""
@@ -174,18 +189,11 @@ class EntryBuilder:
         return interval >= (min_interval if is_needed else CATCH_UP.max_snapshot_interval)
 
 
-def _update_statistics_means(parent: EntryFields, statistics: SubtreeStatistics) -> tuple[int, int]:
-    """Return `mean_path_delay` and `mean_holder_count` for the entry after `parent`."""
-    if not statistics.holder_count:
-        return parent.mean_path_delay, parent.mean_holder_count
-    path_delay = max(1, statistics.path_delay_sum // statistics.holder_count)
-    mean_path_delay = (parent.mean_path_delay + path_delay) // 2 if parent.mean_path_delay else path_delay
-    holder_count = _update_mean(parent.mean_holder_count, statistics.holder_count)
+def _update_holder_count(parent: EntryFields, statistics: SubtreeStatistics) -> int:
+    """Return `mean_holder_count` for the entry after `parent`."""
+    mean_count, holder_count = parent.mean_holder_count, statistics.holder_count
+    if not (mean_count and holder_count):
+        return mean_count or holder_count
+    new_mean_count = ceil((2 * mean_count + holder_count) / 3)
     # The mean is rounded up, so that one incomplete survey does not lower it. It would never reach a lower count.
-    if holder_count == parent.mean_holder_count > max(statistics.holder_count, parent.holder_count):
-        holder_count -= 1
-    return min(mean_path_delay, MAX_FRACTION), holder_count
-
-
-def _update_mean(mean: int, count: int) -> int:
-    return ceil((2 * mean + count) / 3) if mean else count
+    return new_mean_count - (new_mean_count == mean_count > max(holder_count, parent.holder_count))

@@ -22,13 +22,17 @@ def estimate_message_bytes(factor_bytes: int) -> int:
 
 
 class Channel:
-    """`reception_times` has when each neighbour was last heard, and `training_rounds` how long training takes."""
+    """`reception_times` has when each neighbour was last heard, and `failure_times` when it last failed to take a sum.
+
+    `training_rounds` is how long training takes.
+    """
 
     def __init__(self, port: SyncPort, budget_bytes: int, uplink_bytes_per_round: float = inf) -> None:
         self.port = port
         self.budget_bytes = budget_bytes
         self.reserved_bytes = int(FLOOD.reserve_fraction * budget_bytes)
         self.reception_times: dict[str, float] = {}
+        self.failure_times: dict[str, float] = {}
         self.uplink_bytes_per_round = uplink_bytes_per_round
         self._set_round_trip(FLOOD.initial_round_trip_rounds)
         self._round_trip_count = 0
@@ -67,7 +71,8 @@ class Channel:
 
     def estimate_sum_rounds(self, head: Entry) -> float:
         """Return how long a large sum for `head` takes on this node's uplink."""
-        return SUMS.large_sum_size_ratio * head.fields.next_factor_bytes / self.uplink_bytes_per_round
+        size_ratio = SUMS.compact_size_ratio if head.fields.is_slow else SUMS.large_sum_size_ratio
+        return size_ratio * head.fields.next_factor_bytes / self.uplink_bytes_per_round
 
     def add_hop_delay(self, path_delay: int, head: Entry) -> int:
         """Return this node's path delay through a neighbour that has `path_delay`."""

@@ -14,6 +14,7 @@ from math import inf, sqrt
 from msgspec.structs import replace
 
 from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.sync.cohort import compute_level, compute_member_weight, compute_spending_fraction
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.exposure import EXPOSURE_KEY_SUFFIX, ExposureLedger, ExposureTotal
 from sheafmesh.sync.feedback import ErrorFeedback
@@ -24,8 +25,8 @@ from sheafmesh.sync.log.deletion_tracker import DeletionTracker
 from sheafmesh.sync.log.entry import GENESIS, Entry
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.masking import MaskedWeightCounter
+from sheafmesh.sync.log.membership import Membership
 from sheafmesh.sync.log.parameters import SUMS
-from sheafmesh.sync.log.schedule import is_beyond_horizon
 from sheafmesh.sync.log.state import FloodPosition
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Accumulator, Part
@@ -49,6 +50,7 @@ class Contributor:
         self, sensor: str, context: SyncContext, store: ObjectStore, accumulator: Accumulator, stored_tip: Entry
     ) -> None:
         self.feedback = ErrorFeedback(store.codec)
+        self.membership = Membership(context.config)
         self._store = store
         self._accumulator = accumulator
         self._contributed_hashes = deque([stored_tip.hash], SUMS.contributed_hash_count)
@@ -69,24 +71,36 @@ class Contributor:
         self.private_log_key = get_private_log_key(sensor)
         self.is_log_private = self._is_private_record_stored = self.private_log_key in context.records
 
-    def compute_snr(self, update: EncoderUpdate, base: Entry) -> float:
+    def compute_snr(self, update: EncoderUpdate, base: Entry, position: FloodPosition) -> float:
         """Return the signal-to-noise ratio at which `update` may be contributed. It is 0 if it may not."""
         self._has_had_peers |= self._port.has_peers()
         if not update.label_count:
+            self.membership.level = 0
             return 0.0
         if not (self._is_protected and self._has_had_peers):
+            self.membership.level = compute_level(update.label_count, inf)
             return inf
-        return self.ledger.account.compute_snr(update, self._store.get_basis(base))
+        account = self.ledger.account
+        sample_count = update.trained_fraction * update.label_count
+        self.membership.level = compute_level(sample_count, account.record_samples(update))
+        spending_fraction = compute_spending_fraction(self.membership.compute_probability(position))
+        return account.compute_snr(update, self._store.get_basis(base), spending_fraction)
 
     def summarize_labels(
-        self, update: EncoderUpdate, chain: Chain, has_lost_fork: bool, is_at_head: bool, time: float
+        self,
+        update: EncoderUpdate,
+        chain: Chain,
+        position: FloodPosition,
+        has_lost_fork: bool,
+        is_at_head: bool,
+        time: float,
     ) -> LabelSummary:
         """Return the holder's part of the survey. Call it once for each update, with the chain that it trained from."""
         if update.readings and self.ledger.select_readings(update.readings):
             self.feedback = ErrorFeedback(self._store.codec)  # Its residual is of the earlier readings.
             if not self.ledger.account.exposure:
                 self._contributions.clear_contributions()
-        snr = self.compute_snr(update, chain.tip)
+        snr = self.compute_snr(update, chain.tip, position)
         self._entry_capacity = compute_entry_capacity(self._store.codec, self._store.get_basis(chain.tip))
         self._is_spent = not snr
         # A wiped holder's labels may be those that the log has lost, so only unlearned ones count.
@@ -96,6 +110,7 @@ class Contributor:
         step_count = chain.tip.fields.progress.step_count
         has_lost_steps = has_lost_fork or is_retraining or chain.tip.fields.checks.restored_index > 0
         freshness = self._freshness.record_update(update, has_lost_steps, is_masked, step_count)
+        self.membership.weight = 0 if self.is_idle(chain.tip) else compute_member_weight(update, snr)
         remaining_budget = self.ledger.account.compute_remaining_budget() if 0 < snr < inf else snr
         fraction = self._contributions.compute_label_fraction(chain, remaining_budget)
         summary = LabelSummary.from_update(update, snr, fraction > 0, freshness, fraction)
@@ -148,18 +163,25 @@ class Contributor:
             self._initial_update = update
         elif not self.has_contributed(base):
             self._contributed_hashes.append(base.hash)
-            if update is not None and not is_beyond_horizon(position) and (snr := self.compute_snr(update, base)):
-                basis, has_budget = self._store.get_basis(base), compute_update_budget(update) < inf
-                if snr < inf:
-                    if has_budget and not (snr := self.ledger.account.limit_snr(snr, basis)):
-                        return
-                    self._contributions.add_contribution(base, self.ledger.account.charge_contribution(snr, basis))
-                    if has_budget:
-                        self.ledger.record_limited_charge()
-                elif self._is_protected and has_budget:
-                    self.is_log_private = True
-                delta, weight = weigh_update(self.feedback.add_residual(discount_weight(update, snr), basis))
-                self._accumulator.add_part(Part(base, delta, None, weight, 1, base.fields.round, snr))
+            if update is not None and (snr := self.compute_snr(update, base, position)):
+                if self.membership.is_member(position):
+                    self._contribute_update(base, update, snr, position)
+                else:  # The residual would be of an entry that is long past.
+                    self.feedback = ErrorFeedback(self._store.codec)
+
+    def _contribute_update(self, base: Entry, update: EncoderUpdate, snr: float, position: FloodPosition) -> None:
+        basis, has_budget = self._store.get_basis(base), compute_update_budget(update) < inf
+        if snr < inf:
+            if has_budget and not (snr := self.ledger.account.limit_snr(snr, basis)):
+                return
+            self._contributions.add_contribution(base, self.ledger.account.charge_contribution(snr, basis))
+            if has_budget:
+                self.ledger.record_limited_charge()
+        elif self._is_protected and has_budget:
+            self.is_log_private = True
+        update = self.membership.scale_weight(discount_weight(update, snr), position)
+        delta, weight = weigh_update(self.feedback.add_residual(update, basis))
+        self._accumulator.add_part(Part(base, delta, None, weight, 1, base.fields.round, snr))
 
     def discard_initial_update(self) -> None:
         """Call this when training starts, since the worker thread then uses `feedback`."""

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.log.deletions import Deletion, DeletionSet
 from sheafmesh.sync.log.entry import EntryFields
-from sheafmesh.sync.log.labels import DeletedLabels, HolderDeletion, LabelSummary
+from sheafmesh.sync.log.labels import DeletedLabels, LabelSummary
 from sheafmesh.sync.log.ledger import NAMED_FRACTION, Credit, Ledger, compute_holder_id
 from sheafmesh.sync.progress import PARAMETERS
 
@@ -129,8 +129,7 @@ class DeletionTracker:
             record.trained_round = tip.round
         count, weight = round(record.deleted_count), round(record.deleted_weight)
         pooled_count = count if credit is ledger.pool else 0
-        part = HolderDeletion(weight, count, pooled_count, self._holder_id)
-        deleted = DeletedLabels.create(record.retraining_round, part)
+        deleted = DeletedLabels(record.retraining_round, weight, count, pooled_count)
         return replace(summary, reports=self._create_reports(ledger), deleted=deleted if count else None)
 
     def take_records(self) -> dict[str, bytes | None]:

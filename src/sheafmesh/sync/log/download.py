@@ -20,6 +20,7 @@ from sheafmesh.sync.log.entry import FRACTION_UNITS, Kind, ObjectKey
 from sheafmesh.sync.log.flood import Flood
 from sheafmesh.sync.log.messages import Announcement, Chunk, Request, Span, create_spans
 from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD
+from sheafmesh.sync.log.schedule import estimate_append_time
 from sheafmesh.sync.log.state import LogState, Role
 from sheafmesh.sync.log.store import ObjectStore
 
@@ -99,7 +100,7 @@ class Downloader:
         self._late_time = self._poll_time = inf
         if position.upstream:
             self._usual_delay = min(position.arrival_delay, self._usual_delay + FLOOD.max_delay_increase_rounds)
-            self._late_time = fields.round + fields.skipped_round_count + 1 + self._usual_delay
+            self._late_time = estimate_append_time(fields) + self._usual_delay
             # Each further announcer makes it less likely that all announcements were lost.
             delay = (len(position.upstream) - 1) * FLOOD.poll_rounds
             self._poll_time = self._channel.compute_poll_time(max(time, self._late_time + delay))

@@ -59,7 +59,7 @@ class Election:
         successor, start_time = position.head.fields.successor, position.timeout_start_time
         round_start = max(0, floor(start_time + 0.25))
         if self._node_id == successor or (is_sequencer and successor is None):
-            self.schedule_at(round_start + 1)
+            self.schedule_at(position.head.fields.earliest_next_time)
             return
         self._link_count = len(self._channel.port.get_live_peers())
         # A single link fails more often than the sequencer does.

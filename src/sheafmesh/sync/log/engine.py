@@ -4,7 +4,15 @@ from collections.abc import Callable, Mapping
 from dataclasses import replace
 from math import inf
 
-from sheafmesh.model.state import EncoderLayout, EncoderUpdate, LogEvidence, LogPosition, RetiredLog, TrainingPlan
+from sheafmesh.model.state import (
+    EncoderLayout,
+    EncoderUpdate,
+    LogEvidence,
+    LogPosition,
+    RetiredLog,
+    TrainingPlan,
+    UpdatePlan,
+)
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.bound import compute_backlog_bytes
 from sheafmesh.sync.engine import EncoderStatus, FaultStatus, SyncContext
@@ -21,6 +29,7 @@ from sheafmesh.sync.log.restore_points import RevertState
 from sheafmesh.sync.log.served import ServedState, decode_served_chain
 from sheafmesh.sync.log.snapshots import SnapshotTransfer
 from sheafmesh.sync.log.store import create_codec, put_item
+from sheafmesh.sync.log.update_jobs import UpdateJobs
 from sheafmesh.sync.log.upload import Uploader
 from sheafmesh.sync.plan import compute_step_plan
 
@@ -48,6 +57,7 @@ class LogEngine:
             for sensor, relay in zip(sensors, self._relays, strict=True)
             if sensor in context.config.sensors
         }
+        self._update_jobs = UpdateJobs(self._holders, self._channel)
         self._empty_context = replace(context, records={})
         self._retired_logs: dict[str, RetiredLog] = {}
         self._deletion_records: dict[str, bytes | None] = {}
@@ -118,8 +128,24 @@ class LogEngine:
             is_all_ready, due_time = is_all_ready and is_ready, min(due_time, deadline)
         if is_all_ready:
             return round_number
-        margin = 1.5 * self._channel.training_rounds + 0.01
-        return max(round_number, min(due_time - margin, round_number + min(SUMS.latest_training_phase, 0.95 - margin)))
+        job_rounds = self._channel.training_rounds
+        margin = min(SUMS.job_margin_factor * job_rounds + 0.01, job_rounds + SUMS.max_job_margin_rounds)
+        latest_time = round_number + min(SUMS.latest_training_phase, SUMS.latest_job_end_phase - margin)
+        return max(round_number, min(due_time - margin, latest_time))
+
+    def start_update_job(self, round_number: int, time: float) -> Callable[[], UpdatePlan | None] | None:
+        """Return an update job's first part if one should precede the job of `round_number` (`update_jobs.py`)."""
+        if (deadline := self._update_jobs.get_deadline()) is None or self._is_muted() or not self._had_peers:
+            return None
+        if not self._update_jobs.is_worthwhile(deadline, round_number, self.get_training_time(round_number), time):
+            return None
+        return self._update_jobs.start_job()
+
+    def finish_update_job(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
+        """Take the updates of the job from `start_update_job`."""
+        self._advance_time(time)
+        self._update_jobs.finish_job(updates, time)
+        self._uploader.send_chunks(time)
 
     def start_training(self, time: float, is_resumed: bool = False) -> Callable[[], Mapping[str, FloatArray]]:
         self._advance_time(time)
@@ -179,7 +205,7 @@ class LogEngine:
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         self._advance_time(time)
         self._forecast.record_job(abs(time - self._training_start_time))
-        training_rounds = min(abs(time - self._training_start_time), 0.5)
+        training_rounds = min(abs(time - self._training_start_time), 1.0)
         self._channel.training_rounds += 0.4 * (training_rounds - self._channel.training_rounds)
         is_congested = self._uploader.update_congestion(time) > 0
         # If most holders are beyond its neighbours, a busy node's delays add to those of other relays.

@@ -5,13 +5,15 @@ import zlib
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import cached_property
+from math import floor
 from typing import Annotated
 
 import msgspec
 
+from sheafmesh.sync.cohort import CohortRule
 from sheafmesh.sync.log.ledger import Ledger
 from sheafmesh.sync.log.order import HeadSummary
-from sheafmesh.sync.log.parameters import ACTIVATION, CATCH_UP, SUMS
+from sheafmesh.sync.log.parameters import ACTIVATION, CATCH_UP, ELECTION, FLOOD
 from sheafmesh.sync.progress import Progress
 
 HASH_BYTES = 8
@@ -34,7 +36,7 @@ class Kind(IntEnum):
     SUM = 3
 
 
-# The kind, a scope and the entry's index. The scope is a `term_id`, the start of an entry's hash, or a sum's name.
+# The kind, a scope and the entry's index. The scope is a `term_id`, the start of an entry's hash, or a sum's grant id.
 ObjectKey = tuple[Kind, Count, Count]
 # The index of a term's first entry, and its `term_id`.
 Term = tuple[Count, Count]
@@ -55,6 +57,23 @@ class EntryChecks(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     is_disputed: bool = False  # Whether holders differ on the parent's weights, and no digest has a majority.
 
 
+class StepTiming(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
+    """When the step after an entry ends (`schedule.py`). `slot` and `max_step` count from the entry's append."""
+
+    append_phase: Annotated[int, msgspec.Meta(ge=0, lt=FRACTION_UNITS)] = 0
+    slot: Fraction = 0  # By which most members' sums can be at the sequencer.
+    max_step: Fraction = 0  # After which the sequencer waits for no quorum.
+    cohort_weight: Count = 0  # What the members are expected to contribute.
+
+    @property
+    def slot_rounds(self) -> float:
+        return self.slot / FRACTION_UNITS
+
+    @property
+    def max_step_rounds(self) -> float:
+        return self.max_step / FRACTION_UNITS
+
+
 class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     """The encoded content of an entry. The defaults are the genesis entry."""
 
@@ -70,13 +89,13 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     weight: Count = 0
     progress: Progress = Progress()
     support: Count = 0  # The sum over all entries of 1 and of the labels that moved the weights.
-    mean_contributor_count: Count = 0  # Over recent entries.
+    contributor_count: Count = 0  # Up to protocol version 5, the mean over recent entries.
     mean_holder_count: Count = 0  # Over recent statistics.
     snapshot_index: Count = 0  # Of the latest snapshot entry, which may be this one.
     logged_bytes: Count = 0  # Of the factors after that snapshot entry.
     next_factor_bytes: Count = 0
-    mean_path_delay: Fraction = 0  # How long the average holder's sum has recently taken to the sequencer.
-    unused_mean_lag: Fraction = 0  # Of protocol versions up to 5.
+    unused_mean_path_delay: Fraction = 0  # Of protocol versions up to 5, like the next field.
+    unused_mean_lag: Fraction = 0
     factor: bytes = b""
     term_nonce: Count = 0  # Random, since a sequencer whose disk was restored can repeat a term's number.
     ledger: Ledger = Ledger()
@@ -98,21 +117,43 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     activation_delay: Annotated[int, msgspec.Meta(ge=0, le=ACTIVATION.max_delay_rounds)] = 0
     young_step_count: Count = 0
     undelayed_step_count: Count = 0
+    timing: StepTiming = StepTiming()
+    cohort: CohortRule = CohortRule()  # Who contributes to the step after this entry.
+    handover_count: Count = 0  # Since the last election.
 
     @property
-    def has_sufficient_contributors(self) -> bool:
-        """Whether recent entries had so many contributors that more add little and late ones do harm."""
-        return self.mean_contributor_count >= SUMS.sufficient_contributor_count
+    def append_time(self) -> float:
+        return self.round + self.timing.append_phase / FRACTION_UNITS
+
+    @property
+    def earliest_next_time(self) -> float:
+        """The start of the first round in which the next entry may be appended."""
+        min_rounds = ELECTION.min_first_step_rounds if self.index == self.term_start_index else 0.0
+        return floor(self.append_time + min_rounds) + 1 + self.skipped_round_count
+
+    @property
+    def latest_next_time(self) -> float:
+        """The time at which a working sequencer appends the next entry even without a quorum."""
+        return max(self.earliest_next_time, self.append_time + self.timing.max_step_rounds)
+
+    @property
+    def extra_step_rounds(self) -> float:
+        """How much longer than a round the next step may take. Every timeout for the next entry is that much longer."""
+        return max(0.0, self.latest_next_time - self.append_time - 1)
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether the members' sums need more than a round, so that time limits the steps and not the budget."""
+        return self.timing.slot > FRACTION_UNITS
 
     @property
     def is_large_fleet(self) -> bool:
-        """Whether there are enough holders for `has_sufficient_contributors`."""
-        return self.mean_holder_count >= SUMS.sufficient_contributor_count
+        return self.mean_holder_count >= FLOOD.large_fleet_holder_count
 
     @property
     def is_broadcast(self) -> bool:
         """Whether nodes send this entry to all neighbours unrequested, so that its term has a shortest-path tree."""
-        return self.index == self.term_start_index and (self.is_large_fleet or self.has_sufficient_contributors)
+        return self.index == self.term_start_index and self.is_large_fleet
 
     @property
     def log_nonce(self) -> int:

@@ -4,12 +4,10 @@ Both follow from what relays observe on their own links. No count of waiting hol
 next, so a catch-up slows the log only if a single relay feeds a large part of the fleet.
 """
 
-from math import inf
-
 from sheafmesh.config import FleetDefinition
-from sheafmesh.sync.log.entry import FRACTION_UNITS, EntryFields
-from sheafmesh.sync.log.messages import CHUNK_BYTES, SubtreeStatistics
-from sheafmesh.sync.log.parameters import ENTRIES, SUMS
+from sheafmesh.sync.log.entry import EntryFields
+from sheafmesh.sync.log.messages import SubtreeStatistics
+from sheafmesh.sync.log.parameters import ENTRIES, FLOOD
 from sheafmesh.sync.plan import PARAMETERS as PLAN
 from sheafmesh.sync.progress import Progress
 
@@ -32,7 +30,12 @@ def is_hub_congested(parent: EntryFields, statistics: SubtreeStatistics) -> bool
 
 
 def choose_factor_bytes(
-    parent: EntryFields, progress: Progress, statistics: SubtreeStatistics, max_bytes: float, is_fleet_large: bool
+    parent: EntryFields,
+    progress: Progress,
+    statistics: SubtreeStatistics,
+    punctual_weight: int,
+    max_bytes: float,
+    is_fleet_large: bool,
 ) -> float:
     """Increase the size gradually, and decrease it in proportion to the late sums and the overloaded links.
 
@@ -42,11 +45,13 @@ def choose_factor_bytes(
         return 0
     holder_count = max(1, statistics.holder_count, parent.mean_holder_count)
     factor_bytes = _grow_factor_bytes(parent, progress, statistics.overloaded_count > 0, max_bytes)
+    cohort_weight = parent.timing.cohort_weight
+    punctual_fraction = min(1.0, punctual_weight / cohort_weight) if cohort_weight else 1.0
     # Smaller entries do not mend failing links, so only a relay's budget takes them below `reduced_bytes`.
     reduced_bytes = min(factor_bytes, ENTRIES.reduced_factor_fraction * max_bytes)
-    factor_bytes = max(reduced_bytes, factor_bytes * (1 - statistics.late_count / holder_count))
-    if holder_count >= SUMS.sufficient_contributor_count or (is_fleet_large and parent.origin):
-        factor_bytes = min(reduced_bytes, _limit_by_depth(parent, statistics))
+    factor_bytes = max(reduced_bytes, factor_bytes * punctual_fraction)
+    if holder_count >= FLOOD.large_fleet_holder_count or (is_fleet_large and parent.origin):
+        factor_bytes = reduced_bytes
         if parent.origin:  # The floods of the first election overload relays, whatever the size.
             return factor_bytes
     if statistics.max_factor_bytes is not None:
@@ -70,11 +75,3 @@ def _grow_factor_bytes(parent: EntryFields, progress: Progress, is_overloaded: b
     has_restarted = is_early and progress.step_count < parent.progress.step_count
     is_size_unknown = not parent.next_factor_bytes or parent.skipped_round_count > 0
     return max(factor_bytes, initial_bytes) if has_restarted or is_size_unknown else factor_bytes
-
-
-def _limit_by_depth(parent: EntryFields, statistics: SubtreeStatistics) -> float:
-    """Return the factor size for the mesh's depth in time. The smoothed delay would lag, and shrink it too far."""
-    if not statistics.path_delay_sum:
-        return inf
-    max_delay_sum = ENTRIES.max_mean_path_delay_rounds * FRACTION_UNITS * statistics.holder_count
-    return max(CHUNK_BYTES, parent.next_factor_bytes * max_delay_sum / statistics.path_delay_sum)

@@ -9,14 +9,14 @@ reserves a place, and the entry if a child asks for it. So the tree leads to hol
 
 import random
 from collections.abc import Iterable
-from math import floor, inf
+from math import ceil, floor, inf
 
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log.blob import Blob
 from sheafmesh.sync.log.channel import Channel, estimate_message_bytes
 from sheafmesh.sync.log.entry import Entry, Kind, ObjectKey
 from sheafmesh.sync.log.messages import Announcement, Chunk, DeletionReport, Request
-from sheafmesh.sync.log.parameters import ELECTION, FLOOD, SUMS
+from sheafmesh.sync.log.parameters import ELECTION, FLOOD
 from sheafmesh.sync.log.route import extend_path
 from sheafmesh.sync.log.state import FloodPosition, LogState, Role
 from sheafmesh.sync.log.store import ObjectStore, put_item
@@ -137,7 +137,6 @@ class Flood:
             fetch_depth=parent.fetch_depth + 1,
             one_way_rounds=parent.one_way_rounds,
             path=extend_path(self._state.node_id, entry, parent.path),
-            collection_rounds=max(SUMS.min_collection_rounds, self._channel.training_rounds),
         )
 
     def create_announcement(self, peer_id: str, is_pushed: bool = False) -> Announcement:
@@ -146,7 +145,7 @@ class Flood:
         request_round = head.fields.round
         if upload and head.key in upload.standing_keys:
             parent = self._store.get_header(head.fields.parent)
-            request_round = floor(upload.request_time) + (parent.fields.skipped_round_count if parent else 0)
+            request_round = floor(upload.request_time) + (ceil(parent.fields.extra_step_rounds) if parent else 0)
         return Announcement(
             self._modality,
             head.term_id,
@@ -205,7 +204,7 @@ class Flood:
                 batch_size = len(peer_ids) if self._channel.is_flood_cheap(position.head) else FLOOD.batch_size
                 for peer_id in peer_ids[:batch_size]:
                     self._announce_head(peer_id, time)
-                peer_ids, position.invitation_time = peer_ids[batch_size:], time
+                peer_ids = peer_ids[batch_size:]
                 self._batch_time = time + FLOOD.batch_timeouts * self._channel.compute_timeout()
             self._unannounced_peers, self._batch_time = peer_ids, self._batch_time if peer_ids else inf
         return self._batch_time
@@ -251,7 +250,7 @@ class Flood:
             del upload.pending[key]
             return
         self._unannounced_peers = [other_id for other_id in self._unannounced_peers if other_id != peer_id]
-        position.invitation_time, upload.admitted_key = time, key
+        upload.admitted_key = key
         if key[0] is Kind.ENTRY:
             position.served_peers.add(peer_id)
             upload.admission_time = time

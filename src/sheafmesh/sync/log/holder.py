@@ -1,8 +1,11 @@
 """What a node adds to its relay if it has the sensor: it keeps the chain, contributes and may be the sequencer."""
 
+from collections import deque
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from functools import partial
 from math import inf
+from statistics import median_low
 
 from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
 from sheafmesh.sync.bound import compute_least_transfer_rounds
@@ -11,14 +14,15 @@ from sheafmesh.sync.exposure import ExposureLedger, ExposureTotal
 from sheafmesh.sync.log.catchup import CatchUp, get_snapshot_key
 from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.contributor import Contributor
-from sheafmesh.sync.log.entry import GENESIS, Kind
+from sheafmesh.sync.log.entry import GENESIS, Entry, Kind
+from sheafmesh.sync.log.handover import compute_successor_score, is_successor_needed
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.messages import SubtreeStatistics
-from sheafmesh.sync.log.parameters import ACTIVATION, SUMS
+from sheafmesh.sync.log.parameters import ACTIVATION, STEP, SUMS
 from sheafmesh.sync.log.relay import Participant, Relay
 from sheafmesh.sync.log.restore_points import PointSummary, RevertState, select_current_points
-from sheafmesh.sync.log.rotation import compute_successor_score, is_handover_due
-from sheafmesh.sync.log.schedule import compute_contribution_deadline, is_beyond_horizon
+from sheafmesh.sync.log.return_times import ReturnTimes
+from sheafmesh.sync.log.schedule import compute_return_rounds
 from sheafmesh.sync.log.sequencer import Sequencer
 from sheafmesh.sync.log.served import ServedState
 from sheafmesh.sync.log.state import Role
@@ -46,7 +50,10 @@ class Holder(Participant):
         self._labels, self._labels_expiry_time = LabelSummary(), -inf
         self._labels_entry_id = GENESIS.id
         self._contribution_time = inf
+        self.last_update: EncoderUpdate | None = None
+        """That of the last round, without its delta."""
         self._uses_snapshot = False  # In its present catch-up.
+        self._arrival_delays: deque[float] = deque(maxlen=STEP.delay_sample_count)
         self._state.set_tip(self._follower.chain.tip)
         self._state.abandon_head(time)
         relay.set_participant(self)
@@ -57,7 +64,7 @@ class Holder(Participant):
         self._sequencer.restart_timeout(time)
 
     def run_due_work(self, time: float) -> None:
-        self._sequencer.append_if_due(time)
+        self._sequencer.run_due_work(time)
         deadline = self._relay.echo.deadline
         self._contribution_time = self._contributor.add_initial_update(self._state.position, deadline, time)
 
@@ -71,29 +78,41 @@ class Holder(Participant):
         if self._relay.quarantine.is_contributing_suspended(time):
             return statistics
         position = self._state.position
-        best_holder = None
-        if self._state.role is Role.FOLLOWER and is_handover_due(position.head.fields):
-            contributor_count = self._relay.accumulator.get_contributor_count()
-            link_count = len(self._relay.channel.port.get_live_peers())
-            score = compute_successor_score(position, contributor_count, statistics.labels.label_count, link_count)
-            best_holder = (score, self._node_id) if score and not self._relay.quarantine.get_fault(time) else None
-        labels = self._labels if self._state.is_at_head and time < self._labels_expiry_time else LabelSummary()
+        is_trained = self._state.is_at_head and time < self._labels_expiry_time
+        labels = self._labels if is_trained else LabelSummary()
+        membership = self._contributor.membership
+        usual_delay = median_low(self._arrival_delays or [0.0])
+        path_delay = self._relay.echo.router.path_delay
+        return_rounds = usual_delay + self._relay.channel.training_rounds + compute_return_rounds(path_delay)
         # The points of a holder that is catching up may be those of a lost branch.
         points = self._weights.points if self._state.is_at_head else ()
         points = tuple(point for point in points if self._follower.chain.has_ancestor(point.entry_id))
         own_statistics = SubtreeStatistics(
             holder_count=1,
-            late_count=int(is_beyond_horizon(position) or self.is_contribution_pending()),
-            path_delay_sum=position.path_delay,
             needs_snapshot=self._follower.needs_snapshot,
-            best_holder=best_holder,
             is_serving_early=self._weights.served.first_common_round > time + ACTIVATION.max_snapshot_delay_rounds,
+            best_holder=self._score_as_successor(time),
             tally=self.voter.create_tally(points, time),
             labels=labels if self._follower.chain.has_ancestor(self._labels_entry_id) else labels.remove_deletions(),
+            cohort=membership.summarize_holder(position, is_trained),
+            return_times=ReturnTimes.create(return_rounds, path_delay, membership.value * is_trained),
         )
         return statistics.merge(own_statistics)
 
+    def _score_as_successor(self, time: float) -> tuple[int, str] | None:
+        relay, position = self._relay, self._state.position
+        is_candidate = self._state.role is Role.FOLLOWER and is_successor_needed(position.head.fields)
+        if not is_candidate or relay.quarantine.get_fault(time):
+            return None
+        subtree_value = relay.echo.surveys.compute_total_value() + self._contributor.membership.value
+        link_count = len(relay.channel.port.get_live_peers())
+        score = compute_successor_score(position.head.fields, subtree_value, position.path_delay, link_count)
+        return (score, self._node_id) if score else None
+
     def handle_new_head(self, time: float) -> None:
+        self._contributor.membership.start_entry()
+        if self._state.position.is_flooded:
+            self._arrival_delays.append(self._state.position.arrival_delay)
         if self._relay.snapshots.get_progress_time(self._relay.modality) >= self._head_time:
             self._follower.record_progress()
         self._head_time = time
@@ -119,7 +138,7 @@ class Holder(Participant):
         # A job from the last round's late entry would serve that one, and contribute too late, in this round too.
         if self._relay.downloader.next_entry_time < (wait_end_time := round_number + SUMS.gap_repair_rounds):
             return False, wait_end_time
-        return True, compute_contribution_deadline(self._state.position, self._relay.echo.deadline)
+        return True, self._relay.echo.deadline
 
     def start_replay(self, serving_round: float) -> Callable[[], tuple[Replay, ServedState]]:
         """Return the function that computes the present chain's newest weights, and those of `serving_round`."""
@@ -133,6 +152,45 @@ class Holder(Participant):
             return replay, self._weights.compute_served_state(chain, replay, serving_round)
 
         return prepare_round
+
+    @property
+    def head(self) -> Entry:
+        return self._state.position.head
+
+    def get_update_deadline(self) -> float | None:
+        """Return when this member's sum is due, if it lacks an update and the sequencer may wait for one."""
+        position, membership = self._state.position, self._contributor.membership
+        if not (self.last_update and membership.weight and self.is_contribution_pending()):
+            return None
+        fields = position.head.fields
+        if not (fields.extra_step_rounds and position.is_flooded and membership.is_member(position)):
+            return None
+        return min(self._relay.echo.deadline, fields.append_time + fields.timing.slot_rounds)
+
+    def start_update(self, needs_update: bool) -> Callable[[], Replay | None]:
+        """Return the function that gives the head's weights, or the last round's unless this holder `needs_update`.
+
+        It gives None if the head does more than continue the last round's training.
+        """
+        trained = self._weights.trained
+        if not needs_update or trained is None:
+            return lambda: trained
+        compute_weights = self._weights.start_replay(self._follower.chain)
+
+        def prepare_update() -> Replay | None:
+            self._contributor.feedback.compute_residual()
+            replay, old = compute_weights(), trained.chain
+            has_jumped = self._weights.has_lost_fork(replay) or self.is_retraining_new(replay)
+            is_reverted = replay.chain.base.fields.checks.restored_index and replay.chain.base != old.base
+            is_faulty = replay.is_diverged or replay.is_miscomputed or replay.rejected is not None
+            return None if has_jumped or is_reverted or is_faulty else replay
+
+        return prepare_update
+
+    def finish_update(self, base: Entry, update: EncoderUpdate, time: float) -> None:
+        """Contribute an update that was trained from `base` between two rounds."""
+        self.voter.record_update(update, time)
+        self._contribute_update(base, update, time)
 
     def is_idle(self, weights: Replay) -> bool:
         """Return whether an update from `weights` would be discarded. Runs on the worker thread."""
@@ -174,17 +232,23 @@ class Holder(Participant):
         self.voter.record_round(weights, update, time)
         has_lost_fork, self._weights.trained = self._weights.has_lost_fork(weights), weights
         base = weights.chain.tip
+        self.last_update = update and replace(update, delta=update.delta[:0].copy())
         if update is not None:
             self._sequencer.election.label_count = update.label_count
             is_at_head = self._state.is_at_head and self._state.position.is_flooded
             is_at_head &= self._state.position.head.index - base.index <= SUMS.max_sync_lag
-            self._labels = self._contributor.summarize_labels(update, weights.chain, has_lost_fork, is_at_head, time)
+            self._labels = self._contributor.summarize_labels(
+                update, weights.chain, self._state.position, has_lost_fork, is_at_head, time
+            )
             self._labels_entry_id, self._labels_expiry_time = base.id, time + SUMS.label_lifetime_rounds
         self._follower.take_replay(weights, served.chain)
         if weights.rejected is not None:
             self._relay.snapshots.remove_snapshot(self._relay.modality, get_snapshot_key(weights.chain.base))
             self._follow_head(time)
         self._relay.wake_transfers()
+        self._contribute_update(base, update, time)
+
+    def _contribute_update(self, base: Entry, update: EncoderUpdate | None, time: float) -> None:
         if base.hash in self._follower.chain.offsets and self._state.is_at_head:
             is_withheld = self._relay.quarantine.is_contributing_suspended(time) or (
                 update is not None and update.verdict is not UpdateVerdict.ACCEPTED

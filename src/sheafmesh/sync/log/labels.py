@@ -1,10 +1,8 @@
 """The number of distinct labels in a subtree, in which a sample set that several holders store counts once."""
 
 import math
-from collections.abc import Iterable
-from itertools import groupby
-from operator import attrgetter, gt
-from typing import Annotated, NamedTuple
+from operator import attrgetter
+from typing import Annotated
 
 import msgspec
 
@@ -15,8 +13,6 @@ from sheafmesh.sync.privacy import compute_present_fraction
 from sheafmesh.sync.progress import FRESHNESS_UNITS, Progress
 
 _MAX_TRACKED_SET_COUNT = 3
-MAX_TRACKED_DELETION_COUNT = 8
-MAX_SURVEY_ROUND_COUNT = 6
 
 
 class SampleSet(msgspec.Struct, array_like=True, frozen=True):
@@ -27,93 +23,27 @@ class SampleSet(msgspec.Struct, array_like=True, frozen=True):
     holder_count: Count
 
 
-class HolderDeletion(NamedTuple):
-    """One holder's part of `DeletedLabels`."""
-
-    weight: Count
-    label_count: Count
-    pooled_count: Count
-    holder_id: Count
-
-
-class DeletionSum(NamedTuple):
-    """The deletions of distinct holders, which reported them for `survey_round`. That is 0 until a node assigns it."""
-
-    survey_round: Count
-    weight: Count
-    label_count: Count
-    pooled_count: Count
-
-
 class DeletedLabels(msgspec.Struct, array_like=True, frozen=True):
     """The learned labels that holders have deleted or relabelled since their branch's `retraining_round`.
 
     `pooled_count` is the part of `label_count` at holders that the ledger does not name.
-    `largest_holder` is the weight and the id of the holder that has deleted most, and `parts` has the largest parts.
-    A node of an earlier release sends neither `parts` nor `sums`.
-
-    A late or repeated survey has holders that another has too, and adding the two would retrain the log for deletions
-    that do not suffice. A holder is at most once in `parts`, and at most once in each of `sums`. So the three totals,
-    which are the greatest of `sums` and of the sum of `parts`, count no holder twice.
     """
 
     retraining_round: Count = 0
     weight: Count = 0
     label_count: Count = 0
     pooled_count: Count = 0
-    largest_holder: tuple[Count, Count] = (0, 0)
-    parts: Annotated[tuple[HolderDeletion, ...], msgspec.Meta(max_length=MAX_TRACKED_DELETION_COUNT)] = ()
-    sums: Annotated[tuple[DeletionSum, ...], msgspec.Meta(max_length=MAX_SURVEY_ROUND_COUNT)] | None = None
-
-    def __post_init__(self) -> None:
-        """Only the totals' ranges are checked (`ranges.py`), so they must cover the other fields."""
-        totals = self.weight, self.label_count, self.pooled_count
-        if any(map(gt, counts := _compute_totals(self.parts, self.sums or ()), totals)):
-            raise ValueError(f"the parts and sums of a survey's deletions have {counts}, above its totals {totals}")
-
-    @classmethod
-    def create(cls, retraining_round: int, part: HolderDeletion) -> "DeletedLabels":
-        """Return the deletions of one holder."""
-        return cls(retraining_round, *part[:3], (part.weight, part.holder_id), (part,))
-
-    def list_sums(self) -> tuple[DeletionSum, ...]:
-        """Return `sums`, or else the totals as one without a round."""
-        return (DeletionSum(0, self.weight, self.label_count, self.pooled_count),) if self.sums is None else self.sums
-
-    def replace_sums(self, sums: Iterable[DeletionSum]) -> "DeletedLabels":
-        """Return these `parts` with the latest of `sums`, of which those of one round are added."""
-        return self._replace_counts(self.parts, sums)
 
     def merge(self, other: "DeletedLabels") -> "DeletedLabels":
         """Return the deletions of both subtrees, without those that a later retraining has covered."""
         if self.retraining_round != other.retraining_round:
-            return max(self, other, key=lambda item: item.retraining_round)
-        all_parts, sums = self.parts + other.parts, self.list_sums() + other.list_sums()
-        parts = sorted({item.holder_id: item for item in sorted(all_parts)}.values(), reverse=True)
-        if len(parts) < len(all_parts) or self.largest_holder[1] == other.largest_holder[1] != 0:
-            # Sums without a round may both have the holder that the subtrees share.
-            sums = (*filter(attrgetter("survey_round"), sums), *sorted(s for s in sums if not s.survey_round)[-1:])
-        larger = max(self, other, key=attrgetter("largest_holder"))
-        merged = larger._replace_counts(tuple(parts[:MAX_TRACKED_DELETION_COUNT]), sums)
-        return msgspec.structs.replace(merged, sums=None) if self.sums is None and other.sums is None else merged
-
-    def _replace_counts(self, parts: tuple[HolderDeletion, ...], sums: Iterable[DeletionSum]) -> "DeletedLabels":
-        groups = groupby(sorted(sums), attrgetter("survey_round"))
-        added = [DeletionSum(key, *_add_counts(item[1:] for item in group)) for key, group in groups]
-        # The sum without a round is the newest.
-        latest = tuple(sorted(added, key=lambda item: item.survey_round or math.inf)[-MAX_SURVEY_ROUND_COUNT:])
-        return DeletedLabels(self.retraining_round, *_compute_totals(parts, latest), self.largest_holder, parts, latest)
-
-
-def _add_counts(rows: Iterable[tuple[int, int, int]]) -> tuple[int, int, int]:
-    weight, label_count, pooled_count = map(sum, zip((0, 0, 0), *rows, strict=True))
-    return weight, label_count, pooled_count
-
-
-def _compute_totals(parts: Iterable[HolderDeletion], sums: Iterable[DeletionSum]) -> tuple[int, int, int]:
-    rows = _add_counts(item[:3] for item in parts), *(item[1:] for item in sums)
-    weight, label_count, pooled_count = map(max, zip(*rows, strict=True))
-    return weight, label_count, pooled_count
+            return max(self, other, key=attrgetter("retraining_round"))
+        return DeletedLabels(
+            self.retraining_round,
+            self.weight + other.weight,
+            self.label_count + other.label_count,
+            self.pooled_count + other.pooled_count,
+        )
 
 
 class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
@@ -196,11 +126,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             holder_count = known.holder_count + sample_set.holder_count
             sets[sample_set.fingerprint] = SampleSet(sample_set.fingerprint, larger_count, holder_count)
         largest_sets = sorted(sets.values(), key=lambda item: item.label_count * item.holder_count, reverse=True)
-        # A survey can count a subtree twice. The report with the later deletion record is the newer one.
-        reports = {item.holder_id: item for item in sorted(self.reports + other.reports, key=attrgetter("deletion"))}
-        for item in self.reports + other.reports:
-            if item.deletion != reports[item.holder_id].deletion:  # The deletion has changed the fingerprint too.
-                label_count -= item.present_count
+        reports = sorted(self.reports + other.reports, key=attrgetter("present_count"), reverse=True)
         return LabelSummary(
             max(0, label_count),
             max(0, holder_weight),
@@ -209,6 +135,6 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             self.fresh_weight + other.fresh_weight,
             self.spent_weight + other.spent_weight,
             self.masked_weight + other.masked_weight,
-            tuple(sorted(reports.values(), key=attrgetter("present_count"), reverse=True)[:MAX_NAMED_COUNT]),
+            tuple(reports[:MAX_NAMED_COUNT]),
             self.deleted.merge(other.deleted) if self.deleted and other.deleted else self.deleted or other.deleted,
         )

@@ -11,12 +11,14 @@ from typing import Annotated, get_args
 import msgspec
 
 from sheafmesh.mesh.identity import SIGNATURE_BYTES
+from sheafmesh.sync.cohort import CohortSummary
 from sheafmesh.sync.log.deletions import Deletion
-from sheafmesh.sync.log.entry import MAX_COUNT, Count, EntryId, Fraction, Hash, Kind, ObjectKey
+from sheafmesh.sync.log.entry import FRACTION_UNITS, MAX_COUNT, Count, EntryId, Fraction, Hash, Kind, ObjectKey
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.ledger import Ledger
 from sheafmesh.sync.log.order import HeadSummary
 from sheafmesh.sync.log.parameters import CATCH_UP
+from sheafmesh.sync.log.return_times import ReturnTimes
 from sheafmesh.sync.log.tally import Tally
 
 CHUNK_BYTES = 1095
@@ -24,8 +26,11 @@ CHUNK_BYTES = 1095
 MAX_SPAN_COUNT = 32
 MAX_RUN_COUNT = 96
 _CHUNK_INDEX_COUNT = 2**16
-# How many sums a node may send for one entry.
+# How many sums with factors a node may send for one log in a round.
 MAX_SUM_COUNT = 8
+# The surveys of this many entries can be on their way to the sequencer.
+MAX_SURVEY_COUNT = 5
+MAX_WAVE_INDEX = 15
 
 ChunkIndex = Annotated[int, msgspec.Meta(ge=0, lt=_CHUNK_INDEX_COUNT)]
 # `route.py` defines paths and links.
@@ -96,10 +101,11 @@ class Request(Message, tag=1, frozen=True):
 
 
 class SumRequest(Message, tag=2, frozen=True):
-    """`attempt` 0 acknowledges a survey, 1 grants an offer, and a later one asks for the sum's missing chunks."""
+    """Grants an offer if it `is_first`, or else asks for the sum's missing chunks. The span's key has the grant id."""
 
+    sum_name: Count
     span: Span
-    attempt: Count = 0
+    is_first: bool
 
 
 class Chunk(Message, tag=3, frozen=True):
@@ -117,8 +123,6 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
     """What a subtree reports to the sequencer. It steers steps, entry sizes, deadlines, snapshots and handovers."""
 
     holder_count: Count = 0
-    late_count: Count = 0  # Of the contributions that missed the last entry, or would miss the next.
-    path_delay_sum: Count = 0
     overloaded_count: Count = 0  # Of the children whose chunks wait for their parent's budget.
     needs_snapshot: bool = False
     best_holder: tuple[int, str] | None = None  # Its score as a sequencer, and its id.
@@ -127,13 +131,13 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
     waiting_count: Count = 0  # The most neighbours that wait for backlog at one congested relay.
     tally: Tally = Tally()
     is_serving_early: bool = False  # A holder serves a snapshot that will not be active soon.
+    cohort: CohortSummary = CohortSummary()
+    return_times: ReturnTimes = ReturnTimes()
 
     def merge(self, other: "SubtreeStatistics") -> "SubtreeStatistics":
         """Return the statistics of both subtrees."""
         return SubtreeStatistics(
             self.holder_count + other.holder_count,
-            self.late_count + other.late_count,
-            self.path_delay_sum + other.path_delay_sum,
             self.overloaded_count + other.overloaded_count,
             self.needs_snapshot or other.needs_snapshot,
             max(filter(None, (self.best_holder, other.best_holder)), default=None),
@@ -142,27 +146,25 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
             max(self.waiting_count, other.waiting_count),
             self.tally.merge(other.tally),
             self.is_serving_early or other.is_serving_early,
+            self.cohort.merge(other.cohort),
+            self.return_times.merge(other.return_times),
         )
 
 
 class Offer(Message, tag=4, frozen=True):
-    """The sender will soon have a sum of about `contributor_count` on `basis_hash`, or has only these `statistics`.
+    """The sender will soon have a sum of about `weight` on `basis_hash`, and the reports of `holder_count` holders.
 
-    An offer that `is_repeated` has no other route, and is granted even if the receiver has none.
+    `timeout` is how long an answer can take on this link. An offer that `is_repeated` has no other route, and is
+    granted even if the receiver has none.
     """
 
     sum_name: Count
-    round: Count
-    sum_index: Annotated[int, msgspec.Meta(ge=0, lt=MAX_SUM_COUNT)]
     basis_hash: Hash
-    contributor_count: Count = 0
+    weight: Count = 0
+    holder_count: Count = 0
+    timeout: Annotated[int, msgspec.Meta(ge=0, le=FRACTION_UNITS)] = 0
     is_repeated: bool = False
-    statistics: SubtreeStatistics | None = None
     failed_links: FailedLinks = ()
-
-    @property
-    def key(self) -> ObjectKey:
-        return Kind.SUM, self.sum_name, self.round
 
 
 class Rejection(Message, tag=5, frozen=True):
@@ -170,6 +172,12 @@ class Rejection(Message, tag=5, frozen=True):
 
     sum_name: Count
     failed_links: FailedLinks = ()
+
+
+class Release(Message, tag=22, frozen=True):
+    """The sender has closed this grant without its sum, and will never accept that."""
+
+    grant_id: Count
 
 
 class RouteQuery(Message, tag=20, frozen=True):
@@ -181,11 +189,13 @@ class RouteQuery(Message, tag=20, frozen=True):
 
 
 class Route(Message, tag=21, frozen=True):
-    """The answer to a `RouteQuery`."""
+    """The sender's route: the reply to a `RouteQuery`, or a part of a route wave."""
 
     head_hash: Hash
     path_delay: Fraction
     path: Path
+    wave_index: Annotated[int, msgspec.Meta(ge=0, le=MAX_WAVE_INDEX)]
+    is_reply: bool
 
 
 class RivalReport(Message, tag=6, frozen=True):
@@ -225,13 +235,33 @@ class TransferMessage(Message, tag=24, frozen=True):
 
 
 class Sum(msgspec.Struct, array_like=True, frozen=True):
-    """The object behind an offer. `oldest_round` is the earliest round of an entry that a contributor trained from."""
+    """The members' factors. `oldest_round` is the earliest round of an entry that one of them trained from.
+
+    `late_weight` is the part of `weight` that was trained from an earlier entry than that of the basis.
+    """
 
     weight: Count
     contributor_count: Count
     oldest_round: Count
     factor: bytes
-    statistics: SubtreeStatistics = SubtreeStatistics()
+    late_weight: Count = 0
+
+
+class Survey(msgspec.Struct, array_like=True, frozen=True):
+    """The reports that some holders have made for one entry."""
+
+    entry_index: Count
+    term_id: Count
+    statistics: SubtreeStatistics
+
+
+class SumBody(msgspec.Struct, array_like=True, frozen=True):
+    """The object behind an offer. Its `factors` are the sender's update of `round` in the stream of `stream_index`."""
+
+    surveys: Annotated[tuple[Survey, ...], msgspec.Meta(max_length=MAX_SURVEY_COUNT)]
+    factors: Sum | None = None
+    round: Count = 0
+    stream_index: Annotated[int, msgspec.Meta(ge=0, lt=MAX_SUM_COUNT)] = 0
 
 
 AnyMessage = (
@@ -241,6 +271,7 @@ AnyMessage = (
     | Chunk
     | Offer
     | Rejection
+    | Release
     | RouteQuery
     | Route
     | RivalReport
@@ -261,7 +292,7 @@ _decode_prefix = msgspec.msgpack.Decoder(_MessagePrefix).decode
 _decode_message = msgspec.msgpack.Decoder(AnyMessage).decode
 _decode_known_messages = msgspec.msgpack.Decoder(list[AnyMessage]).decode
 encode_messages = msgspec.msgpack.Encoder().encode
-decode_sum = msgspec.msgpack.Decoder(Sum).decode
+decode_sum_body = msgspec.msgpack.Decoder(SumBody).decode
 
 
 def decode_messages(payload: bytes) -> list[AnyMessage]:

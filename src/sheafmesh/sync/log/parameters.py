@@ -15,6 +15,7 @@ class FloodParameters:
     max_head_age_at_arrival_rounds: int = 2
     message_lifetime_rounds: float = 0.4
     max_neighbor_count: int = 256
+    large_fleet_holder_count: int = 100
 
     # What optional traffic leaves free, for sums and for the children that have no other source.
     reserve_fraction: float = 0.1
@@ -38,7 +39,6 @@ class FloodParameters:
     size_limit_rounds: float = 256.0
     # A child that asks this often has no other source.
     forcing_attempt: int = 3
-    reservation_timeouts: float = 7.0
     batch_size: int = 3
     batch_timeouts: float = 0.7
     # After this time, a node announces its head even if it can admit no child.
@@ -89,6 +89,10 @@ class SumParameters:
 
     # An entry that arrives later than this in a round is trained on in the next.
     latest_training_phase: float = 0.7
+    latest_job_end_phase: float = 0.95
+    # A job starts this multiple of its usual time before it is needed, but at most that much earlier than it must.
+    job_margin_factor: float = 1.5
+    max_job_margin_rounds: float = 0.1
     # The served weights count as in sync while they are at most this many entries behind the head.
     max_sync_lag: int = 2
     # A holder that falls behind usually lacks one entry, so training waits this long for the catch-up.
@@ -101,45 +105,60 @@ class SumParameters:
     # A log's first entry that no other has replaced for this long is probably the winner.
     settling_rounds: float = 0.15
 
-    sum_fetch_rounds: float = 0.8
-    acknowledged_name_count: int = 16
-    # A further sum with this many contributors may take the budget's reserve.
-    large_sum_count: int = 12
-    # A smaller one is sent only among this many first sums for an entry.
-    max_small_sum_count: int = 4
+    # A sum is large beside another with at most this multiple of its weight, or of its holders if neither has factors.
+    large_sum_ratio: int = 4
+    # A late sum with this fraction of the cohort's weight waits for no others.
+    urgent_weight_fraction: float = 0.05
+    # Any other further sum is sent only if the spare budget holds this many.
+    small_sum_headroom: int = 2
+    # The usual size of a sum with many contributors, in factors, and its limit in a step of more than a round.
     large_sum_size_ratio: float = 1.8
+    compact_size_ratio: float = 1.25
     # A sum's finer quantisation leaves this much free, for the next round's entries if this round's were late.
     growth_reserve_fraction: float = 0.25
-    # With enough contributors, a further sum needs one for this many that the node has already sent.
-    further_sum_ratio: int = 12
 
     # An offer precedes its sum by this much, which covers the grant and one lost datagram.
     offer_lead_timeouts: float = 1.1
-    # A sum leaves only this soon after a grant. It is lost if the link fails in between.
+    # A sum leaves only this soon after a grant. It waits for a release if the link fails in between.
     grant_timeouts: float = 2.5
-    # A node waits past its deadline, for at most that long, for a granted sum with one contributor for this many here.
-    awaited_sum_ratio: int = 4
+    # A node waits past its deadline for at most this long for a large sum that it has granted.
     max_wait_timeouts: float = 10.0
-
-    # The sequencer's deadline adds this phase, training, and the return from this multiple of the mean path delay.
-    earliest_deadline_phase: float = 0.4
-    depth_factor: float = 1.7
-    latest_deadline_phase: float = 0.92
-    min_collection_rounds: float = 0.05
-    max_collection_rounds: float = 0.85
-    # The upward pass is given this multiple of the path delay.
-    return_factor: float = 2.0
-    # Without a failure it takes this multiple, and it must end by that phase.
-    min_return_factor: float = 1.3
-    last_arrival_phase: float = 0.985
+    # After this many, a receiver releases the sum. If that has factors, it repeats the release at these intervals.
+    max_unanswered_request_count: int = 2
+    release_interval_rounds: tuple[float, ...] = (0.03, 0.3)
+    max_bound_sum_count: int = 4
 
     max_part_count: int = 32
-    # A smaller further sum is sent only if the spare budget holds this many.
-    small_sum_headroom: int = 2
-    # The fraction of the fleet's contributors that a part needs, by how many rounds it is older than the head.
+    # The fraction of the cohort's weight that a part needs, by how many entries it is older than the head.
     min_fractions_by_age: tuple[float, ...] = (0.0, 0.0, 0.03, 0.15)
-
+    # A step with this many contributors is taken even if most holders are cut off.
     sufficient_contributor_count: int = 100
+
+
+@dataclass(frozen=True)
+class StepParameters:
+    """The slot of a step, and the wait for its quorum. journal/quorum-steps.md has the measurements."""
+
+    # A sum's way up is given this multiple of its path delay, which covers a repair every few hops.
+    return_factor: float = 1.3
+    # The slot covers the return times of this fraction of the holders' value, and this margin.
+    slot_quantile: float = 0.85
+    slot_margin_rounds: float = 0.02
+    min_slot_rounds: float = 0.15
+    # A holder reports the median of this many entries' delays, so that an outage does not move the slot.
+    delay_sample_count: int = 3
+    # A step that fits in its round lets its last sums arrive this long before that ends.
+    arrival_margin_rounds: float = 0.08
+    late_sum_interval_rounds: float = 0.08
+
+    quorum_fraction: float = 0.8
+    # Without any sum, a step takes this multiple of the slot. The wait after the slot is in proportion to this power
+    # of the missing fraction of the quorum.
+    max_step_slot_ratio: float = 2.0
+    wait_exponent: float = 1.0
+    # The failover after a sequencer's crash is later by as much as a step can take beyond a round.
+    max_step_rounds: int = 3
+    max_slot_fraction: float = 0.8
 
 
 @dataclass(frozen=True)
@@ -150,16 +169,24 @@ class RouteParameters:
     max_failed_link_count: int = 16
     # One unanswered offer is more likely a lost datagram than an outage.
     attempt_count: int = 2
-    # The hop limits of a node's queries. The first has 1 for a sum with `wide_query_count` contributors.
+    # For this long after a link has failed for one log, all logs prefer other routes.
+    failure_memory_rounds: float = 0.7
+    # The hop limits of a node's queries. None is above the number of the sum's members, or of a survey's holders.
     hop_limits: tuple[int, ...] = (0, 3, 6, 6)
-    wide_query_count: int = 40
     query_hop_timeouts: float = 0.6
     # After the first answer, a node waits this long for a shorter route.
     answer_timeouts: float = 0.15
-    # A sum with neither more contributors nor a greater fraction of them is not worth the bytes of a query.
-    max_unrouted_count: int = 2
-    max_unrouted_fraction: float = 0.01
+    # A survey with at most this fraction of the holders is not worth the bytes of a query.
+    max_unrouted_fraction: float = 0.1
     retry_backoff_steps: int = 3
+    max_retry_rounds: float = 0.2
+    # After a handover's entry, a node waits this long for the successor's wave before it sends a query.
+    wave_wait_rounds: float = 0.6
+    # The sequencer starts a route wave if the quorum is missing this long after the slot, and then at that interval.
+    wave_delay_rounds: float = 0.2
+    wave_interval_rounds: float = 0.5
+    # A node passes a wave on after this fraction of the time that a sum takes on its uplink.
+    wave_hold_fraction: float = 0.3
 
 
 @dataclass(frozen=True)
@@ -193,14 +220,20 @@ class ElectionParameters:
     rival_rounds: int = 1
     lead_entry_count: int = 12
 
-    # The sequencer hands its role over after this many entries, if the average holder's sum takes this long.
-    min_term_length: int = 4
-    min_rotation_path_delay_rounds: float = 0.11
-    # The term is longer by this many entries, times the fourth power of the fraction of the holders that count.
-    full_term_length: int = 1000
-    # It is also longer by this multiple of the number of entries before it, up to that many entries.
-    term_growth_factor: int = 3
-    max_term_growth: int = 60
+    # The first step of a term takes at least this long.
+    min_first_step_rounds: float = 0.25
+
+    # A sequencer with a later slot hands its role over, if that saves this fraction of the holders' path delays for
+    # each handover since the election. At 12,000 nodes, the members are then within 10% of the least possible delay.
+    min_handover_slot_rounds: float = 0.8
+    min_saved_delay_fraction: float = 0.15
+    # The far holders' surveys take this many entries to follow a new term.
+    min_handover_term_length: int = 2
+    # It must also save the mean holder this much, which it does not if the slot is late because of slow jobs.
+    min_saved_delay_rounds: float = 0.04
+    # A holder with fewer links has a lower score. It may be a bus, which loses them when it moves.
+    min_successor_link_count: int = 4
+    few_links_score_factor: float = 0.8
 
 
 @dataclass(frozen=True)
@@ -213,9 +246,6 @@ class EntryParameters:
     initial_factor_fraction: float = 0.75
     increase_fraction: float = 0.06
     reduced_factor_fraction: float = 0.5  # The least for late sums, and the most in a large fleet.
-    # A large fleet's entries shrink until the average holder's sum takes this long, or until they fit in one chunk.
-    # Most holders then still get an entry within its round. Bytes gain more accuracy than further contributors do.
-    max_mean_path_delay_rounds: float = 0.42
     # Most accuracy is gained in this many steps from the start of the rate schedule.
     early_step_count: int = 24
     # A log yields to a congested relay whose waiting neighbours are this fraction of the holders, or early on that.
@@ -346,6 +376,7 @@ class CheckParameters:
 
 FLOOD = FloodParameters()
 SUMS = SumParameters()
+STEP = StepParameters()
 ROUTES = RouteParameters()
 ELECTION = ElectionParameters()
 ENTRIES = EntryParameters()

@@ -8,6 +8,7 @@ import numpy as np
 from sheafmesh.data.buffer import MAX_BUFFERED_ROWS
 from sheafmesh.model.state import EncoderLayout, split_matrices
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.cohort import MAX_LEVEL, PROBABILITY_UNITS
 from sheafmesh.sync.log.labels import DeletedLabels
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import CHECKS
@@ -59,6 +60,7 @@ def find_survey_violation(statistics: SubtreeStatistics) -> str | None:
     labels, tally, holder_count = statistics.labels, statistics.tally, statistics.holder_count
     max_weight = math.ceil(math.sqrt(_MAX_HOLDER_LABEL_COUNT)) * holder_count
     deleted = labels.deleted or DeletedLabels()
+    max_cohort_weight = PROBABILITY_UNITS * MAX_CONTRIBUTION_WEIGHT * holder_count
     limits = (
         ("label_count", labels.label_count, _MAX_HOLDER_LABEL_COUNT * holder_count),
         ("stored_weight", labels.stored_weight, max_weight),
@@ -73,6 +75,9 @@ def find_survey_violation(statistics: SubtreeStatistics) -> str | None:
         *(("remaining_count", item.deletion.remaining_count, _MAX_HOLDER_LABEL_COUNT) for item in labels.reports),
         ("digest count", sum(count for _, count in tally.digests.counts), tally.digests.voter_count),
         ("voter_count", max(tally.digests.voter_count, tally.votes.voter_count, tally.size_count), holder_count),
+        ("cohort.holder_count", statistics.cohort.holder_count, holder_count),
+        ("cohort weight", sum(task.weight_sum for task in statistics.cohort.tasks), max_cohort_weight),
+        ("total_value", statistics.return_times.total_value, 2**MAX_LEVEL * holder_count),
         ("worse_count", tally.votes.worse_count, tally.votes.voter_count),
         ("harmed_count", tally.votes.harmed_count, tally.votes.worse_count),
     )

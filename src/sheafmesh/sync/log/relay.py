@@ -8,7 +8,6 @@ import numpy as np
 
 from sheafmesh.sync.engine import FaultStatus, SyncContext
 from sheafmesh.sync.log.channel import Channel
-from sheafmesh.sync.log.deletion_survey import DeletionSurvey
 from sheafmesh.sync.log.deletions import Deletion
 from sheafmesh.sync.log.download import Downloader
 from sheafmesh.sync.log.echo import Echo
@@ -24,6 +23,7 @@ from sheafmesh.sync.log.messages import (
     DeletionReport,
     Offer,
     Rejection,
+    Release,
     Request,
     RevertOrder,
     RivalReport,
@@ -36,7 +36,6 @@ from sheafmesh.sync.log.prefetch import SnapshotPrefetcher
 from sheafmesh.sync.log.quarantine import Quarantine
 from sheafmesh.sync.log.revert_orders import RevertOrders
 from sheafmesh.sync.log.rivals import Rivals
-from sheafmesh.sync.log.schedule import is_beyond_horizon
 from sheafmesh.sync.log.snapshots import SnapshotLog, SnapshotTransfer
 from sheafmesh.sync.log.state import LogState, Role
 from sheafmesh.sync.log.store import ObjectStore, create_codec
@@ -54,11 +53,12 @@ class Participant:
         """Return the time of the next `run_due_work` call."""
         return inf
 
-    def is_contribution_pending(self) -> bool | None:
-        """Return whether the sum for the head should wait for this node's training, or None if it never trains."""
+    def is_contribution_pending(self) -> bool:
+        """Return whether the sum for the head should wait for this node's training."""
+        return False
 
     def extend_statistics(self, statistics: SubtreeStatistics, time: float) -> SubtreeStatistics:
-        """Return the `statistics` of the node's children with its own figures."""
+        """Return the relay's `statistics` with the holder's figures."""
         return statistics
 
     def handle_new_head(self, time: float) -> None:
@@ -100,12 +100,21 @@ class Relay:
         self._prefetcher = SnapshotPrefetcher(modality, self.downloader, snapshots)
         self.rivals = Rivals(self.state, channel, self.store)
         self._uploader = uploader
-        self._deletion_survey = DeletionSurvey()
         self.quarantine = Quarantine(context.config.id, sensor, channel.port)
         self.inspector = Inspector(modality, channel, self.store, self.accumulator, self.quarantine)
         self.revert_orders = RevertOrders(fleet.authority_key, self.state, channel)
+        # A log can restart within one process, and its grant ids must not repeat.
+        echo_generator = random.Random(f"{context.random_seed}/{sensor}/{time}")
         self.echo = Echo(
-            modality, sensor, channel, self.store, self.accumulator, self.inspector, self.generator, self.state.position
+            modality,
+            sensor,
+            self.state,
+            channel,
+            self.store,
+            self.accumulator,
+            self.inspector,
+            echo_generator,
+            self._create_report,
         )
         self.echo.handle_sent_survey = self.downloader.subscribe_subtree
 
@@ -146,17 +155,18 @@ class Relay:
             case SumRequest():
                 self.echo.receive_request(peer_id, message, time)
             case Offer():
-                self.echo.receive_offer(peer_id, message, self.state.is_collecting, time)
+                self.echo.receive_offer(peer_id, message, time)
             case DeletionReport():
                 self._add_deletions(message.records, time)
             case RivalReport():
                 self.rivals.observe_head(message.head, time)
             case Rejection():
                 self.echo.receive_rejection(peer_id, message, time)
-            case RouteQuery() if message.head_hash == self.state.position.head.hash:
-                if not (self.quarantine.is_summing_suspended(time) or is_beyond_horizon(self.state.position)):
-                    self.echo.router.receive_query(peer_id, message, time)
-            case Route() if message.head_hash == self.state.position.head.hash:
+            case Release():
+                self.echo.receive_release(peer_id, message, time)
+            case RouteQuery():
+                self.echo.receive_query(peer_id, message, time)
+            case Route():
                 self.echo.receive_route(peer_id, message, time)
             case Complaint():
                 self.inspector.receive_complaint(peer_id, message, time)
@@ -173,29 +183,25 @@ class Relay:
             self.state.abandon_head(time)
             self.start_flood(time)
             expiry_time = inf
-        offer_time, batch_time = inf, self.flood.announce_batch(time)
-        if not self.state.is_collecting:
-            offer_time = self.echo.send_sums(participant.is_contribution_pending(), self.create_statistics, time)
-        request_time = min(self.echo.send_requests(time), self.downloader.send_requests(time))
-        self.timer = min(expiry_time, offer_time, batch_time, request_time, participant.get_timer())
+        batch_time = self.flood.announce_batch(time)
+        sum_time = self.echo.run_due_work(participant.is_contribution_pending(), time)
+        request_time = self.downloader.send_requests(time)
+        self.timer = min(expiry_time, sum_time, batch_time, request_time, participant.get_timer())
 
-    def create_statistics(self, time: float) -> SubtreeStatistics:
-        """Remove the children's statistics, and return them merged with this node's."""
+    def _create_report(self, time: float) -> SubtreeStatistics:
+        """Return this node's own part of the head's survey."""
         self.inspector.finish_trace(time)
-        below = SubtreeStatistics(
+        statistics = SubtreeStatistics(
             needs_snapshot=self.downloader.is_snapshot_needed(time),
             overloaded_count=self._uploader.count_overloaded_peers(time),
             max_factor_bytes=self._uploader.compute_max_factor_bytes(time),
             waiting_count=self._uploader.update_congestion(time),
         )
-        statistics = self._participant.extend_statistics(self.echo.take_statistics().merge(below), time)
-        survey, head = self._deletion_survey, self.state.position.head
-        statistics = survey.assign_round(statistics, head)
-        return survey.add_collected_sums(statistics, head) if self.state.is_collecting else statistics
+        return self._participant.extend_statistics(statistics, time)
 
     def start_flood(self, time: float) -> None:
         """Start the round of a head that `state` has just taken."""
-        self.echo.start_position(self.state.position)
+        self.echo.start_position(self.state.position, time)
         self.downloader.start_position(time)
         self._participant.handle_new_head(time)
         self._update_prefetch(time)

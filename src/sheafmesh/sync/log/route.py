@@ -2,8 +2,12 @@
 
 A *path* is the 2-byte tags of a node and of its next few hops toward the sequencer, and a *link* is two such tags.
 Announcements carry their sender's path, and offers and queries the links that have failed, so a node knows which
-neighbours' routes avoid them. A node without such a neighbour sends a `RouteQuery`. Nodes whose routes it breaks pass
-it on, up to a hop limit that grows with each query, and the first `Route` returns along the way that the query took.
+neighbours' routes avoid them.
+
+- A node without such a neighbour sends a `RouteQuery`. Nodes whose routes it breaks pass it on, up to a hop limit that
+  grows with each query, and the first `Route` returns along the way that the query took.
+- A *route wave* is a flood of `Route` messages from the node at which the sums end. It replaces all routes by ones
+  that avoid the failed links. So it finds the long detours, and turns the routes toward a successor.
 """
 
 import zlib
@@ -12,31 +16,43 @@ from math import inf
 
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry
-from sheafmesh.sync.log.messages import Announcement, Route, RouteQuery
-from sheafmesh.sync.log.parameters import ROUTES
+from sheafmesh.sync.log.messages import MAX_WAVE_INDEX, Announcement, Route, RouteQuery
+from sheafmesh.sync.log.parameters import FLOOD, ROUTES
 from sheafmesh.sync.log.state import FloodPosition
+from sheafmesh.sync.log.store import put_item
 
 _TAG_BYTES = 2
 
 
 def extend_path(node_id: str, head: Entry, path: bytes = b"") -> bytes:
-    """Return the path of a node whose next hop has `path`. Tags depend on `head`, so a collision lasts one round."""
+    """Return the path of a node whose next hop has `path`. Tags depend on `head`, so a collision lasts one step."""
     tag = (zlib.crc32(node_id.encode()) * (int.from_bytes(head.hash) | 1)) % 2**64 >> 64 - 8 * _TAG_BYTES
     return (tag.to_bytes(_TAG_BYTES) + path)[: _TAG_BYTES * ROUTES.path_node_count]
 
 
 class Router:
-    """One node's route for the sums of one head. `next_hop` is None at the sequencer, and while no route is known."""
+    """One node's route for the sums of one head. `next_hop` is None where they end, and while no route is known.
+
+    `path_delay` is that of the flood, which is wave 0, or of the latest wave.
+    """
 
     def __init__(
         self, modality: int, position: FloodPosition, channel: Channel, avoided_peers: Collection[str] = ()
     ) -> None:
-        self.next_hop = next((peer_id for peer_id in position.upstream[:1] if peer_id not in avoided_peers), None)
+        self.path_delay, self.wave_index = position.path_delay, 0
+        self.wave_time = inf
+        """When to call `forward_wave`."""
         self._modality = modality
         self._position = position
         self._channel = channel
         self._avoided_peers = avoided_peers
-        self._path, self._path_delay = position.path, position.path_delay
+        self._tag = position.path[:_TAG_BYTES]
+        self._path, self._route_delay = position.path, position.path_delay
+        # The flood of a handover leads to the old sequencer, so only the successor's wave gives routes.
+        self._is_handover = position.head.fields.successor is not None
+        self._is_root = not (position.upstream or self._is_handover)
+        self._parent_id = next(iter(position.upstream), None) if not self._is_handover else None
+        self.next_hop = None if self._parent_id in avoided_peers else self._parent_id
         self._peer_routes: dict[str, Announcement | Route] = {}
         self._failed_links: list[bytes] = []
         self._asking_peers: list[str] = []
@@ -54,56 +70,57 @@ class Router:
         return (*self._failed_links[:1], *self._failed_links[1:][-1:])
 
     def find_route(self, time: float) -> bool:
-        """Replace a lost route by the shortest usable one, answer the open queries, and return whether there is one."""
-        position, own_tag = self._position, self._position.path[:_TAG_BYTES]
-        if self.next_hop is None and position.upstream:
-            delays = {
-                peer_id: route.path_delay
+        """Replace a lost route by the best usable one, answer the open queries, and return whether there is one."""
+        if not self._is_root and (self.next_hop is None or self._has_failed_recently(self.next_hop, time)):
+            orders = {
+                peer_id: (self._has_failed_recently(peer_id, time), route.path_delay)
                 for peer_id, route in self._peer_routes.items()
-                if own_tag not in route.path and not self._has_failed(own_tag + route.path)
+                if self._tag not in route.path and not self._has_failed(self._tag + route.path)
             }
-            if not delays:
+            if orders:
+                self._take_route(min(orders, key=orders.__getitem__))
+            elif self.next_hop is None:
                 return False
-            self.next_hop = min(delays, key=delays.__getitem__)
-            self._path = (own_tag + self._peer_routes[self.next_hop].path)[: _TAG_BYTES * ROUTES.path_node_count]
-            self._path_delay = self._channel.add_hop_delay(delays[self.next_hop], position.head)
-            self._hop_limit, self._search_count = -1, 0
         for peer_id in self._asking_peers:
             if peer_id != self.next_hop:
-                route = Route(self._modality, position.head.hash, self._path_delay, self._path)
-                self._channel.send_message(peer_id, route, time)
+                self._send_route(peer_id, time, is_reply=True)
         self._asking_peers = []
         return True
 
-    def search_route(self, contributor_count: int, time: float) -> tuple[str | None, float]:
-        """Send the next query, or else name an upstream neighbour to try again. Also return how long to wait."""
-        mean_count = self._position.head.fields.mean_contributor_count
-        if contributor_count <= min(ROUTES.max_unrouted_count, ROUTES.max_unrouted_fraction * mean_count):
+    def search_route(self, max_hop_limit: int, time: float) -> tuple[str | None, float]:
+        """Send the next query, or else name an upstream neighbour to try again. Also return how long to wait.
+
+        A negative `max_hop_limit` stands for a sum that is worth no query.
+        """
+        if self._is_handover and not self.wave_index and time < self._position.arrival_time + ROUTES.wave_wait_rounds:
+            return None, self._position.arrival_time + ROUTES.wave_wait_rounds - time
+        if max_hop_limit < 0 or self._hop_limit >= max_hop_limit:
             self._search_count = max(self._search_count, len(ROUTES.hop_limits))
         self._search_count += 1
         if self.is_exhausted:
-            # An outage may end, and one hop upstream is progress even if the sum then waits for the next round.
-            retry_index, upstream = self._search_count - len(ROUTES.hop_limits) - 1, self._position.upstream
+            # An outage may end, and one hop upstream is progress even if the sum then waits for the next entry.
+            retry_index = self._search_count - len(ROUTES.hop_limits) - 1
+            upstream = [self._parent_id] if self.wave_index or self._is_handover else list(self._position.upstream)
             timeout = self._channel.compute_timeout(ROUTES.retry_backoff_steps + retry_index)
-            return upstream[retry_index % len(upstream)], timeout
-        hop_limit = max(ROUTES.hop_limits[self._search_count - 1], contributor_count >= ROUTES.wide_query_count)
-        self._send_query(min(int(hop_limit), contributor_count), time)
+            return upstream[retry_index % len(upstream)], min(timeout, ROUTES.max_retry_rounds)
+        self._send_query(min(ROUTES.hop_limits[self._search_count - 1], max_hop_limit), time)
         return None, self._channel.compute_timeout() * (1 + ROUTES.query_hop_timeouts * self._hop_limit)
 
-    def record_failure(self) -> None:
-        """Note that the next hop is silent, or has rejected a sum."""
-        if self.next_hop is not None:
-            self._add_failed_links([self._path[: 2 * _TAG_BYTES]])
+    def record_failure(self, peer_id: str, time: float) -> None:
+        """Note that a neighbour is silent, or has released a sum."""
+        put_item(self._channel.failure_times, peer_id, time, FLOOD.max_neighbor_count)
+        self._add_failed_links([self._get_link(peer_id)])
 
     def record_route(self, peer_id: str, route: Announcement | Route) -> None:
         """Take a neighbour's route for this head."""
-        if peer_id not in self._avoided_peers:
-            self._peer_routes[peer_id] = route
+        if peer_id not in self._avoided_peers and (isinstance(route, Route) or not self._is_handover):
+            put_item(self._peer_routes, peer_id, route, FLOOD.max_neighbor_count)
 
     def confirm_peer(self, peer_id: str) -> None:
         """Note that a neighbour has answered, so that its link works in both directions."""
-        if route := self._peer_routes.get(peer_id):
-            link = self._position.path[:_TAG_BYTES] + route.path[:_TAG_BYTES]
+        self._channel.failure_times.pop(peer_id, None)
+        if self._failed_links:
+            link = self._get_link(peer_id)
             self._failed_links = [other for other in self._failed_links if other != link]
 
     def exclude_peer(self, peer_id: str, failed_links: Collection[bytes]) -> None:
@@ -111,7 +128,7 @@ class Router:
         self._peer_routes.pop(peer_id, None)
         self._add_failed_links(failed_links)
         if peer_id == self.next_hop:
-            self.record_failure()
+            self._add_failed_links([self._get_link(peer_id)])
 
     def receive_query(self, peer_id: str, query: RouteQuery, time: float) -> None:
         """Answer with this node's route, now or once it has found one."""
@@ -123,7 +140,9 @@ class Router:
             self._send_query(hop_limit, time)
 
     def receive_route(self, peer_id: str, route: Route, time: float) -> float:
-        """Take an answer to a query, and return when to choose among the answers to this node's own query."""
+        """Take an answer to a query, or a wave. Return when this node should choose its next hop again."""
+        if not route.is_reply:
+            return self._receive_wave(peer_id, route, time)
         self.record_route(peer_id, route)
         self.confirm_peer(peer_id)
         if self._search_count:
@@ -131,14 +150,66 @@ class Router:
         self.find_route(time)
         return inf
 
+    def start_wave(self, time: float) -> None:
+        """Make this node the end of all routes, and flood that."""
+        if self.wave_index < MAX_WAVE_INDEX:
+            self.wave_index, self._is_root, self.next_hop = self.wave_index + 1, True, None
+            self._path, self._peer_routes = self._tag, {}
+            self.path_delay = self._route_delay = 0
+            self.forward_wave(time)
+
+    def forward_wave(self, time: float) -> None:
+        """Send this node's route to the neighbours that have not sent theirs."""
+        self.wave_time = inf
+        if self.find_route(time):
+            for peer_id in self._channel.port.get_live_peers():
+                if peer_id not in self._peer_routes:
+                    self._send_route(peer_id, time, is_reply=False)
+
+    def _receive_wave(self, peer_id: str, route: Route, time: float) -> float:
+        """A slow node holds a wave longer, so the first to arrive has come over a fast path for sums."""
+        is_usable = peer_id not in self._avoided_peers and self._get_link(peer_id) not in self._failed_links
+        if self._is_root or not is_usable or route.wave_index < self.wave_index:
+            return inf
+        if route.wave_index > self.wave_index:
+            own_links = [link for link in self._failed_links if link.startswith(self._tag)]
+            self.wave_index, self._peer_routes, self._failed_links = route.wave_index, {}, own_links
+            self.wave_time = time + ROUTES.wave_hold_fraction * self._channel.estimate_sum_rounds(self._position.head)
+            self.next_hop = None
+        self.record_route(peer_id, route)
+        is_shorter = self._channel.add_hop_delay(route.path_delay, self._position.head) < self._route_delay
+        if self._tag in route.path or (self.next_hop and not (is_shorter and self.wave_time < inf)):
+            return inf
+        self._take_route(peer_id)
+        self._parent_id, self.path_delay = peer_id, self._route_delay
+        return time
+
+    def _take_route(self, peer_id: str) -> None:
+        route, self.next_hop = self._peer_routes[peer_id], peer_id
+        self._path = (self._tag + route.path)[: _TAG_BYTES * ROUTES.path_node_count]
+        self._route_delay = self._channel.add_hop_delay(route.path_delay, self._position.head)
+        self._hop_limit, self._search_count = -1, 0
+
+    def _get_link(self, peer_id: str) -> bytes:
+        return self._tag + extend_path(peer_id, self._position.head)
+
     def _has_failed(self, path: bytes) -> bool:
         return any(link in path for link in self._failed_links)
+
+    def _has_failed_recently(self, peer_id: str, time: float) -> bool:
+        """Return whether the link to a neighbour has just failed for any log."""
+        return time < self._channel.failure_times.get(peer_id, -inf) + ROUTES.failure_memory_rounds
 
     def _add_failed_links(self, links: Collection[bytes]) -> None:
         if links:
             self._failed_links = [*dict.fromkeys([*self._failed_links, *links])][-ROUTES.max_failed_link_count :]
             if self._has_failed(self._path):
                 self.next_hop = None
+
+    def _send_route(self, peer_id: str, time: float, is_reply: bool) -> None:
+        head_hash = self._position.head.hash
+        route = Route(self._modality, head_hash, self._route_delay, self._path, self.wave_index, is_reply)
+        self._channel.send_message(peer_id, route, time)
 
     def _send_query(self, hop_limit: int, time: float) -> None:
         self._hop_limit = hop_limit

@@ -1,49 +1,88 @@
-"""When a node stops waiting for its children, so that its sum still reaches the sequencer in this round."""
+"""The timing of a step: when each node sends its sum, and when the sequencer appends the next entry.
 
-from math import inf
+An entry names a *slot*: the time after its append by which most members' sums can be at the sequencer. A node sends
+at the slot less its own way up, so the sums of a subtree meet and travel as one. The sequencer appends at the start of
+the next round if the slot is before that. Otherwise it waits for a *quorum* of the cohort's weight, so a deep mesh or
+a slow job lengthens a step, and does not empty it. journal/quorum-steps.md has the measurements.
+"""
 
-from sheafmesh.sync.log.entry import FRACTION_UNITS
-from sheafmesh.sync.log.parameters import SUMS
-from sheafmesh.sync.log.state import FloodPosition
+from math import ceil
+from typing import NamedTuple
+
+from sheafmesh.sync.log.entry import FRACTION_UNITS, EntryFields, StepTiming
+from sheafmesh.sync.log.parameters import STEP
+from sheafmesh.sync.log.return_times import ReturnTimes
 
 
-def is_beyond_horizon(position: FloodPosition) -> bool:
-    """Return whether this node's sum would be late, in a fleet that has enough contributors without it."""
-    return_phase = position.arrival_delay + position.collection_rounds + _compute_return_rounds(position.path_delay)
-    return return_phase > SUMS.latest_deadline_phase and position.head.fields.has_sufficient_contributors
+class SendTimes(NamedTuple):
+    """A node sends at `first_time`. A sum that leaves it by `last_time` delays no entry."""
+
+    first_time: float
+    last_time: float
+
+    def get_deadline(self, ready_time: float) -> float:
+        """Return when to send a sum that exists from `ready_time` on.
+
+        Late sums leave on a grid that is the same at all nodes, apart from their path delays. So they meet too.
+        """
+        if ready_time <= self.first_time:
+            return self.first_time
+        interval_count = max(0, ceil((ready_time - self.last_time) / STEP.late_sum_interval_rounds))
+        return self.last_time + interval_count * STEP.late_sum_interval_rounds
+
+    def get_survey_deadline(self, ready_time: float) -> float:
+        """Return when to send a survey without a sum. A late one waits for its subtree, and joins a later step."""
+        if ready_time <= self.first_time:
+            return self.first_time
+        return self.last_time + max(0, ceil(ready_time - self.last_time))
 
 
-def compute_deadline(position: FloodPosition) -> float:
-    """Return when to stop waiting for children: as early as the deepest holders allow, since links keep failing.
+def compute_return_rounds(path_delay: int) -> float:
+    """Return the time that the schedule allows a sum from a node with `path_delay`."""
+    return STEP.return_factor * path_delay / FRACTION_UNITS
 
-    A node that got the entry too late for that takes the last moment at which its sum is still on time.
+
+def compute_send_times(head: EntryFields, path_delay: int) -> SendTimes:
+    """Return the times of a node with `path_delay`. Half of a short step's spare time is left for repairs."""
+    slot_time = head.append_time + head.timing.slot_rounds
+    last_arrival_time = max(slot_time, head.earliest_next_time - STEP.arrival_margin_rounds)
+    first_arrival_time = (slot_time + last_arrival_time) / 2
+    return_rounds = compute_return_rounds(path_delay)
+    return SendTimes(first_arrival_time - return_rounds, last_arrival_time - return_rounds)
+
+
+def compute_append_time(head: EntryFields, arrived_weight: int) -> float:
+    """Return when the entry after `head` is due, if members with `arrived_weight` have contributed to it.
+
+    The smaller the missing part of the quorum, the shorter the wait for it. So an overestimated cohort costs little.
     """
-    mean_delay = position.head.fields.mean_path_delay or FRACTION_UNITS
-    root_deadline = SUMS.earliest_deadline_phase + position.collection_rounds
-    root_deadline += _compute_return_rounds(SUMS.depth_factor * mean_delay)
-    return_rounds = _compute_return_rounds(position.path_delay)
-    if root_deadline - return_rounds < position.arrival_delay + position.collection_rounds:
-        root_deadline = SUMS.latest_deadline_phase
-    deadline = min(root_deadline, SUMS.latest_deadline_phase) - return_rounds
-    earliest = position.arrival_time + SUMS.min_collection_rounds
-    fields = position.head.fields
-    last_time = fields.round + SUMS.last_arrival_phase - position.path_delay / FRACTION_UNITS
-    if fields.round + deadline < earliest < last_time and not fields.is_large_fleet:
-        return last_time
-    return earliest + min((deadline - earliest) % 1, SUMS.max_collection_rounds)
+    quorum_weight = STEP.quorum_fraction * head.timing.cohort_weight
+    missing_fraction = max(0.0, 1 - arrived_weight / quorum_weight) if quorum_weight else 0.0
+    slot_time = head.append_time + head.timing.slot_rounds
+    wait_rounds = missing_fraction**STEP.wait_exponent * (head.timing.max_step_rounds - head.timing.slot_rounds)
+    return max(head.earliest_next_time, slot_time + wait_rounds)
 
 
-def compute_last_send_time(position: FloodPosition) -> float:
-    """Return the time after which a sum would be late even without a failure, if the fleet drops late sums."""
-    fields = position.head.fields
-    return_rounds = SUMS.min_return_factor * position.path_delay / FRACTION_UNITS
-    return fields.round + SUMS.last_arrival_phase - return_rounds if fields.has_sufficient_contributors else inf
+def estimate_append_time(head: EntryFields) -> float:
+    """Return the time by which the entry after `head` has usually been appended."""
+    return compute_append_time(head, head.timing.cohort_weight // 2)
 
 
-def compute_contribution_deadline(position: FloodPosition, deadline: float) -> float:
-    """Return when this node's own update must exist to count in the round of `deadline`, if only in a further sum."""
-    return max(deadline, deadline // 1 + SUMS.latest_deadline_phase - _compute_return_rounds(position.path_delay))
-
-
-def _compute_return_rounds(path_delay: float) -> float:
-    return SUMS.return_factor * path_delay / FRACTION_UNITS
+def choose_timing(
+    parent: StepTiming, return_times: ReturnTimes, cohort_weight: float, time: float, max_stale_rounds: int
+) -> StepTiming:
+    """Return the timing of an entry that is appended at `time`. Its sums must not be stale when the step ends."""
+    slot_rounds = return_times.compute_quantile(STEP.slot_quantile) + STEP.slot_margin_rounds
+    if not return_times.values:
+        slot_rounds = parent.slot_rounds if cohort_weight else 0.0
+    elif slot_rounds < parent.slot_rounds:  # A slot that is too early costs more than one that is too late.
+        slot_rounds = (slot_rounds + parent.slot_rounds) / 2
+    limit_rounds = max(1, min(STEP.max_step_rounds, max_stale_rounds - 1))
+    slot_rounds = min(max(slot_rounds, STEP.min_slot_rounds), STEP.max_slot_fraction * limit_rounds)
+    max_step_rounds = min(STEP.max_step_slot_ratio * slot_rounds, limit_rounds)
+    return StepTiming(
+        append_phase=min(int(time % 1 * FRACTION_UNITS), FRACTION_UNITS - 1),
+        slot=round(slot_rounds * FRACTION_UNITS),
+        max_step=round(max_step_rounds * FRACTION_UNITS),
+        cohort_weight=round(cohort_weight),
+    )

@@ -1,4 +1,4 @@
-"""Appends a holder's entries: in every round while it is the sequencer, and otherwise when its election is due."""
+"""Appends a holder's entries: after each step while it is the sequencer, and otherwise when its election is due."""
 
 from functools import partial
 from math import inf
@@ -9,10 +9,12 @@ from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.election import Election
 from sheafmesh.sync.log.entry_size import compute_modality_budget_bytes
 from sheafmesh.sync.log.messages import RevertOrder, SubtreeStatistics
-from sheafmesh.sync.log.parameters import CHECKS, ELECTION, FLOOD
+from sheafmesh.sync.log.parameters import CHECKS, ELECTION, FLOOD, ROUTES, SUMS
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.route import extend_path
+from sheafmesh.sync.log.schedule import compute_append_time
 from sheafmesh.sync.log.state import Role
+from sheafmesh.sync.log.sums import Part
 from sheafmesh.sync.log.tally import OrderTarget, Revert, Tally, is_revert_due
 from sheafmesh.sync.log.voter import Voter
 
@@ -29,6 +31,7 @@ class Sequencer:
         self._order_survey_count = 0
         self._was_quarantined = False  # When it began its latest entry.
         self._remaining_poll_count = 0
+        self._wave_time = inf
         self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
         self.election = Election(config, relay.channel, relay.flood.timeout, relay.generator)
         self._builder = EntryBuilder(
@@ -43,11 +46,16 @@ class Sequencer:
         )
 
     def get_timer(self) -> float:
-        """Return when `append_if_due` next has work.
+        """Return when `run_due_work` next has work."""
+        return min(self._get_append_time(), self._wave_time if self._relay.state.is_collecting else inf)
 
-        A quarantined holder first lets the others elect a sequencer, which is better placed than a successor.
-        """
+    def _get_append_time(self) -> float:
+        """A quarantined holder first lets the others elect a sequencer, which is better placed than a successor."""
         append_time = max(self.election.append_time, self._replaced_until)
+        if self._relay.state.is_collecting:
+            head = self._relay.state.position.head
+            arrived_weight = self._relay.accumulator.get_punctual_weight(head)
+            append_time = max(append_time, compute_append_time(head.fields, arrived_weight))
         if not (self._was_quarantined and self._relay.state.role is Role.SEQUENCER):
             election_time = self._relay.state.position.timeout_start_time + ELECTION.min_partition_timeout_rounds + 1
             append_time = max(append_time, min(election_time, self._relay.quarantine.end_time))
@@ -67,10 +75,30 @@ class Sequencer:
         self.election.schedule_for_position(state.position, state.role is Role.SEQUENCER)
         if not state.position.is_flooded:
             self.election.schedule_at(time, 1.0)
+        fields = state.position.head.fields
+        self._wave_time = time if fields.successor == state.node_id else self._get_repair_time()
 
-    def append_if_due(self, time: float) -> None:
+    def _get_repair_time(self) -> float:
+        """Return when a missing quorum suggests that sums have no route."""
+        fields = self._relay.state.position.head.fields
+        slot_time = fields.append_time + fields.timing.slot_rounds
+        return max(fields.earliest_next_time, slot_time + ROUTES.wave_delay_rounds)
+
+    def run_due_work(self, time: float) -> None:
+        """Start a route wave, or append an entry."""
+        state = self._relay.state
+        if time >= self._wave_time and state.is_collecting:
+            is_first_wave = state.role is Role.SUCCESSOR and not self._relay.echo.router.wave_index
+            end_time = min(self._get_append_time(), state.position.head.fields.latest_next_time)
+            if is_first_wave or end_time > time + ROUTES.wave_delay_rounds:
+                self._relay.channel.port.count_event("route_waves")
+                self._relay.echo.router.start_wave(time)
+            self._wave_time = max(self._get_repair_time(), time + ROUTES.wave_interval_rounds)
+        self._append_if_due(time)
+
+    def _append_if_due(self, time: float) -> None:
         """Append an entry, or first poll for one that was lost."""
-        if time >= self.get_timer():
+        if time >= self._get_append_time():
             relay = self._relay
             backup_time = relay.state.position.timeout_start_time + ELECTION.backup_timeout_rounds
             if time < backup_time and not relay.state.is_collecting and relay.flood.is_head_extended():
@@ -90,19 +118,20 @@ class Sequencer:
         An older log has probably not arrived yet. A second entry would outrank its first, and flood the surroundings.
         """
         position, head = self._relay.state.position, self._relay.state.position.head
-        is_small = self._relay.echo.surveyed_holder_count < ELECTION.min_new_log_holder_count
+        is_small = self._relay.echo.surveys.holder_count < ELECTION.min_new_log_holder_count
         is_new = head.index == 1 and head.fields.is_broadcast and time < position.arrival_time + 1
         return is_new and is_small and self._relay.state.is_collecting
 
-    def _update_outage(self, statistics: SubtreeStatistics, weight: int) -> bool:
+    def _update_outage(self, statistics: SubtreeStatistics, total: Part | None) -> bool:
         """Return whether most of the holders' weight is missing, for too short a time to have elected a sequencer.
 
         Steps without those holders would use up the rate schedule of the branch to which they return.
         """
         fields, known = self._relay.state.position.head.fields, self._known_statistics
-        # One survey can count a subtree several times.
+        weight, contributor_count = (total.weight, total.contributor_count) if total else (0, 0)
         known_weight = min(known.labels.stored_weight, fields.progress.known_stored_weight)
-        is_minority = 2 * statistics.labels.stored_weight < known_weight and not fields.has_sufficient_contributors
+        is_minority = 2 * statistics.labels.stored_weight < known_weight
+        is_minority &= contributor_count < SUMS.sufficient_contributor_count
         is_minority &= statistics.holder_count < known.holder_count or self._outage_entry_count > 0
         # Holders return to the survey before their contributions do.
         is_minority |= self._outage_entry_count > 0 and 2 * weight < fields.progress.mean_weight
@@ -146,7 +175,7 @@ class Sequencer:
             relay.channel.port.count_event("elections")
         elif role is Role.SUCCESSOR:
             relay.channel.port.count_event("handovers")
-        statistics = relay.create_statistics(time)
+        statistics = relay.echo.finish_survey(time)
         # After a partition many holders can time out together. Their entries are empty, so forks cost little.
         is_usable = relay.accumulator.discard_unusable(position.head, time) and position.is_flooded
         is_recent = role is not Role.FOLLOWER or time - position.arrival_time < ELECTION.min_partition_timeout_rounds
@@ -154,7 +183,7 @@ class Sequencer:
         if total is not None and not relay.inspector.verify_total(total, time):
             total = None
         outage_entry_count = self._outage_entry_count
-        is_outage = self._update_outage(statistics, total.weight if total else 0)
+        is_outage = self._update_outage(statistics, total)
         # No other holder may be able to append, so a quarantined one appends empty entries until it has a successor.
         is_quarantined = relay.quarantine.get_fault(time) is not None
         self._builder.is_outage = is_quarantined or (is_outage and role is Role.SEQUENCER)

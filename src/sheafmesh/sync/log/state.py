@@ -7,8 +7,8 @@ The *tip* is the last entry of a holder's chain.
     RELAY        the node lacks the sensor                     never                    passes them on
     CATCHING_UP  the tip is not the head                       never                    passes them on
     FOLLOWER     the tip is the head                           after a timeout          adds its own, passes them on
-    SUCCESSOR    and the head names this node as successor     in the next round        adds its own, keeps them
-    SEQUENCER    and this process appended the head            in the next round        adds its own, keeps them
+    SUCCESSOR    and the head names this node as successor     when the step ends       adds its own, keeps them
+    SEQUENCER    and this process appended the head            when the step ends       adds its own, keeps them
 
 `set_flood_position` makes a holder CATCHING_UP, since its chain lacks the new head. `set_tip` ends that once the chain
 has reached the head, which is at once if the head extends the tip.
@@ -21,7 +21,6 @@ Invariants:
 
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from math import inf
 
 from sheafmesh.sync.log.entry import GENESIS, Entry
 
@@ -43,7 +42,7 @@ class FloodPosition:
     `holder_depth` counts the holders from the sequencer (0) down to this node, and `path_delay` is the time that a sum
     takes on that path, as a `Fraction`. `fetch_depth` counts the hops up to a node that had the whole entry.
     `upstream` starts with the parent and is empty at the root. `served_peers` are sent the entry, and `finished_peers`
-    have returned their sums. `invitation_time` is when this node last announced the head or admitted a child.
+    have offered their sums.
     `one_way_rounds` is the greatest age of a standing request on the path, whose link may have failed upstream since.
     """
 
@@ -56,20 +55,18 @@ class FloodPosition:
     is_flooded: bool = True
     served_peers: set[str] = field(default_factory=set)
     finished_peers: set[str] = field(default_factory=set)
-    invitation_time: float = -inf
     fetch_depth: int = 0
     one_way_rounds: int = 0
     path: bytes = b""  # See `route.py`.
-    collection_rounds: float = 0.0  # From the arrival until this node can have trained.
 
     @property
     def arrival_delay(self) -> float:
-        return max(0.0, self.arrival_time - self.head.fields.round)
+        return max(0.0, self.arrival_time - self.head.fields.append_time)
 
     @property
     def timeout_start_time(self) -> float:
-        """The time from which all timeouts for the next entry count: the arrival, plus the head's skipped rounds."""
-        return self.arrival_time + max(0, self.head.fields.skipped_round_count - int(self.arrival_delay))
+        """The time from which all timeouts for the next entry count: the arrival, plus what the step may add."""
+        return self.arrival_time + max(0.0, self.head.fields.extra_step_rounds - int(self.arrival_delay))
 
 
 class LogState:
@@ -81,6 +78,10 @@ class LogState:
         self.node_id = node_id
         self._tip: Entry | None = None
         self._appended_hash = b""
+
+    @property
+    def is_holder(self) -> bool:
+        return self.role is not Role.RELAY
 
     @property
     def is_at_head(self) -> bool:

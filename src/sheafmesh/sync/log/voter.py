@@ -48,12 +48,16 @@ class Voter:
         self._point_step_counts = {index: known[index] for index in indices if index in known}
         if update is None:
             return
-        size = compute_update_size(update.delta, self._relay.store.codec.layout)
-        self._size_level = encode_size(size) if size else None
-        self._relay.inspector.is_own_update_descending = update.is_descending
+        self.record_update(update, time)
         if update.error_ratio is not None:
             freshness = tip.fields.progress.freshness
             self._votes = VoteTally.create(tip.index, update.error_ratio, update.label_count, freshness)
+
+    def record_update(self, update: EncoderUpdate, time: float) -> None:
+        """Take the size of an update and the verdict on it."""
+        size = compute_update_size(update.delta, self._relay.store.codec.layout)
+        self._size_level = encode_size(size) if size else None
+        self._relay.inspector.is_own_update_descending = update.is_descending
         if update.verdict is UpdateVerdict.FAULTY:
             self._relay.quarantine.record_failure(Fault.HARMFUL_UPDATE, time)
 

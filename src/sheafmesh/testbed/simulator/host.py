@@ -10,12 +10,13 @@ from collections import deque
 from collections.abc import Callable
 from enum import StrEnum
 from functools import partial
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.mesh.blobs import MemoryBlobStore
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.model.reservoir import MAX_ROW_RATE_HZ
+from sheafmesh.model.state import UpdateResult
 from sheafmesh.node.core import JobResult, Node
 from sheafmesh.node.slot_backup import decode_backup
 from sheafmesh.node.status import NodeStatus
@@ -35,6 +36,8 @@ MIN_UPDATE_BYTES = 256
 MAX_TIMERS_PER_INSTANT = 1000
 # Above the numbers of a scenario's own samples.
 FIRST_EXTRA_SAMPLE_NUMBER = 10**9
+
+_Result = TypeVar("_Result")
 
 
 class CrashPoint(StrEnum):
@@ -309,9 +312,9 @@ class Host:
                 environment.send_datagram(self.index, address, data)
                 self._check_crash(CrashPoint.AFTER_SEND)
         if job := node.take_job(now):
-            run_time, finish_time = environment.timing.draw_job_times(environment.time, self._rng)
-            finish_time = max(finish_time, environment.time + self._min_job_rounds)
-            self._schedule_step(run_time, partial(self._run_job, job, finish_time))
+            self._start_job(job, self._finish_job)
+        if update_job := node.take_update_job(now):
+            self._start_job(update_job, self._finish_update_job)
         if commit := node.take_commit(now):
             self._pending_commit, self._pending_record = commit, node.create_external_record(self._read_wall_clock())
             finish_time = environment.timing.draw_commit_time(environment.time, self._rng)
@@ -330,9 +333,22 @@ class Host:
             self._timer, self._now = math.inf, max(self._now, timer)
             node.handle_timer(self._now)
 
-    def _run_job(self, job: Callable[[], JobResult], finish_time: float, node: Node) -> None:
-        self._check_crash(CrashPoint.DURING_TRAINING)
-        self._schedule_step(max(finish_time, self._environment.time), partial(self._finish_job, job()))
+    def _start_job(self, job: Callable[[], _Result], finish_job: Callable[[_Result, Node], None]) -> None:
+        """An update job is given the time of a whole round's job."""
+        environment = self._environment
+        run_time, finish_time = environment.timing.draw_job_times(environment.time, self._rng)
+        finish_time = max(finish_time, environment.time + self._min_job_rounds)
+
+        def run_job(node: Node) -> None:
+            self._check_crash(CrashPoint.DURING_TRAINING)
+            self._schedule_step(max(finish_time, environment.time), partial(finish_job, job()))
+
+        self._schedule_step(run_time, run_job)
+
+    def _finish_update_job(self, result: UpdateResult, node: Node) -> None:
+        node.finish_update_job(result, self._now)
+        self._environment.observer.observe_updates(self, self._environment.time, result)
+        self._check_crash(CrashPoint.AFTER_TRAINING)
 
     def _finish_job(self, result: JobResult, node: Node) -> None:
         node.finish_job(result, self._now)

@@ -2,7 +2,7 @@
 
 1. Nodes that report the same entry hash serve bit-identical weights.
 2. No contribution counts twice: a sum goes to one neighbour only, and the weight that a node passes on, in sums and
-   in entries, is covered by what it recently trained and was sent.
+   in entries, is covered by what it recently trained and was sent. A released sum counts as never sent.
 3. In each stable component, all holders of a modality serve one entry of one sequencer among them: within the
    reconvergence bound after each fault that no other follows so soon, and again at the end.
 """
@@ -18,13 +18,13 @@ import networkx as nx
 from sheafmesh.config import FleetDefinition
 from sheafmesh.mesh.mtu import PathMtu
 from sheafmesh.mesh.wire import FrameType, open_captured_datagram
-from sheafmesh.model.state import TrainingResult
+from sheafmesh.model.state import TrainingResult, UpdateResult
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
 from sheafmesh.node.status import NodeStatus
 from sheafmesh.storage.types import Commit, FloatArray
 from sheafmesh.sync.engine import EncoderStatus
 from sheafmesh.sync.log.entry import Entry, Kind, ObjectKey
-from sheafmesh.sync.log.messages import Chunk, decode_messages, decode_sum
+from sheafmesh.sync.log.messages import AnyMessage, Chunk, Release, decode_messages, decode_sum_body
 from sheafmesh.sync.outer import weigh_update
 from sheafmesh.testbed.checkers.catch_up import STATED_TIMEOUT_ROUNDS
 from sheafmesh.testbed.deployment import Deployment
@@ -66,6 +66,8 @@ class LogInvariants(Observer):
         self._paths: defaultdict[tuple[int, int], PathMtu] = defaultdict(PathMtu)
         self._first_training_times: dict[str | None, float] = {}
         self._sum_receivers: dict[ObjectKey, int] = {}
+        self._sum_weights: dict[tuple[int, int], int] = {}  # By receiver and grant id.
+        self._released_grants: set[tuple[int, int]] = set()
         self._served: defaultdict[str, list[tuple[float, str, EncoderStatus]]] = defaultdict(list)
 
     def observe_served_round(self, host: Host, time: float) -> None:
@@ -116,22 +118,38 @@ class LogInvariants(Observer):
             self._trained_entries[host.index].add(entry)
             self._credits[host.index, sensor].append(credit)
 
+    def observe_updates(self, host: Host, time: float, result: UpdateResult) -> None:
+        for sensor, update in result.updates.items():
+            if (entry := (sensor, result.entry_hashes[sensor])) not in self._trained_entries[host.index]:
+                self._trained_entries[host.index].add(entry)
+                self._credits[host.index, sensor].append(_Credit(time, weigh_update(update)[1]))
+
     def observe_datagram(self, sender: int, receiver: int, data: bytes, time: float, is_delivered: bool) -> None:
-        for mesh_time, chunk in self._list_chunks(sender, receiver, data):
-            kind = chunk.key[0]
-            sensor, sender_id = self._sensors[chunk.modality], self._deployment.node_ids[sender]
-            if kind is Kind.SUM and self._sum_receivers.setdefault(chunk.key, receiver) != receiver:
-                self._add_failure("double_count", time, f"{sender_id} sent one {sensor} sum to two neighbours")
-            content = self._assemble_object(sender, chunk)
-            if content is not None and kind is Kind.SUM:
-                weight = decode_sum(content).weight
+        for mesh_time, message in self._list_messages(sender, receiver, data):
+            if isinstance(message, Chunk):
+                self._observe_chunk(sender, receiver, message, mesh_time, time)
+            elif isinstance(message, Release) and (sender, message.grant_id) not in self._released_grants:
+                self._released_grants.add((sender, message.grant_id))
+                sensor, weight = self._sensors[message.modality], self._sum_weights.get((sender, message.grant_id), 0)
                 self._spend_credit(sender, sensor, weight, time)
                 self._credits[receiver, sensor].append(_Credit(time, weight))
-            elif content is not None and kind is Kind.ENTRY:
-                entry = Entry.decode(content)
-                if entry.fields.sequencer == sender_id and self._is_new_entry(entry, mesh_time, time):
-                    self._spent_entries.add(entry.hash)
-                    self._spend_credit(sender, sensor, entry.fields.weight, time)
+
+    def _observe_chunk(self, sender: int, receiver: int, chunk: Chunk, mesh_time: float, time: float) -> None:
+        kind = chunk.key[0]
+        sensor, sender_id = self._sensors[chunk.modality], self._deployment.node_ids[sender]
+        if kind is Kind.SUM and self._sum_receivers.setdefault(chunk.key, receiver) != receiver:
+            self._add_failure("double_count", time, f"{sender_id} sent one {sensor} sum to two neighbours")
+        content, grant = self._assemble_object(sender, chunk), (receiver, chunk.key[1])
+        if content is not None and kind is Kind.SUM and grant not in self._released_grants:
+            factors = decode_sum_body(content).factors
+            self._sum_weights[grant] = weight = factors.weight if factors else 0
+            self._spend_credit(sender, sensor, weight, time)
+            self._credits[receiver, sensor].append(_Credit(time, weight))
+        elif content is not None and kind is Kind.ENTRY:
+            entry = Entry.decode(content)
+            if entry.fields.sequencer == sender_id and self._is_new_entry(entry, mesh_time, time):
+                self._spent_entries.add(entry.hash)
+                self._spend_credit(sender, sensor, entry.fields.weight, time)
 
     def check_convergence(self, quiet_times: Sequence[float], bound_rounds: int) -> None:
         """Check invariant 3 after a run with no fault but plain loss for `bound_rounds` after each of `quiet_times`."""
@@ -154,7 +172,7 @@ class LogInvariants(Observer):
         age_rounds = max(mesh_time - entry.fields.round, time - self._first_training_times.get(entry.hash.hex(), time))
         return age_rounds < NEW_ENTRY_ROUNDS and entry.hash not in self._spent_entries
 
-    def _list_chunks(self, sender: int, receiver: int, data: bytes) -> Iterator[tuple[float, Chunk]]:
+    def _list_messages(self, sender: int, receiver: int, data: bytes) -> Iterator[tuple[float, AnyMessage]]:
         get_identity = self._deployment.get_identity
         try:
             packet = open_captured_datagram(data, get_identity(sender), get_identity(receiver))
@@ -164,7 +182,7 @@ class LogInvariants(Observer):
         frames = (receive_fragment(frame[1]) if frame[0] is FrameType.FRAGMENT else frame for frame in packet.frames)
         for frame_type, payload in filter(None, frames):
             messages = decode_messages(payload) if frame_type is FrameType.SYNC else ()
-            yield from ((packet.time, message) for message in messages if isinstance(message, Chunk))
+            yield from ((packet.time, message) for message in messages)
 
     def _assemble_object(self, sender: int, chunk: Chunk) -> bytes | None:
         """Return an object when the sender has sent its last missing chunk; a repeated chunk returns None."""

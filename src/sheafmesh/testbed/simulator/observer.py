@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TYPE_CHECKING
 
-from sheafmesh.model.state import TrainingResult
+from sheafmesh.model.state import TrainingResult, UpdateResult
 from sheafmesh.storage.types import Commit
 from sheafmesh.testbed.record.format import ProcessEventKind
 
@@ -35,6 +35,9 @@ class Observer:
 
     def observe_training(self, host: Host, time: float, result: TrainingResult) -> None:
         """A node has taken the result of a round's training."""
+
+    def observe_updates(self, host: Host, time: float, result: UpdateResult) -> None:
+        """A node has taken the result of an update job."""
 
     def observe_commit(self, host: Host, time: float, commit: Commit) -> None:
         """A commit became durable."""

@@ -1,0 +1,124 @@
+"""A deep mesh or a slow job lengthens a step, and a cohort of bounded size counts in it."""
+
+import dataclasses
+from itertools import groupby, pairwise
+
+import pytest
+
+from sheafmesh.sync import cohort
+from sheafmesh.sync.log import builder
+from sheafmesh.sync.log.entry import EntryFields, StepTiming
+from sheafmesh.sync.log.return_times import ReturnTimes
+from sheafmesh.sync.log.schedule import choose_timing, compute_append_time
+from tests.sync.log.support import count_events, create_line, cut_link, get_encoder_statuses, run_round
+
+pytestmark = pytest.mark.usefixtures("random_updates")
+
+HOLDER_WEIGHT = 31
+
+
+@pytest.fixture
+def steps(monkeypatch):
+    """The fields of each entry that a sequencer builds, with the weight that was trained from its parent."""
+    results, build_entry = [], builder.EntryBuilder.build_entry
+
+    def record_entry(builder, head, digest, is_new_term, total, *arguments):
+        entry = build_entry(builder, head, digest, is_new_term, total, *arguments)
+        results.append((entry.fields, total.weight - total.late_weight if total else 0))
+        return entry
+
+    monkeypatch.setattr(builder.EntryBuilder, "build_entry", record_entry)
+    return results
+
+
+def compute_step_rounds(steps):
+    return [later.append_time - earlier.append_time for (earlier, _), (later, _) in pairwise(steps)]
+
+
+def create_deep_line(node_count=24, **keys):
+    """Return a line that an entry and its sums take more than a round to cross, even from its middle."""
+    return create_line(["camera"] * node_count, round_seconds=0.8, **keys)
+
+
+def test_shallow_mesh_appends_at_the_start_of_each_round_also_without_a_quorum(steps):
+    simulation = create_line(["camera"] * 8)
+    run_round(simulation, 8)
+    for index in (1, 5):
+        cut_link(simulation, index, index + 1)
+    sequencer_id = steps[-1][0].sequencer
+    run_round(simulation, 10)
+
+    own_steps = [step for step in steps if step[0].sequencer == sequencer_id]
+    assert own_steps[-1][1] < 0.8 * own_steps[-3][0].timing.cohort_weight
+    assert compute_step_rounds(own_steps[-5:]) == [1] * 4
+    assert count_events(simulation, "handovers") == 0
+
+
+def test_deep_mesh_takes_longer_steps_with_a_quorum_and_without_an_election(steps):
+    simulation = create_deep_line()
+    run_round(simulation, 14)
+    election_count = count_events(simulation, "elections")
+    run_round(simulation, 25)
+
+    last_steps = steps[-6:]
+    assert all(1 < rounds <= 3 for rounds in compute_step_rounds(last_steps))
+    assert all(weight >= 0.75 * 24 * HOLDER_WEIGHT for _, weight in last_steps)
+    holder_counts = [fields.holder_count for fields, _ in last_steps]
+    assert 20 <= min(holder_counts) <= max(holder_counts) == 24
+    assert count_events(simulation, "elections") == election_count
+
+
+@pytest.mark.parametrize("first_index", [0, 20])
+def test_role_moves_to_the_middle_of_a_deep_mesh_and_stays(steps, first_index):
+    simulation = create_deep_line()
+    simulation.run_until(-0.5)
+    for index, host in simulation.hosts.items():
+        host.node._engine._holders["camera"].restart_timeout(-2 if index == first_index else 3)
+    run_round(simulation, 28)
+
+    terms = [node_id for node_id, _ in groupby(fields.sequencer for fields, _ in steps)]
+    assert terms[0] == simulation.hosts[first_index].id
+    assert 2 <= len(terms) <= 4
+    assert 6 <= simulation.deployment.city.index_by_id[terms[-1]] < 18
+    assert {fields.sequencer for fields, _ in steps[-6:]} == {terms[-1]}
+    assert count_events(simulation, "elections") == 1
+    counts = [fields.contributor_count for (parent, _), (fields, _) in pairwise(steps) if parent.successor]
+    assert min(counts) > 0.5 * 24  # The successor's wave turns the sums toward it.
+
+
+def test_slow_jobs_lengthen_a_step_and_do_not_empty_it(steps):
+    simulation = create_line(["camera"] * 12, round_seconds=1, job_seconds_range=[0.5, 0.5])
+    run_round(simulation, 24)
+
+    assert sum(compute_step_rounds(steps[-7:])) > 6
+    assert all(weight >= 0.75 * 12 * HOLDER_WEIGHT for _, weight in steps[-6:])
+
+
+def test_threshold_bounds_the_cohort_and_every_holder_takes_its_turn(monkeypatch, steps):
+    monkeypatch.setattr(cohort, "PARAMETERS", dataclasses.replace(cohort.PARAMETERS, member_count=10))
+    simulation = create_line(["camera"] * 40, topology="corridor")
+    run_round(simulation, 24)
+
+    counts = [fields.contributor_count for fields, _ in steps[-20:]]
+    assert 8 <= sum(counts) / len(counts) <= 12
+    assert max(counts) <= 20
+    assert len({status.sequencer for status in get_encoder_statuses(simulation).values()}) == 1
+
+
+def test_wait_for_a_quorum_shrinks_with_the_weight_that_has_arrived():
+    head = EntryFields(
+        index=9, round=20, timing=StepTiming(append_phase=500, slot=1200, max_step=2400, cohort_weight=100)
+    )
+
+    times = [compute_append_time(head, weight) for weight in (0, 40, 70, 80, 100)]
+
+    assert times[0] == pytest.approx(head.latest_next_time) == pytest.approx(22.9)
+    assert times[0] > times[1] > times[2] > times[3] == times[4] == pytest.approx(21.7)
+
+
+@pytest.mark.parametrize("max_stale_rounds", [1, 2, 4, 20])
+def test_step_ends_before_its_sums_are_stale(max_stale_rounds):
+    timing = choose_timing(StepTiming(), ReturnTimes.create(3.5, 1000, 8), 100, 20.99, max_stale_rounds)
+    head = EntryFields(index=9, round=20, timing=timing)
+
+    assert int(head.latest_next_time) - head.round <= min(max_stale_rounds, 3)

@@ -25,6 +25,7 @@ class Kind(IntEnum):
     APPEND = 2  # Sensor index, contributors, bytes of the factor, start of the entry's hash.
     JOB = 3  # At its end: milliseconds of waiting for a core, of running, and of the process's CPU while it ran.
     COMMIT = 4  # Whether a model is served; milliseconds of CPU and on the storage thread since the last commit.
+    UPDATE = 5  # Like JOB, for a cohort member's local steps between two rounds' jobs.
 
 
 VALUE_COUNT = 4

@@ -159,6 +159,14 @@ def measure_commits(trace: Trace, end_seconds: float) -> Phase:
     return Phase(name, cycles.nodes, cycles.commit - round_start, attributes)
 
 
+def measure_updates(trace: Trace, end_seconds: float) -> Phase:
+    """Return the durations of the jobs between rounds, with their waits for a core."""
+    rows = trace.select_events(Kind.UPDATE, end_seconds)
+    attributes = {"seconds of waiting for a core": rows[:, 3] / 1000, "seconds of the job": rows[:, 4] / 1000}
+    name = "A cohort member has trained between rounds, from when that was due"
+    return Phase(name, rows[:, 0], (rows[:, 3] + rows[:, 4]) / 1000, attributes)
+
+
 def measure_heals(trace: Trace) -> Iterator[Phase]:
     """Yield the times after each partition until its nodes have had an entry of the majority for every sensor."""
     city, entries = trace.run.deployment.city, trace.select_events(Kind.ENTRY)
@@ -185,5 +193,5 @@ def measure_learning(trace: Trace, score_sets: Mapping[int, ScoreSet]) -> Phase:
 
 
 def list_phases(trace: Trace, score_sets: Mapping[int, ScoreSet], end_seconds: float) -> list[Phase]:
-    rounds = measure_entries(trace, end_seconds), measure_commits(trace, end_seconds)
+    rounds = (measure(trace, end_seconds) for measure in (measure_entries, measure_updates, measure_commits))
     return [*measure_starts(trace), *rounds, *measure_heals(trace), measure_learning(trace, score_sets)]

@@ -82,6 +82,8 @@ def list_state_rows(trace: Trace, end_seconds: float) -> Iterator[Row]:
     total_seconds = (cycles.commit - cycles.previous_commit)[is_counted].sum()
     for name, seconds in states.items():
         yield name, f"{seconds[is_counted].sum() / total_seconds:.1%}"
+    update_seconds = trace.select_events(Kind.UPDATE, end_seconds)[:, 4].sum() / 1000
+    yield "Beside those: training between rounds", f"{update_seconds / total_seconds:.1%}"
     yield "Beside those: sending", f"{np.mean(trace.compute_sending_seconds(end_seconds)) / end_seconds:.1%}"
 
 
@@ -115,7 +117,7 @@ def list_main_rows(trace: Trace, phases: Sequence[Phase], end_seconds: float) ->
 
 def list_tail_rows(trace: Trace, phases: Sequence[Phase]) -> Iterator[Row]:
     """Yield how the nodes that finished a phase after the 90% differ from the others."""
-    for phase in (phase for phase in phases if len(phase.seconds)):
+    for phase in phases:
         is_last = (phase.seconds > np.quantile(phase.seconds, TAIL_QUANTILE, method="higher")) | np.isinf(phase.seconds)
         if is_last.all() or not is_last.any():
             continue
@@ -171,7 +173,7 @@ def main() -> None:
     target_round, scenario = find_rounds_to_target(run, score_sets), run.scenario
     end_round = arguments.end_round or target_round or scenario.expect.deadline_round or scenario.round_count
     end_seconds, run_seconds = end_round * trace.round_seconds, scenario.round_count * trace.round_seconds
-    phases = list_phases(trace, score_sets, end_seconds)
+    phases = [phase for phase in list_phases(trace, score_sets, end_seconds) if len(phase.seconds)]
 
     target = f"{target_round * trace.round_seconds:g} s" if target_round else f"not reached in {run_seconds:g} s"
     main_rows = ("**Time to the target**", f"**{target}**"), *list_main_rows(trace, phases, end_seconds)

@@ -17,6 +17,7 @@ import tempfile
 import time
 from array import array
 from collections.abc import Callable
+from functools import partial
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import Any
@@ -71,7 +72,8 @@ class NodeProbes:
         wrap_method(EntryBuilder, "build_entry", self._build_entry)
         wrap_method(NodeDriver, "_train_on_leased_core", self._run_job)
         wrap_method(NodeDriver, "run_on_storage_thread", self._run_on_storage_thread)
-        wrap_method(Node, "finish_job", self._finish_job)
+        wrap_method(Node, "finish_job", partial(self._finish_job, Kind.JOB))
+        wrap_method(Node, "finish_update_job", partial(self._finish_job, Kind.UPDATE))
         wrap_method(Node, "finish_commit", self._finish_commit)
 
     def _add_event(self, kind: Kind, *values: float) -> None:
@@ -113,12 +115,12 @@ class NodeProbes:
 
         return method(driver, run_timed_job)
 
-    def _finish_job(self, method: Method, node: Node, *arguments: Any) -> None:
+    def _finish_job(self, kind: Kind, method: Method, node: Node, *arguments: Any) -> None:
         """A job ends when the node gets its result, which `job_seconds_range` delays."""
         if self._job_seconds is not None:
             (request_seconds, start_seconds, cpu_seconds), self._job_seconds = self._job_seconds, None
             durations = start_seconds - request_seconds, time.monotonic() - start_seconds, cpu_seconds
-            self._add_event(Kind.JOB, *(1000 * seconds for seconds in durations))
+            self._add_event(kind, *(1000 * seconds for seconds in durations))
         method(node, *arguments)
 
     def _run_on_storage_thread(self, method: Method, driver: NodeDriver, function: Method, *arguments: Any) -> Any:

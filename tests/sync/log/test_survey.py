@@ -60,6 +60,12 @@ def test_sequencer_counts_subtrees_that_are_always_late():
     assert [result.labels.deleted.label_count for result in results] == [100, 200, *[300] * 5]
 
 
+def test_sequencer_counts_a_distant_area_without_any_holders_in_between():
+    results = run_sequencer(lambda holder_index: 3 * (holder_index >= 5), entry_count=7)
+
+    assert [result.holder_count for result in results] == [5, 5, 5, 30, 30, 30, 30]
+
+
 def test_partition_shows_in_the_next_survey():
     delays = iter([0] * 3 * HOLDER_COUNT + [0] * 5 + [99] * (HOLDER_COUNT - 5))
 

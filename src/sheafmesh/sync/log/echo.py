@@ -36,7 +36,7 @@ from sheafmesh.sync.log.messages import (
     Survey,
     decode_sum_body,
 )
-from sheafmesh.sync.log.parameters import FLOOD, ROUTES, SUMS
+from sheafmesh.sync.log.parameters import FLOOD, ROUTES, STEP, SUMS
 from sheafmesh.sync.log.route import Router
 from sheafmesh.sync.log.schedule import compute_send_times
 from sheafmesh.sync.log.state import FloodPosition, LogState
@@ -124,6 +124,10 @@ class Echo:
         job_rounds = self._channel.training_rounds if self._state.is_at_head else 0.0
         times, ready_time = self.send_times, self._position.arrival_time + job_rounds
         return times.get_deadline(ready_time)
+
+    def is_late(self, time: float) -> bool:
+        """Return whether a sum that leaves now will probably miss the next entry."""
+        return self._is_sending and time > self.send_times.last_time + STEP.arrival_margin_rounds
 
     def finish_survey(self, time: float) -> SubtreeStatistics:
         """Return the statistics for the entry that this node is about to append."""

@@ -81,6 +81,7 @@ class Holder(Participant):
         is_trained = self._state.is_at_head and time < self._labels_expiry_time
         labels = self._labels if is_trained else LabelSummary()
         membership = self._contributor.membership
+        membership.record_report(position.head, self._relay.echo.is_late(time))
         usual_delay = median_low(self._arrival_delays or [0.0])
         path_delay = self._relay.echo.router.path_delay
         return_rounds = usual_delay + self._relay.channel.training_rounds + compute_return_rounds(path_delay)
@@ -110,7 +111,7 @@ class Holder(Participant):
         return (score, self._node_id) if score else None
 
     def handle_new_head(self, time: float) -> None:
-        self._contributor.membership.start_entry()
+        self._contributor.membership.start_entry(self.head)
         if self._state.position.is_flooded:
             self._arrival_delays.append(self._state.position.arrival_delay)
         if self._relay.snapshots.get_progress_time(self._relay.modality) >= self._head_time:

@@ -128,6 +128,9 @@ class SumParameters:
     release_interval_rounds: tuple[float, ...] = (0.03, 0.3)
     max_bound_sum_count: int = 4
 
+    # The sequencer prefers a later entry's survey with this fraction of the holders of the fullest.
+    min_survey_fraction: float = 0.96
+
     max_part_count: int = 32
     # The fraction of the cohort's weight that a part needs, by how many entries it is older than the head.
     min_fractions_by_age: tuple[float, ...] = (0.0, 0.0, 0.03, 0.15)

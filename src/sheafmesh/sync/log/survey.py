@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.messages import MAX_SURVEY_COUNT, SubtreeStatistics, Survey
+from sheafmesh.sync.log.parameters import SUMS
 
 # An entry's index and term id.
 _SurveyKey = tuple[int, int]
@@ -29,7 +30,7 @@ class SurveyBuffer:
         self._head = head
         self._surveys: dict[_SurveyKey, SubtreeStatistics] = {}
         self._new_parts: dict[_SurveyKey, SubtreeStatistics] = {}  # Since the last `take_surveys` or `choose_survey`.
-        self._chosen_index = 0
+        self._late_key: _SurveyKey | None = None  # The last choice, if that had grown and was not the head's.
         self.holder_count = 0
         """The number of reports in the fullest survey."""
 
@@ -38,8 +39,6 @@ class SurveyBuffer:
 
     def set_head(self, head: Entry) -> None:
         """Drop the surveys that are too old for `head`, or for another branch."""
-        if not head.is_in_term_of(self._head):
-            self._chosen_index = 0
         self._head = head
         self._surveys = {key: survey for key, survey in self._surveys.items() if _is_on_branch(key, head)}
         self._new_parts = {key: part for key, part in self._new_parts.items() if key in self._surveys}
@@ -67,8 +66,9 @@ class SurveyBuffer:
     def choose_survey(self) -> SubtreeStatistics:
         """Return the statistics for the next entry.
 
-        The counts are those of the fullest survey to which a part has been added since the last call. That is the
-        head's in a shallow mesh, also just after a partition, and an earlier entry's in a deep one. The requests of
+        The counts are those of the latest survey that is nearly the fullest, among those that have grown since the last
+        call. That is the head's in a shallow mesh, also just after a partition, and an earlier entry's in a deep one.
+        Late parts arrive irregularly, so an earlier entry's survey also serves for one further entry. The requests of
         the holders and relays are those of all new parts.
         """
         new_parts, self._new_parts = self._new_parts, {}
@@ -76,16 +76,18 @@ class SurveyBuffer:
         for (_, term_id), part in new_parts.items():
             # A score as a successor holds only for the sequencer of its own term.
             latest = latest.merge(part if term_id == self._head.term_id else replace(part, best_holder=None))
-        keys = [key for key in new_parts if key[0] >= self._chosen_index]
+        keys = [key for key in self._surveys if key in new_parts or key == self._late_key]
         if not keys:
             return SubtreeStatistics()
-        key = max(keys, key=lambda key: (self._surveys[key].holder_count, key))
-        fullest, self._chosen_index = self._surveys[key], key[0]
+        min_holder_count = SUMS.min_survey_fraction * max(self._surveys[key].holder_count for key in keys)
+        key = max(key for key in keys if self._surveys[key].holder_count >= min_holder_count)
+        self._late_key = key if key in new_parts and key[0] < self._head.index else None
+        chosen = self._surveys[key]
         return replace(
             latest,
-            holder_count=fullest.holder_count,
-            labels=fullest.labels,
-            cohort=fullest.cohort,
-            return_times=fullest.return_times,
-            tally=replace(latest.tally, votes=fullest.tally.votes),
+            holder_count=chosen.holder_count,
+            labels=chosen.labels,
+            cohort=chosen.cohort,
+            return_times=chosen.return_times,
+            tally=replace(latest.tally, votes=chosen.tally.votes),
         )

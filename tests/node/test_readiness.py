@@ -285,13 +285,13 @@ def test_disk_that_is_restored_with_its_clock_is_found_to_be_outdated_until_the_
     host.start_process()
     simulation.run_until(25 + cut_rounds)
     simulation.blocked_links = set()
-    served_models = list_served_models(simulation, host, 45)
+    served_models = list_served_models(simulation, host, 46)
     assert served_models[0]
     assert (None in served_models) == is_interrupted
     # The answer's own flag stays false while the disk's lost branch has a weight, which has no time limit.
     assert host.get_status().encoders["radar"].is_in_sync
     assert get_entry_index(host) >= get_entry_index(simulation.hosts[0]) - 1
-    assert served_models[-1].round == 45 and Source.SHARED in served_models[-1].sources
+    assert served_models[-1].round == 46 and Source.SHARED in served_models[-1].sources
     assert served_models[-1].is_in_sync == (served_models[-1].sources == (Source.SHARED,))
 
 

@@ -16,7 +16,9 @@ REQUIRED_FIELDS = {
     *("rounds_to_target", "curve", "max_round_bytes", "p99_ms", "memory_mib_per_node", "cpu_seconds_per_round"),
     *("disk_bytes_per_round", "violations"),
 }
-VIOLATION_KINDS = "budget duplicate order stale rollback privacy lost_sample availability reconvergence regression"
+VIOLATION_KINDS = (
+    "budget duplicate order stale rollback privacy lost_sample availability reconvergence agreement regression"
+)
 
 
 def run_report(monkeypatch, *arguments):

@@ -15,6 +15,9 @@ from sheafmesh.node.exchange import Exchange
 from sheafmesh.node.ledger import UpdateLedger
 from sheafmesh.node.saved_model import PinnedModel, save_model
 from sheafmesh.storage.store import Store
+from sheafmesh.sync.log import activation
+from sheafmesh.sync.log.holder import Holder
+from sheafmesh.testbed.checkers.agreement import list_excesses
 from sheafmesh.testbed.checkers.reconvergence import evaluate_heals
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
@@ -253,6 +256,36 @@ def test_reconvergence_fails_if_a_link_that_was_down_never_carries_encoders_agai
     assert [heal.verdict for heal in evaluate_heals(Run([tmp_path]))] == ["passed"]
     wrap_method(Transport, "send_frame", drop_across_areas)
     assert count_violations(PARTITION, round_count=30) == {"reconvergence": 1}
+
+
+@pytest.fixture
+def early_delay(monkeypatch):
+    """Give a log the full delay from its first entry on."""
+    parameters = dataclasses.replace(activation.ACTIVATION, young_step_count=0, join_step_count=0)
+    monkeypatch.setattr(activation, "ACTIVATION", parameters)
+
+
+@pytest.mark.usefixtures("early_delay")
+def test_agreement_fails_if_one_holder_activates_entries_a_round_late(count_violations, wrap_method, tmp_path):
+    def delay_one_holder(start_replay, holder, serving_round):
+        return start_replay(holder, serving_round - (holder._node_id == "b-1"))
+
+    wrap_method(Holder, "start_replay", delay_one_holder)
+    assert count_violations(round_count=20).keys() == {"agreement"}
+    assert {excess.node for excess in list_excesses(Run([tmp_path])) if not excess.is_exempt} == {3}
+
+
+@pytest.mark.usefixtures("early_delay")
+def test_agreement_exempts_a_short_outage_only_until_the_path_has_returned(count_violations, wrap_method, tmp_path):
+    def drop_across_areas(send, transport, peer_id, frame, priority, expiry_time, now):
+        if transport.link_table._identity.node_id[0] == peer_id[0] or expiry_time < 8:
+            send(transport, peer_id, frame, priority, expiry_time, now)
+
+    partition = create_event("partition", 8, 16)
+    assert count_violations(partition, round_count=24) == {}
+    wrap_method(Transport, "send_frame", drop_across_areas)
+    assert count_violations(partition, round_count=24).keys() == {"agreement"}
+    assert min(excess.round for excess in list_excesses(Run([tmp_path])) if not excess.is_exempt) >= 17 + 4
 
 
 def test_regression_fails_if_a_restarted_node_serves_its_initial_encoders(count_violations, wrap_method):

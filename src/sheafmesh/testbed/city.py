@@ -86,6 +86,10 @@ class City:
         """Return the nodes that are linked to node `index` at `time`, in ascending order."""
         return sorted(other for other in self._link_intervals[index] if self.is_linked(index, other, time))
 
+    def list_all_neighbors(self, index: int) -> list[int]:
+        """Return the nodes that are linked to node `index` at any time."""
+        return list(self._link_intervals[index])
+
     def get_max_degree(self, index: int) -> int:
         """Return the largest number of links that node `index` has at one time."""
         change_times = {time for times in self._link_intervals[index].values() for time in times}

@@ -1,6 +1,6 @@
 """The checkers of the five promises and of availability: one module each, reading only the record of a run."""
 
-from sheafmesh.testbed.checkers import availability, budget, durability, ordering, reconvergence, regression
+from sheafmesh.testbed.checkers import agreement, availability, budget, durability, ordering, reconvergence, regression
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.record.format import Finding
 
@@ -14,6 +14,7 @@ CHECKERS = {
     "lost_sample": durability.check_lost_samples,
     "availability": availability.check_availability,
     "reconvergence": reconvergence.check_reconvergence,
+    "agreement": agreement.check_agreement,
     "regression": regression.check_regression,
 }
 

@@ -39,16 +39,19 @@ class Run:
         waiting_nodes: Collection[int] = (),
         change_times: Sequence[float] = (),
         interrupted_commits: Collection[tuple[int, int]] = (),
+        link_faults: Sequence[tuple[float, float, frozenset[int]]] = (),
     ) -> None:
         """Merge the shards in `directories`. Raise `InputError` unless they belong to one run.
 
         `waiting_nodes` never count as cut off at a start: they have only guests, or hear peers that refuse them.
         `change_times` has when each node gets new encoders. `interrupted_commits` has the node and the round of each
-        crash between the external record and its commit.
+        crash between the external record and its commit. `link_faults` are those that the scenario lacks: each has a
+        start, an end, and the nodes that an affected link includes.
         """
         self._waiting_nodes = waiting_nodes
         self.change_times = dict(enumerate(change_times))
         self.interrupted_commits = interrupted_commits
+        self.link_faults = link_faults
         self.record = load_record(directories)
         self.manifest = self.record.manifest
         self.observations = self.record.observations

@@ -118,6 +118,26 @@ class ProbeSummary(Struct, frozen=True, array_like=True):
     scatter: float
 
 
+class EncoderCopy(Struct, frozen=True, array_like=True):
+    """The holders that serve the weights with `digest`, as a result of `encode_nodes`, and one copy's outputs."""
+
+    digest: int
+    nodes: bytes
+    summary: ProbeSummary
+
+
+class LogState(Struct, frozen=True, array_like=True, order=True):
+    """What some holders' statuses of one round say about a log. A holder `is_late` if its job has missed a round."""
+
+    round: int
+    sensor: str
+    entry_hash: str
+    trained_hash: str
+    needs_snapshot: bool
+    is_late: bool
+    nodes: bytes = b""
+
+
 class Block(Struct, kw_only=True, omit_defaults=True):
     """The observations between two flushes. `links` extends the part's list of (sender, receiver) pairs."""
 
@@ -130,8 +150,21 @@ class Block(Struct, kw_only=True, omit_defaults=True):
     disks: list[DiskState] = []
     scores: list[NodeScore] = []
     probes: list[ProbeSummary] = []
+    copies: list[EncoderCopy] = []
+    log_states: list[LogState] = []
     sequencers: list[tuple[int, int, str]] = []
     totals: dict[str, float] = {}
+
+
+def encode_nodes(indices: Iterable[int]) -> bytes:
+    """Return the indices of some nodes in a form that takes little memory in a merged record."""
+    return np.array(sorted(indices), "<u4").tobytes()
+
+
+def decode_nodes(data: bytes) -> list[int]:
+    """Return the argument of `encode_nodes`."""
+    indices: list[int] = np.frombuffer(data, "<u4").tolist()
+    return indices
 
 
 def encode_table(rows: Iterable[tuple[int, ...]]) -> bytes:

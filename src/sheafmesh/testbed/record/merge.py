@@ -21,6 +21,7 @@ from sheafmesh.testbed.record.format import (
 )
 
 LINK_TABLES = ("delivered", "applied")
+LIST_FIELDS = [name for name in Block.__struct_fields__ if name not in ("is_last", "tables", "links", "totals")]
 LINK_KEY_BASE = 1 << 20
 
 
@@ -71,6 +72,8 @@ def load_record(directories: Sequence[Path]) -> Record:
     observations.disks.sort(key=lambda disk: (disk.time, disk.node))
     observations.scores.sort(key=lambda score: (score.round, score.node))
     observations.probes.sort(key=msgspec.structs.astuple)
+    observations.copies.sort(key=lambda copy: (copy.summary.round, copy.summary.sensor, copy.nodes))
+    observations.log_states.sort()
     return record
 
 
@@ -88,7 +91,7 @@ def _merge_part(record: Record, tables: defaultdict[str, list[IntTable]], path: 
             if name == "delivered":
                 last_delivery_round = int(table[:, 0].max())
             tables[name].append(table)
-        for name in ("process_events", "findings", "stalls", "disks", "scores", "probes", "sequencers"):
+        for name in LIST_FIELDS:
             getattr(record.observations, name).extend(getattr(block, name))
         totals.update(block.totals)
         is_complete = block.is_last

@@ -13,7 +13,7 @@ from sheafmesh.model.state import ModelState
 from sheafmesh.node.definition import compute_encoder_digest
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.testbed.deployment import Deployment
-from sheafmesh.testbed.record.format import Finding, NodeScore
+from sheafmesh.testbed.record.format import EncoderCopy, Finding, NodeScore, encode_nodes
 from sheafmesh.testbed.record.leaks import LeakScanner
 from sheafmesh.testbed.record.probes import render_probes, summarize_outputs
 from sheafmesh.testbed.record.recorder import Recorder
@@ -34,6 +34,7 @@ class ModelObserver:
         self.schedule = schedule or Schedule(deployment)
         self._recorder = recorder
         self._deployment = deployment
+        self._has_logs = deployment.settings.encoder.sync == "log"
         self._get_probes = cache(partial(render_probes, deployment))
         self._test_sets: dict[bytes, SampleBatch] = {}
         self._test_set_bytes = 0
@@ -56,6 +57,7 @@ class ModelObserver:
         """
         outputs: defaultdict[tuple[str, str], list[FloatArray]] = defaultdict(list)
         known_outputs: dict[tuple[str, int], FloatArray] = {}
+        holders: defaultdict[tuple[str, int], list[int]] = defaultdict(list)
         for node_id, model, shared_encoders in models:
             node = self._deployment.city.nodes[self._recorder.node_indices[node_id]]
             self._search_captures(round_number, node.index, model)
@@ -78,11 +80,16 @@ class ModelObserver:
                 if key not in known_outputs:
                     known_outputs[key] = self._run_probes(node.index, sensor, weights)
                 outputs[name, node.group.name].append(known_outputs[key])
+                holders[key].append(node.index)
         for capture_round, index in [key for key in self._captures if key[0] <= round_number]:
             self._search_captures(capture_round, index, None)
         node_count = self._deployment.scenario.node_count
         for (sensor, group), copies in outputs.items():
             self._recorder.block.probes.append(summarize_outputs(round_number, sensor, group, copies, node_count))
+        if self._has_logs:
+            for (sensor, digest), nodes in holders.items():
+                summary = summarize_outputs(round_number, sensor, "", [known_outputs[sensor, digest]], node_count)
+                self._recorder.block.copies.append(EncoderCopy(digest, encode_nodes(nodes), summary))
 
     def _get_encoder_name(self, index: int, sensor: str) -> str:
         """In a rollout, each version of an encoder has its own log, so only copies of one version must agree."""

@@ -84,6 +84,13 @@ def compute_disagreement(summaries: Sequence[ProbeSummary]) -> float:
     return math.sqrt(ratio) if ratio < MAX_DISAGREEMENT**2 else MAX_DISAGREEMENT
 
 
+def compute_distance(copy: ProbeSummary, reference: ProbeSummary) -> float:
+    """Return the RMS distance between the outputs of two single copies, over the RMS spread of the reference's."""
+    outputs = [np.frombuffer(item.offset + item.variation, "<f2").astype(np.float64) for item in (copy, reference)]
+    ratio = np.square(outputs[0] - outputs[1]).sum() / max(reference.variation_energy, 1e-30)
+    return math.sqrt(ratio) if ratio < MAX_DISAGREEMENT**2 else MAX_DISAGREEMENT
+
+
 def _measure_distances(encoded: Sequence[bytes], counts: NDArray[np.int64]) -> NDArray[np.float64]:
     """Return each vector's squared distance from their weighted mean."""
     vectors = np.array([np.frombuffer(data, "<f2") for data in encoded], np.float64)

@@ -9,6 +9,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from sheafmesh.node.status import NodeStatus
 from sheafmesh.storage.types import AppliedUpdate
 from sheafmesh.testbed.record.format import (
@@ -20,9 +22,11 @@ from sheafmesh.testbed.record.format import (
     Block,
     DiskState,
     Finding,
+    LogState,
     PartWriter,
     ProcessEvent,
     ProcessEventKind,
+    encode_nodes,
     encode_table,
     read_manifest,
 )
@@ -52,6 +56,7 @@ class Recorder:
         self._file_bytes: Counter[tuple[int, int]] = Counter()
         self._request_counts: Counter[tuple[int, int, int]] = Counter()
         self._reported: dict[tuple[int, int], list[int]] = {}
+        self._log_states: defaultdict[LogState, list[int]] = defaultdict(list)
         self._rows: defaultdict[str, set[tuple[int, ...]]] = defaultdict(set)
 
     def record_sent(self, sender_id: str, time: float, byte_count: int, is_file: bool = False) -> None:
@@ -104,6 +109,7 @@ class Recorder:
             return
         if status.round is not None:
             self._record_reported_round(node, status.round, request_time, reply_time)
+        self._add_log_states(node, round_number, status)
         self._add_counters(node, status)
         self.block.sequencers.extend(
             (round_number, node, sensor) for sensor, encoder in status.encoders.items() if encoder.sequencer == node_id
@@ -167,6 +173,8 @@ class Recorder:
         self._rows["requests"] = {(*key, count) for key, count in self._request_counts.items()}
         self._rows["reported"] = {(*key, *bounds) for key, bounds in self._reported.items()}
         self.block.tables = {name: encode_table(rows) for name, rows in self._rows.items() if rows}
+        self.block.log_states = [replace(state, nodes=encode_nodes(nodes)) for state, nodes in self._log_states.items()]
+        self._log_states.clear()
         self._writer.append_block(self.block, self._is_synced)
         self.block = Block()
         for pending in (self._rows, self._sent_bytes, self._file_bytes, self._request_counts, self._reported):
@@ -191,6 +199,14 @@ class Recorder:
         bounds = self._reported.setdefault((math.floor(reply_time), node), [-1, reported_round])
         bounds[1] = max(bounds[1], reported_round)
         self.block.findings.extend(self._rollback.check_report(node, reported_round, request_time, reply_time))
+
+    def _add_log_states(self, node: int, round_number: int, status: NodeStatus) -> None:
+        is_late = status.counters.get("late_rounds", 0) > self._counters.get(node, {}).get("counter.late_rounds", 0)
+        is_late |= status.round is not None and status.round - status.round_lead < round_number - 1
+        for sensor, encoder in status.encoders.items():
+            if encoder.entry_hash and encoder.trained_hash:
+                hashes = encoder.entry_hash, encoder.trained_hash
+                self._log_states[LogState(round_number, sensor, *hashes, encoder.needs_snapshot, is_late)].append(node)
 
     def _add_counters(self, node: int, status: NodeStatus) -> None:
         counters = {f"counter.{name}": count for name, count in status.counters.items()}

@@ -11,7 +11,7 @@ from sheafmesh.testbed.checkers.budget import sum_sent_bytes
 from sheafmesh.testbed.checkers.reconvergence import compute_disagreements, evaluate_heals
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.plan import ActionKind
-from sheafmesh.testbed.record.format import Finding
+from sheafmesh.testbed.record.format import Finding, decode_nodes
 from sheafmesh.testbed.report.expectations import evaluate_expectations, find_rounds_to_score, find_rounds_to_target
 from sheafmesh.testbed.report.measurements import (
     Latency,
@@ -187,6 +187,7 @@ def _measure_coverage(run: Run) -> dict[str, int]:
         "inspected_disks": len(run.observations.disks),
         "acknowledged_samples": int((run.tables["acknowledged"][:, 3] - run.tables["acknowledged"][:, 2]).sum()),
         "judged_requests": int(run.evaluated_requests[:, 3].sum()),
+        "probed_copies": sum(len(decode_nodes(copy.nodes)) for copy in run.observations.copies),
         "ready_scores": len(run.observations.scores),
         "restarts": sum(event.kind == "start" for event in run.observations.process_events) - len(run.up_intervals),
     }

@@ -121,10 +121,9 @@ def run_seed(
         if publisher:
             result.failures += publisher.failures
             change_times, link_faults = publisher.change_times, link_faults + publisher.list_faults()
-        run = Run([output_directory], waiting_nodes, change_times, recording.interrupted_commits)
-        _check_run(
-            run, link_faults + list_faults(run) + operations.list_faults(operator.acknowledgement_times), log, result
-        )
+        link_faults += operations.list_faults(operator.acknowledgement_times)
+        run = Run([output_directory], waiting_nodes, change_times, recording.interrupted_commits, link_faults)
+        _check_run(run, link_faults + list_faults(run), log, result)
         for finding in check_answers(run, operations, operator.acknowledgement_times):
             result.add_finding(run, finding)
     return result

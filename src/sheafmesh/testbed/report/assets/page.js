@@ -14,6 +14,7 @@ const PROMISES = {
   privacy: ["Budget and privacy", "No payload holds a raw sample or a head", "searched_datagrams"],
   availability: ["Partitions", "A running node keeps answering and training", "judged_requests"],
   reconvergence: ["Partitions", "Encoders agree within the bound after a heal", "judged_heals"],
+  agreement: ["Partitions", "Each holder that a path reaches serves the common encoder", "probed_copies"],
   regression: ["No regression", "A fault costs no group more than 2 points", "ready_scores"],
 };
 

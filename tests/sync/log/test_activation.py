@@ -30,7 +30,7 @@ pytestmark = pytest.mark.usefixtures("random_updates")
 
 # The figures of docs/guarantees.md.
 MIN_DELAY_ROUNDS, MAX_DELAY_ROUNDS, PERIOD_ROUNDS = 11, 13, 3
-UNDELAYED_STEP_COUNT = 20
+UNDELAYED_STEP_COUNT = 26
 SMALLEST_BOUND_ROUNDS = 13
 MATURE_ROUND = 62  # The served entry then has the full delay.
 MATURE_PROGRESS = Progress(100, 20 * UNITS)

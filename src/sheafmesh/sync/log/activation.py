@@ -33,7 +33,7 @@ def schedule_activation(parent: EntryFields, fields: EntryFields, is_snapshot_aw
     """
     young_step_count = _count_young_steps(parent, fields)
     undelayed_step_count = _count_undelayed_steps(parent, fields)
-    max_delay = ACTIVATION.max_delay_rounds - young_step_count // ACTIVATION.steps_per_delay_round
+    max_delay = ACTIVATION.max_delay_rounds - young_step_count
     if is_snapshot_awaited:
         max_delay = min(max_delay, ACTIVATION.max_snapshot_delay_rounds)
     if undelayed_step_count or fields.checks.restored_index:
@@ -49,7 +49,7 @@ def schedule_activation(parent: EntryFields, fields: EntryFields, is_snapshot_aw
 
 
 def _count_young_steps(parent: EntryFields, fields: EntryFields) -> int:
-    """A lone holder has nobody to agree with. Its delay shrinks only slowly, since it may merely be cut off."""
+    """A lone holder has nobody to agree with. It may merely be cut off, so its activations never move back."""
     if not parent.index:
         return ACTIVATION.young_step_count
     if max(fields.holder_count, fields.mean_holder_count) < 2:

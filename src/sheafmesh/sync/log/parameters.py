@@ -312,9 +312,9 @@ class ActivationParameters:
     period_rounds: int = 3
     # A request for a snapshot and this delay fit in the smallest reconvergence bound.
     max_snapshot_delay_rounds: int = 6
-    # A new log lacks one round of the delay for every two of these steps that remain, so its first 20 have none.
-    young_step_count: int = 46
-    steps_per_delay_round: int = 2
+    # A new log lacks a round of the delay for each of these steps that remains, so its first 26 have none. A delay
+    # of 3 rounds costs a label stream a twentieth of its gap at round 30, and one of 12 little from round 45 on.
+    young_step_count: int = 39
     # This many steps have no delay after a deletion has restarted the training,
     retraining_step_count: int = 20
     # and this many after new labels have restarted the schedule with at most this fraction of known ones.

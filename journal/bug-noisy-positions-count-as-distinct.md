@@ -89,4 +89,11 @@ The dropped view had also taken the budget from 50 to 75% of the independent syn
 ### Attacks
 
 `indexed-scenes`, `fading-scenes` and `flagged-scenes` with 2 to 40 positions, and 10 or 24 users evenly along a line with fading sweeps, in 64, 100 and 500 frames with a noise of 0.15, 0.6 and 1.2 (seeds 721 to 723):
-no set counts over 40, so none sends an update.
+no set counts over 40, so none sends an update. Independent positions have these gains with all attacks of the main command (300 rounds, seeds 101 to 103):
+
+| samples | greatest mean gain | worst seed |
+| --- | --- | --- |
+| 50 | nothing is sent | |
+| 64 | 0.019 | 0.053 |
+| 100 | 0.013 | 0.045 |
+| 200 | 0.023 | 0.038 |

@@ -5,7 +5,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 9 | 35 | 15 |
+| open | 9 | 36 | 15 |
 | given up | 0 | 1 | 3 |
 | closed as a limit | 0 | 3 | 6 |
 | fixed | 148 | 307 | 246 |
@@ -47,6 +47,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | fixed for copies that have agreed, apart from the unlimited entries below. [The heal itself can still be late](bug-heal-across-failing-links.md) across several failing links in series; the rest is open |
 | 2 | [Most positions with an offset are not out of distribution](bug-shifted-positions-are-not-flagged.md) | open: `is_out_of_distribution` flags only 27 to 51% of the positions that are shifted by one standard deviation, at three of four real sites. |
 | 2 | [Neighbours refuse each other's updates after their fast clocks are corrected](bug-corrected-clocks-refuse-updates.md) | fixed; open if the sender has lost its `identity.key.state`, either end runs 0.5.0, or `encoder.sync` is not `log` |
+| 2 | [Frames of a single static scene count as distinct samples](bug-lone-scene-counts-as-distinct.md) | fixed for white noise; open for varying gain |
 | 2 | [Noisy repeats of static positions count as distinct samples](bug-noisy-positions-count-as-distinct.md) | fixed; open for under a tenth of the sets in very mixed units |
 | 2 | [Once one holder serves a draft, the others take that for a rollback](bug-served-draft-counts-as-rollback.md) | fixed; the rest is open |
 | 2 | [Random labels get full weight if consecutive frames share them](bug-correlated-random-labels-get-weight.md) | fixed for the readings' lead; open for the held-out rows of shuffled frames |

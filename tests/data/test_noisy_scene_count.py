@@ -306,3 +306,22 @@ def test_static_users_along_a_road_whose_sweeps_repeat_count_once(user_count):
 
 def test_static_users_along_a_road_whose_sweeps_fade_into_each_other_count_once():
     assert max(count_users_along_a_road(24, 2, seed) for seed in range(3)) <= 40
+
+
+@pytest.mark.parametrize("sensor", ["camera", "radar", "position"])
+@pytest.mark.parametrize(("row_count", "noise", "fading_db"), [(70, 0.05, 0), (500, 0.05, 2), (500, 1.2, 2)])
+def test_noisy_frames_of_a_single_scene_earn_no_budget(sensor, row_count, noise, fading_db):
+    config, rng = build_config((sensor,), ("beam",)), np.random.default_rng(0)
+    frames = render_samples(config, 1).select_rows(np.zeros(row_count, int))
+    frames.inputs[sensor][:] = rng.normal(frames.inputs[sensor], noise)
+    frames.labels["beam"][:] *= 10 ** rng.normal(0, fading_db / 10, frames.labels["beam"].shape)
+
+    assert create_trainer(config, frames).buffer.count_distinct_samples(sensor) < PARAMETERS.min_sample_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lone-scene-counts-as-distinct.md")
+def test_frames_of_a_single_scene_with_varying_gain_earn_no_budget():
+    rng = np.random.default_rng(0)
+    frames = rng.normal(rng.uniform(0.6, 1.4, (500, 1)) * rng.standard_normal(256), 0.3)
+
+    assert count_distinct_samples(frames, rng.integers(32, size=500)) < PARAMETERS.min_sample_count

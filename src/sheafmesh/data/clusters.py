@@ -19,7 +19,7 @@ from scipy.spatial.distance import squareform
 from sheafmesh.data import overlap
 from sheafmesh.data.dependence import Matrix, score_rank_dependence, score_whitened_dependence
 from sheafmesh.data.duplicates import compute_squared_distances
-from sheafmesh.data.noise_floor import count_short_scenes
+from sheafmesh.data.noise_floor import count_short_scenes, is_white
 from sheafmesh.data.repeated_frames import count_repeated_scenes
 from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE, compute_cell_shape, pool_readings
 from sheafmesh.storage.ragged import is_ragged
@@ -52,6 +52,10 @@ class ClusterParameters:
     near_duplicate_radius: float = 0.03
     refinement_count: int = 2
     max_clustered_row_count: int = 2048
+    # In a large buffer, a search of fewer rows comes first, at a quarter of the cost. It suffices if it finds no scene:
+    # one that weighs as much as a sample of a holder without a budget has about three rows among them.
+    min_screened_row_count: int = 4096
+    screening_row_count: int = 1024
     max_pooled_row_count: int = 512
     max_part_count: int = 512  # More scenes than this have no privacy limit.
     max_probe_count: int = 256
@@ -91,7 +95,18 @@ def find_scene_clusters(
 
     `source` has the readings, and the index of each sketch in them. Without it, low-contrast readings can be one scene.
     """
-    rows = _draw_rows(len(sketches), PARAMETERS.max_clustered_row_count)
+    if len(sketches) >= PARAMETERS.min_screened_row_count:
+        clusters = _search_rows(sketches, labels, source, PARAMETERS.screening_row_count)
+        if not len(clusters.means) and clusters.max_count == np.inf:
+            return clusters
+    return _search_rows(sketches, labels, source, PARAMETERS.max_clustered_row_count)
+
+
+def _search_rows(
+    sketches: Matrix, labels: Matrix, source: tuple[Readings, Indices] | None, max_row_count: int
+) -> SceneClusters:
+    """Return the result of `find_scene_clusters` for a random sample of the rows."""
+    rows = _draw_rows(len(sketches), max_row_count)
     sketches, labels, groups = sketches[rows], labels[rows], np.arange(len(rows))
     if len(rows) < 4:
         return SceneClusters()
@@ -108,6 +123,8 @@ def find_scene_clusters(
     max_count = _count_overlapping_scenes(points, labels, load_cells) if is_free.any() else np.inf
     pooled_rows = slice(PARAMETERS.max_pooled_row_count)
     max_count = min(max_count, count_short_scenes(sketches[pooled_rows], labels[pooled_rows]))
+    if is_free.all() and _is_lone_scene(sketches, labels, load_cells):
+        max_count = 1
     if source and is_free.any() and len(source[1]) < PARAMETERS.max_clustered_row_count and not is_ragged(source[0]):
         cells = pool_readings(*source).reshape(len(rows), *compute_cell_shape(source[0]))
         max_count = min(max_count, count_repeated_scenes(cells))
@@ -125,6 +142,16 @@ def find_scene_clusters(
             break
         scenes = SceneClusters(scenes.means[is_static], scenes.max_distances[is_static])
     return scenes._replace(max_count=max(max_count, len(scenes.means)))
+
+
+def _is_lone_scene(sketches: Matrix, labels: Matrix, load_cells: CellLoader | None) -> bool:
+    """Return whether all rows are one reading with white noise. No other rows show that such a cluster is isolated."""
+    if len(sketches) < overlap.PARAMETERS.min_row_count or sketches.shape[1] < overlap.PARAMETERS.min_value_count:
+        return False
+    residuals = sketches - sketches.mean(axis=0)
+    if _estimate_structured_variance(residuals) or is_white(sketches):
+        return False
+    return not _are_labels_explained(residuals, labels, np.arange(len(sketches)), load_cells)
 
 
 def _enclose_groups(sketches: Matrix, groups: Indices) -> SceneClusters:

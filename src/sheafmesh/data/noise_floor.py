@@ -58,9 +58,9 @@ def count_short_scenes(points: Matrix, labels: Matrix) -> float:
 
     count = np.inf
     is_measured = ((points > points.min(axis=0)) & (points < points.max(axis=0))).any(axis=0)  # A flag has no noise.
-    if _is_short(points[:, is_measured]) and not _is_white(points):
+    if _is_short(points[:, is_measured]) and not is_white(points):
         count = _count_scenes_above_floor(centred[:, is_measured], residuals[:, is_measured], residual_rank)
-    if not _is_white(points / np.linalg.norm(points, axis=0)):
+    if not is_white(points / np.linalg.norm(points, axis=0)):
         units = np.maximum(residuals.std(axis=0), 1e-6 * centred.std(axis=0))
         count = min(count, _count_scenes_above_floor(centred / units, residuals / units, residual_rank))
     return count if count <= min(PARAMETERS.max_scene_count, row_count / 2) else np.inf
@@ -74,7 +74,7 @@ def _is_short(points: Matrix) -> bool:
     return bool(PARAMETERS.min_value_count <= points.shape[1] < overlap.PARAMETERS.min_value_count)
 
 
-def _is_white(points: Matrix) -> bool:
+def is_white(points: Matrix) -> bool:
     """Return whether the rows are white about the origin, and so hold no scene. A common mean may be a scene."""
     row_count, value_count = points.shape
     moments = np.linalg.eigvalsh(points.T @ points / row_count)

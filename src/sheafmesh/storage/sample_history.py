@@ -17,6 +17,7 @@ from sheafmesh.storage.fingerprints import (
     hash_values,
 )
 from sheafmesh.storage.sample_ids import NO_SOURCE, is_digest_id, list_spellings, normalize_timestamp
+from sheafmesh.storage.statements import MAX_ROW_COUNT, delete_rows, format_placeholders, insert_rows
 
 _ANCHOR_INTERVAL = 4
 _MAX_ZERO_COUNT = 9  # After the decimal point of an id, as in a time with nanoseconds.
@@ -168,7 +169,7 @@ class HistoryTable:
     """The histories in a database, inside one transaction."""
 
     def __init__(self, connection: sqlite3.Connection) -> None:
-        self._execute = connection.execute
+        self._connection, self._execute = connection, connection.execute
 
     def has_history(self, sequence: int) -> bool:
         """Return whether the store remembers the sample. It forgets one long after its eviction."""
@@ -177,9 +178,7 @@ class HistoryTable:
     def load_history(self, sequence: int) -> SampleHistory:
         """Return the history of a sample that is or was stored."""
         row = self._execute("SELECT checksum, value FROM histories WHERE rowid = ?", (sequence,)).fetchone()
-        if row is None:
-            raise CorruptStorageError(f"table histories lacks row {sequence}")
-        return _decode_history(schema.verify_row("histories", sequence, *row))
+        return decode_history_row(sequence, *(row or (None, None)))
 
     def iterate_originals(self, after_sequence: int, last_sequence: int) -> Iterator[SampleHistory]:
         """Yield the histories in a range of sequences that are not aliases."""
@@ -217,14 +216,20 @@ class HistoryTable:
 
     def list_known_spellings(self, sample_id: str, id_formats: Collection[str] = ()) -> list[str]:
         """Return the other spellings of `sample_id` that a sample has or had. One query excludes all of a new id's."""
-        if not (spellings := list_spellings(sample_id, _MAX_ZERO_COUNT, id_formats)):
-            return []
-        marks = ",".join("?" * len(spellings))
-        query = (
-            f"SELECT 1 FROM samples WHERE id IN ({marks}) UNION ALL SELECT 1 FROM histories WHERE id_hash IN ({marks})"
-        )
-        is_known = self._execute(query, (*spellings, *(hash_bytes(item.encode()) for item in spellings))).fetchall()
-        return list(filter(self.find_all, spellings)) if is_known else []
+        spellings = list_spellings(sample_id, _MAX_ZERO_COUNT, id_formats)
+        return list(filter(self.find_all, spellings)) if self.has_any_id(spellings) else []
+
+    def has_any_id(self, sample_ids: Sequence[str]) -> bool:
+        """Return whether `find_all` has a result for any of `sample_ids`."""
+        for start in range(0, len(sample_ids), MAX_ROW_COUNT):
+            ids = sample_ids[start : start + MAX_ROW_COUNT]
+            marks, id_hashes = format_placeholders(len(ids)), [hash_bytes(item.encode()) for item in ids]
+            query = (
+                f"SELECT 1 FROM samples WHERE id IN {marks} UNION ALL SELECT 1 FROM histories WHERE id_hash IN {marks}"
+            )
+            if self._execute(query, (*ids, *id_hashes)).fetchall():
+                return True
+        return False
 
     def find_equal_samples(
         self,
@@ -273,11 +278,20 @@ class HistoryTable:
 
     def save_history(self, history: SampleHistory) -> None:
         """Insert or replace `history`."""
-        sequence, value = history.sequence, msgspec.msgpack.encode(history)
-        self._execute(
-            "REPLACE INTO histories VALUES (?, ?, ?, ?, ?)",
-            (sequence, history.id_hash, history.eviction_index, schema.compute_checksum(str(sequence), value), value),
-        )
+        self.save_histories([history])
+
+    def save_histories(self, histories: Sequence[SampleHistory]) -> None:
+        """Insert or replace 1 to `MAX_ROW_COUNT` histories."""
+        rows = []
+        for history in histories:
+            value = msgspec.msgpack.encode(history)
+            checksum = schema.compute_checksum(str(history.sequence), value)
+            rows.append((history.sequence, history.id_hash, history.eviction_index, checksum, value))
+        if len(rows) == 1:
+            self._execute("REPLACE INTO histories VALUES (?, ?, ?, ?, ?)", rows[0])
+        else:
+            delete_rows(self._connection, "histories", [history.sequence for history in histories])
+            insert_rows(self._connection, "histories", rows)
 
     def load_source(self, name_hash: int) -> tuple[int, int] | None:
         """Return the id and the row count of the latest source of a name."""
@@ -301,14 +315,27 @@ class HistoryTable:
         sources = ((_decode_source(schema.verify_row("sources", *row))[0], row[0]) for row in rows)
         return dict(islice((item for item in sources if item[0] in source_ids), len(source_ids)))
 
-    def delete_evicted(self, last_eviction_index: int, max_count: int) -> None:
-        """Delete all that remains of the first `max_count` samples that were evicted up to `last_eviction_index`."""
-        query = "SELECT rowid FROM histories WHERE eviction_index <= ? ORDER BY eviction_index LIMIT ?"
-        for (sequence,) in self._execute(query, (last_eviction_index, max_count)).fetchall():
-            history = self.load_history(sequence)
-            self.unindex_readings(history, history.inputs)
-            self._execute("DELETE FROM histories WHERE rowid = ?", (sequence,))
-            self._execute("DELETE FROM sources WHERE last_sequence = ?", (sequence,))
+    def delete_evicted(self, last_eviction_index: int, max_count: int, indexed_sequence: int) -> None:
+        """Delete all that remains of the first `max_count` samples that were evicted up to `last_eviction_index`.
+
+        The table `readings` has no sample after `indexed_sequence`.
+        """
+        query = "SELECT rowid, checksum, value FROM histories WHERE eviction_index <= ? ORDER BY eviction_index LIMIT ?"
+        while rows := self._execute(query, (last_eviction_index, min(max_count, MAX_ROW_COUNT))).fetchall():
+            histories = [decode_history_row(*row) for row in rows]
+            for history in histories:
+                if history.sequence <= indexed_sequence:
+                    self.unindex_readings(history, history.inputs)
+            sequences, max_count = [history.sequence for history in histories], max_count - len(rows)
+            delete_rows(self._connection, "histories", sequences)
+            self._execute(f"DELETE FROM sources WHERE last_sequence IN {format_placeholders(len(rows))}", sequences)
+
+
+def decode_history_row(sequence: int, checksum: object, value: object) -> SampleHistory:
+    """Return the verified history in the columns of a row, which are None if it is missing."""
+    if checksum is None and value is None:
+        raise CorruptStorageError(f"table histories lacks row {sequence}")
+    return _decode_history(schema.verify_row("histories", sequence, checksum, value))
 
 
 _decode_history = msgspec.msgpack.Decoder(SampleHistory).decode

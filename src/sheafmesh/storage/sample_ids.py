@@ -48,3 +48,8 @@ def list_spellings(sample_id: str, max_zero_count: int, id_formats: Collection[s
         return [match[1], *spellings]
     spellings += [item.format(int(sample_id)) for item in id_formats if ":" in item]
     return [f"{sample_id}.{'0' * count}" for count in range(1, max_zero_count + 1)] + spellings
+
+
+def is_plain_id(sample_id: str) -> bool:
+    """Return whether `sample_id` has no other spelling, and was derived from neither a source nor a row's content."""
+    return not any(pattern.fullmatch(sample_id) for pattern in (_ROW_ID, _DIGEST_ID, _INTEGER_ID, _TIMESTAMP_ID))

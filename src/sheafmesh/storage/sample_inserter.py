@@ -284,7 +284,7 @@ class SampleInserter(SampleWriter):
         self._manifest.last_sequence += 1
         return SampleHistory(self._manifest.last_sequence, self._arrival_time, parse_source_id(sample_id))
 
-    def _add_sample(self, sample_id: str, row: Row) -> Outcome:
+    def _create_row_history(self, sample_id: str, row: Row) -> SampleHistory:
         history = self._create_history(sample_id)
         # A client of 0.1.0 rounds to float32, and a later client sends the same file in its own precision.
         history.is_rounded = is_digest_id(sample_id) and all(item.dtype != "<f8" for item in row.sample.inputs.values())
@@ -292,6 +292,10 @@ class SampleInserter(SampleWriter):
         history.add_row(row.fingerprints[history.is_rounded])
         if history.source_id:
             history.rounded_inputs = hash_rounded_readings(row.sample)
+        return history
+
+    def _add_sample(self, sample_id: str, row: Row) -> Outcome:
+        history = self._create_row_history(sample_id, row)
         self._insert_row(history, sample_id, row.value)
         self.inserted_sequences.append(history.sequence)
         return Outcome.ADDED

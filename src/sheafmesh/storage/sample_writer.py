@@ -7,6 +7,7 @@ to be removed. A removed sample keeps its history, so that sending it again does
 import math
 import sqlite3
 from collections.abc import Mapping, Sequence
+from contextlib import closing
 
 import msgspec
 import numpy as np
@@ -14,10 +15,11 @@ import numpy as np
 from sheafmesh.config import StorageSettings
 from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import permute_labels, resize_label
-from sheafmesh.storage.errors import StorageFullError, UnknownSampleError
+from sheafmesh.storage.errors import CorruptStorageError, StorageFullError, UnknownSampleError
 from sheafmesh.storage.fingerprints import ClassNames, hash_label
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample
-from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
+from sheafmesh.storage.sample_history import HistoryTable, SampleHistory, decode_history_row
+from sheafmesh.storage.statements import MAX_ROW_COUNT, delete_rows, insert_rows
 from sheafmesh.storage.types import ClassList
 
 # Only the histories of the newest evicted samples are kept. Those of deleted samples are kept for ever.
@@ -26,6 +28,11 @@ EXPIRY_DELAY_SECONDS = 3600.0
 # One transaction of a deletion or a reordering of classes ends at either limit, after about 0.1 s.
 DELETION_STEP_ROW_COUNT = 4096
 DELETION_STEP_BYTES = 4 * 2**20
+_SELECT_OLDEST_SAMPLES = """
+SELECT samples.rowid, id, samples.checksum, samples.value, histories.checksum, histories.value
+FROM samples LEFT JOIN histories ON histories.rowid = samples.rowid
+WHERE samples.rowid >= ? AND samples.rowid NOT IN (SELECT rowid FROM pending_deletions) ORDER BY samples.rowid LIMIT ?
+"""
 
 
 def replace_labels(sample: StoredSample, labels: Mapping[str, StoredArray | None]) -> StoredSample:
@@ -145,13 +152,32 @@ class SampleWriter:
                     f"storage.sample_limit_bytes = {settings.sample_limit_bytes} "
                     f"(storage.sample_overflow = {settings.sample_overflow!r})"
                 )
-            query = f"SELECT rowid FROM samples WHERE rowid >= ? AND {schema.IS_STORED} ORDER BY rowid LIMIT 1"
-            (self.min_sequence,) = self._execute(query, (self.min_sequence,)).fetchone()
-            history = self._histories.load_history(self.min_sequence)
-            manifest.evicted_sample_count += 1
-            self._count_sample(history, self._remove_row(history, manifest.evicted_sample_count), sign=-1)
-            evicted_count += 1
+            excess_bytes = manifest.sample_bytes - settings.sample_limit_bytes
+            row_count = math.ceil(
+                min(excess_bytes, DELETION_STEP_BYTES) * manifest.sample_count / manifest.sample_bytes
+            )
+            row_count = min(row_count, manifest.sample_count - min_sample_count, MAX_ROW_COUNT)
+            evicted_count += self._evict_samples(row_count, settings.sample_limit_bytes)
         return evicted_count
+
+    def _evict_samples(self, max_count: int, limit_bytes: int) -> int:
+        """Evict the oldest samples until `max_count` or `limit_bytes` is reached, and return their number."""
+        manifest, histories = self._manifest, list[SampleHistory]()
+        with closing(self._execute(_SELECT_OLDEST_SAMPLES, (self.min_sequence, max_count))) as cursor:
+            for sequence, sample_id, checksum, value, *history_columns in cursor:
+                history = decode_history_row(sequence, *history_columns)
+                self._count_sample(history, len(schema.verify_row("samples", sample_id, checksum, value)), sign=-1)
+                manifest.evicted_sample_count += 1
+                history.mark_removed(sample_id, manifest.evicted_sample_count)
+                histories.append(history)
+                if manifest.sample_bytes <= limit_bytes:
+                    break
+        if not histories:
+            raise CorruptStorageError(f"table samples lacks rows of the manifest's {manifest.sample_count}")
+        delete_rows(self._connection, "samples", [history.sequence for history in histories])
+        self._histories.save_histories(histories)
+        self.min_sequence = histories[-1].sequence
+        return len(histories)
 
     def expire_histories(self, unix_time: float, max_count: int) -> None:
         """Forget up to `max_count` samples that were not among the newest evicted ones `EXPIRY_DELAY_SECONDS` ago.
@@ -164,7 +190,8 @@ class SampleWriter:
         if not unix_time or abs(unix_time - checkpoint_time) >= EXPIRY_DELAY_SECONDS:
             manifest.settled_eviction_count = checkpoint_count if unix_time else manifest.evicted_sample_count
             manifest.eviction_checkpoint = float(unix_time), manifest.evicted_sample_count
-        self._histories.delete_evicted(manifest.settled_eviction_count - MAX_EVICTION_TOMBSTONES, max_count)
+        if (last_eviction_index := manifest.settled_eviction_count - MAX_EVICTION_TOMBSTONES) > 0:
+            self._histories.delete_evicted(last_eviction_index, max_count, manifest.indexed_sequence)
 
     def _record_correction(self, history: SampleHistory) -> None:
         """Save `history` with a new `correction_version`, and schedule its record for the corrections file."""
@@ -175,12 +202,19 @@ class SampleWriter:
         self._histories.save_history(history)
 
     def _insert_row(self, history: SampleHistory, sample_id: str, value: bytes) -> None:
-        names, checksum = schema.encode_array_names(decode_sample(value)), schema.compute_checksum(sample_id, value)
-        self._execute(schema.INSERT_SAMPLE, (history.sequence, sample_id, history.arrival_time, names, checksum, value))
-        history.id_hash = None
-        self._histories.save_history(history)
         self._count_sample(history, len(value), sign=1)
-        self.min_sequence = min(self.min_sequence, history.sequence)
+        self._write_rows([(history, sample_id, value)])
+
+    def _write_rows(self, samples: Sequence[tuple[SampleHistory, str, bytes]]) -> None:
+        """Insert up to `MAX_ROW_COUNT` samples, by their histories, ids and values. The caller counts them."""
+        rows = []
+        for history, sample_id, value in samples:
+            names, checksum = schema.encode_array_names(decode_sample(value)), schema.compute_checksum(sample_id, value)
+            rows.append((history.sequence, sample_id, history.arrival_time, names, checksum, value))
+            history.id_hash = None
+            self.min_sequence = min(self.min_sequence, history.sequence)
+        insert_rows(self._connection, schema.SAMPLE_COLUMNS, rows)
+        self._histories.save_histories([history for history, _, _ in samples])
 
     def _replace_row(self, sequence: int, sample_id: str, old_value: bytes, sample: StoredSample) -> None:
         value = msgspec.msgpack.encode(sample)
@@ -203,10 +237,10 @@ class SampleWriter:
         self._record_correction(history)
         return self._remove_row(history)
 
-    def _remove_row(self, history: SampleHistory, eviction_index: int | None = None) -> int:
+    def _remove_row(self, history: SampleHistory) -> int:
         sample_id, value = schema.load_sample_row(self._connection, history.sequence)
         self._execute("DELETE FROM samples WHERE rowid = ?", (history.sequence,))
-        history.mark_removed(sample_id, eviction_index)
+        history.mark_removed(sample_id, None)
         self._histories.save_history(history)
         return len(value)
 

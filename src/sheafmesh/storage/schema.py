@@ -51,7 +51,8 @@ CREATE TABLE records (key TEXT PRIMARY KEY, checksum INTEGER NOT NULL, value BLO
 CREATE TABLE applied_updates (commit_index INTEGER PRIMARY KEY, checksum INTEGER NOT NULL, value BLOB NOT NULL);
 {CREATE_SAMPLE_TABLES}
 """
-INSERT_SAMPLE = "INSERT INTO samples (rowid, id, arrival_time, array_names, checksum, value) VALUES (?, ?, ?, ?, ?, ?)"
+SAMPLE_COLUMNS = "samples (rowid, id, arrival_time, array_names, checksum, value)"
+INSERT_SAMPLE = f"INSERT INTO {SAMPLE_COLUMNS} VALUES (?, ?, ?, ?, ?, ?)"
 # The condition that a row of `samples` is not deleted.
 IS_STORED = "rowid NOT IN (SELECT rowid FROM pending_deletions)"
 _ARRIVAL_MODULUS = 2**31 - 1

@@ -11,9 +11,10 @@ from sheafmesh.storage.imported_rows import IndexMatches, match_row_indices
 from sheafmesh.storage.reference_rows import differs_from_reference
 from sheafmesh.storage.rounded_copies import ROUNDED_COPY_REASON, RowHashes, find_rounded_copy
 from sheafmesh.storage.row_digests import find_digested_samples
+from sheafmesh.storage.sample_appender import SampleAppender
 from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.sample_ids import format_row_id
-from sheafmesh.storage.sample_inserter import Outcome, Row, SampleInserter
+from sheafmesh.storage.sample_inserter import Outcome, Row
 from sheafmesh.storage.sources import EQUAL_ROW_REASON, RECORDING_REMEDIES, RowComparison, Source
 
 _EDITED_ROW_REASON = (
@@ -42,7 +43,7 @@ def _is_other_row(history: SampleHistory, row: Row) -> bool:
     return history.is_ambiguous or row.is_unrelated_to(history)
 
 
-class SourceInserter(SampleInserter):
+class SourceInserter(SampleAppender):
     """Handles one batch, inside one transaction."""
 
     _index_matches = IndexMatches({}, {})

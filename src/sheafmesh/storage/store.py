@@ -53,6 +53,7 @@ class SampleReceipt(NamedTuple):
     sample_count: int
     needs_reload: bool
     extended_sequences: Sequence[int] = ()
+    outcomes: Sequence[Outcome] = ()  # Of each row.
 
 
 class Store(StoreReader):
@@ -128,25 +129,26 @@ class Store(StoreReader):
             inserter = SourceInserter(
                 self._connection, manifest, batch, self._class_names, arrival_time, restores_deleted
             )
-            outcomes, added_rows, evicted_count = list[Outcome](), [], 0
             initial_version = manifest.correction_version
-            rows = (
-                inserter.insert_rows(keys) if isinstance(keys, Source) else inserter.insert_samples(keys, has_given_ids)
-            )
-            for outcome in rows:
-                if self._is_stopping:
-                    raise StorageError("the node is stopping")
-                if outcome in (Outcome.ADDED, Outcome.RESTORED):
-                    added_rows.append(len(outcomes))
-                if outcome in (Outcome.ADDED, Outcome.RESTORED, Outcome.EXTENDED):
-                    evicted_count += inserter.enforce_limit(settings, 1 if evicts_added else len(added_rows))
-                outcomes.append(outcome)
+            if isinstance(keys, Source):
+                outcomes, evicted_count = self._insert_rows(
+                    inserter, inserter.insert_rows(keys), settings, evicts_added
+                )
+            elif not evicts_added and inserter.are_ids_new(keys):
+                outcomes, evicted_count = [Outcome.ADDED] * len(keys), 0
+                for step_evicted_count in inserter.append_samples(keys, settings):
+                    self._verify_running()
+                    evicted_count += step_evicted_count
+            else:
+                rows = inserter.insert_samples(keys, has_given_ids)
+                outcomes, evicted_count = self._insert_rows(inserter, rows, settings, evicts_added)
             is_corrected = self._correct_added_samples(manifest, inserter.recovered_sequences)
             if evicted_count:
                 inserter.expire_histories(arrival_time, max_count=2 * (len(batch) + evicted_count))
         with suppress(StorageError):  # The samples are stored, and the next erasure continues this.
             while manifest.correction_version > initial_version and self.save_corrections():
                 pass
+        added_rows = [row for row, outcome in enumerate(outcomes) if outcome in (Outcome.ADDED, Outcome.RESTORED)]
         added = batch if len(added_rows) == len(batch) else batch.select_rows(added_rows)
         sequences = np.array(inserter.inserted_sequences, np.int64)
         first_stored_sequence = inserter.min_sequence + 1 if evicted_count else 0
@@ -161,7 +163,25 @@ class Store(StoreReader):
             sample_count=manifest.sample_count,
             needs_reload=is_corrected or Outcome.RESTORED in outcomes,
             extended_sequences=inserter.replaced_sequences,
+            outcomes=outcomes,
         )
+
+    def _insert_rows(
+        self, inserter: SourceInserter, rows: Iterator[Outcome], settings: StorageSettings, evicts_added: bool
+    ) -> tuple[list[Outcome], int]:
+        """Enforce the limit after each of the inserter's `rows`. Return their outcomes, and the evicted count."""
+        outcomes, added_count, evicted_count = list[Outcome](), 0, 0
+        for outcome in rows:
+            self._verify_running()
+            added_count += outcome in (Outcome.ADDED, Outcome.RESTORED)
+            if outcome in (Outcome.ADDED, Outcome.RESTORED, Outcome.EXTENDED):
+                evicted_count += inserter.enforce_limit(settings, 1 if evicts_added else added_count)
+            outcomes.append(outcome)
+        return outcomes, evicted_count
+
+    def _verify_running(self) -> None:
+        if self._is_stopping:
+            raise StorageError("the node is stopping")
 
     def _prepare_comparison(self) -> None:
         """Finish the writes that a full disk has postponed, on which the comparison of rows depends."""

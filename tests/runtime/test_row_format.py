@@ -1,6 +1,7 @@
 """Requests that share a `RowFormat` get the replies that each would get alone."""
 
 import asyncio
+import json
 import math
 from contextlib import closing
 from unittest.mock import Mock
@@ -9,6 +10,7 @@ import numpy as np
 import pytest
 import uvloop
 
+from sheafmesh.data.sketches import compute_similarity_sketches
 from sheafmesh.runtime.client import encode_inference_request
 from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER
@@ -19,7 +21,10 @@ from sheafmesh.runtime.server.link import ModelUnavailableError
 from sheafmesh.runtime.server.models import ModelRepository
 from sheafmesh.runtime.server.predictions import PredictionService, Submission
 from sheafmesh.runtime.server.publication import LoadedModel, ModelDescription, Publication
+from sheafmesh.serving import advice
 from sheafmesh.serving.advice import describe_tasks
+from sheafmesh.serving.outliers import fit_reference
+from sheafmesh.serving.request_log import RequestLog
 from tests.support import CONFIG, create_samples
 
 DESCRIPTION = ModelDescription(7, math.inf, {"beam": frozenset(CONFIG.sensors)}, {}, frozenset(), 0)
@@ -50,8 +55,11 @@ class ServiceClient:
         self.models.load_publication()
 
     async def send_rows(self, rows, version=None, **options):
-        futures = [asyncio.Future() for _ in rows]
-        for (body, headers), future in zip(map(encode_inference_request, rows), futures, strict=True):
+        return await self.send_requests(list(map(encode_inference_request, rows)), version, **options)
+
+    async def send_requests(self, requests, version=None, **options):
+        futures = [asyncio.Future() for _ in requests]
+        for (body, headers), future in zip(requests, futures, strict=True):
             submission = Submission("beam", body, headers[JSON_LENGTH_HEADER], future.set_result, version)
             self._service.submit_request(submission, **options)
         return await asyncio.gather(*futures)
@@ -77,6 +85,43 @@ def test_replies_equal_those_of_full_decoding():
         replies = await client.send_rows(rows)
         assert decoder.decode_request.call_count == 2
         assert replies == await client.send_rows(rows, may_use_row_format=False)
+
+    run_after_warm_up(check_replies)
+
+
+def decode_reply(reply):
+    json_bytes = int(dict(reply.headers)[JSON_LENGTH_HEADER])
+    return json.loads(reply.body[:json_bytes]), reply.body[json_bytes:]
+
+
+@pytest.mark.parametrize("may_use_row_format", [True, False])
+@pytest.mark.parametrize(
+    "outputs", [(), ("is_out_of_distribution", "scores", "sweep_beams", "beam_set"), ("beam_set",)]
+)
+def test_batched_advice_equals_that_of_single_requests(monkeypatch, program, outputs, may_use_row_format):
+    monkeypatch.setattr(advice, "_rng", Mock(random=np.zeros))
+    compute_advice = Mock(wraps=advice.compute_advice)
+    monkeypatch.setattr(advice, "compute_advice", compute_advice)
+    rows = [{name: values + 100 * (index % 3 == 0) for name, values in row.items()} for index, row in enumerate(ROWS)]
+    ids = [f"frame-{index:02}" for index in range(len(rows) - 1)] + ["frame\n0"]
+    requests = [encode_inference_request(row, item, outputs) for row, item in zip(rows, ids, strict=True)]
+
+    async def check_replies(client):
+        reference = fit_reference(compute_similarity_sketches(INPUTS["position"]))
+        client.models.get_references = lambda: {"position": reference}
+        client.models.feedback.calibrators["beam"].get_threshold = lambda _: 2.5
+        expected = [(await client.send_requests([item], may_use_row_format=False))[0] for item in requests]
+        client.models.feedback.request_log = log = RequestLog(0)
+        compute_advice.reset_mock()
+
+        replies = await client.send_requests(requests, may_use_row_format=may_use_row_format)
+
+        assert list(map(decode_reply, replies)) == list(map(decode_reply, expected))
+        assert compute_advice.call_count <= 2
+        for request_id, row in zip(ids, rows, strict=True):
+            entry = log.get_request(request_id, 0)
+            np.testing.assert_equal(dict(entry.inputs), row)
+            np.testing.assert_equal(entry.predictions["beam"], program.run_steps(row)[0])
 
     run_after_warm_up(check_replies)
 

@@ -14,6 +14,7 @@ from sheafmesh.storage.types import Readings
 DIGEST_SKETCH_SIZE = 32
 SIMILARITY_SKETCH_SIZE = 128
 MAX_CELL_COUNT = 512
+_CACHED_SIZE_COUNT = 8  # The sensors and the labels of a node.
 _LABEL_DEVIATION = 0.5  # That of a flag that is set in half of the rows.
 
 
@@ -61,8 +62,7 @@ def compute_similarity_sketches(readings: Readings) -> NDArray[np.float64]:
     """
     if is_ragged(readings):
         return np.stack([_compute_quantiles(row) for row in readings])
-    value_count = math.prod(readings.shape[1:])
-    gains = np.bincount(np.arange(value_count) % SIMILARITY_SKETCH_SIZE, np.square(_draw_weights(value_count))) ** 0.5
+    gains = _compute_gains(math.prod(readings.shape[1:]))
     return np.asarray(compute_sketches(readings, len(gains)) / gains)
 
 
@@ -99,9 +99,16 @@ def compute_row_digests(arrays: Iterable[Readings]) -> NDArray[np.uint64]:
     return np.frombuffer(b"".join(hashlib.blake2b(row.tobytes(), digest_size=8).digest() for row in rows), "<u8")
 
 
-@lru_cache(4)  # Drawing them costs more than one request's sketch.
+@lru_cache(_CACHED_SIZE_COUNT)  # Drawing them costs more than one request's sketch.
 def _draw_weights(value_count: int) -> NDArray[np.float64]:
     return np.random.default_rng(0).standard_normal(value_count)
+
+
+@lru_cache(_CACHED_SIZE_COUNT)
+def _compute_gains(value_count: int) -> NDArray[np.float64]:
+    """Return the factor by which each value of a similarity sketch scales white noise."""
+    variances = np.bincount(np.arange(value_count) % SIMILARITY_SKETCH_SIZE, np.square(_draw_weights(value_count)))
+    return np.asarray(variances**0.5)
 
 
 def _compute_quantiles(reading: Readings) -> NDArray[np.float64]:

@@ -55,17 +55,19 @@ def describe_tasks(config: NodeConfig) -> dict[str, TaskSchema]:
 def compute_advice(
     config: NodeConfig,
     request: AdviceRequest,
-    threshold: float,
+    threshold: float | FloatArray,
     references: Mapping[str, SensorReference],
     inputs: Mapping[str, Readings],
     scores: FloatArray,
+    is_complete: bool,
 ) -> AdviceOutputs:
-    """Return the requested outputs other than the task's own. Any thread may call it."""
+    """Return the requested outputs other than the task's own. `threshold` may be (rows, 1). Any thread may call it."""
     outputs: AdviceOutputs = {}
     if BEAM_SET in request.outputs:
         outputs[BEAM_SET] = select_beam_sets(scores, threshold)
     if SWEEP_BEAMS in request.outputs:
         outputs[SWEEP_BEAMS] = choose_sweep_beams(scores, request.sweep_size, _rng)
     if IS_OUT_OF_DISTRIBUTION in request.outputs:
-        outputs[IS_OUT_OF_DISTRIBUTION] = find_out_of_distribution_rows(config, references, inputs)[:, None]
+        is_outlier = find_out_of_distribution_rows(config, references, inputs, is_complete)
+        outputs[IS_OUT_OF_DISTRIBUTION] = is_outlier[:, None]
     return outputs

@@ -26,6 +26,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from sheafmesh.data.subsampling import subsample_rows
@@ -58,7 +59,7 @@ class CoverageTarget(NamedTuple):
     tolerance_db: float
 
 
-class CalibrationSnapshot(NamedTuple):
+class CalibrationSnapshot(Struct, frozen=True, gc=False):
     """A calibrator's thresholds at the time of a request, and the numbers of rows and requests until then."""
 
     thresholds: Mapping[CoverageTarget, float]
@@ -70,11 +71,11 @@ class CalibrationSnapshot(NamedTuple):
 def compute_nonconformities(scores: FloatArray) -> FloatArray:
     """Return 0 for each row's highest score, and larger values for the other beams."""
     maxima = scores.max(axis=1, keepdims=True)
-    ranks = np.argsort(np.argsort(-scores, axis=1, kind="stable"), axis=1)
-    return np.asarray(ranks + ((maxima - scores) / np.maximum(maxima, MIN_SCORE)).clip(max=1), np.float32)
+    ranks = (-scores).argsort(axis=1, kind="stable").argsort(axis=1)
+    return np.asarray(ranks + np.minimum((maxima - scores) / np.maximum(maxima, MIN_SCORE), 1), np.float32)
 
 
-def select_beam_sets(scores: FloatArray, threshold: float) -> NDArray[np.bool_]:
+def select_beam_sets(scores: FloatArray, threshold: float | FloatArray) -> NDArray[np.bool_]:
     """Return whether each beam is in its row's set. No set is empty."""
     return np.asarray(compute_nonconformities(scores) <= threshold)
 

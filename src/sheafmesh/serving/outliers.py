@@ -6,6 +6,7 @@ closer than a new drive is. It needs no model, so it also holds where the model 
 journal/radio-loop.md has the figures.
 """
 
+import math
 import threading
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
@@ -35,6 +36,8 @@ CONSTANT_SCALE_FRACTION = 1e-4
 MAX_GAP_COUNT, MIN_GAP_RATIO = 4, 8.0
 MIN_CLUSTER_FRACTION = 1e-6  # Of the values' magnitude. Narrower clusters are discrete values with rounding errors.
 CHUNK_ROW_COUNT = 256
+# Nearly every ordinary reading is within the limit of one of these samples, and is then compared with no other.
+ANCHOR_COUNT = 48
 
 
 class SensorReference(NamedTuple):
@@ -45,6 +48,8 @@ class SensorReference(NamedTuple):
     points: Matrix
     squared_norms: Matrix
     max_squared_distance: float
+    anchors: Matrix  # (values, anchors): some of `points`, times -2.
+    anchor_limits: Matrix  # `max_squared_distance` less each anchor's squared norm.
     narrow_reference: "SensorReference | None" = None
 
     def compute_squared_distances(self, points: Matrix) -> Matrix:
@@ -54,10 +59,17 @@ class SensorReference(NamedTuple):
     def find_outliers(self, sketches: Matrix) -> NDArray[np.bool_]:
         """Return whether each row of `sketches` is far from every sample."""
         points = (sketches - self.centre) / self.scales
-        chunks = (points[start : start + CHUNK_ROW_COUNT] for start in range(0, len(points), CHUNK_ROW_COUNT))
-        distances = np.concatenate([self.compute_squared_distances(chunk).min(axis=1) for chunk in chunks])
-        is_outlier = np.asarray(distances > self.max_squared_distance)
-        return is_outlier & self.narrow_reference.find_outliers(sketches) if self.narrow_reference else is_outlier
+        partial_distances = points @ self.anchors
+        partial_distances += np.vecdot(points, points)[:, None]
+        is_outlier = np.logical_and.reduce(partial_distances > self.anchor_limits, axis=1)
+        if not len(rows := is_outlier.nonzero()[0]):
+            return np.asarray(is_outlier)
+        for start in range(0, len(rows), CHUNK_ROW_COUNT):
+            chunk = rows[start : start + CHUNK_ROW_COUNT]
+            is_outlier[chunk] = self.compute_squared_distances(points[chunk]).min(axis=1) > self.max_squared_distance
+        if self.narrow_reference:
+            is_outlier &= self.narrow_reference.find_outliers(sketches)
+        return np.asarray(is_outlier)
 
 
 def select_reference_rows(sketches: Matrix, is_translated: bool = False, narrow_rows: ArrayLike = ()) -> Matrix:
@@ -90,11 +102,13 @@ def fit_reference(sketches: Matrix) -> SensorReference | None:
     scales = np.where(high > low, _measure_occupied_ranges(sketches.clip(low, high)), np.ptp(sketches, axis=0))
     scales = np.where(scales > 0, scales, np.maximum(CONSTANT_SCALE_FRACTION * np.abs(centre), 1e-12))
     points = (sketches - centre) / scales
-    reference = SensorReference(centre, scales, points, np.vecdot(points, points), 0.0)
-    distances, indices = reference.compute_squared_distances(points), np.arange(len(points))
+    squared_norms, indices = np.vecdot(points, points), np.arange(len(points))
+    distances = squared_norms[:, None] + squared_norms - 2 * points @ points.T
     distances[np.abs(indices[:, None] - indices) <= min(len(points) // 16, MAX_EXCLUDED_NEIGHBOR_COUNT)] = np.inf
-    limit = DISTANCE_FACTOR**2 * float(np.quantile(distances.min(axis=1), DISTANCE_QUANTILE))
-    return reference._replace(max_squared_distance=max(limit, MIN_DISTANCE**2))
+    limit = max(DISTANCE_FACTOR**2 * float(np.quantile(distances.min(axis=1), DISTANCE_QUANTILE)), MIN_DISTANCE**2)
+    anchor_rows = slice(None, None, math.ceil(len(points) / ANCHOR_COUNT))
+    anchors, anchor_limits = np.ascontiguousarray(-2 * points[anchor_rows].T), limit - squared_norms[anchor_rows]
+    return SensorReference(centre, scales, points, squared_norms, limit, anchors, anchor_limits)
 
 
 def _measure_occupied_ranges(values: Matrix) -> Matrix:
@@ -135,13 +149,22 @@ class ReferenceCache:
 
 
 def find_out_of_distribution_rows(
-    config: NodeConfig, references: Mapping[str, SensorReference], inputs: Mapping[str, Readings]
+    config: NodeConfig,
+    references: Mapping[str, SensorReference],
+    inputs: Mapping[str, Readings],
+    is_complete: bool = False,
 ) -> NDArray[np.bool_]:
-    """Return whether each row has an outlier among its readings, or no usable reading with a reference."""
+    """Return whether each row has an outlier among its readings, or no usable reading with a reference.
+
+    `is_complete` asserts that every value of `inputs` is usable.
+    """
     is_compared, is_outlier = np.zeros((2, len(next(iter(inputs.values())))), np.bool_)
     for sensor in inputs.keys() & references.keys():
         is_variable = has_variable_length(config, sensor)
-        if (is_usable := find_usable_readings(inputs[sensor], is_variable)).any():
+        if is_complete and not is_variable:
+            is_outlier |= references[sensor].find_outliers(compute_similarity_sketches(inputs[sensor]))
+            is_compared.fill(True)
+        elif (is_usable := find_usable_readings(inputs[sensor], is_variable)).any():
             readings = inputs[sensor][is_usable]
             sketches = compute_similarity_sketches(split_readings(readings) if is_variable else readings)
             is_outlier[is_usable] |= references[sensor].find_outliers(sketches)

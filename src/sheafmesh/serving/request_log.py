@@ -3,10 +3,10 @@
 import secrets
 from collections import OrderedDict
 from collections.abc import Mapping
-from dataclasses import dataclass, field
 from itertools import count
 
 import numpy as np
+from msgspec import Struct
 
 from sheafmesh.serving.beam_sets import CalibrationSnapshot
 from sheafmesh.storage.types import FloatArray, Readings
@@ -17,11 +17,11 @@ ENTRY_OVERHEAD_BYTES = 1536  # The Python objects of an entry, and of its arrays
 _FLOAT32_BYTES = 4
 
 
-@dataclass(slots=True)
-class LoggedRequest:
+class LoggedRequest(Struct, gc=False):
     """`beam_counts`, `predictions` and `snapshots` are by task.
 
-    It `is_ambiguous` once a request with other readings has used its id.
+    It `is_ambiguous` once a request with other readings has used its id. It is in no reference cycle, and a
+    garbage collection that traversed the log would stop the server for milliseconds.
     """
 
     number: int
@@ -29,8 +29,8 @@ class LoggedRequest:
     inputs: Mapping[str, Readings]
     size_bytes: int
     beam_counts: Mapping[str, int]
-    predictions: dict[str, FloatArray] = field(default_factory=dict)
-    snapshots: dict[str, CalibrationSnapshot] = field(default_factory=dict)
+    predictions: dict[str, FloatArray] = {}
+    snapshots: dict[str, CalibrationSnapshot] = {}
     is_ambiguous: bool = False
 
 

@@ -23,6 +23,7 @@ def choose_sweep_beams(scores: FloatArray, sweep_size: int, rng: np.random.Gener
     fractions = (steps + rng.random((row_count, 1))) / max(len(steps), 1)
     drawn = (top_count * (beam_count / top_count) ** fractions).astype(np.intp)
     # Subtracting the steps turns "distinct and ascending" into "non-decreasing".
-    drawn = np.maximum.accumulate(drawn - steps, axis=1).clip(top_count, beam_count - len(steps)) + steps
-    ranks = np.hstack([np.broadcast_to(np.arange(top_count), (row_count, top_count)), drawn])
-    return np.take_along_axis(np.argsort(-scores, axis=1, kind="stable"), ranks, axis=1).astype(np.int32)
+    offsets = np.minimum(np.maximum.accumulate(drawn - steps, axis=1), beam_count - len(steps))
+    order = (-scores).argsort(axis=1, kind="stable")
+    drawn_beams = order[np.arange(row_count)[:, None], offsets + steps]
+    return np.concatenate([order[:, :top_count], drawn_beams], axis=1, dtype=np.int32)

@@ -46,7 +46,7 @@ _FP32 = np.dtype(NUMPY_TYPES["FP32"])
 # The last byte of a float32 holds its sign and most of its exponent. With one of these, the value is a usable reading.
 _USABLE_HIGH_BYTES = bytes(byte for byte in range(256) if byte & 0x7F < struct.pack("<f", MAX_READING_MAGNITUDE)[3])
 # Clients write the id first. Without it, a header repeats in every request.
-_ID_PREFIX = re.compile(rb'\{"id": ?"([ !#-\[\]-~]{0,128})",')
+ID_PREFIX = re.compile(rb'\{"id": ?"([ !#-\[\]-~]{0,128})",')
 _DATATYPES = {"f": "FP32", "i": "INT32", "b": "BOOL"}
 
 Headers = tuple[tuple[str, str], ...]
@@ -136,6 +136,11 @@ def are_values_usable(body: bytes, offset: int) -> bool:
     return not body[offset + 3 :: 4].translate(None, _USABLE_HIGH_BYTES)
 
 
+def view_binary_tensors(layout: InferenceRequest, data: bytes) -> dict[str, Readings]:
+    """Return the readings in the `data` that follows the JSON of a request with the `binary_tensors` of `layout`."""
+    return {sensor: np.ndarray(shape, _FP32, data, start) for sensor, start, shape in layout.binary_tensors}
+
+
 class RequestDecoder:
     """Decodes request bodies. A client repeats its JSON header in every binary request, so that is validated once."""
 
@@ -147,11 +152,10 @@ class RequestDecoder:
         """Parse a request body, whose `JSON_LENGTH_HEADER` is `json_length`, or raise `InputError`."""
         offset = _parse_json_length(len(body), json_length)
         json_data = body[:offset]
-        id_match = _ID_PREFIX.match(json_data)
+        id_match = ID_PREFIX.match(json_data)
         key = (task, not id_match, json_data[id_match.end() :] if id_match else json_data, len(body) - offset)
         if (layout := self._layouts.get(key)) and are_values_usable(body, offset):
-            data = body[offset:]  # The copy aligns the values.
-            inputs = {sensor: np.ndarray(shape, _FP32, data, start) for sensor, start, shape in layout.binary_tensors}
+            inputs = view_binary_tensors(layout, body[offset:])  # The copy aligns the values.
             request_id = id_match[1].decode() if id_match else layout.id
             return msgspec.structs.replace(layout, inputs=inputs, id=request_id)
         is_raw = json_length is not None and offset == 0
@@ -319,7 +323,7 @@ def encode_inference_response(
         json_data, headers = _encode_plain_header(*response, request.output_name, values.shape)
         if request.id is not None:
             json_data = b'{"id":%b,%b' % (msgspec.json.encode(request.id), json_data[1:])
-            headers = _build_binary_headers(len(json_data))
+            headers = build_binary_headers(len(json_data))
         return json_data + values.tobytes(), headers
     arrays = {**(advice_outputs or {}), request.output_name: values}
     formats = (
@@ -331,16 +335,7 @@ def encode_inference_response(
         outputs.append({"name": name, **output})
         binary_parts += [data] * is_binary
     json_data = _encode_response_json(request.id, *response, outputs)
-    return b"".join([json_data, *binary_parts]), _build_binary_headers(len(json_data)) if binary_parts else JSON_HEADERS
-
-
-def encode_row_responses(
-    request: InferenceRequest, values: FloatArray, round_number: int, is_in_sync: bool
-) -> tuple[list[bytes], Headers]:
-    """Return a body for each row of `values`, and their headers. `request` is one complete row with a binary output."""
-    shape = (1, *values.shape[1:])
-    json_data, headers = _encode_plain_header(request.task, round_number, is_in_sync, 0, request.output_name, shape)
-    return [json_data + row.tobytes() for row in values.astype(_FP32, copy=False)], headers
+    return b"".join([json_data, *binary_parts]), build_binary_headers(len(json_data)) if binary_parts else JSON_HEADERS
 
 
 def _encode_tensor(values: NDArray[Any], class_count: int, is_binary: bool) -> tuple[dict[str, Any], bytes]:
@@ -364,10 +359,11 @@ def _encode_plain_header(
     parameters = {"binary_data_size": _FP32.itemsize * math.prod(shape)}
     output = {"name": name, "datatype": "FP32", "shape": shape, "parameters": parameters}
     data = _encode_response_json(None, task, round_number, is_in_sync, missing_row_count, [output])
-    return data, _build_binary_headers(len(data))
+    return data, build_binary_headers(len(data))
 
 
-def _build_binary_headers(json_length: int) -> Headers:
+def build_binary_headers(json_length: int) -> Headers:
+    """Return the headers of a response whose binary tensors follow `json_length` bytes of JSON."""
     return ("Content-Type", "application/octet-stream"), (JSON_LENGTH_HEADER, str(json_length))
 
 

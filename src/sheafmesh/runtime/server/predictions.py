@@ -4,7 +4,7 @@ import asyncio
 import math
 import random
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 from aiohttp import web
@@ -19,12 +19,14 @@ from sheafmesh.runtime.http import tensors
 from sheafmesh.runtime.http.middleware import Reply
 from sheafmesh.runtime.samples.class_order import check_class_order
 from sheafmesh.runtime.server import batching
+from sheafmesh.runtime.server.advice_batches import AdviceBatcher, PendingAdvice, compute_group_advice
 from sheafmesh.runtime.server.demand import DemandTracker
 from sheafmesh.runtime.server.link import TRAINER_TIMEOUT_SECONDS, ModelUnavailableError, RequestSample, TrainerLink
 from sheafmesh.runtime.server.models import ModelRepository, ServedSchema
 from sheafmesh.runtime.server.publication import LoadedModel
 from sheafmesh.runtime.server.row_format import RowFormat, has_row_format
 from sheafmesh.serving import advice
+from sheafmesh.serving.outliers import SensorReference
 from sheafmesh.serving.request_log import LoggedRequest
 from sheafmesh.storage.types import FloatArray, Readings
 
@@ -54,6 +56,7 @@ class PredictionService:
     def __init__(self, models: ModelRepository, link: TrainerLink, demand: DemandTracker) -> None:
         self._models, self._feedback, self._link = models, models.feedback, link
         self._batcher = batching.PredictionBatcher(link, demand, self._answer_pending_rows)
+        self._advice = AdviceBatcher()
         # By task, JSON length and body size. All belong to the served model.
         self._row_formats: dict[tuple[str, str | None, int], RowFormat] = {}
         self._pending_rows: defaultdict[RowFormat, list[Submission]] = defaultdict(list)
@@ -93,12 +96,36 @@ class PredictionService:
                 for submission in submissions:
                     self.submit_request(submission, may_use_row_format=False)
                 continue
-            values = model.description.mask_outputs(request.task, values)
-            is_in_sync = now <= model.description.in_sync_deadline
-            bodies, headers = tensors.encode_row_responses(request, values, model.description.round, is_in_sync)
-            for submission, body in zip(submissions, bodies, strict=True):
-                submission.callback(Reply(200, body, headers))
+            try:
+                replies = self._build_row_replies(row_format, submissions, inputs, values, now)
+            except Exception as error:  # The other groups still need their replies.
+                replies = [error] * len(submissions)
+            for submission, reply in zip(submissions, replies, strict=True):
+                submission.callback(reply)
             self._sample_row(inputs, len(submissions), now)
+
+    def _build_row_replies(
+        self,
+        row_format: RowFormat,
+        submissions: Sequence[Submission],
+        inputs: Mapping[str, Readings],
+        values: FloatArray,
+        now: float,
+    ) -> Sequence[Reply | BaseException]:
+        """Log the requests that have an id, and compute the advice of all in one pass."""
+        model, request, threshold = row_format.model, row_format.request, math.inf
+        for index, submission in enumerate(submissions if request.id or request.advice_request else ()):
+            threshold = self._take_threshold(request)  # No feedback changes it within this loop.
+            if request.id:
+                entry = self._feedback.request_log.add_request(*row_format.decode_row(submission.body), now)
+                self._feedback.record_prediction(entry, request.task, values[index : index + 1])
+        scores, outputs = model.description.mask_outputs(request.task, values), {}
+        if options := request.advice_request:
+            config, references = row_format.config, self._select_references(model, request)
+            outputs = advice.compute_advice(config, options, threshold, references, inputs, scores, is_complete=True)
+        bodies, is_in_sync = [item.body for item in submissions], now <= model.description.in_sync_deadline
+        bodies, headers = row_format.encode_responses(bodies, scores, outputs, is_in_sync)
+        return [Reply(200, body, headers) for body in bodies]
 
     def _sample_row(self, inputs: Mapping[str, Readings], row_count: int, now: float) -> None:
         """Send a random row to the trainer's reservoir, if one is due."""
@@ -130,13 +157,13 @@ class PredictionService:
                 )
             request = replace(request, missing_row_count=int((~find_rows_with_readings(schema.config, inputs)).sum()))
         elif (
-            has_row_format(request)
+            has_row_format(request, submission.body)
             and model.description.can_share_pass(task, request.inputs)
             and model.find_substitute(task, Signature(request.input_format, True, 1))
             and len(self._row_formats) < tensors.MAX_CACHED_HEADERS
         ):
             key = (task, submission.json_length, len(submission.body))
-            self._row_formats[key] = RowFormat(model, request, submission.body)
+            self._row_formats[key] = RowFormat(schema.config, model, request, submission.body)
         self._batcher.interval_seconds = self._models.batch_interval_seconds
         self._batcher.submit_request(
             model, request, partial(self._send_reply, submission, schema, model, request, entry)
@@ -155,36 +182,44 @@ class PredictionService:
             is_retried = isinstance(values, ModelUnavailableError)
             return self._schedule_retry(submission, model) if is_retried else submission.callback(values)
         task, description = request.task, model.description
-        compute_advice = request.advice_request and self._prepare_advice(schema, model, request)
+        scores, pending = description.mask_outputs(task, values), None
+        if request.advice_request:
+            references, threshold = self._select_references(model, request), self._take_threshold(request)
+            pending = PendingAdvice(schema.config, references, request, scores, threshold)
         if entry:
             self._feedback.record_prediction(entry, task, values)
-        values = description.mask_outputs(task, values)
         is_in_sync = read_node_seconds() <= description.in_sync_deadline
 
-        def encode_reply() -> Reply | BaseException:
+        def encode_reply(outputs: advice.AdviceOutputs | Exception | None) -> Reply | BaseException:
+            if isinstance(outputs, Exception):
+                return outputs
             try:
-                outputs = compute_advice(values) if compute_advice else None
-                encoded = tensors.encode_inference_response(request, values, description.round, is_in_sync, outputs)
+                encoded = tensors.encode_inference_response(request, scores, description.round, is_in_sync, outputs)
             except Exception as error:  # The other requests of the batch still need their replies.
                 return error
             return Reply(200, *encoded)
 
-        if request.row_count <= batching.MAX_INLINE_ROWS:
-            return submission.callback(encode_reply())
-        future = self._loop.run_in_executor(None, encode_reply)
-        return future.add_done_callback(lambda _: submission.callback(future.result()))
+        if request.row_count > batching.MAX_INLINE_ROWS:
+            future = self._loop.run_in_executor(
+                None, lambda: encode_reply(compute_group_advice([pending])[0] if pending else None)
+            )
+            return future.add_done_callback(lambda _: submission.callback(future.result()))
+        if pending:
+            return self._advice.submit_request(model, pending, lambda item: submission.callback(encode_reply(item)))
+        return submission.callback(encode_reply(None))
 
-    def _prepare_advice(
-        self, schema: ServedSchema, model: LoadedModel, request: tensors.InferenceRequest
-    ) -> Callable[[FloatArray], advice.AdviceOutputs]:
-        options, threshold, references = request.advice_request, math.inf, {}
-        assert options is not None
-        if advice.BEAM_SET in options.outputs and (calibrator := self._feedback.calibrators.get(request.task)):
-            threshold = calibrator.get_threshold(options.target)
-        if advice.IS_OUT_OF_DISTRIBUTION in options.outputs:
-            sensors = model.description.sensors_by_task[request.task]
-            references = {name: item for name, item in self._models.get_references().items() if name in sensors}
-        return partial(advice.compute_advice, schema.config, options, threshold, references, request.inputs)
+    def _take_threshold(self, request: tensors.InferenceRequest) -> float:
+        """Return the threshold of the request's beam sets. Its calibrator counts the call as one request."""
+        options, calibrator = request.advice_request, self._feedback.calibrators.get(request.task)
+        if options and calibrator and advice.BEAM_SET in options.outputs:
+            return calibrator.get_threshold(options.target)
+        return math.inf
+
+    def _select_references(self, model: LoadedModel, request: tensors.InferenceRequest) -> dict[str, SensorReference]:
+        if not request.advice_request or advice.IS_OUT_OF_DISTRIBUTION not in request.advice_request.outputs:
+            return {}
+        sensors = model.description.sensors_by_task[request.task]
+        return {name: item for name, item in self._models.get_references().items() if name in sensors}
 
     def _schedule_retry(self, submission: Submission, model: LoadedModel) -> None:
         """A request that needs PyTorch waits for a trainer that has the served model.

@@ -1,5 +1,6 @@
 """Feedback by request id, and the outputs for a radio, on real node processes."""
 
+import http.client
 import json
 
 import numpy as np
@@ -13,6 +14,7 @@ from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER, RequestDecoder, e
 from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
 from sheafmesh.serving.advice import describe_tasks
 from tests.runtime.support import NodeProcess, build_config, wait_until
+from tests.runtime.test_supervisor import SupervisedNode
 from tests.support import CONFIG
 from tests.tasks.test_partial_sweeps import create_sweeps
 
@@ -228,3 +230,35 @@ def test_feedback_for_a_request_of_the_largest_size_is_stored(tmp_path):
         assert get_error(node.client.predict, "beam", inputs, "large")[0] == 503
 
         assert node.client.send_feedback("large", {"beam": [3] * row_count})["added_count"] == row_count
+
+
+def test_concurrent_feedback_shares_transactions_and_each_request_gets_its_own_answer(tmp_path):
+    cases = [({"beam": [{1: -60.0, 2: -61.0 - index}]}, 200) for index in range(24)]
+    cases += [({"beam": [{1: -60, 2: 3}]}, 400), ({"beam": [{}]}, 400), ({"beam": [5, 6]}, 400), ({"beam": [7]}, 200)]
+    cases += [({"beam": [{1: -60.0, 2: -70.0}]}, 200), ({"beam": [{1: -60.0, 2: -75.0}]}, 409)]
+    with SupervisedNode(tmp_path, sensors=("position",), tasks=("beam",), beam_count=32) as node:
+        for index in range(len(cases)):
+            get_error(node.client.predict, "beam", {"position": POSITIONS[[index]]}, str(index))
+        for index in (28, 29):
+            node.client.send_feedback(str(index), cases[28][0])
+        connections = [http.client.HTTPConnection(node.config.http_address) for _ in cases]
+        (trainer := node.find_child("trainer")).suspend()
+        for index, (connection, (labels, _)) in enumerate(zip(connections, cases, strict=True)):
+            connection.request("POST", "/v1/feedback", json.dumps({"id": str(index), "labels": labels}))
+        node.send_request("GET", "/v2/health/live")
+        trainer.resume()
+        responses = [connection.getresponse() for connection in connections]
+        answers = [json.loads(response.read()) for response in responses]
+        node.kill_process()
+        node.start_process()
+        samples = {sample["id"]: sample for sample in node.client.list_samples()}
+
+    assert [response.status for response in responses] == [status for _, status in cases]
+    assert (answers[28]["added_count"], answers[28]["duplicate_count"]) == (0, 1)
+    assert "row 0" in answers[24]["error"] and "row 0: earlier feedback" in answers[29]["error"]
+    assert len(samples) == 27
+    for index, answer in enumerate(answers[:24]):
+        (sample_id,) = answer["sample_ids"]
+        assert answer["added_count"] == 1
+        assert samples[sample_id]["labels"]["beam"][2] == pytest.approx(10 ** (-(1 + index) / 10), rel=1e-4)
+    assert len({answer["sample_count"] for answer in answers[:24]}) < 12

@@ -12,7 +12,7 @@ from sheafmesh.runtime.client import NodeClient, NodeRequestError
 from sheafmesh.runtime.daemon import driver as driver_module
 from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.http import feedback
-from sheafmesh.runtime.server.feedback import encode_arrays
+from sheafmesh.runtime.server.feedback_groups import encode_arrays
 from sheafmesh.storage.types import SampleSelection
 from tests.runtime.support import build_config
 from tests.runtime.test_erasure import run_driver
@@ -94,7 +94,7 @@ def test_feedback_beyond_the_limit_is_refused(tmp_path, monkeypatch):
     config = build_config(tmp_path, settings=Settings(storage=StorageSettings(buffer_limit_bytes=1)))
     monkeypatch.setattr(driver_module, "MIN_PENDING_SAMPLE_BYTES", 0)
     monkeypatch.setattr(driver_module, "BACKPRESSURE_TIMEOUT_SECONDS", 0)
-    table = {"labels": {"beam": [0]}, "sample_ids": ["feedback"], "includes_best_beam": False, "beam_counts": {}}
+    table = {"labels": {"beam": [0]}, "sample_ids": [["feedback"]], "includes_best_beam": False, "beam_counts": {}}
     body = encode_arrays(table, {"position": SAMPLES.inputs["position"][:1]})
     monkeypatch.setattr(feedback, "read_body", AsyncMock(return_value=body))
 

@@ -11,6 +11,7 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
 from sheafmesh.data.identity_cache import IdentityCache
+from sheafmesh.data.merging import merge_batches
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult, UpdatePlan, UpdateResult
 from sheafmesh.model.stepped import continue_steps
@@ -99,7 +100,7 @@ class Learner:
 
     def run_round(self, job: JobInput) -> JobResult:
         """Train for one round."""
-        for batch in job.new_samples:
+        for batch in merge_batches(job.new_samples):
             self._trainer.add_samples(batch)
         self._trainer.reservoir.add_rows(job.request_rows)
         rows = self._trainer.buffer.get_rows()

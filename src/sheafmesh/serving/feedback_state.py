@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
 from sheafmesh.serving.advice import TaskSchema
 from sheafmesh.serving.beam_sets import BeamSetCalibrator
@@ -37,11 +38,16 @@ class FeedbackState:
     def calibrate_beam_sets(
         self, entry: LoggedRequest, task: str, labels: FloatArray, includes_best_beam: bool
     ) -> None:
-        """Neither an outage nor a partial sweep that may lack the best beam can show a miss. A row counts once."""
+        """Use the rows of `find_calibrating_rows`. A row counts once."""
         scores = entry.predictions.get(task)
         if task not in self.calibrators or scores is None or scores.shape != labels.shape:
             return
-        is_usable = find_labelled_rows(labels) if includes_best_beam else ~np.isnan(labels).any(axis=1)
-        if len(rows := np.flatnonzero(is_usable & ~find_flat_rows(labels) & ~np.isnan(scores[:, 0]))):
+        if len(rows := np.flatnonzero(find_calibrating_rows(labels, includes_best_beam) & ~np.isnan(scores[:, 0]))):
             self.calibrators[task].add_rows(scores[rows], labels[rows], entry.snapshots.get(task))
             scores[rows] = np.nan
+
+
+def find_calibrating_rows(labels: FloatArray, includes_best_beam: bool) -> NDArray[np.bool_]:
+    """Neither an outage nor a partial sweep that may lack the best beam can show a miss."""
+    has_best_beam = find_labelled_rows(labels) if includes_best_beam else ~np.isnan(labels).any(axis=1)
+    return np.asarray(has_best_beam & ~find_flat_rows(labels))

@@ -1,9 +1,12 @@
-"""The trainer's part of `POST /v1/feedback`. The server has added the readings of the prediction request."""
+"""The trainer's part of `POST /v1/feedback`. The server sends a group of requests, with their readings, as one."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Mapping
+from functools import cache
 from http import HTTPStatus
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -18,9 +21,9 @@ from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.arrays import convert_column
 from sheafmesh.runtime.samples.class_order import check_class_order, pad_probabilities
 from sheafmesh.runtime.samples.normalized_powers import NORMALIZED_SUFFIX, list_beam_tasks
-from sheafmesh.runtime.server.feedback import decode_arrays, encode_arrays
+from sheafmesh.runtime.server.feedback_groups import decode_arrays, encode_arrays
 from sheafmesh.storage.errors import SampleConflictError, StorageFullError
-from sheafmesh.storage.store import Store
+from sheafmesh.storage.store import SampleReceipt, Store
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import Task, find_labelled_rows, get_tasks
 from sheafmesh.tasks.beam.task import BeamTask
@@ -36,7 +39,9 @@ class FeedbackRoutes:
     async def add_feedback(self, request: web.Request) -> web.Response:
         class_counts = check_class_order(self._config, request.query.get("class_order", ""))
         table, inputs = decode_arrays(await read_body(request))
-        labels, all_sample_ids = table["labels"], table["sample_ids"]
+        labels, ids_by_request = table["labels"], table["sample_ids"]
+        all_sample_ids = [sample_id for sample_ids in ids_by_request for sample_id in sample_ids]
+        request_starts = np.cumsum([0, *map(len, ids_by_request)])
         for name, task in list_beam_tasks(self._config).items():
             if name in labels and (beam_count := table["beam_counts"].get(name)) not in (None, task.output_size):
                 raise web.HTTPConflict(
@@ -45,12 +50,14 @@ class FeedbackRoutes:
                 )
         converted_labels: dict[str, FloatArray] = {}
 
-        def store_samples(store: Store) -> tuple[dict[str, Any], SampleBatch | None]:
+        def store_samples(store: Store) -> tuple[list[dict[str, Any]], SampleBatch | None]:
             batch = _convert_feedback(self._config, inputs, labels, class_counts)
             if table["includes_best_beam"]:
                 batch = _convert_single_beams(self._config, batch)
             is_labelled = np.any(list(map(find_labelled_rows, batch.labels.values())), axis=0)
-            if not len(rows := np.flatnonzero(is_labelled)):
+            rows = np.flatnonzero(is_labelled)
+            request_rows = [slice(*bounds) for bounds in pairwise(rows.searchsorted(request_starts).tolist())]
+            if any(item.start == item.stop for item in request_rows):
                 raise InputError(f"labels = {labels!a:.80}: expected a label for at least one row")
             converted_labels.update(batch.labels)
             sample_ids, labelled = [all_sample_ids[row] for row in rows], batch.select_rows(rows)
@@ -61,18 +68,29 @@ class FeedbackRoutes:
                     text=f"row {rows[error.row_index]}: earlier feedback gave it another label; "
                     f"to replace that, relabel the sample {sample_ids[error.row_index]}"
                 ) from error
-            answer = {**batches.summarize_receipt(self._config, labelled, receipt), "sample_ids": sample_ids}
-            return answer, load_changed_samples(self._config, store, receipt)
+            answers = _build_answers(self._config, labelled, sample_ids, receipt, request_rows)
+            return answers, load_changed_samples(self._config, store, receipt)
 
         try:
             async with self._get_write_slot():
-                addition = self._driver.add_new_samples(store_samples, waits_for_job=False)
-                answer = await self._driver.run_on_node_loop(addition)
+                answers = await self._driver.add_new_samples(store_samples, waits_for_job=False)
         except StorageFullError as error:  # The labels still calibrate the beam sets.
             return web.Response(
                 status=HTTPStatus.INSUFFICIENT_STORAGE, body=encode_arrays(str(error), converted_labels)
             )
-        return web.Response(body=encode_arrays(answer, converted_labels))
+        return web.Response(body=encode_arrays(answers, converted_labels))
+
+
+def _build_answers(
+    config: NodeConfig, batch: SampleBatch, sample_ids: list[str], receipt: SampleReceipt, request_rows: list[slice]
+) -> list[dict[str, Any]]:
+    """Return each request's answer. The group's evictions are divided in proportion to the rows."""
+    is_unusable, answers = batches.find_unusable_rows(config, batch).tolist(), []
+    for rows in request_rows:
+        earlier_count, evicted_count = (receipt.evicted_count * row // len(batch) for row in (rows.start, rows.stop))
+        counts = sum(is_unusable[rows]), evicted_count - earlier_count, receipt.sample_count
+        answers.append({**batches.summarize_outcomes(receipt.outcomes[rows], *counts), "sample_ids": sample_ids[rows]})
+    return answers
 
 
 def _convert_feedback(
@@ -120,15 +138,22 @@ def _split_forms(rows: list[Any]) -> list[list[Any]]:
 
 
 def _expand_row(location: str, row: Any, task: Task) -> Any:
-    """Return an object of values by index as a list, with None for each index that it lacks."""
+    """Return an object of values by index as a list, with NaN for each index that it lacks."""
     if isinstance(task, BeamTask) and isinstance(row, bool):
         raise InputError(f"{location}: got {str(row).lower()}, expected a beam index or powers")
     if not isinstance(row, dict):
         return row
-    keys = dict.fromkeys(map(str, range(task.label_size)))
+    indices, values = _map_index_keys(task.label_size), [math.nan] * task.label_size
     for key, value in row.items():
-        if key not in keys:
+        if key not in indices:
             raise InputError(f"{location}: got the key {key!a:.80}, expected an index from 0 to {task.label_size - 1}")
-        if not isinstance(value, int | float | None):
+        if isinstance(value, (int, float)):
+            values[indices[key]] = value
+        elif value is not None:
             raise InputError(f"{location}: got {value!a:.80} for the index {key}, expected a number")
-    return [row.get(key) for key in keys]
+    return values
+
+
+@cache
+def _map_index_keys(label_size: int) -> dict[str, int]:
+    return {str(index): index for index in range(label_size)}

@@ -28,6 +28,7 @@ from sheafmesh.runtime.samples.normalized_powers import (
 from sheafmesh.storage.dtypes import narrow_readings
 from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.ragged import get_lengths, is_ragged
+from sheafmesh.storage.sample_inserter import Outcome
 from sheafmesh.storage.sources import SampleKeys, Source
 from sheafmesh.storage.store import SampleReceipt
 from sheafmesh.storage.types import ClassList, FloatArray, SampleBatch, SampleSelection, SampleSummary
@@ -124,13 +125,33 @@ def _decode_body(config: NodeConfig, body: bytes, class_counts: Mapping[str, int
 
 def summarize_receipt(config: NodeConfig, batch: SampleBatch, receipt: SampleReceipt) -> dict[str, int]:
     """Return the body of the answer to a `POST /v1/samples` request that held `batch`."""
-    counts = receipt._asdict()
-    del counts["needs_reload"], counts["extended_sequences"]
+    unusable_count = int(np.count_nonzero(find_unusable_rows(config, batch)))
+    return summarize_outcomes(receipt.outcomes, unusable_count, receipt.evicted_count, receipt.sample_count)
+
+
+def summarize_outcomes(
+    outcomes: Sequence[Outcome], unusable_count: int, evicted_count: int, sample_count: int
+) -> dict[str, int]:
+    """Return the counts with which a node answers a request whose rows had `outcomes`."""
+    return {
+        "added_count": outcomes.count(Outcome.ADDED) + outcomes.count(Outcome.RESTORED),
+        "unusable_count": unusable_count,
+        "extended_count": outcomes.count(Outcome.EXTENDED),
+        "duplicate_count": outcomes.count(Outcome.DUPLICATE),
+        "skipped_count": outcomes.count(Outcome.SKIPPED),
+        "previously_evicted_count": outcomes.count(Outcome.EVICTED_BEFORE),
+        "previously_deleted_count": outcomes.count(Outcome.DELETED_BEFORE),
+        "evicted_count": evicted_count,
+        "sample_count": sample_count,
+    }
+
+
+def find_unusable_rows(config: NodeConfig, batch: SampleBatch) -> NDArray[np.bool_]:
+    """Return which rows of `batch` cannot train."""
     labels = dict(batch.labels)
     for task in list_beam_tasks(config).keys() & labels.keys():
         labels[task] = np.where(find_flat_rows(labels[task])[:, None], np.nan, labels[task])
-    unusable_count = int(np.count_nonzero(~find_trainable_rows(config, SampleBatch(batch.inputs, labels))))
-    return {"added_count": len(counts.pop("added")), "unusable_count": unusable_count, **counts}
+    return ~find_trainable_rows(config, SampleBatch(batch.inputs, labels))
 
 
 def describe_samples(summaries: Sequence[SampleSummary]) -> list[dict[str, Any]]:

@@ -118,7 +118,7 @@ class Server:
         try:
             limits, get_context = ConnectionLimits(), self._certificate.get_context
             port = Port(self.listening_socket, endpoint.create_protocol, get_context, endpoint.list_active_descriptors)
-            with closing(models), closing(endpoint):
+            with closing(models), closing(endpoint), closing(proxy):
                 grpc_service = self._serve_grpc(
                     self._grpc_socket, self._grpc_certificate, limits, guard, models, service
                 )

@@ -1,8 +1,9 @@
-"""Passes management requests to the trainer's HTTP application. Each has a connection of its own."""
+"""Passes management requests to the trainer's HTTP application. Each client's has a connection of its own."""
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing, suppress
+from http import HTTPStatus
 from typing import NamedTuple
 from urllib.parse import quote
 
@@ -21,6 +22,13 @@ PROBE_INTERVAL_SECONDS = 1.0
 CHUNK_BYTES = 2**16
 CLIENT_TIMEOUT_SECONDS = 75.0  # For a client that does not read its response, as for an idle connection.
 _CONNECTION_HEADERS = frozenset({"Connection", "Date", "Server", "Transfer-Encoding"})
+_INTERRUPTION_MESSAGE = "the node's trainer has stopped during the request, which may have taken effect"
+
+_Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+
+class TrainerAbsentError(web.HTTPServiceUnavailable):
+    """No trainer has accepted the request within its timeout."""
 
 
 class TrainerResponse(NamedTuple):
@@ -42,14 +50,20 @@ class TrainerResponse(NamedTuple):
         """Return the whole body."""
         return b"".join([chunk async for chunk in self.iterate_chunks()])
 
+    def create_response(self, body: bytes) -> web.Response:
+        """Return a client's response with the result of `read_body`."""
+        return web.Response(status=self.status, headers=self._select_headers(), body=body)
+
+    def _select_headers(self) -> dict[str, str]:
+        return {name: value for name, value in self.headers.items() if name not in _CONNECTION_HEADERS}
+
     async def relay_to_client(self, request: web.Request) -> web.StreamResponse:
         """Return the response to `request`. A long body is sent as it arrives."""
-        headers = {name: value for name, value in self.headers.items() if name not in _CONNECTION_HEADERS}
-        response = web.StreamResponse(status=self.status, headers=headers)
+        response = web.StreamResponse(status=self.status, headers=self._select_headers())
         if request.method == "HEAD":
             return response
-        if int(headers.get("Content-Length", CHUNK_BYTES)) < CHUNK_BYTES:
-            return web.Response(status=self.status, headers=headers, body=await self.read_body())
+        if int(self.headers.get("Content-Length", CHUNK_BYTES)) < CHUNK_BYTES:
+            return self.create_response(await self.read_body())
         try:
             await response.prepare(request)
             async for chunk in self.iterate_chunks():
@@ -67,6 +81,7 @@ class ManagementProxy:
     def __init__(self, queue: ConnectionQueue, on_response: Callable[[], None]) -> None:
         self._queue, self._on_response = queue, on_response
         self._slots = asyncio.Semaphore(MAX_PENDING_REQUESTS)
+        self._group_stream: _Stream | None = None
 
     async def forward_request(self, request: web.Request) -> web.StreamResponse:
         """Answer `request` with the trainer's response."""
@@ -77,41 +92,82 @@ class ManagementProxy:
     async def send_request(
         self, request: web.Request, body: bytes, timeout_seconds: float = TRAINER_TIMEOUT_SECONDS
     ) -> AsyncIterator[TrainerResponse]:
-        """Yield the trainer's response to `request` with `body`. One that a reload has refused is sent again."""
+        """Yield the trainer's response to `request` with `body`."""
         if self._slots.locked():
             raise OverloadError(f"{MAX_PENDING_REQUESTS} requests are already waiting for the trainer")
-        lines = [f"{request.method} {request.rel_url.raw_path_qs} HTTP/1.1", "Host: trainer", "Connection: close"]
-        lines += [f"Content-Length: {len(body)}", *[f"{KEEP_ALIVE_HEADER}: 1"] * (KEEP_ALIVE_HEADER in request.headers)]
+        lines = [f"{request.method} {request.rel_url.raw_path_qs} HTTP/1.1"]
+        lines += [f"{KEEP_ALIVE_HEADER}: 1"] * (KEEP_ALIVE_HEADER in request.headers)
         lines += [
             f"{FILE_ID_HEADER}: {quote(value, errors='replace')}"
             for value in request.headers.getall(FILE_ID_HEADER, ())
         ]
-        async with self._slots:
-            while True:
+        async with self._slots, self._exchange_messages(lines, body, timeout_seconds, request) as response:
+            yield response
+
+    @asynccontextmanager
+    async def _exchange_messages(
+        self, lines: list[str], body: bytes, timeout_seconds: float, request: web.Request
+    ) -> AsyncIterator[TrainerResponse]:
+        """Send the head `lines` and `body` on a new connection, and again if a reload has refused them."""
+        while True:
+            reader, writer = await self._open_stream(timeout_seconds)
+            with closing(writer):
+                _verify_client(request)
+                watchers = _close_after_client(request, writer), self._close_after_silence(writer)
+                tasks = list(map(asyncio.create_task, watchers))
                 try:
-                    async with asyncio.timeout(timeout_seconds):
-                        reader, writer = await open_trainer_stream(self._queue)
-                except (OSError, EOFError) as error:
-                    raise web.HTTPServiceUnavailable(text="the node's trainer is starting or has stopped") from error
-                with closing(writer):
+                    writer.writelines([_encode_head([*lines, "Connection: close"], body), body])
+                    response = await _read_final_head(request, reader)
+                    tasks[0].cancel()
+                    if RETRY_HEADER not in response.headers:
+                        self._on_response()
+                        yield response
+                        return
+                except (ConnectionError, EOFError) as error:
                     _verify_client(request)
-                    watchers = _close_after_client(request, writer), self._close_after_silence(writer)
-                    tasks = list(map(asyncio.create_task, watchers))
-                    try:
-                        writer.writelines(["\r\n".join([*lines, "", ""]).encode(errors="surrogateescape"), body])
-                        response = await _read_final_head(request, reader)
-                        tasks[0].cancel()
-                        if RETRY_HEADER not in response.headers:
-                            self._on_response()
-                            yield response
-                            return
-                    except (ConnectionError, EOFError) as error:
-                        _verify_client(request)
-                        text = "the node's trainer has stopped during the request, which may have taken effect"
-                        raise web.HTTPServiceUnavailable(text=text) from error
-                    finally:
-                        for task in tasks:
-                            task.cancel()
+                    raise web.HTTPServiceUnavailable(text=_INTERRUPTION_MESSAGE) from error
+                finally:
+                    for task in tasks:
+                        task.cancel()
+
+    async def send_group(self, path: str, body: bytes) -> tuple[TrainerResponse, bytes]:
+        """Return the response to a POST on behalf of several clients, and its body. Calls must not overlap.
+
+        They share one connection, since opening one takes as long as a write to the disk.
+        """
+        while True:
+            if self._group_stream is None or self._group_stream[0].at_eof() or self._group_stream[1].is_closing():
+                self.close()
+                self._group_stream = await self._open_stream(TRAINER_TIMEOUT_SECONDS)
+            reader, writer = self._group_stream
+            watcher = asyncio.create_task(self._close_after_silence(writer))
+            try:
+                writer.writelines([_encode_head([f"POST {path} HTTP/1.1"], body), body])
+                response = await _read_final_head(None, reader)
+                response_body = await response.read_body()
+            except (ConnectionError, EOFError) as error:
+                self.close()
+                raise web.HTTPServiceUnavailable(text=_INTERRUPTION_MESSAGE) from error
+            finally:
+                watcher.cancel()
+            if response.status != HTTPStatus.OK:  # The trainer may close the connection after an error.
+                self.close()
+            if RETRY_HEADER not in response.headers:
+                self._on_response()
+                return response, response_body
+
+    def close(self) -> None:
+        """Close the connection of `send_group`."""
+        if self._group_stream is not None:
+            self._group_stream[1].close()
+            self._group_stream = None
+
+    async def _open_stream(self, timeout_seconds: float) -> _Stream:
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                return await open_trainer_stream(self._queue)
+        except (OSError, EOFError) as error:
+            raise TrainerAbsentError(text="the node's trainer is starting or has stopped") from error
 
     async def _close_after_silence(self, writer: asyncio.StreamWriter) -> None:
         """A request may take any time while the trainer's event loop runs, but not while it is paused or hangs."""
@@ -123,6 +179,11 @@ class ManagementProxy:
                         await probe_trainer(self._queue)
                         timeout.reschedule(asyncio.get_running_loop().time() + TRAINER_TIMEOUT_SECONDS)
         writer.transport.abort()
+
+
+def _encode_head(lines: list[str], body: bytes) -> bytes:
+    fields = "Host: trainer", f"Content-Length: {len(body)}"
+    return "\r\n".join([*lines, *fields, "", ""]).encode(errors="surrogateescape")
 
 
 def _verify_client(request: web.Request) -> None:
@@ -137,10 +198,10 @@ async def _close_after_client(request: web.Request, writer: asyncio.StreamWriter
     writer.transport.abort()
 
 
-async def _read_final_head(request: web.Request, reader: asyncio.StreamReader) -> TrainerResponse:
+async def _read_final_head(request: web.Request | None, reader: asyncio.StreamReader) -> TrainerResponse:
     """Pass interim responses to the client."""
     while (head := await reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 100"):
-        if request.version >= HttpVersion11 and (transport := get_open_transport(request)):
+        if request is not None and request.version >= HttpVersion11 and (transport := get_open_transport(request)):
             transport.write(head)
     status_line, *lines = head.decode().strip().split("\r\n")
     return TrainerResponse(int(status_line.split()[1]), dict(line.split(": ", 1) for line in lines), reader)

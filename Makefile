@@ -3,22 +3,27 @@ PYTHON ?= python3
 TEST_WORKER_COUNT = $(shell $(PYTHON) -c 'import os; print(min(32, len(os.sched_getaffinity(0))))')
 # tests/suite/scheduling.py forms the groups and orders them.
 PYTEST_OPTIONS = --numprocesses $(TEST_WORKER_COUNT) --dist loadgroup --no-loadscope-reorder
+COMPILE = .venv/bin/python -m compileall -qq -j $(TEST_WORKER_COUNT)
 
 # PyPI's PyTorch brings gigabytes of CUDA. pip prefers the CPU build of the same version on this page.
 TORCH_CPU_LINKS = https://download.pytorch.org/whl/cpu/torch/
 INSTALL_TORCH = install --quiet --no-compile --no-deps --retries 0 --constraint constraints.txt --find-links $(TORCH_CPU_LINKS) torch
 
-.PHONY: demo test release-check lint test-lower-bounds
+.PHONY: bytecode demo test release-check lint test-lower-bounds
 
 demo: .venv/installed
 	.venv/bin/sheafmesh demo
 
-test: .venv/installed
+test: bytecode
 	.venv/bin/pytest $(PYTEST_OPTIONS)
 
 # Also runs the tests of tests/suite/release_check.txt, and reduces no test's training.
-release-check: .venv/installed
+release-check: bytecode
 	.venv/bin/pytest $(PYTEST_OPTIONS) --release-checks --full-training
+
+# Under PYTHONDONTWRITEBYTECODE, each process that a test starts would otherwise compile the package, for a second.
+bytecode: .venv/installed
+	$(COMPILE) src
 
 lint: .venv/installed
 	.venv/bin/ruff check .
@@ -39,5 +44,5 @@ test-lower-bounds:
 	.venv/bin/pip $(INSTALL_TORCH)
 	.venv/bin/pip install --quiet --no-compile --constraint constraints.txt --editable '.[dev]'
 	@# pip would compile on one core. Like pip, this ignores the files that are for other versions of Python.
-	.venv/bin/python -m compileall -qq -j $(TEST_WORKER_COUNT) .venv/lib src || true
+	$(COMPILE) .venv/lib || true
 	touch $@

@@ -84,3 +84,13 @@ Both pass by default, with these kernels, with `ATEN_CPU_CAPABILITY=avx2 MKL_CBW
 The first fails if any lead selects `local`, or if the status adds 15 points to the gain. It remains a statistical test.
 
 Each new setting has so far exposed further tests, so more of them depend on rounding.
+
+## CPUs without AVX-512
+
+At 139a2c3a, 38 tests failed on an AMD EPYC without AVX-512. The first command of [docs/testing.md](../docs/testing.md#other-cpus) turns AVX-512 off in all five libraries of a Xeon.
+With it, the three planted bugs were missed there too.
+
+| tests | cause | change |
+| --- | --- | --- |
+| 35 of `tests/compatibility` | The stored ids and tombstones are digests of the rows, which the tests regenerated with `np.exp`. | The arrays are stored. The other hashes in fixtures are of replayed logs, whose arithmetic is exact, and pass with these kernels. |
+| `test_correction_that_does_not_reach_the_trainer_is_found`, `test_loss_long_after_a_promotion_is_found` | The planted bug left 1,500 random labels beside 500 correct ones. Random labels add noise, but do not move the best beam. The kernel head on the readings got a weight of 0.6 with AVX-512 and 0.25 without, and the node lost 12 or 3 points, against the checker's limit of 6.5. | The wrong labels are those of the mirrored beams. The bug costs 43 to 46 points with both sets of kernels, and the controls pass. The earlier controls with random labels are a test of their own. |

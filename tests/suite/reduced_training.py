@@ -30,8 +30,7 @@ def reduce_marked_training(request):
 
 def reduce_training(monkeypatch):
     # The libraries read their thread counts at the first import, which `conftest.py` must precede.
-    from sheafmesh.model import kernel, reuse, served_head, trainer
-    from sheafmesh.model.head_trainer import HeadTrainer
+    from sheafmesh.model import head_trainer, kernel, reuse, served_head, trainer
     from sheafmesh.model.predictor import Predictor
     from sheafmesh.node.local_model import LocalModel
 
@@ -41,7 +40,9 @@ def reduce_training(monkeypatch):
     for module in (trainer, reuse):
         monkeypatch.setattr(module, "REFIT_TOLERANCE", math.inf)
     monkeypatch.setattr(trainer, "scale_step_count", lambda step_count, row_count: min(step_count, LOCAL_STEP_COUNT))
-    monkeypatch.setattr(HeadTrainer, "needs_fit", lambda *arguments: False)
+    monkeypatch.setattr(head_trainer.HeadTrainer, "needs_fit", lambda *arguments: False)
+    # A fit on the untrained encoders would leave the labels with little weight and the log with little evidence.
+    monkeypatch.setattr(head_trainer, "MIN_RELIABILITY", 1.0)
     monkeypatch.setattr(LocalModel, "train_round", lambda *arguments, **options: None)
     for name in ("predict", "predict_tasks", "predict_rows"):
         monkeypatch.setattr(Predictor, name, refuse_prediction)

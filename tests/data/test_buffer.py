@@ -67,7 +67,7 @@ def test_variable_lengths_are_ragged_and_padding_does_not_hide_a_repeat():
 
 
 def test_unusable_rows_are_dropped_and_repeats_count_once():
-    rows = np.array([[1, 2], [3, 4], [1, 2], [np.nan, 0], [1e13, 0]])
+    rows = np.array([[1, 2], [3, 4], [1, 2], [np.nan, np.nan], [1e13, 0]])
     buffer = fill_buffer(build_config((2,)), rows, np.array([[3, 4], [5, 6]], np.uint8))
 
     np.testing.assert_array_equal(buffer.samples.inputs["sensor"], [[1, 2], [3, 4], [1, 2], [3, 4], [5, 6]])

@@ -72,10 +72,11 @@ def test_night_frames_of_a_parked_car_are_one_scene_although_their_labels_vary(h
     assert find_surplus_readings(buffer, "camera")[DAY_ROW_COUNT:].mean() > 0.9
 
 
-def test_cells_sum_all_finite_values_of_the_selected_rows():
+def test_cells_sum_the_values_of_the_selected_rows_with_a_gap_as_its_column_mean():
     readings = np.random.default_rng(0).normal(size=(3, *FRAME_SHAPE))
     readings[2, 0, 0] = np.nan
     cells = pool_readings(readings, np.array([2, 0]))
 
     assert cells.shape == (2, 12 * 10 * 3)
-    np.testing.assert_allclose(cells.sum(axis=1), np.nansum(readings[[2, 0]], axis=(1, 2, 3)))
+    readings[2, 0, 0] = readings[2, 1:, 0].mean(axis=0)
+    np.testing.assert_allclose(cells.sum(axis=1), readings[[2, 0]].sum(axis=(1, 2, 3)))

@@ -40,7 +40,7 @@ def test_nan_reading_equals_an_omitted_sensor_and_affects_only_its_row(model):
     inputs, predictor = render_samples(CONFIG, 3, seed=1).inputs, Predictor(CONFIG)
     expected = predictor.predict(model, "beam", inputs)
     expected[1] = predictor.predict(model, "beam", {"position": inputs["position"]})[1]
-    inputs["camera"][1, 0, 0, 0] = np.nan
+    inputs["camera"][1] = np.nan
 
     np.testing.assert_allclose(predictor.predict(model, "beam", inputs), expected, atol=1e-5)
 

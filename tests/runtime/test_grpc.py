@@ -20,7 +20,7 @@ from tests.runtime.test_supervisor import SupervisedNode, has_ended
 from tests.support import CONFIG, poll_until
 
 HTTP2_SETTINGS_FRAME_TYPE = 4
-POSITIONS = np.array([[-0.8, -0.8], [0.8, -0.8], [-0.8, 0.8], [np.nan, 0.8]], np.float32)
+POSITIONS = np.array([[-0.8, -0.8], [0.8, -0.8], [-0.8, 0.8], [np.nan, np.nan]], np.float32)
 
 
 @pytest.fixture(scope="module")

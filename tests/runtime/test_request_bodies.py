@@ -65,7 +65,7 @@ def check_request(request):
 @pytest.mark.parametrize("data", [[1, 2, 3, float("nan")], [[1.0, 2], [3, None]]])
 def test_json_data_is_flat_or_nested(data):
     request = decode_json_request(inputs=[{**POSITION, "shape": [2, 2], "data": data}])
-    np.testing.assert_array_equal(request.inputs["position"], [[1, 2], [np.nan, np.nan]])
+    np.testing.assert_array_equal(request.inputs["position"], [[1, 2], [3, np.nan]])
 
 
 @pytest.mark.parametrize(

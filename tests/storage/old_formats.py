@@ -8,9 +8,10 @@ import msgspec
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage import schema
 from sheafmesh.storage.fingerprints import hash_bytes
+from sheafmesh.storage.ragged import remove_padding
 from sheafmesh.storage.sample_encoding import encode_samples
 from sheafmesh.storage.sources import Source
-from sheafmesh.storage.types import Commit
+from sheafmesh.storage.types import Commit, SampleBatch
 
 SKIPPING_SOURCE = Source(equal_rows="skip")
 
@@ -20,7 +21,9 @@ def compute_digest(value):
 
 
 def derive_old_ids(batch):
+    """Earlier releases removed the trailing NaN of every reading."""
     counts, sample_ids = Counter(), []
+    batch = SampleBatch({name: remove_padding(rows) for name, rows in batch.inputs.items()}, batch.labels)
     for digest in map(compute_digest, encode_samples(batch)):
         counts[digest] += 1
         sample_ids.append(f"{digest}-{counts[digest]}")

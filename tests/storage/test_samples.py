@@ -3,6 +3,7 @@ import pytest
 
 from sheafmesh.config import StorageSettings
 from sheafmesh.data.loading import load_training_samples
+from sheafmesh.runtime.samples.batches import convert_samples, get_batch_arrays
 from sheafmesh.storage import sample_writer
 from sheafmesh.storage.errors import SampleConflictError, SelectionSizeError, UnknownSampleError
 from sheafmesh.storage.memory import MemoryStore
@@ -52,7 +53,9 @@ def test_readings_keep_their_dtype_and_values(readings):
 def test_padding_is_not_stored():
     clouds = np.full((3, 1000, 3), np.nan, np.float32)
     clouds[0, :2], clouds[1, :5] = 0.5, 0.25
-    store = store_readings(clouds, clouds[:, :7])
+    config = build_config((-1, 3))
+    batches = [convert_samples(config, get_batch_arrays(build_batch(rows))) for rows in (clouds, clouds[:, :7])]
+    store = store_readings(*(batch.inputs["sensor"] for batch in batches))
 
     np.testing.assert_array_equal(store.load_samples().inputs["sensor"], clouds[:, :5])
     assert store.load_manifest().sample_bytes < 300

@@ -78,7 +78,7 @@ def test_reused_id_refuses_the_whole_batch():
 
 def test_absent_sensor_equals_a_nan_reading():
     store, (sample_ids, batch) = MemoryStore(), create_samples(2)
-    batch.inputs["radar"][0, 1, 2] = np.nan
+    batch.inputs["radar"][0] = np.nan
     store.add_samples(sample_ids, batch)
     without_radar = SampleBatch({"position": batch.inputs["position"]}, batch.labels).select_rows([0])
     assert store.add_samples(sample_ids[:1], without_radar).duplicate_count == 1

@@ -16,6 +16,7 @@ from sheafmesh.data.column import Column
 from sheafmesh.data.duplicates import Digests, find_copied_rows, rank_rows
 from sheafmesh.data.held_out import HeldOutState, Sequences
 from sheafmesh.data.identity_cache import IdentityCache
+from sheafmesh.data.imputation import Imputation, ImputationTracker, select_comparable_rows
 from sheafmesh.data.normalization import compute_input_statistics, fit_input_state
 from sheafmesh.data.reading_sets import ReadingSet
 from sheafmesh.data.scenes import Indices, find_first_rows, find_scenes
@@ -63,6 +64,8 @@ class TrainingRows(NamedTuple):
     sequences: Sequences
     is_held_out: NDArray[np.bool_]
     buffered: BufferedRows
+    imputations: Mapping[str, Imputation] = {}  # Those that have filled the gaps in `samples`.
+    imputation_tags: Mapping[str, Digests] = {}  # From `Imputation.fill_readings`.
 
 
 class _SensorIndex:
@@ -104,7 +107,7 @@ class SampleBuffer:
         self._occurrences = Column((), np.uint64)  # Numbers the rows that have equal readings.
         self._rows: TrainingRows | None = None
         self._first_pending_sequence = 0  # No result of `get_rows` has had a later row.
-        self._fingerprints = IdentityCache()
+        self._fingerprints, self._imputations = IdentityCache(), ImputationTracker()
         self._scenes = np.zeros(0, np.intp)  # Of all buffered rows, while `_rows` is set.
 
     @property
@@ -136,6 +139,7 @@ class SampleBuffer:
             self.withdrawn_row_count, self._rows = batch.withdrawn_count, None
             self._unrelated_withdrawal_counts = batch.unrelated_withdrawal_counts
             self._replaced_row_count = self.added_row_count
+            self._imputations.clear_fits()
             self._keep_rows(np.zeros(0, np.intp))
         for start in range(0, len(samples), 2 * MAX_BUFFERED_ROWS):
             if len(self._sequences.values) >= 2 * MAX_BUFFERED_ROWS:
@@ -164,7 +168,11 @@ class SampleBuffer:
                 index.clusters = find_scene_clusters(sketches, self._compute_label_sketches()[rows], source)
                 index.clustered_keys, changed_counts = keys, (0, 0)
             count = estimate_scene_count(sketches, index.clusters)
-            index.distinct_count = min(count, len(np.unique(self._scenes[rows])))
+            if len(comparable := select_comparable_rows(*source)) < len(rows):
+                sketches, labels = index.sketches.values[comparable], self._compute_label_sketches()[comparable]
+                clusters = find_scene_clusters(sketches, labels, (source[0], comparable))
+                count = min(count, estimate_scene_count(sketches, clusters))
+            index.distinct_count = min(count, len(np.unique(self._scenes[comparable])))
             index.uncounted_row_count, index.removed_row_count = changed_counts
         return index.distinct_count
 
@@ -334,6 +342,7 @@ class SampleBuffer:
                 readings = remove_readings(samples.inputs[sensor], is_outdated)
                 samples = SampleBatch({**samples.inputs, sensor: readings}, samples.labels)
                 sketches[position] = remove_readings(sketches[position], is_outdated)
+        samples, imputations, tags = self._fill_gaps(samples, sketches)
         copy_counts = np.bincount(find_first_rows(self._reading_digests.values)[is_copy], minlength=len(keys))[kept]
         sequences, evicted_row_count = self._sequences.values[kept], counts[0] - counts[1] - len(keys)
         self.held_out = self.held_out.update_rows(sequences, keys[kept], evicted_row_count)
@@ -350,4 +359,16 @@ class SampleBuffer:
             sequences,
             self.held_out.find_rows(sequences),
             buffered,
+            imputations=imputations,
+            imputation_tags=tags,
         )
+
+    def _fill_gaps(
+        self, samples: SampleBatch, sketches: list[NDArray[np.float64]]
+    ) -> tuple[SampleBatch, dict[str, Imputation], dict[str, Digests]]:
+        inputs, imputations, tags = dict(samples.inputs), {}, {}
+        for (sensor, readings), sensor_sketches in zip(samples.inputs.items(), sketches, strict=True):
+            is_present = np.asarray(~np.isnan(sensor_sketches[:, :1]).all(axis=1))
+            if imputation := self._imputations.get_imputation(sensor, readings, is_present, self.added_row_count):
+                imputations[sensor], (inputs[sensor], tags[sensor]) = imputation, imputation.fill_readings(readings)
+        return SampleBatch(inputs, samples.labels), imputations, tags

@@ -1,9 +1,9 @@
 """The representation of readings and labels in memory.
 
 Readings are a real array with one row per sample. A value means the same in every dtype, so arrays keep the dtype in
-which they arrived. A row that holds a NaN is missing; an integer array with missing rows becomes the smallest float
-dtype that holds its values exactly. Readings of variable length are ragged (`storage/ragged.py`), or padded with
-NaN along axis 1.
+which they arrived. NaN marks a missing value, and a row without any other is a missing reading; an integer array with
+either becomes the smallest float dtype that holds its values exactly. Readings of variable length are ragged
+(`storage/ragged.py`), or padded with NaN along axis 1.
 """
 
 from collections.abc import Mapping, Sequence
@@ -60,7 +60,7 @@ def describe_example_length(input_shape: Sequence[int], length: int) -> str:
 
 
 def find_usable_readings(readings: Readings, is_variable_length: bool = False) -> NDArray[np.bool_]:
-    """Return whether each row is present and has no value beyond `MAX_READING_MAGNITUDE`."""
+    """Return whether an encoder can take each row: it lacks no value, and has none beyond `MAX_READING_MAGNITUDE`."""
     if is_ragged(readings):
         is_usable = np.zeros(len(readings), np.bool_)
         for indices, group in iterate_dense_groups({"": readings}):
@@ -75,6 +75,11 @@ def find_usable_readings(readings: Readings, is_variable_length: bool = False) -
     minimum, maximum = (np.fmin, np.fmax) if is_variable_length else (np.minimum, np.maximum)
     limit = np.float64(MAX_READING_MAGNITUDE)
     return np.asarray((minimum.reduce(readings, axes) >= -limit) & (maximum.reduce(readings, axes) <= limit))
+
+
+def find_present_readings(readings: Readings) -> NDArray[np.bool_]:
+    """Return whether each row is usable once its missing values are filled (`imputation.py`)."""
+    return find_usable_readings(readings, is_variable_length=True)
 
 
 def are_readings_complete(inputs: Mapping[str, Readings]) -> bool:
@@ -99,10 +104,9 @@ def select_example_readings(batch: SampleBatch, row_count: int = 8) -> dict[str,
     return {sensor: usable for sensor, rows in recent.items() if len(usable := rows[find_usable_readings(rows)])}
 
 
-def find_rows_with_readings(config: NodeConfig, inputs: Mapping[str, Readings]) -> NDArray[np.bool_]:
-    """Return whether each row has a usable reading in any of the non-empty `inputs`."""
-    masks = [find_usable_readings(values, has_variable_length(config, sensor)) for sensor, values in inputs.items()]
-    return np.asarray(np.logical_or.reduce(masks))
+def find_rows_with_readings(inputs: Mapping[str, Readings]) -> NDArray[np.bool_]:
+    """Return whether each row has a present reading in any of the non-empty `inputs`."""
+    return np.asarray(np.logical_or.reduce(list(map(find_present_readings, inputs.values()))))
 
 
 def find_trainable_rows(config: NodeConfig, batch: SampleBatch) -> NDArray[np.bool_]:
@@ -111,4 +115,4 @@ def find_trainable_rows(config: NodeConfig, batch: SampleBatch) -> NDArray[np.bo
     for labels in batch.labels.values():
         has_label |= np.isfinite(labels).any(axis=tuple(range(1, labels.ndim)))
     inputs = {sensor: values for sensor, values in batch.inputs.items() if sensor in config.fleet.encoders}
-    return has_label & find_rows_with_readings(config, inputs) if inputs else has_label
+    return has_label & find_rows_with_readings(inputs) if inputs else has_label

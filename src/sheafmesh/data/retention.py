@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data.duplicates import Digests, Matrix, rank_rows
 from sheafmesh.data.held_out import Sequences
-from sheafmesh.data.readings import find_usable_readings, matches_readings
+from sheafmesh.data.readings import find_present_readings, matches_readings
 from sheafmesh.data.scenes import Indices
 from sheafmesh.data.sketches import (
     DIGEST_SKETCH_SIZE,
@@ -160,7 +160,7 @@ def select_trainable_samples(config: NodeConfig, batch: SampleBatch) -> tuple[In
     """
     inputs = {sensor: _get_readings(config, sensor, batch) for sensor in config.sensors}
     labels = {task: _get_labels(config, task, batch) for task in config.tasks}
-    has_reading = np.any([find_usable_readings(inputs[name]) for name in inputs.keys() & batch.inputs.keys()], axis=0)
+    has_reading = np.any([find_present_readings(inputs[name]) for name in inputs.keys() & batch.inputs.keys()], axis=0)
     rows = np.flatnonzero(has_reading & np.any(list(map(find_labelled_rows, labels.values())), axis=0))
     is_whole = len(rows) == len(batch) and batch.inputs.keys() >= inputs.keys()
     return rows, SampleBatch(inputs, labels) if is_whole else SampleBatch(inputs, labels).select_rows(rows)
@@ -170,7 +170,7 @@ def summarize_readings(inputs: Mapping[str, Readings]) -> ReadingSummary:
     """Return the summary of one or more rows."""
     projections, sketches = {}, {}
     for sensor, readings in inputs.items():
-        is_usable = find_usable_readings(readings)[:, None]
+        is_usable = find_present_readings(readings)[:, None]
         projections[sensor] = np.where(is_usable, compute_sketches(readings, DIGEST_SKETCH_SIZE), np.nan)
         sketches[sensor] = np.where(is_usable, compute_similarity_sketches(readings), np.nan)
     digests = {sensor: compute_row_digests([values]) for sensor, values in projections.items()}

@@ -63,7 +63,23 @@ def compute_similarity_sketches(readings: Readings) -> NDArray[np.float64]:
     if is_ragged(readings):
         return np.stack([_compute_quantiles(row) for row in readings])
     gains = _compute_gains(math.prod(readings.shape[1:]))
-    return np.asarray(compute_sketches(readings, len(gains)) / gains)
+    return np.asarray(compute_sketches(_fill_from_rows(readings), len(gains)) / gains)
+
+
+def _fill_from_rows(readings: Readings) -> Readings:
+    """Replace each NaN with the mean of its column in that reading, or of the reading. A 0 may be far from both.
+
+    Unlike `imputation.py`, this gives a reading the same sketch whatever other samples the node has.
+    """
+    if readings.dtype.kind != "f" or not np.isnan(readings).any():
+        return readings
+    values = readings.astype(np.result_type(readings, np.float32))
+    for axes in ((1,), tuple(range(1, readings.ndim))):
+        is_present = ~np.isnan(values)
+        with np.errstate(invalid="ignore", over="ignore"):
+            means = values.sum(axes, where=is_present, keepdims=True) / is_present.sum(axes, keepdims=True)
+        np.copyto(values, means, where=~is_present)
+    return values
 
 
 def compute_cell_shape(readings: Readings) -> list[int]:
@@ -85,7 +101,8 @@ def pool_readings(readings: Readings, rows: NDArray[np.intp]) -> NDArray[np.floa
     starts = [np.arange(count) * size // count for count, size in zip(shape, readings.shape[1:], strict=True)]
     cells = np.empty((len(rows), math.prod(shape)))
     for index, row in enumerate(rows):
-        values = np.where(np.isfinite(readings[row]), readings[row], np.float64(0))
+        values = _fill_from_rows(readings[row][None])[0]
+        values = np.where(np.isfinite(values), values, np.float64(0))
         for axis, axis_starts in enumerate(starts):
             values = np.add.reduceat(values, axis_starts, axis)
         cells[index] = values.ravel()

@@ -307,6 +307,7 @@ def _create_check_rows(signature: Signature, examples: Inputs) -> dict[str, Read
             np.nan_to_num(rows, copy=False, posinf=1, neginf=-1)
             if not signature.is_complete and rows.dtype.kind == "f":
                 rows[index % (len(rows) - 2)] = np.nan
+                rows[-2].flat[index % rows[0].size] = np.nan
                 rows[-1].flat[0] = 10 * MAX_READING_MAGNITUDE
     return inputs
 

@@ -5,6 +5,7 @@ Serving runs it and export traces it. Training runs the same parts one by one, s
 
 from collections.abc import Collection, Mapping, Sequence
 from functools import partial, reduce
+from itertools import compress
 from operator import add
 from typing import Any
 
@@ -14,6 +15,7 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.data.imputation import ReadingImputer
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE, has_variable_length
 from sheafmesh.data.stage import InputStage, copy_tensor, get_state_key
 from sheafmesh.model.code_head import load_code_head
@@ -73,6 +75,7 @@ class NodeModel(nn.Module):
         )
         self.variable_length_flags = [has_variable_length(config, sensor) for sensor in encoders]
         self.stages = nn.ModuleList(InputStage(config, name, private.get(get_state_key(name))) for name in encoders)
+        self.imputer = ReadingImputer(() if is_member else self.sensors, private)
         self.encoders = nn.ModuleList(encoders.values())
         self.register_buffer("fusion", torch.tensor(private[FUSION_KEY][list(map(config.sensors.index, encoders))]))
         self.heads = nn.ParameterList(
@@ -104,9 +107,9 @@ class NodeModel(nn.Module):
     def forward(
         self, inputs: dict[str, Tensor], is_complete: bool = False, intermediates: list[Tensor] | None = None
     ) -> dict[str, Tensor]:
-        """Return the predictions for readings of any real dtype. One with a NaN or a huge value counts as missing.
+        """Return the predictions for readings of any real dtype. One of only NaN or with a huge value is missing.
 
-        A caller that knows that none is missing saves half the operators with `is_complete`. The fused features and
+        A caller that knows that no value is missing saves half the operators with `is_complete`. The fused features and
         the outputs before `Task.convert_outputs` are appended to `intermediates`. Nothing writes to `inputs`.
         """
         intermediates = [] if intermediates is None else intermediates
@@ -114,6 +117,7 @@ class NodeModel(nn.Module):
             changes = [member(inputs, None, intermediates, None) for member in self.members]
             outputs = {name: reduce(add, (item[name] for item in changes if name in item)) for name in self.tasks}
             return {name: task.convert_outputs(outputs[name]) for name, task in self.tasks.items()}
+        inputs = inputs if is_complete else self._fill_gaps(inputs)
         outputs = self.compute_outputs(inputs, is_complete, intermediates)
         is_present = None
         if self.members and not is_complete:
@@ -159,8 +163,14 @@ class NodeModel(nn.Module):
 
     def compute_features(self, inputs: dict[str, Tensor], is_complete: bool = False) -> Tensor:
         """Return the fused features, (rows, embedding + 1). An encoder's NaN reaches them."""
-        _, values, is_present = self._run_stages(inputs, is_complete)
+        _, values, is_present = self._run_stages(inputs if is_complete else self._fill_gaps(inputs), is_complete)
         return self._fuse_present(self._run_encoders(self.encoders, values, None)[0], is_present)
+
+    def _fill_gaps(self, inputs: dict[str, Tensor]) -> dict[str, Tensor]:
+        variable_sensors = compress(self.sensors, self.variable_length_flags) if self.imputer.sensors else ()
+        other_readings = [_find_present_rows(inputs[sensor], is_variable_length=True) for sensor in variable_sensors]
+        filled: dict[str, Tensor] = self.imputer(inputs, other_readings)
+        return filled
 
     def _fuse_present(self, embeddings: Tensor, is_present: Tensor | None) -> Tensor:
         embeddings = embeddings if is_present is None else embeddings.where(is_present.unsqueeze(2), 0)

@@ -11,7 +11,7 @@ import torch
 from torch import Tensor
 
 from sheafmesh.config import FleetDefinition, NodeConfig
-from sheafmesh.data.readings import are_readings_complete, find_usable_readings, has_variable_length, matches_readings
+from sheafmesh.data.readings import are_readings_complete, find_present_readings, matches_readings
 from sheafmesh.model.cost import Cost, add_costs
 from sheafmesh.model.encoders import Encoder, get_encoder
 from sheafmesh.model.failures import EncoderError
@@ -148,7 +148,7 @@ class Predictor:
         try:
             return run_sensors(inputs)
         except EncoderError:
-            masks = [find_usable_readings(x, has_variable_length(self._config, name)) for name, x in inputs.items()]
+            masks = list(map(find_present_readings, inputs.values()))
             patterns, pattern_indices = np.unique(np.stack(masks, axis=1), axis=0, return_inverse=True)
             if not patterns.all() and patterns.any(axis=1).all():
                 with suppress(EncoderError):  # The first error has the request's row numbers.

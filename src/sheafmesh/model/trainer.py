@@ -421,8 +421,9 @@ class Trainer:
         ]
 
     def _load_samples(self, private: Mapping[str, FloatArray]) -> dict[str, FloatArray]:
-        """Return the input stages' states for the buffered samples."""
-        config, (samples, keys, scenes, *_) = self._config, self.buffer.get_rows()
+        """Return the input stages' states and the imputations for the buffered samples."""
+        config, rows = self._config, self.buffer.get_rows()
+        samples, keys, scenes, *_ = rows
         state_keys = {get_state_key(sensor) for sensor in config.sensors}
         if samples is not self._loaded_samples:
             self._surplus = {}
@@ -431,8 +432,11 @@ class Trainer:
                 samples,
                 fit_input_stages(config, samples, states, np.unique(scenes)),
             )
-            self._sensors = {
-                sensor: SensorRows(config, sensor, samples, self._input_states, keys, self._sensors.get(sensor))
-                for sensor in config.sensors
-            }
-        return dict(self._input_states)
+            for sensor in config.sensors:
+                cache_keys, previous = keys + rows.imputation_tags.get(sensor, np.uint64(0)), self._sensors.get(sensor)
+                sensor_rows = SensorRows(config, sensor, samples, self._input_states, cache_keys, previous)
+                self._sensors = self._sensors | {sensor: sensor_rows}  # The steps' thread may read the earlier mapping.
+        arrays = dict(self._input_states)
+        for sensor in filter(rows.imputations.__contains__, config.sensors):
+            arrays |= rows.imputations[sensor].encode_arrays(sensor)
+        return arrays

@@ -9,7 +9,7 @@ from dataclasses import replace
 import numpy as np
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.data.readings import find_usable_readings, has_variable_length
+from sheafmesh.data.readings import find_present_readings
 from sheafmesh.mixture.comparison import compute_residuals
 from sheafmesh.mixture.selection import Case
 from sheafmesh.model.encoders import get_prototype
@@ -39,10 +39,7 @@ class ValidationSet:
             count = min(len(remaining), (row_count - len(rows)) // (len(task_rows) - index))
             rows = np.union1d(rows, remaining[np.arange(count) * len(remaining) // max(count, 1)])
         self._batch, self._predictor, self._tasks = batch.select_rows(rows), Predictor(config), get_tasks(config)
-        masks = {
-            sensor: find_usable_readings(readings, has_variable_length(config, sensor))
-            for sensor, readings in self._batch.inputs.items()
-        }
+        masks = {sensor: find_present_readings(readings) for sensor, readings in self._batch.inputs.items()}
         self._has_reading = {sensor: mask for sensor, mask in masks.items() if mask.any()}
         self._digests = digests
         self._replaced_digests: Mapping[str, str] | None = None

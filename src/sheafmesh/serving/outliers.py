@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.data.readings import find_usable_readings, has_variable_length
+from sheafmesh.data.readings import find_present_readings, has_variable_length
 from sheafmesh.data.shifts import count_shifted_rows
 from sheafmesh.data.sketches import compute_similarity_sketches
 from sheafmesh.storage.ragged import split_readings
@@ -164,7 +164,7 @@ def find_out_of_distribution_rows(
         if is_complete and not is_variable:
             is_outlier |= references[sensor].find_outliers(compute_similarity_sketches(inputs[sensor]))
             is_compared.fill(True)
-        elif (is_usable := find_usable_readings(inputs[sensor], is_variable)).any():
+        elif (is_usable := find_present_readings(inputs[sensor])).any():
             readings = inputs[sensor][is_usable]
             sketches = compute_similarity_sketches(split_readings(readings) if is_variable else readings)
             is_outlier[is_usable] |= references[sensor].find_outliers(sketches)

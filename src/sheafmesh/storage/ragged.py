@@ -41,6 +41,17 @@ def split_readings(readings: Readings) -> Readings:
     return build_ragged([row[:length].copy() for row, length in zip(readings, lengths, strict=True)])
 
 
+def remove_padding(readings: Readings) -> Readings:
+    """Return dense or ragged `readings` without trailing NaN along axis 1. They stay dense if they have none."""
+    if is_ragged(readings):
+        return build_ragged([split_readings(row[None])[0] if _is_padded(row[None]) else row for row in readings])
+    return split_readings(readings) if _is_padded(readings) else readings
+
+
+def _is_padded(readings: Readings) -> bool:
+    return readings.dtype.kind == "f" and bool(np.isnan(readings[:, -1:]).any())
+
+
 def pad_readings(readings: Readings) -> Readings:
     """Return the dense form of one or more rows, with a length of at least 1."""
     if not is_ragged(readings):

@@ -48,7 +48,7 @@ decode_sample = msgspec.msgpack.Decoder(StoredSample).decode
 
 
 def encode_samples(batch: SampleBatch) -> Iterator[bytes]:
-    """Yield the value of each row."""
+    """Yield the value of each row. A reading keeps its NaN, so one of variable length must have no padding."""
     inputs = {name: _encode_readings(batch.inputs[name]) for name in sorted(batch.inputs)}
     labels = {name: encode_labels(batch.labels[name]) for name in sorted(batch.labels)}
     for _ in range(len(batch)):
@@ -72,24 +72,12 @@ def _encode_readings(readings: Readings) -> Iterator[StoredArray | None]:
     has_nan = np.zeros(len(readings), np.bool_)
     if readings.dtype.kind == "f":
         has_nan = np.isnan(readings.min(axis=tuple(range(1, readings.ndim)), initial=0))
-    for row, index, is_padded in zip(readings, find_dtype_indices(readings).tolist(), has_nan.tolist(), strict=True):
-        if not row.size:
+    for row, index, has_gap in zip(readings, find_dtype_indices(readings).tolist(), has_nan.tolist(), strict=True):
+        if not row.size or (has_gap and np.isnan(row).all()):
             yield None
-        elif is_padded:
-            yield _encode_padded_reading(row)
         else:
-            yield StoredArray(row.shape, row.astype(STORED_DTYPES[index], copy=False).tobytes(), index)
-
-
-def _encode_padded_reading(reading: Readings) -> StoredArray | None:
-    """Remove the trailing NaN along axis 0. A reading with no value, or with an incomplete point, is missing."""
-    is_nan = np.isnan(reading).reshape(len(reading), -1)
-    is_present = ~is_nan.all(axis=1)
-    if not is_present.any() or is_nan[is_present].any():
-        return None
-    values = reading[: np.flatnonzero(is_present)[-1] + 1]
-    index = int(find_dtype_indices(values[None])[0])
-    return StoredArray(values.shape, values.astype(STORED_DTYPES[index]).tobytes(), index)
+            values = np.where(np.isnan(row), np.nan, row) if has_gap else row  # Equal rows need equal bits.
+            yield StoredArray(row.shape, values.astype(STORED_DTYPES[index], copy=False).tobytes(), index)
 
 
 def round_sample(value: bytes) -> bytes:

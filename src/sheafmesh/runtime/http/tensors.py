@@ -240,7 +240,7 @@ def _decode_request(
         advice_request = advice.AdviceRequest(outputs, target, parameters.sweep_size)
     row_count, is_binary = header.inputs[0].shape[0], outputs.get(output_name, False)
     class_count = sum(output.parameters.classification for output in header.outputs)
-    missing_row_count = row_count - int(np.count_nonzero(find_rows_with_readings(config, inputs)))
+    missing_row_count = row_count - int(np.count_nonzero(find_rows_with_readings(inputs)))
     input_format = describe_inputs(inputs)
     fields = (header.id, task, output_name, inputs, row_count, is_binary, class_count, missing_row_count, input_format)
     return InferenceRequest(*fields, are_readings_complete(inputs), advice_request)

@@ -176,11 +176,11 @@ def _convert_rows(name: str, array: NDArray[Any], input_shape: tuple[int, ...], 
                 f"{name}: row {first_row_index + index[0]}: {array[index]} is outside the float32 range; "
                 "NaN marks missing data"
             )
-        array = _mark_missing_values(array, 2 if input_shape[0] == VARIABLE_LENGTH else 1)
+        array = _mark_missing_points(array) if input_shape[0] == VARIABLE_LENGTH else array
     return array
 
 
-def _mark_missing_values(array: NDArray[Any], kept_axis_count: int) -> NDArray[Any]:
-    """Fill each row with NaN if it has one, or each point if the length is variable."""
-    has_nan = np.isnan(array).any(axis=tuple(range(kept_axis_count, array.ndim)), keepdims=True)
+def _mark_missing_points(array: NDArray[Any]) -> NDArray[Any]:
+    """Fill each point that has a NaN with NaN."""
+    has_nan = np.isnan(array).any(axis=tuple(range(2, array.ndim)), keepdims=True)
     return np.where(has_nan, np.nan, array)

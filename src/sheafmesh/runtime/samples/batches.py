@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH, InputError, NodeConfig, check_unique
-from sheafmesh.data.readings import find_trainable_rows
+from sheafmesh.data.readings import find_trainable_rows, has_variable_length
 from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.runtime.samples.archives import VALUES_SUFFIX, read_npz, unpack_arrays, write_npz
 from sheafmesh.runtime.samples.arrays import convert_readings, pad_missing_rows
@@ -27,7 +27,7 @@ from sheafmesh.runtime.samples.normalized_powers import (
 )
 from sheafmesh.storage.dtypes import narrow_readings
 from sheafmesh.storage.fingerprints import get_class_names
-from sheafmesh.storage.ragged import get_lengths, is_ragged
+from sheafmesh.storage.ragged import get_lengths, is_ragged, remove_padding
 from sheafmesh.storage.sample_inserter import Outcome
 from sheafmesh.storage.sources import SampleKeys, Source
 from sheafmesh.storage.store import SampleReceipt
@@ -237,7 +237,8 @@ def convert_samples(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> S
     inputs = {}
     for sensor in filter(arrays.__contains__, config.sensors):
         readings = convert_readings(sensor, arrays[sensor], config.get_input_shape(sensor))
-        inputs[sensor] = readings if is_ragged(readings) else narrow_readings(readings)
+        readings = readings if is_ragged(readings) else narrow_readings(readings)
+        inputs[sensor] = remove_padding(readings) if has_variable_length(config, sensor) else readings
     return SampleBatch(inputs, _convert_label_arrays(config, arrays))
 
 

@@ -155,7 +155,7 @@ class PredictionService:
                 raise web.HTTPServiceUnavailable(
                     text=f"model {task} is not ready for {', '.join(request.inputs)}: {reason}"
                 )
-            request = replace(request, missing_row_count=int((~find_rows_with_readings(schema.config, inputs)).sum()))
+            request = replace(request, missing_row_count=int((~find_rows_with_readings(inputs)).sum()))
         elif (
             has_row_format(request, submission.body)
             and model.description.can_share_pass(task, request.inputs)

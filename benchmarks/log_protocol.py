@@ -24,6 +24,7 @@ of `sync/log/parameters.py`.
 
 import argparse
 import contextlib
+import gc
 import logging
 import tempfile
 from dataclasses import replace
@@ -120,6 +121,7 @@ def parse_arguments():
 def main():
     arguments = parse_arguments()
     logging.disable(logging.WARNING)
+    gc.set_threshold(100_000)  # Nearly all objects are freed by their reference counts.
     for assignment in arguments.constant:
         set_constant(assignment)
     scenario = build_scenario(arguments)

@@ -91,3 +91,16 @@ def test_entries_that_exceed_the_budget_leave_a_projection_its_bytes():
         enqueue_frame(outbox, f"peer-{index}", 200, Priority.ENTRY)
     assert 10 < len(outbox.take_datagrams(0, seal_frames)) < 40
     assert [address for _, address in outbox.take_datagrams(outbox.timer, seal_frames)] == ["projection"]
+
+
+def test_sums_do_not_starve_an_entry_that_waits_for_the_budget():
+    outbox, entry_count = Outbox(BUDGET_BYTES, ROUND_SECONDS, 1e6), 0
+    for tick in range(400):
+        now = tick * ROUND_SECONDS / 100
+        if tick >= 100 and outbox.get_send_time(Priority.ENTRY, 1000, now) <= now:
+            enqueue_frame(outbox, "child", 1000, Priority.ENTRY)
+            entry_count += 1
+        if tick % 2:
+            enqueue_frame(outbox, "parent", 100, Priority.UPDATE, expiry=now + 1)
+        outbox.take_datagrams(now, seal_frames)
+    assert entry_count >= 3

@@ -3,7 +3,7 @@
 Invariant: no interval of `round_seconds` contains more than `budget_bytes`, however late the caller sends what it was
 given. A charge is timestamped at the *next* call, which follows the actual send, so it never expires early.
 
-Backlog and projections *reserve* a share while they have traffic, so the more urgent classes cannot starve them.
+Backlog, projections and waiting entries *reserve* a share, so the classes with a higher limit cannot starve them.
 """
 
 from collections import deque
@@ -65,6 +65,10 @@ class BudgetWindow:
         """Keep `byte_count` bytes of the window for `priority`, including those that it has already used."""
         self._reservations[priority] = (now + self._reservation_seconds, byte_count)
         self._reservation_end = min(self._reservation_end, now + self._reservation_seconds)
+
+    def get_used_bytes(self, priority: Priority) -> int:
+        """Return how much of the window `priority` has."""
+        return self._class_bytes[priority]
 
     def get_free_bytes(self, priority: Priority) -> int:
         """Return how much `priority` may send now."""

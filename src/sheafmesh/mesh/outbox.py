@@ -83,14 +83,18 @@ class Outbox:
     def get_send_time(self, priority: Priority, payload_bytes: int, now: float) -> float:
         """Return when the budget and the uplink let a further payload leave, behind the more urgent frames.
 
-        Backlog is queued only when it can leave, so this call reserves its share if it has to wait.
+        Chunks are queued only when they can leave, so this call reserves bytes for one that has to wait. Sums may fill
+        the window further than entries, and would otherwise take each byte that it releases.
         """
         self.window.advance_time(now)
         queued_bytes = sum(self._queued_bytes[: priority + 1])
         uplink_ready_at = max(self._uplink_ready_at, now - self._max_backlog_seconds)
-        release_time = self.window.get_release_time(priority, self._overhead_bytes + queued_bytes + payload_bytes)
+        needed_bytes = self._overhead_bytes + queued_bytes + payload_bytes
+        release_time = self.window.get_release_time(priority, needed_bytes)
         if priority is Priority.BULK and release_time > now:
             self.window.reserve_bytes(priority, self._bulk_share_bytes, now)
+        elif priority is Priority.ENTRY and release_time > now and payload_bytes <= wire.MAX_PAYLOAD_BYTES:
+            self.window.reserve_bytes(priority, self.window.get_used_bytes(priority) + needed_bytes, now)
         return max(uplink_ready_at + queued_bytes * self._uplink_seconds_per_byte, release_time)
 
     def get_free_bytes(self, priority: Priority, now: float) -> int:

@@ -1,9 +1,14 @@
-"""The first entry of a large fleet's term is sent to all neighbours without a request."""
+"""The first entry of a term reaches all nodes without a request."""
+
+from unittest.mock import Mock
 
 import pytest
 
+from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.entry import Entry, EntryFields, Kind
 from sheafmesh.sync.log.handoff import SumSender
-from sheafmesh.sync.log.messages import Request
+from sheafmesh.sync.log.messages import Request, Span
+from sheafmesh.sync.log.upload import Upload
 from tests.sync.log.support import create_line, get_relay, is_agreed, run_round
 
 
@@ -27,6 +32,25 @@ def test_first_two_entries_reach_all_nodes_without_a_pull(sent_messages, simulat
     requests = list_camera_messages(simulation, sent_messages, Request)
     assert requests
     assert not any(request.spans for request in requests)
+
+
+def test_first_entry_of_a_small_fleet_needs_no_pull_either(sent_messages):
+    simulation = create_line(["camera", "camera", "radar", "camera"])
+    run_round(simulation, 0)
+    assert len({get_relay(simulation, index).state.position.head for index in simulation.hosts}) == 1
+    assert not any(request.spans for request in list_camera_messages(simulation, sent_messages, Request))
+
+
+def test_standing_request_takes_the_next_entry_from_a_successor():
+    head = Entry.create(EntryFields(index=7, term=1, term_start_index=1))
+    successor_fields = {"term": 2, "previous_term_id": head.term_id, "weight": 5}
+    request = Request(0, (), standing_span=Span((Kind.ENTRY, head.term_id, 8)))
+    for start_index, expected in ((8, True), (6, False)):
+        upload = Upload(Mock(), request)
+        upload.replace_request(request, Channel(Mock(), 32_000), 0)
+        entry = Entry.create(EntryFields(index=8, term_start_index=start_index, **successor_fields))
+        upload.follow_term(entry)
+        assert (entry.key in upload.pending) == expected
 
 
 def test_each_node_sends_one_sum_for_a_broadcast_entry(monkeypatch, simulation):

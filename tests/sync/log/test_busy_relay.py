@@ -6,9 +6,15 @@ import pytest
 
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import EntryFields, StepTiming
-from sheafmesh.sync.log.messages import Announcement
 from sheafmesh.sync.log.schedule import compute_send_times
-from tests.sync.log.support import create_line, create_mesh, find_sequencer_index, get_encoder_statuses, run_round
+from tests.sync.log.support import (
+    create_line,
+    create_mesh,
+    find_sequencer_index,
+    get_encoder_statuses,
+    get_relay,
+    run_round,
+)
 
 
 def test_sum_does_not_grow_into_the_last_quarter_of_the_budget():
@@ -18,17 +24,25 @@ def test_sum_does_not_grow_into_the_last_quarter_of_the_budget():
 
 @pytest.mark.usefixtures("random_updates")
 @pytest.mark.parametrize("is_busy", [False, True])
-def test_busy_relay_of_a_small_fleet_omits_projections_and_delays_announcements(monkeypatch, sent_messages, is_busy):
+def test_busy_relay_omits_projections(monkeypatch, is_busy):
     simulation = create_mesh([(index, (index + offset) % 12) for index in range(12) for offset in (1, 2)])
     run_round(simulation, 6)
     monkeypatch.setattr(Channel, "is_busy", lambda channel: is_busy)
     run_round(simulation, 7)
-    sent_messages.clear()
-    simulation.run_until(8.05)
-    announcements = [message for _, message in sent_messages if isinstance(message, Announcement)]
-    pushing_paths = {item.path for item in announcements if item.is_pushed}
-    assert any(item.path in pushing_paths and not item.is_pushed for item in announcements) != is_busy
     assert simulation.hosts[0].node._exchange._projection_fraction == (0.25 if is_busy else 1)
+
+
+@pytest.mark.usefixtures("random_updates")
+def test_child_leaves_a_busy_parent_for_an_equally_near_neighbor():
+    simulation = create_mesh([(0, 1), (1, 2), (2, 3), (3, 0)])
+    run_round(simulation, 5)
+    child_relay = get_relay(simulation, (find_sequencer_index(simulation) + 2) % 4)
+    for round_number in (9, 13):
+        parent_id = child_relay.state.position.upstream[0]
+        for index, host in simulation.hosts.items():
+            get_relay(simulation, index).channel.is_busy = Mock(return_value=host.id == parent_id)
+        run_round(simulation, round_number)
+        assert child_relay.state.position.upstream[0] != parent_id
 
 
 def test_sums_for_a_late_entry_leave_in_its_round_and_children_first():

@@ -1,10 +1,12 @@
 import pytest
 
+from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Kind
-from sheafmesh.sync.log.messages import Chunk, Request
+from sheafmesh.sync.log.messages import Announcement, Chunk, Request
 from tests.sync.log.support import (
     UNLIMITED_SAMPLE_COUNT,
     create_line,
+    create_mesh,
     cut_link,
     get_encoder_statuses,
     get_relay,
@@ -65,7 +67,8 @@ def test_push_to_a_subtree_ends_when_its_sum_cannot_return():
     assert get_head_indices(simulation)[end_index] == head_index + 1
 
 
-def test_entry_is_not_sent_to_a_subtree_without_a_holder(sent_messages):
+def test_busy_node_sends_no_entry_to_a_subtree_without_a_holder(monkeypatch, sent_messages):
+    monkeypatch.setattr(Channel, "is_busy", lambda channel: True)
     simulation = create_line(
         ["camera", "radar", "camera", "radar", "radar", "radar"], sample_count=UNLIMITED_SAMPLE_COUNT
     )
@@ -77,6 +80,20 @@ def test_entry_is_not_sent_to_a_subtree_without_a_holder(sent_messages):
     assert len(receivers) == 3 * 2
     assert not {simulation.hosts[index].id for index in (3, 4, 5)} & set(receivers)
     assert is_agreed(simulation)
+
+
+@pytest.mark.usefixtures("random_updates")
+def test_each_node_pushes_an_entry_before_it_announces_that_to_its_other_neighbors(sent_messages):
+    simulation = create_mesh([(index, (index + offset) % 12) for index in range(12) for offset in (1, 2)])
+    run_round(simulation, 6)
+    sent_messages.clear()
+    simulation.run_until(7.2)
+    kinds_by_path = {}
+    for _, message in sent_messages:
+        if isinstance(message, Announcement):
+            kinds_by_path.setdefault(message.path, []).append(message.is_pushed)
+    assert any(len(set(kinds)) == 2 for kinds in kinds_by_path.values())
+    assert all(kinds == sorted(kinds, reverse=True) for kinds in kinds_by_path.values())
 
 
 def test_entries_are_pushed_through_relays_after_one_was_late():

@@ -62,16 +62,17 @@ def test_leaves_of_a_hub_catch_up_within_the_bound(leaf_count, cut_round, leaf_r
 
 def test_hub_whose_snapshots_cannot_fit_the_usual_bound_heals_within_twice_that():
     simulation = create_healed_star(16, 14, 0)
-    fleet, chain = simulation.deployment.fleet, simulation.hosts[0].node._engine._holders["radar"]._follower.chain
+    fleet = simulation.deployment.fleet
     usual_rounds, hub_rounds = (
         compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), 2, branch_count=count) for count in (5, 16)
     )
     assert (usual_rounds, hub_rounds) == (24, 67)
+    run_round(simulation, HEAL_ROUND + 2 * usual_rounds - 1)
+    chain = simulation.hosts[0].node._engine._holders["radar"]._follower.chain
     datagram_count = 16 * (len(chain.snapshot) // MAX_PAYLOAD_BYTES + usual_rounds)  # Snapshots and hellos.
     least_bytes = 16 * len(chain.snapshot) + datagram_count * PAYLOAD_OVERHEAD_BYTES
     least_bytes += 16 * usual_rounds * len(chain.tip.encode_header())  # The new entries, if they were empty.
     assert least_bytes > usual_rounds * BudgetWindow(fleet.budget_bytes, 1).get_free_bytes(Priority.BULK)
-    run_round(simulation, HEAL_ROUND + 2 * usual_rounds - 1)
     assert (
         len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation, "radar").values()})
         == 1

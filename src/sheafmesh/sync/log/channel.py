@@ -59,11 +59,6 @@ class Channel:
         """Return whether the last round has left so little of the budget that a repair may have to wait for it."""
         return self.port.get_free_bytes(Priority.CONTROL) < FLOOD.busy_fraction * self.budget_bytes
 
-    def is_flood_cheap(self, head: Entry) -> bool:
-        """Return whether a large fleet's entries are so small for the budget that redundant copies do not matter."""
-        max_bytes = FLOOD.cheap_entry_fraction * self.budget_bytes
-        return head.fields.is_large_fleet and estimate_message_bytes(head.fields.next_factor_bytes) <= max_bytes
-
     def get_max_sum_bytes(self) -> int:
         """Return how far a sum may grow: halfway to a busy budget, and while it leaves within the least timeout."""
         free_bytes = (self.port.get_free_bytes(Priority.UPDATE) - SUMS.growth_reserve_fraction * self.budget_bytes) / 2

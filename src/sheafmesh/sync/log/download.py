@@ -59,7 +59,7 @@ class Downloader:
         self._push_source: str | None = None
         self._is_trunk = False
         self._push_end_time = inf
-        self._standing_end_time = self._rejoin_end_time = -inf
+        self._standing_end_time = -inf
         self._usual_delay = self._late_time = self._poll_time = inf
 
     @property
@@ -86,9 +86,6 @@ class Downloader:
         if time > self._late_time + FLOOD.late_rounds and position.head.is_in_term_of(previous.head):
             self._standing_end_time = time + FLOOD.standing_rounds
         fields = position.head.fields
-        is_continued = previous.is_flooded and previous.head.term_id in (position.head.term_id, fields.previous_term_id)
-        if not (is_continued or fields.origin or fields.is_large_fleet):
-            self._rejoin_end_time = time + FLOOD.rejoin_rounds
         self._position, self._head_request, self.timer = position, None, -inf
         if position.upstream and self._standing_request == (position.upstream[0], Span(position.head.key)):
             self._standing_request = None
@@ -212,17 +209,22 @@ class Downloader:
         return is_recent and fields.snapshot_index >= fields.term_start_index > 0
 
     def _choose_push_source(self, receiver_id: str) -> str:
-        """Return `receiver_id`, or in a large fleet a neighbour with a shorter path. Detours would otherwise add up."""
+        """Return `receiver_id`, or a neighbour whose cost is a hop less. Detours would otherwise add up."""
         head, live_ids = self._position.head, self._channel.port.get_live_peers()
-        delays = {
-            peer_id: self._flood.announcements[peer_id].path_delay
+        costs = {
+            peer_id: self._compute_source_cost(self._flood.announcements[peer_id])
             for peer_id in self._flood.list_announcers(head.key)
-            if peer_id in live_ids
+            if peer_id in live_ids and (peer_id in self._position.upstream or peer_id == receiver_id)
         }
-        if not head.fields.is_large_fleet or receiver_id not in delays:
+        if receiver_id not in costs:
             return receiver_id
-        best_id = min(delays, key=delays.__getitem__)
-        return best_id if self._channel.add_hop_delay(delays[best_id], head) <= delays[receiver_id] else receiver_id
+        best_id = min(costs, key=costs.__getitem__)
+        return best_id if self._channel.add_hop_delay(costs[best_id], head) <= costs[receiver_id] else receiver_id
+
+    def _compute_source_cost(self, source: Announcement) -> int:
+        """Return the path delay of a neighbour, with a penalty if it is busy."""
+        hop_delay = self._channel.add_hop_delay(0, self._position.head)
+        return source.path_delay + source.is_busy * FLOOD.busy_hop_count * hop_delay
 
     def _choose_standing_request(self, time: float) -> tuple[str, Span] | None:
         """Ask the parent for the entries after the head, or an announcer for those after a head that does not come."""
@@ -244,14 +246,12 @@ class Downloader:
         """Return each neighbour that can send a greater head, or the entry of this node's header, with the object."""
         flood, head, requests = self._flood, self._position.head, []
         for peer_id in flood.list_greater_announcers(time):
-            key = flood.announcements[peer_id].key
-            if self._needs_entries or key in demand or self._channel.is_flood_cheap(head):
-                requests.append((peer_id, key))
-            elif flood.list_uninformed_peers(key) or self._must_store_head(flood.announcements[peer_id]):
-                # A holder of another branch needs the entry itself, and its request would cross each link twice more.
-                is_rejoining = key[1] != head.term_id and not flood.announcements[peer_id].origin
-                is_rejoining = (is_rejoining or time < self._rejoin_end_time) and not head.fields.is_large_fleet
-                requests.append((peer_id, key if is_rejoining else (Kind.HEADER, *key[1:])))
+            source = flood.announcements[peer_id]
+            if self._needs_entries or source.key in demand:
+                requests.append((peer_id, source.key))
+            elif flood.list_uninformed_peers(source.key) or self._must_store_head(source):
+                # With only the header, a holder's request for the entry would cross each link twice more.
+                requests.append((peer_id, (Kind.HEADER, *source.key[1:]) if source.is_busy else source.key))
         if requests or head.key not in demand:
             return requests
         return [
@@ -284,7 +284,7 @@ class Downloader:
             # The push is probably on its way, and a second copy would take another neighbour's budget.
             wait_rounds = FLOOD.push_wait_timeouts * self._channel.compute_timeout()
             self._push_end_time = min(self._push_end_time, time + wait_rounds)
-            if time < self._push_end_time and not self._channel.is_flood_cheap(self._position.head):
+            if time < self._push_end_time:
                 return self._push_end_time
         requests.sort(
             key=lambda request: self._store.order.compute_key(announcements[request[0]].summary), reverse=True
@@ -294,7 +294,8 @@ class Downloader:
 
         def rank_request(request: tuple[str, ObjectKey]) -> tuple[int, ...]:
             source, is_other = announcements[request[0]], request != (parent_id, self._position.head.key)
-            return counts[request], request[1] != greatest_key, is_other, source.fetch_depth, source.path_delay
+            cost = self._compute_source_cost(source)
+            return counts[request], request[1] != greatest_key, is_other, source.fetch_depth, cost
 
         best = min(requests, key=rank_request)
         if current is not None and current in requests:

@@ -101,7 +101,6 @@ class LogEngine:
             # A peer with another fleet.toml has logs that this node does not know.
             elif relay := self._relays_by_id.get(message.modality):
                 relay.receive_message(peer_id, message, time)
-                relay.run_due_work(time)
         self._uploader.send_chunks(time)
 
     def get_timer(self) -> float:

@@ -74,7 +74,7 @@ class StepTiming(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
         return self.max_step / FRACTION_UNITS
 
 
-class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
+class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True, dict=True):
     """The encoded content of an entry. The defaults are the genesis entry."""
 
     index: Count = 0
@@ -121,22 +121,22 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     cohort: CohortRule = CohortRule()  # Who contributes to the step after this entry.
     handover_count: Count = 0  # Since the last election.
 
-    @property
+    @cached_property
     def append_time(self) -> float:
         return self.round + self.timing.append_phase / FRACTION_UNITS
 
-    @property
+    @cached_property
     def earliest_next_time(self) -> float:
         """The start of the first round in which the next entry may be appended."""
         min_rounds = ELECTION.min_first_step_rounds if self.index == self.term_start_index else 0.0
         return floor(self.append_time + min_rounds) + 1 + self.skipped_round_count
 
-    @property
+    @cached_property
     def latest_next_time(self) -> float:
         """The time at which a working sequencer appends the next entry even without a quorum."""
         return max(self.earliest_next_time, self.append_time + self.timing.max_step_rounds)
 
-    @property
+    @cached_property
     def extra_step_rounds(self) -> float:
         """How much longer than a round the next step may take. Every timeout for the next entry is that much longer."""
         return max(0.0, self.latest_next_time - self.append_time - 1)
@@ -152,8 +152,8 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
 
     @property
     def is_broadcast(self) -> bool:
-        """Whether nodes send this entry to all neighbours unrequested, so that its term has a shortest-path tree."""
-        return self.index == self.term_start_index and self.is_large_fleet
+        """Whether nodes send this entry with each announcement. It starts a term, and is small without a step."""
+        return self.index == self.term_start_index and not self.weight
 
     @property
     def log_nonce(self) -> int:

@@ -3,8 +3,8 @@
 A node fetches the greatest head that its neighbours announce, and then announces it in turn, to a few neighbours at a
 time. The neighbours that had the head earlier, or over a shorter path, are its *upstream*, so there is no routing
 table to repair. A node admits a child only if the entry fits in its budget, and otherwise stays
-silent, so that the child asks another announcer. A node without the sensor first fetches only the header, which
-reserves a place, and the entry if a child asks for it. So the tree leads to holders only.
+silent, so that the child asks another announcer. A node without the sensor fetches a head only if a neighbour may
+lack it. From a busy source it first fetches only the header, and the entry if a child asks for it.
 """
 
 import random
@@ -163,6 +163,7 @@ class Flood:
             is_pushed,
             max(position.one_way_rounds, head.fields.round - request_round),
             position.path,
+            self._channel.is_busy(),
         )
 
     def is_known_to(self, peer_id: str) -> bool:
@@ -182,14 +183,13 @@ class Flood:
         for peer_id, upload in sorted(self.uploads.items(), key=lambda item: not item[1].request.is_essential):
             if time > upload.request_time + FLOOD.standing_entry_count:
                 del self.uploads[peer_id]
-            elif position.is_flooded and key in upload.pending and peer_id not in position.upstream:
+                continue
+            upload.follow_term(position.head)
+            if position.is_flooded and key in upload.pending and peer_id not in position.upstream:
                 upload.credit_bytes = max(upload.credit_bytes, len(position.head.data))
                 self._admit_request(peer_id, key, time, upload.request.is_essential or upload.pending[key] != -1)
                 upload.announcement = self.create_announcement(peer_id, True) if key in upload.pending else None
-        self._batch_time, self._told_peers = time, set()
-        if position.served_peers and self._channel.is_busy() and not position.head.fields.is_large_fleet:
-            # By then most other neighbours have the head, and the announcements of all modalities share datagrams.
-            self._batch_time = self._channel.compute_poll_time(time)
+        self._batch_time, self._told_peers = self._compute_announcement_time(time), set()
 
     def announce_batch(self, time: float) -> float:
         """Announce the head to the next few neighbours if one can be admitted, and return when to do so again."""
@@ -201,10 +201,9 @@ class Flood:
             if peer_ids and (
                 self._can_admit(time) or time > position.arrival_time + FLOOD.max_announcement_delay_rounds
             ):
-                batch_size = len(peer_ids) if self._channel.is_flood_cheap(position.head) else FLOOD.batch_size
-                for peer_id in peer_ids[:batch_size]:
+                for peer_id in peer_ids[: FLOOD.batch_size]:
                     self._announce_head(peer_id, time)
-                peer_ids = peer_ids[batch_size:]
+                peer_ids = peer_ids[FLOOD.batch_size :]
                 self._batch_time = time + FLOOD.batch_timeouts * self._channel.compute_timeout()
             self._unannounced_peers, self._batch_time = peer_ids, self._batch_time if peer_ids else inf
         return self._batch_time
@@ -223,14 +222,18 @@ class Flood:
         head_key = next((other for other in (key, (Kind.HEADER, *key[1:])) if other in upload.pending), None)
         if head_key is None and was_pending:
             position.served_peers.discard(peer_id)
-        if position.head.fields.is_broadcast and upload.standing_keys[:1] == [(*key[:2], key[2] + 1)]:
-            position.served_peers.add(peer_id)
         if head_key not in (None, upload.admitted_key):
             self._admit_request(peer_id, head_key, time, is_forced=not 0 < request.attempt < FLOOD.forcing_attempt)
 
     def is_snapshot_requested(self, time: float) -> bool:
         """Return whether a holder below needs a new snapshot. Unlike a survey, a request outlasts a link's outage."""
         return any(upload.request.needs_snapshot and upload.is_open(time) for upload in self.uploads.values())
+
+    def _compute_announcement_time(self, time: float) -> float:
+        """Return when the pushes of a new head have left. Announcements would otherwise delay them on the uplink."""
+        position, channel = self._state.position, self._channel
+        push_bytes = len(position.served_peers) * estimate_message_bytes(len(position.head.fields.factor))
+        return time + min(push_bytes / channel.uplink_bytes_per_round, FLOOD.max_announcement_delay_rounds)
 
     def _announce_head(self, peer_id: str, time: float) -> None:
         """The chunks of a broadcast entry precede its announcement, which then causes no request."""

@@ -64,6 +64,7 @@ class Announcement(Message, tag=0, frozen=True, dict=True):
     is_pushed: bool = False
     one_way_rounds: Count = 0
     path: Path = b""
+    is_busy: bool = False  # The sender has little budget left, so another source is better.
 
     @cached_property
     def summary(self) -> HeadSummary:

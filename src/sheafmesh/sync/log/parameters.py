@@ -23,8 +23,6 @@ class FloodParameters:
     entry_fraction: float = 0.34
     # A node with less than this free omits what it can.
     busy_fraction: float = 0.3
-    # Entries this small are announced to all neighbours at once, and all nodes fetch them without waiting.
-    cheap_entry_fraction: float = 0.02
     entry_header_bytes: int = 130
     # A child is admitted only if the budget's window lets the entry leave within this time.
     lookahead_rounds: float = 0.03
@@ -49,7 +47,9 @@ class FloodParameters:
     reorder_timeouts: float = 0.25
     credit_timeouts: float = 2.0
 
-    push_wait_timeouts: float = 0.8
+    # A busy source counts as this many hops farther from the sequencer.
+    busy_hop_count: int = 3
+    push_wait_timeouts: float = 0.35
     # A standing request needs no admission if the node's subtree has this many holders.
     trunk_holder_count: int = 3
     # It names several entries at this path delay, and during `standing_rounds` after an entry that was this late.
@@ -59,8 +59,8 @@ class FloodParameters:
     # How many entries a standing request names, and for how many rounds any request stays open.
     standing_entry_count: int = 8
 
-    # A relay fetches whole entries for this long after it has joined a running log, or has changed the branch.
-    rejoin_rounds: float = 24.0
+    # A relay keeps a snapshot and the entries after it for this long after a holder behind it has needed one.
+    prefetch_rounds: float = 24.0
 
     poll_rounds: float = 0.125
     # An entry is late after its usual delay, which one late entry raises only by this much.

@@ -30,7 +30,7 @@ class SnapshotPrefetcher:
         fields, downloader = head.fields, self._downloader
         previous, self._head = self._head, head
         if head is not GENESIS and (is_requested or self._is_fork_long(previous, head)):
-            self._term_id, self._end_time = head.term_id, time + FLOOD.rejoin_rounds
+            self._term_id, self._end_time = head.term_id, time + FLOOD.prefetch_rounds
         key, is_demanded = get_snapshot_key(head, fields.snapshot_index), time < self._end_time
         is_on_branch = is_demanded and head.term_id == self._term_id
         is_recent = downloader.has_recent_snapshot() or (

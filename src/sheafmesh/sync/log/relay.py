@@ -141,10 +141,13 @@ class Relay:
         return self.flood.create_announcement(peer_id) if is_news else None
 
     def receive_message(self, peer_id: str, message: AnyMessage, time: float) -> None:
-        """Process one message, or raise `ValueError`."""
+        """Process one message and run what is then due, or raise `ValueError`."""
         match message:
             case Announcement():
+                is_known = message.key == self.state.position.head.key
                 self._receive_announcement(peer_id, message, time)
+                if is_known and time < self.downloader.timer:  # A third of all messages make nothing due.
+                    return
             case Request():
                 self.flood.receive_request(peer_id, message, time)
                 if message.needs_snapshot:
@@ -172,6 +175,7 @@ class Relay:
                 self.inspector.receive_complaint(peer_id, message, time)
             case RevertOrder():
                 self.revert_orders.add_order(message, time)
+        self.run_due_work(time)
 
     def run_due_work(self, time: float) -> None:
         """Run what is due, and set `timer`."""

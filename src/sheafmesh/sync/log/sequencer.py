@@ -119,7 +119,7 @@ class Sequencer:
         """
         position, head = self._relay.state.position, self._relay.state.position.head
         is_small = self._relay.echo.surveys.holder_count < ELECTION.min_new_log_holder_count
-        is_new = head.index == 1 and head.fields.is_broadcast and time < position.arrival_time + 1
+        is_new = head.index == 1 and head.fields.is_large_fleet and time < position.arrival_time + 1
         return is_new and is_small and self._relay.state.is_collecting
 
     def _update_outage(self, statistics: SubtreeStatistics, total: Part | None) -> bool:

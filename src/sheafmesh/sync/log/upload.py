@@ -16,7 +16,7 @@ from sheafmesh.mesh.wire import MAX_DATAGRAM_BYTES
 from sheafmesh.sync.bound import BRANCH_HELLO_BYTES, SPARE_BUDGET_SHARE
 from sheafmesh.sync.log.blob import Blob, get_first_index
 from sheafmesh.sync.log.channel import Channel
-from sheafmesh.sync.log.entry import Kind, ObjectKey
+from sheafmesh.sync.log.entry import Entry, Kind, ObjectKey
 from sheafmesh.sync.log.messages import CHUNK_BYTES, Announcement, Chunk, Request, expand_spans
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, FLOOD, SUMS
 from sheafmesh.sync.log.state import FloodPosition
@@ -68,6 +68,13 @@ class Upload:
         for send_time, key, index in self.in_flight:
             if key in self.pending and time < send_time + FLOOD.in_flight_timeouts * channel.compute_timeout():
                 self.pending[key] &= ~(1 << index)
+
+    def follow_term(self, head: Entry) -> None:
+        """Let a standing request for the next entry stand for `head`, if that starts a term at the same index."""
+        old_key = (Kind.ENTRY, head.fields.previous_term_id, head.index)
+        if head.index == head.fields.term_start_index and old_key in self.standing_keys and old_key in self.pending:
+            self.pending[head.key] = self.pending.pop(old_key)
+            self.standing_keys = [head.key]
 
     def is_open(self, time: float) -> bool:
         """Return whether the request is recent. One that is not yet answered lasts through an outage of its link."""

@@ -128,7 +128,8 @@ def _get_dither(seed: int, count: int) -> FloatArray:
 
 
 def _compress_codes(codes: FloatArray) -> bytes:
-    compressor = zlib.compressobj(wbits=-9, memLevel=8, strategy=zlib.Z_HUFFMAN_ONLY)
+    # The codes use no window, but zlib rebuilds its hash table whenever it slides one: 9 bits are 5 times slower.
+    compressor = zlib.compressobj(wbits=-zlib.MAX_WBITS, memLevel=8, strategy=zlib.Z_HUFFMAN_ONLY)
     return compressor.compress(_pack_codes(codes.astype(np.int8))) + compressor.flush()
 
 

@@ -82,4 +82,4 @@ def test_traced_cluster_has_every_kind_of_event_and_a_summary(tmp_path):
     assert set(events[:, 1]) >= set(Kind) - {Kind.UPDATE}  # A small fleet's steps need not outlast a round.
     assert summary.returncode == 0
     assert re.search(r"\| A holder has an entry, from its append \| [\d.]+, [\d.]+, [\d.]+ s", summary.stdout)
-    assert re.search(r"\| position \| 4 \| [1-9]", summary.stdout)
+    assert re.search(r"\| radar \| 2 \| \d+; [1-9]", summary.stdout)

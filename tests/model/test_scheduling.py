@@ -123,3 +123,13 @@ def test_job_that_waited_long_for_a_core_takes_no_longer_series_than_usual():
     scheduler.core_wait_seconds = 5
 
     assert list(map(scheduler.limit_step_count, counts)) == [counts[0], STEPS.step_count]
+
+
+def test_machine_counts_as_busy_for_some_jobs_after_a_wait_for_a_core():
+    scheduler, flags = ThreadScheduler(round_seconds=10), []
+    for wait_seconds in (0.001, 1, 0, 0, 0, 0):
+        scheduler.core_wait_seconds = wait_seconds
+        scheduler.start_job()
+        flags.append(scheduler.is_machine_busy())
+
+    assert flags == [False, True, True, True, True, False]

@@ -114,6 +114,21 @@ def test_early_trial_leaves_nodes_with_a_small_loss_as_they_would_be_without_it(
         np.testing.assert_equal(dict(served.model.private), dict(expected.model.private))
 
 
+def test_serving_node_on_a_busy_machine_takes_one_update_of_its_trial_in_a_round(local_models):
+    simulation = create_star(2, {"hidden_sizes": [4]})
+    for host in simulation.hosts.values():
+        store_site_samples(host, 500)
+    run_round(simulation, 1)
+    simulation.hosts[0].node._learner._is_machine_busy = lambda: True
+    update_counts = []
+    for round_number in range(2, 23):
+        run_round(simulation, round_number)
+        update_counts.append([model.update_count for model in local_models])
+
+    on_busy_machine, on_idle_machine = np.diff(update_counts, axis=0).max(axis=0)
+    assert on_busy_machine == 1 < on_idle_machine
+
+
 def start_outweighed_node(monkeypatch, neighbor_row_count, row_count):
     """Return a new fleet, and a host whose updates are dropped, as if the other holders' outweighed them."""
     simulation = create_star(2, {"hidden_sizes": [4]}, seed=0)

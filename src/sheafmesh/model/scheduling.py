@@ -6,6 +6,7 @@ cost trains while its node commits every round. Times are fractions of a round s
 
 import concurrent.futures
 import time
+from collections import deque
 from collections.abc import Callable
 from typing import Protocol, TypeVar
 
@@ -14,6 +15,10 @@ from sheafmesh.model.parameters import LIMITS, STEPS
 # Takes one local step and returns its FLOPs, or returns None if no step is due.
 ResultT = TypeVar("ResultT")
 StepFunction = Callable[[], float | None]
+
+# A machine is busy if one of the node's latest jobs has waited for a core. One job alone may have been first in line.
+BUSY_MACHINE_JOB_COUNT = 4
+MIN_BUSY_WAIT_ROUNDS = 0.01
 
 
 class Scheduler(Protocol):
@@ -36,6 +41,9 @@ class Scheduler(Protocol):
 
     def get_time(self) -> float:
         """Return the time."""
+
+    def is_machine_busy(self) -> bool:
+        """Return whether other nodes' jobs compete for this machine's cores."""
 
 
 class NominalScheduler:
@@ -67,6 +75,9 @@ class NominalScheduler:
     def get_time(self) -> float:
         return self._time
 
+    def is_machine_busy(self) -> bool:
+        return False
+
     def _advance_steps(self, deadline: float) -> None:
         while self._take_step and self._step_time < deadline and (flops := self._take_step()) is not None:
             self._step_time += flops / self._round_flops
@@ -82,9 +93,11 @@ class ThreadScheduler:
         self._start_seconds = time.monotonic()
         self._is_stopped = False
         self.core_wait_seconds = 0.0  # Before the current job.
+        self._recent_wait_seconds: deque[float] = deque(maxlen=BUSY_MACHINE_JOB_COUNT)
 
     def start_job(self) -> None:
         self._start_seconds = time.monotonic()
+        self._recent_wait_seconds.append(self.core_wait_seconds)
 
     def limit_step_count(self, step_count: int) -> int:
         """A job that has waited past the step deadline takes no more than the usual steps, which others wait for."""
@@ -121,6 +134,9 @@ class ThreadScheduler:
 
     def get_time(self) -> float:
         return (time.monotonic() - self._start_seconds) / self._round_seconds
+
+    def is_machine_busy(self) -> bool:
+        return max(self._recent_wait_seconds, default=0.0) > MIN_BUSY_WAIT_ROUNDS * self._round_seconds
 
     def stop_steps(self) -> None:
         """Start no further step. Any thread may call this."""

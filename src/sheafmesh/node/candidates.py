@@ -182,6 +182,9 @@ class CandidateTrainer:
         is_chosen, is_scored = previous is Source.LOCAL, bool(result.task_scores)
         is_trial = self._trial.start_round(shared, result) and not (self.slots.replaced or self._local.lost_row_count)
         is_urgent = is_trial or has_expiring_slot
+        if is_trial and shared.is_serving and not has_expiring_slot and shared.is_machine_busy():
+            # All nodes of a new fleet have their trial at once, so each takes one update a round, as if it were late.
+            shared = shared._replace(is_late=lambda: True)
         previous_update_count = self._local.update_count
         local = self._local.train_round(shared, is_chosen, is_scored, is_urgent)
         self._local_model = local.model if local and not self._local.required_evidence else None

@@ -96,6 +96,7 @@ class Learner:
         self._log_ids = get_log_ids(compute_encoder_digests(config.fleet))
         self._encoders: Mapping[str, FloatArray] = {}
         self._cache = IdentityCache()
+        self._is_machine_busy: Callable[[], bool] = scheduler.is_machine_busy if scheduler else bool
         self._sheaf_budget_bytes = int(SHEAF_BUDGET_SHARE * config.fleet.budget_bytes)
 
     def run_round(self, job: JobInput) -> JobResult:
@@ -139,6 +140,7 @@ class Learner:
             job.is_in_sync,
             self._trainer.is_late,
             self._trainer.has_exceeded_round,
+            self._is_machine_busy,
         )
         fitted = job.train_candidates(shared) if job.train_candidates else None
         if fitted:

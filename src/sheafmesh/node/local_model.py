@@ -111,6 +111,7 @@ class SharedRound(NamedTuple):
     is_in_sync: bool = False
     is_late: Callable[[], bool] = bool
     has_exceeded_round: Callable[[], bool] = bool
+    is_machine_busy: Callable[[], bool] = bool
 
 
 class _OuterOptimizer:

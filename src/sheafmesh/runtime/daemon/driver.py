@@ -106,6 +106,7 @@ class NodeDriver:
         self._training_executor = ThreadPoolExecutor(1, "training")
         self._scheduler = ThreadScheduler(config.fleet.round_seconds)
         self.core_wait_rounds = 0.0  # Of the latest job.
+        self._is_job_awaited = False
         # By sensor, of the samples behind the latest commit. Any thread may read them.
         self.reading_sketches: Mapping[str, Matrix] = {}
         self._fitted_sketches: Mapping[str, Matrix] = {}
@@ -608,6 +609,7 @@ class NodeDriver:
             self._timer = self._loop.call_later(max(delay_seconds, 0), self.update_node, self._handle_timer)
 
     async def _run_job(self, job: Callable[[], JobResult], withdrawn_count: int) -> None:
+        self._is_job_awaited = bool(self.node.log_engine and self.node.log_engine.is_update_awaited())
         result = await self._loop.run_in_executor(self._training_executor, self._train_on_leased_core, job)
         self._fitted_withdrawn_count = withdrawn_count
         self._fitted_sketches = dict(zip(self.config.sensors, result.reading_sketches, strict=False))
@@ -615,13 +617,15 @@ class NodeDriver:
         self._drain_node()
 
     async def _run_update_job(self, job: Callable[[], UpdateResult]) -> None:
+        self._is_job_awaited = True
         result = await self._loop.run_in_executor(self._training_executor, self._train_on_leased_core, job)
         self.node.finish_update_job(result, read_node_seconds())
         self._drain_node()
 
     def _train_on_leased_core(self, job: Callable[[], ResultT]) -> ResultT:
-        """A node that serves no model waits only for others of its kind, so a restart is not delayed."""
-        namespace = "sheafmesh/serving" if self.node.served else "sheafmesh/starting"
+        """A node that serves no model waits only for others of its kind, as does one that a log's step waits for."""
+        serving_namespace = "sheafmesh/awaited" if self._is_job_awaited else "sheafmesh/serving"
+        namespace = serving_namespace if self.node.served else "sheafmesh/starting"
         round_seconds = self.config.fleet.round_seconds
         with lease_core(LEASE_TIMEOUT_ROUNDS * round_seconds, namespace) as wait_seconds:
             self._scheduler.core_wait_seconds, self.core_wait_rounds = wait_seconds, wait_seconds / round_seconds

@@ -132,6 +132,10 @@ class LogEngine:
         latest_time = round_number + min(SUMS.latest_training_phase, SUMS.latest_job_end_phase - margin)
         return max(round_number, min(due_time - margin, latest_time))
 
+    def is_update_awaited(self) -> bool:
+        """Return whether a sequencer may be waiting for this node's next update."""
+        return self._update_jobs.get_deadline() is not None
+
     def start_update_job(self, round_number: int, time: float) -> Callable[[], UpdatePlan | None] | None:
         """Return an update job's first part if one should precede the job of `round_number` (`update_jobs.py`)."""
         if (deadline := self._update_jobs.get_deadline()) is None or self._is_muted() or not self._had_peers:

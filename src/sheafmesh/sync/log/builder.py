@@ -7,6 +7,7 @@ from math import ceil, floor
 import numpy as np
 from msgspec.structs import replace
 
+from sheafmesh.sync.cohort import PARAMETERS as COHORT
 from sheafmesh.sync.cohort import CohortRule, choose_rule, estimate_cohort
 from sheafmesh.sync.log.activation import schedule_activation
 from sheafmesh.sync.log.deletions import Deletion
@@ -104,7 +105,7 @@ class EntryBuilder:
         if head is GENESIS and self._is_fleet_large:
             mean_holder_count = FLOOD.large_fleet_holder_count
         is_handover = parent.successor == self._node_id
-        cohort, timing = self._plan_step(parent, statistics, is_new_term and not is_handover, time)
+        cohort, timing = self._plan_step(parent, statistics, weight, is_new_term and not is_handover, time)
         origin = self._choose_origin(head, time)
         term_nonce = self._generator.getrandbits(32) if is_new_term else parent.term_nonce
         if head is GENESIS:
@@ -152,7 +153,7 @@ class EntryBuilder:
         return Entry.create(schedule_activation(parent, fields, is_snapshot_awaited))
 
     def _plan_step(
-        self, parent: EntryFields, statistics: SubtreeStatistics, is_election: bool, time: float
+        self, parent: EntryFields, statistics: SubtreeStatistics, weight: int, is_election: bool, time: float
     ) -> tuple[CohortRule, StepTiming]:
         """Return who contributes to the next step, and when. An elected holder has surveyed only its own subtree."""
         if is_election:
@@ -160,6 +161,8 @@ class EntryBuilder:
         else:
             rule, return_times = choose_rule(statistics.cohort, parent.cohort), statistics.return_times
             cohort_weight = estimate_cohort(statistics.cohort, rule).weight
+            if rule.holder_count > COHORT.member_count:  # While labels arrive, more holders pass than a survey shows.
+                cohort_weight = max(cohort_weight, (weight + parent.weight) / 2)
         return rule, choose_timing(parent.timing, return_times, cohort_weight, time, self._max_stale_rounds)
 
     def _add_lead(self, ledger: Ledger, progress: Progress, label_count: int) -> Ledger:

@@ -129,6 +129,12 @@ class Echo:
         """Return whether a sum that leaves now will probably miss the next entry."""
         return self._is_sending and time > self.send_times.last_time + STEP.arrival_margin_rounds
 
+    def get_arrival_time(self) -> float:
+        """Return until when a granted sum with a large part of the cohort's weight may be on its way here."""
+        grants = self._receiver.list_awaited_grants(-inf)
+        sizes = ((_Size(grant.offer.weight), grant.wait_end_time) for grant in grants if grant.offer.weight)
+        return max((end_time for size, end_time in sizes if self._is_urgent(size)), default=-inf)
+
     def finish_survey(self, time: float) -> SubtreeStatistics:
         """Return the statistics for the entry that this node is about to append."""
         if self._is_reported and not self.surveys:  # An elected holder has sent its report toward the old sequencer.

@@ -117,10 +117,10 @@ class SumParameters:
     # A sum's finer quantisation leaves this much free, for the next round's entries if this round's were late.
     growth_reserve_fraction: float = 0.25
 
-    # An offer precedes its sum by this much, which covers the grant and one lost datagram.
-    offer_lead_timeouts: float = 1.1
+    # An offer precedes its sum by this much, which covers the grant, or the detection of a failed link.
+    offer_lead_timeouts: float = 2.2
     # A sum leaves only this soon after a grant. It waits for a release if the link fails in between.
-    grant_timeouts: float = 2.5
+    grant_timeouts: float = 3.5
     # A node waits past its deadline for at most this long for a large sum that it has granted.
     max_wait_timeouts: float = 10.0
     # After this many, a receiver releases the sum. If that has factors, it repeats the release at these intervals.

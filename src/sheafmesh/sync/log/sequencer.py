@@ -32,6 +32,7 @@ class Sequencer:
         self._was_quarantined = False  # When it began its latest entry.
         self._remaining_poll_count = 0
         self._wave_time = inf
+        self._is_step_timed = False  # The head's times do not apply after a pause or a clock step.
         self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
         self.election = Election(config, relay.channel, relay.flood.timeout, relay.generator)
         self._builder = EntryBuilder(
@@ -52,10 +53,11 @@ class Sequencer:
     def _get_append_time(self) -> float:
         """A quarantined holder first lets the others elect a sequencer, which is better placed than a successor."""
         append_time = max(self.election.append_time, self._replaced_until)
-        if self._relay.state.is_collecting:
+        if self._relay.state.is_collecting and self._is_step_timed:
             head = self._relay.state.position.head
             arrived_weight = self._relay.accumulator.get_punctual_weight(head)
-            append_time = max(append_time, compute_append_time(head.fields, arrived_weight))
+            arrival_time = min(self._relay.echo.get_arrival_time(), head.fields.latest_next_time)
+            append_time = max(append_time, arrival_time, compute_append_time(head.fields, arrived_weight))
         if not (self._was_quarantined and self._relay.state.role is Role.SEQUENCER):
             election_time = self._relay.state.position.timeout_start_time + ELECTION.min_partition_timeout_rounds + 1
             append_time = max(append_time, min(election_time, self._relay.quarantine.end_time))
@@ -63,6 +65,7 @@ class Sequencer:
 
     def restart_timeout(self, time: float) -> None:
         """Wait for a neighbour's head before appending to this node's own chain."""
+        self._is_step_timed, self._wave_time = False, inf
         self.election.schedule_at(time + ELECTION.boot_timeout_rounds, 1.0)
         self._relay.advance_timer(self.election.append_time)
 
@@ -75,7 +78,7 @@ class Sequencer:
         self.election.schedule_for_position(state.position, state.role is Role.SEQUENCER)
         if not state.position.is_flooded:
             self.election.schedule_at(time, 1.0)
-        fields = state.position.head.fields
+        fields, self._is_step_timed = state.position.head.fields, state.position.is_flooded
         self._wave_time = time if fields.successor == state.node_id else self._get_repair_time()
 
     def _get_repair_time(self) -> float:

@@ -9,10 +9,13 @@ from torch.nn import functional
 
 from benchmarks.reading_privacy.capture import Observation, Transcript
 from benchmarks.reading_privacy.unmixing import Matrix
+from sheafmesh.model import harmonics
 from sheafmesh.model.fusion import BIAS_FEATURE
 from sheafmesh.model.heads import solve_ridge
 from sheafmesh.model.objective import compute_ridge
+from sheafmesh.model.parameters import SECTIONS
 from sheafmesh.tasks import get_tasks
+from sheafmesh.tasks.beam.stalk import BeamStalk
 from sheafmesh.tasks.features import scale_task_features
 
 ROUNDS_PER_ITERATION = 12
@@ -21,6 +24,7 @@ PRIOR_WEIGHT = 0.01
 WHITENING_RIDGE = 0.5
 # The step function in a ReLU's derivative is replaced by a sigmoid of this slope, which has a gradient.
 RELU_SLOPE = 6.0
+MAX_ORDERING_ROWS = 100
 
 
 class GaussianPrior:
@@ -36,6 +40,17 @@ class GaussianPrior:
 
     def decode(self, codes: Tensor) -> Tensor:
         return self.mean + codes @ self.root
+
+
+def compute_section_loss(embeddings: Tensor, targets: Tensor, public_labels: Matrix) -> Tensor:
+    """Return the node's loss under the encoder section, summed over the rounds of `embeddings`."""
+    size = embeddings.shape[-1]
+    basis = BeamStalk().compute_harmonics(public_labels[:MAX_ORDERING_ROWS], harmonics.count_section_harmonics(size))
+    features, targets = embeddings - embeddings.mean(dim=1, keepdim=True), targets - targets.mean(dim=0)
+    gain = SECTIONS.gain * np.linalg.norm(targets.detach().numpy() @ basis) / np.sqrt(len(targets))
+    section = gain * harmonics.create_encoder_section(basis.shape[1], size)
+    heads = harmonics.restrict_section(section, basis, (targets.T @ features).detach().numpy())
+    return SECTIONS.loss_weight * (features @ torch.from_numpy(heads).float().mT - targets).square().sum()
 
 
 def compute_layer_gradients(
@@ -55,6 +70,8 @@ def compute_layer_gradients(
         (solve_ridge(scale_task_features(task, features), labels[name], ridges)[1] - labels[name]).square().sum()
         for name, task in get_tasks(transcript.config).items()
     )
+    if transcript.config.settings.sheaf.mode == "procrustes" and "beam" in labels:
+        loss = loss + compute_section_loss(features[..., :-1], labels["beam"], transcript.public.labels["beam"])
     gradients = list(torch.autograd.grad(loss, values, create_graph=True))
     for matrix, mask in zip(weights[:0:-1], masks[::-1], strict=True):
         gradients.insert(0, gradients[0] @ matrix[..., :-1] * mask)

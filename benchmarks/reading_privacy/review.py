@@ -22,6 +22,7 @@ from benchmarks.reading_privacy.situations import SITUATIONS
 from benchmarks.reading_privacy.unmixing import Matrix, normalize_rows
 from benchmarks.reading_privacy.unrolling import invert_local_steps
 from sheafmesh.sheaf import quorum
+from sheafmesh.sync.log import contributor
 
 
 def estimate_by_unrolling(transcript: Transcript, iteration_count: int) -> Matrix:
@@ -55,6 +56,8 @@ def run_case(case: Case, options: argparse.Namespace) -> tuple[int, AttackResult
     torch.set_num_threads(1)
     if options.sections:  # The worst case: the attacker can subtract the other sites of the quorum.
         quorum.PARAMETERS = replace(quorum.PARAMETERS, min_site_count=1)
+    if options.spending_fraction:
+        contributor.compute_spending_fraction = lambda probability: options.spending_fraction
     transcript, results = SITUATIONS[options.situation](case), AttackResults({}, 0.5)
     if options.sections:
         return len(transcript.sections), score_estimates(
@@ -72,4 +75,5 @@ if __name__ == "__main__":
     parser = build_parser(__doc__)
     parser.add_argument("--situation", choices=list(SITUATIONS), default="plain")
     parser.add_argument("--sections", action="store_true", help="attack the sheaf sections in place of the updates")
+    parser.add_argument("--spending-fraction", type=float, help="of each update, as at a rare member of a cohort")
     sys.exit(print_table(run_case, parser.parse_args()))

@@ -23,6 +23,7 @@ from sheaf_study.reconstruction import decode_section, fit_mapped_heads
 from sheaf_study.simulation import SentMessage, StudyNode, simulate_fleet
 from sheafmesh.baselines.sheaf import build_cosine_basis
 from sheafmesh.model.heads import calibrate_head
+from sheafmesh.model.parameters import SECTIONS
 from sheafmesh.sheaf.messages import decode_message
 from sheafmesh.sheaf.parameters import PARAMETERS
 from sheafmesh.sheaf.spaces import FeatureSpace, HarmonicSpace, compute_polar_factor, resize_rows
@@ -65,7 +66,7 @@ class _Sender:
         }
         label_stalk, self.initial_map = self.task.create_label_stalk(), build_cosine_basis(self.task.output_size)
         if label_stalk:
-            self.initial_map = label_stalk.compute_harmonics(self.labels, PARAMETERS.harmonic_count)
+            self.initial_map = label_stalk.compute_harmonics(self.labels, SECTIONS.harmonic_count)
         others = [other for other in fleet.values() if other is not node and name in other.config.tasks]
         templates = np.concatenate([other.samples.labels[name][:10] for other in others])
         self.templates = self.task.compute_targets(np.random.default_rng(0).permutation(templates)[:TEMPLATE_COUNT])

@@ -42,7 +42,7 @@ def count_added_readings(requests, batch):
     """Return the number of unlabelled readings of each sensor in one step."""
     extended = requests.extend_batch(batch, np.random.default_rng(0))
     assert extended.is_present.sum(0).tolist() == [len(part.features) for part in extended.sensors.values()]
-    assert not any(scales[:, LABELLED_COUNT:].any() for _, scales in extended.targets)
+    assert not any(scales[:, LABELLED_COUNT:].any() for _, scales, _ in extended.targets)
     return extended.is_present[LABELLED_COUNT:].sum(0).tolist()
 
 

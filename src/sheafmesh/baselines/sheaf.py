@@ -22,8 +22,8 @@ class _FrozenSpace(HarmonicSpace):
     def align_section(self, values: Matrix, frame: Matrix | None) -> Matrix:
         return resize_rows(values, self.rank)
 
-    def rotate_pairs(self, correlations: Matrix, pairs: Matrix) -> Matrix:
-        return np.broadcast_to(pairs, (*correlations.shape[:-1], pairs.shape[-1]))
+    def fit_heads(self, section: Matrix, basis: Matrix, products: Matrix) -> Matrix:
+        return np.broadcast_to(basis @ section, products.shape)
 
 
 class FrozenStalk(SectionStalk):

@@ -55,11 +55,11 @@ def add_consistency_gradient(loss: Loss, outputs: FloatArray, batch: Batch) -> N
 
 def _compute_gate(teacher_loss: float, has_reading: Mask, batch: Batch) -> float:
     """Return a teacher's weight. One that explains nothing, such as a drifting GPS receiver, would teach its noise."""
-    target_count = sum(len(values) * values.shape[2] for values, _ in batch.targets)
+    target_count = sum(len(values) * values.shape[2] for values, *_ in batch.targets)
     if not batch.has_all_tasks and target_count < PARAMETERS.min_gating_target_count:
         return 1.0
     constant_loss = 0.0
-    for values, scales in batch.targets:
+    for values, scales, _ in batch.targets:
         is_labelled = scales[:, has_reading].any(axis=2, keepdims=True)
         means = values[:, has_reading].sum(axis=1, keepdims=True) / is_labelled.sum(axis=1, keepdims=True).clip(min=1)
         constant_loss += float(np.square(values[:, has_reading] - means * is_labelled).sum())

@@ -16,6 +16,7 @@ import torch
 from numpy.typing import NDArray
 
 from sheafmesh.model.fusion import BIAS_FEATURE, MIN_NORM
+from sheafmesh.model.harmonics import compute_section_gradient, count_section_harmonics
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import Task, find_labelled_rows
@@ -33,10 +34,12 @@ class TaskTargets(NamedTuple):
 
     `values` are (problems, rows, outputs), and 0 where they are missing. `scales` multiply the fused features, and are
     (problems, rows, embedding + 1). They are 0 in a row without a value, which then has no effect.
+    With the `harmonics` of the outputs, the encoders also learn the encoder section (`harmonics.py`).
     """
 
     values: FloatArray
     scales: FloatArray
+    harmonics: FloatArray | None = None
 
 
 class Loss(NamedTuple):
@@ -59,7 +62,9 @@ def limit_targets(targets: FloatArray) -> FloatArray:
     return np.where(magnitudes > MAX_TARGET_SCALE * scale, np.float32(np.nan), targets / scale)
 
 
-def prepare_targets(task: Task, labels: FloatArray, embedding_size: int) -> TaskTargets | None:
+def prepare_targets(
+    task: Task, labels: FloatArray, embedding_size: int, has_section: bool = False
+) -> TaskTargets | None:
     """Return the targets for a batch's stored `labels`, or None if no row is labelled."""
     is_labelled = find_labelled_rows(labels)
     if not is_labelled.any():
@@ -67,9 +72,15 @@ def prepare_targets(task: Task, labels: FloatArray, embedding_size: int) -> Task
     targets = limit_targets(task.compute_targets(labels[is_labelled]))
     values = np.full((len(labels), targets.shape[1]), np.nan, np.float32)
     values[is_labelled] = targets
-    problems = values.T[..., None] if np.isnan(targets).any() else values[None]
+    is_missing = np.isnan(targets)
+    has_partial_row = (is_missing.any(axis=1) & ~is_missing.all(axis=1)).any()
+    problems = values.T[..., None] if has_partial_row else values[None]
     scales = scale_task_features(task, torch.ones(embedding_size + 1)).numpy()
-    return TaskTargets(np.nan_to_num(problems), scales * ~np.isnan(problems[..., :1]))
+    harmonics, harmonic_count = None, count_section_harmonics(embedding_size)
+    if has_section and harmonic_count and len(problems) == 1 and (stalk := task.create_label_stalk()):
+        basis = stalk.compute_harmonics(labels[is_labelled], harmonic_count)
+        harmonics = None if basis is None else basis.astype(np.float32)
+    return TaskTargets(np.nan_to_num(problems), scales * ~np.isnan(problems[..., :1]), harmonics)
 
 
 def compute_ridge(embeddings: FloatArray) -> float:
@@ -156,6 +167,10 @@ def compute_loss(outputs: FloatArray, is_present: Mask, fusion: FloatArray, task
             value += sensor_value
             sensor_values.append(sensor_value)
             gradient[index] += sensor_gradient
+    gradient = gradient.reshape(embeddings.shape)
+    for values, scales, harmonics in tasks:
+        if harmonics is not None:
+            gradient += compute_section_gradient(embeddings, is_present & scales[0].any(axis=1), values[0], harmonics)
     return Loss(value, _project_gradient(gradient, embeddings, output_factors), fusion_gradient, sensor_values)
 
 
@@ -178,7 +193,7 @@ def _compute_task_losses(
     """Return the tasks' summed loss on the rows with a reading, and its gradient for the unit `embeddings`."""
     features = np.concatenate([embeddings, np.full((len(embeddings), 1), BIAS_FEATURE, embeddings.dtype)], axis=1)
     if not has_reading.all():
-        tasks = [TaskTargets(*(array * has_reading[:, None] for array in targets)) for targets in tasks]
+        tasks = [TaskTargets(item.values * has_reading[:, None], item.scales * has_reading[:, None]) for item in tasks]
     ridge = compute_ridge(embeddings[has_reading])
     values, gradients = zip(*(compute_head_loss(features, targets, ridge) for targets in tasks), strict=True)
     return sum(values), sum(gradients[1:], gradients[0])[:, :-1]

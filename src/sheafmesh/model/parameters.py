@@ -79,6 +79,19 @@ class StepParameters:
 
 
 @dataclass(frozen=True)
+class SectionParameters:
+    """The encoder section and the restriction maps of harmonics (`harmonics.py`)."""
+
+    harmonic_count: int = 7
+    reflection_sharpness: float = 4.0
+    # Of a fit of a few coefficients, over the trace of its normal matrix.
+    relative_damping: float = 0.001
+    # The section's head over the targets' root mean square. Its coordinates then have a norm of 1 / gain.
+    gain: float = 1.6
+    loss_weight: float = 0.5
+
+
+@dataclass(frozen=True)
 class ScaleParameters:
     """The units in which the flat vector holds a module's tensors (`layout.py`)."""
 
@@ -101,4 +114,5 @@ class ScaleParameters:
 
 LIMITS = WorkLimits()
 STEPS = StepParameters()
+SECTIONS = SectionParameters()
 SCALES = ScaleParameters()

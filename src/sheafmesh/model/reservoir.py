@@ -99,7 +99,10 @@ class RequestReservoir:
             for name, part in batch.sensors.items()
         }
         padding = (0, 0), (0, row_count), (0, 0)
-        targets = [TaskTargets(np.pad(values, padding), np.pad(scales, padding)) for values, scales in batch.targets]
+        targets = [
+            TaskTargets(np.pad(values, padding), np.pad(scales, padding), harmonics)
+            for values, scales, harmonics in batch.targets
+        ]
         is_present = torch.cat([batch.is_present, has_reading.expand(row_count, -1)])
         return batch._replace(sensors=sensors, is_present=is_present, targets=targets)
 

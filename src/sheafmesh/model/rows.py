@@ -190,6 +190,7 @@ class TrainingSet:
     """The samples at `indices` on which a node's encoders may train. `labels` cover all samples.
 
     `surplus` marks, by sensor, the readings that count as missing. A step draws rows in proportion to `row_weights`.
+    With `has_section`, the encoders also learn the encoder section (`harmonics.py`).
     """
 
     config: NodeConfig
@@ -198,6 +199,7 @@ class TrainingSet:
     indices: RowIndices
     surplus: Mapping[str, NDArray[np.bool_]] = field(default_factory=dict)
     row_weights: NDArray[np.float64] | None = None
+    has_section: bool = False
 
     def find_trainable_rows(self, sensor: str) -> NDArray[np.bool_]:
         """Return whether each sample has a reading of `sensor` that may train."""
@@ -280,10 +282,11 @@ class TrainingSet:
         is_present &= is_present.sum(axis=0) >= 2  # Leave-one-out and batch normalisation both need a second row.
         sensor_indices, has_reading = np.flatnonzero(is_present.any(axis=0)).tolist(), is_present.any(axis=1)
         indices, is_present = indices[has_reading], is_present[has_reading]
+        embedding_size = self.config.fleet.embedding_size
         targets = [
             prepared
             for name, task in get_tasks(self.config).items()
-            if (prepared := prepare_targets(task, self.labels[name][indices], self.config.fleet.embedding_size))
+            if (prepared := prepare_targets(task, self.labels[name][indices], embedding_size, self.has_section))
         ]
         if not targets:
             return None

@@ -386,7 +386,8 @@ class Trainer:
         A node without peers trains on them. Also return the sensors that have any, whose updates earn no budget.
         """
         weights, unthinned_sensors = self._head_trainer.novelty.compute_row_weights(), []
-        training_set = TrainingSet(self._config, self._sensors, samples.labels, indices, row_weights=weights)
+        has_section = plan.has_outer_optimizer and plan.has_peers and self._config.settings.sheaf.mode == "procrustes"
+        training_set = TrainingSet(self._config, self._sensors, samples.labels, indices, {}, weights, has_section)
         if plan.has_outer_optimizer and self._config.settings.encoder.privacy != "off":
             for sensor in self._sensors:
                 if sensor not in self._surplus:

@@ -7,8 +7,6 @@ from dataclasses import dataclass
 class SheafParameters:
     """Masses count labels."""
 
-    harmonic_count: int = 7
-    reflection_sharpness: float = 4.0
     # Of the section in a contribution. At 1, noise would accumulate in the directions that no site's labels determine.
     max_echo_weight: float = 0.8
 
@@ -41,6 +39,13 @@ class SheafParameters:
     max_counted_rows: int = 512
     # The norm of the noise on a head contribution over its own, times the square root of its fraction of the section.
     noise_ratio: float = 2.5
+
+    # The encoder section's weight rises from 0 to 1 over this range of the variance that it explains on the node's
+    # rows, relative to the uncoupled head. Encoders that have not learned it stay below the range.
+    encoder_section_ratio_range: tuple[float, float] = (0.45, 0.65)
+    # A prior whose mean leaves less than this fraction of the targets' variance has a larger penalty, up to the factor.
+    loose_prior_fraction: float = 0.4
+    max_penalty_factor: float = 8.0
 
     fold_count: int = 4
     # The prior on a section's weight has this mean, and is as strong as this many rows of the squared held-out error.

@@ -4,12 +4,15 @@ A section is defined on a link only up to a group of rotations. Each end finds i
 against its own section for a peer's, and against its labels for the pull on its head.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple, Protocol
 
 import numpy as np
 
 from sheafmesh.model.fusion import BIAS_FEATURE
+from sheafmesh.model.harmonics import restrict_section
 from sheafmesh.sheaf.parameters import PARAMETERS
 from sheafmesh.sheaf.pull import Prior
 from sheafmesh.tasks.stalk import Matrix
@@ -61,29 +64,12 @@ class HarmonicSpace:
         return np.asarray(pairs + deviations * noise.rng.standard_normal(pairs.shape)).reshape(self.rank, -1)
 
     def build_prior(self, section: Matrix, basis: Matrix, ridge: float) -> Prior:
-        def fit_means(grams: Matrix, products: Matrix) -> Matrix:
-            feature_means = grams[:, -1:, :-1] / grams[:, -1:, -1:] * BIAS_FEATURE
-            target_means = products[:, :, -1:] / grams[:, -1:, -1:] * BIAS_FEATURE
-            centred_products = products[:, :, :-1] - products[:, :, -1:] / BIAS_FEATURE * feature_means
-            own_pairs, pairs = (
-                (basis.T @ centred_products).reshape(len(grams), *pairs_shape),
-                section.reshape(pairs_shape),
-            )
-            weights = basis @ self.rotate_pairs(own_pairs @ pairs.mT, pairs).reshape(len(grams), *section.shape)
-            biases = basis @ (basis.T @ target_means) - weights @ feature_means.mT
-            return np.concatenate([weights, biases / BIAS_FEATURE], axis=2)
-
-        pairs_shape = (self.rank // 2, 2, section.shape[1])
+        fit_means = partial(fit_harmonic_means, basis, lambda _, products: self.fit_heads(section, basis, products))
         return Prior(ridge * np.eye(section.shape[1] + 1), fit_means, max_contributed_weight=PARAMETERS.max_echo_weight)
 
-    def rotate_pairs(self, correlations: Matrix, pairs: Matrix) -> Matrix:
-        """Return each pair times the orthogonal matrix R that maximises trace(R^T correlations).
-
-        Where the best rotation and the best reflection are close, R is between them, so that the head does not jump.
-        """
-        left, singular_values, right = np.linalg.svd(correlations)
-        factors = np.tanh(PARAMETERS.reflection_sharpness * singular_values / (singular_values[..., :1] + 1e-30))
-        return np.asarray(left * factors[..., None, :] @ right @ pairs)
+    def fit_heads(self, section: Matrix, basis: Matrix, products: Matrix) -> Matrix:
+        """Return Q S for each of the centred `products` Y^T X."""
+        return np.asarray(restrict_section(section, basis, products), np.float64)
 
     def _split_pairs(self, values: Matrix) -> Matrix:
         return resize_rows(values, self.rank).reshape(self.rank // 2, 2, -1)
@@ -116,6 +102,22 @@ class FeatureSpace:
         penalty = np.eye(section.shape[1] + 1)
         penalty[:-1, :-1] = penalty[:-1, :-1] / outside + (1 / inside - 1 / outside) * rows.T @ rows
         return Prior(ridge * penalty, lambda grams, products: np.zeros_like(products))
+
+
+def fit_harmonic_means(
+    basis: Matrix, fit_heads: Callable[[Matrix, Matrix], Matrix], grams: Matrix, products: Matrix
+) -> Matrix:
+    """Return `Prior.fit_means` for heads that `fit_heads` computes from centred moments.
+
+    The bias matches the harmonics of the mean target.
+    """
+    feature_means = grams[:, -1:, :-1] / grams[:, -1:, -1:] * BIAS_FEATURE
+    target_means = products[:, :, -1:] / grams[:, -1:, -1:] * BIAS_FEATURE
+    centred_grams = grams[:, :-1, :-1] - grams[:, :-1, -1:] / BIAS_FEATURE * feature_means
+    centred_products = products[:, :, :-1] - products[:, :, -1:] / BIAS_FEATURE * feature_means
+    weights = fit_heads(centred_grams, centred_products)
+    biases = basis @ (basis.T @ target_means) - weights @ feature_means.mT
+    return np.concatenate([weights, biases / BIAS_FEATURE], axis=2)
 
 
 def resize_rows(values: Matrix, row_count: int) -> Matrix:

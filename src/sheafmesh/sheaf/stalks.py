@@ -22,6 +22,8 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from sheafmesh.model.heads import HeadFit
+from sheafmesh.model.parameters import SECTIONS
+from sheafmesh.sheaf.encoder_prior import pull_toward_encoder_section
 from sheafmesh.sheaf.messages import MAX_VALUE_COUNT, Projection, Space
 from sheafmesh.sheaf.parameters import PARAMETERS
 from sheafmesh.sheaf.pull import pull_head
@@ -142,7 +144,10 @@ class SectionStalk:
             coupled = pull_head(fit, prior._replace(penalty=PARAMETERS.antenna_strength * prior.penalty), 0)
         fractions = self._peer_fractions[name]
         self._link_weights = {peer_id: coupled.weight * fraction for peer_id, fraction in fractions.items()}
-        return coupled.head
+        if harmonics is None or not self._context.label_stalk or self._context.antenna_peer_ids:
+            return coupled.head
+        anchor = self._anchor.values if section and self._anchor else None
+        return pull_toward_encoder_section(fit, basis, anchor, coupled.head)
 
     def couple_labels(self, labels: FloatArray) -> Matrix | None:
         section, row_count = self._sections["labels"], self._count_contributed_rows(len(labels))
@@ -196,13 +201,13 @@ class SectionStalk:
         """Return the spaces of heads. A section of more than `max_rank` rows does not fit in a message."""
         return {
             "features": FeatureSpace(min(PARAMETERS.subspace_rank, max_rank, self._context.embedding_size // 4)),
-            "harmonics": HarmonicSpace(2 * min(PARAMETERS.harmonic_count, max_rank // 2)),
+            "harmonics": HarmonicSpace(2 * min(SECTIONS.harmonic_count, max_rank // 2)),
         }
 
     def compute_harmonics(self, labels: FloatArray, output_count: int) -> Matrix | None:
         """Return the basis of the node's outputs for the space "harmonics", or None to use the space "features"."""
         label_stalk = self._context.label_stalk
-        return label_stalk.compute_harmonics(labels, PARAMETERS.harmonic_count) if label_stalk else None
+        return label_stalk.compute_harmonics(labels, SECTIONS.harmonic_count) if label_stalk else None
 
     def _rotate_section(self, name: Space, values: Matrix) -> Matrix:
         """Return a uniformly random rotation of a head's section, since the node's own frame follows its outputs."""

@@ -19,7 +19,7 @@ MEMBER_COUNT = cohort.PARAMETERS.member_count
 
 class Holder(NamedTuple):
     candidate: Candidate
-    hop_count: int = 1
+    hop_count: int = 0
     weight: int = 5
 
     def compute_probability(self, rule):
@@ -40,8 +40,7 @@ def create_planar_fleet(holder_count, level):
 
 def survey_holders(holders, rule=CohortRule()):  # noqa: B008
     summaries = (
-        cohort.summarize_holder(item.candidate, item.hop_count, item.compute_probability(rule), item.weight)
-        for item in holders
+        cohort.summarize_holder(item.candidate, item.compute_probability(rule), item.weight) for item in holders
     )
     return reduce(CohortSummary.merge, summaries, CohortSummary())
 
@@ -127,18 +126,20 @@ def test_values_that_all_rise_after_the_survey_leave_the_cohort_bounded(surveyed
 @pytest.mark.parametrize("surveyed_count", [0, 1, 100, 1000, 4000])
 def test_a_survey_of_only_the_nearest_holders_leaves_the_cohort_bounded(surveyed_count):
     holders = create_planar_fleet(12_000, MAX_LEVEL)
-    assert 0.9 * MEMBER_COUNT < count_members(holders, choose_rule(holders[:surveyed_count])) < 5 * MEMBER_COUNT
+    surveyed = [item._replace(hop_count=0) for item in holders[:surveyed_count]]
+    member_count = count_members(surveyed + holders[surveyed_count:], choose_rule(surveyed))
+    assert 0.9 * MEMBER_COUNT < member_count < 1.5 * MEMBER_COUNT
 
 
 def test_a_survey_that_lost_most_holders_hardly_changes_the_cohort():
-    holders = create_planar_fleet(6000, 6)
+    holders = create_holders([6] * 6000)
     rule = choose_rule(holders)
     assert choose_rule([], rule) == rule
     assert count_members(holders, choose_rule(holders[:100], rule)) == pytest.approx(MEMBER_COUNT, rel=0.3)
 
 
 def test_all_holders_contribute_again_after_the_fleet_has_shrunk():
-    holders = create_planar_fleet(6000, 6)
+    holders = create_holders([6] * 6000)
     rule = choose_rule(holders)
     for _ in range(20):
         rule = choose_rule(holders[:100], rule)
@@ -164,7 +165,7 @@ def test_summaries_merge_in_any_order_and_stay_small():
         assert msgspec.msgpack.decode(data, type=type(item)) == item
 
 
-@pytest.mark.parametrize("fields", [[[[[1] * 12, 0, 0]], 0], [[[[-1], 0, 0]], 0], [[[[1], 0, 0]] * 9, 0]])
+@pytest.mark.parametrize("fields", [[[[[1] * 12, 0, 0]]], [[[[-1], 0, 0]]], [[[[1], 0, 0]] * 9]])
 def test_a_malformed_summary_is_refused(fields):
     with pytest.raises(msgspec.ValidationError):
         msgspec.msgpack.decode(msgspec.msgpack.encode(fields), type=CohortSummary)

@@ -8,7 +8,7 @@ with fewer holders than `member_count`, every probability and every factor is 1.
 A survey is several entries old and may be incomplete. Three rules keep the cohort bounded nevertheless:
 
 - A holder counts its value as at most `max_value_growth` times the least that it has recently reported.
-- Beyond the farthest surveyed holder, the probability falls with the distance. That also covers a log's first entry.
+- The probability of a holder that no survey has counted, as in a new log, falls with its distance from the sequencer.
 - A survey with far fewer holders than the last one is taken as a sample of them.
 
 journal/cohort-rule.md has the measurements.
@@ -64,11 +64,11 @@ class CohortParameters:
     max_value_growth: float = 4.0
     # Holders whose values have risen further share this multiple of `member_count`.
     unsurveyed_member_ratio: float = 2.0
-    # This many hops beyond the farthest surveyed holder, the probability starts to fall with the fourth power of the
-    # distance. In a planar mesh, the holders beyond that radius then add as many members as those within it.
-    hop_margin: int = 8
+    # Beyond this many hops, the probability of an unsurveyed holder falls with the fourth power of the distance. In a
+    # planar mesh, the holders beyond that radius then add as many members as those within it.
+    unsurveyed_hop_count: int = 8
     distance_exponent: int = 4
-    # The holder count and the radius of a rule are at least this fraction of those of the previous rule.
+    # A rule's holder count is at least this fraction of the previous rule's.
     min_survey_fraction: float = 0.8
 
 
@@ -113,7 +113,6 @@ class CohortSummary(msgspec.Struct, array_like=True, frozen=True):
     """The values of a subtree's holders, by task index. msgspec encodes and validates it as a part of a survey."""
 
     tasks: Annotated[tuple[TaskSummary, ...], msgspec.Meta(max_length=MAX_TASK_COUNT)] = ()
-    max_hop_count: _Count = 0
 
     @property
     def holder_count(self) -> int:
@@ -122,8 +121,7 @@ class CohortSummary(msgspec.Struct, array_like=True, frozen=True):
     def merge(self, other: "CohortSummary") -> "CohortSummary":
         """Return the summary of both subtrees. The order of merges has no effect."""
         pairs = zip_longest(self.tasks, other.tasks, fillvalue=TaskSummary())
-        tasks = tuple(first.merge(second) for first, second in pairs)
-        return CohortSummary(tasks, max(self.max_hop_count, other.max_hop_count))
+        return CohortSummary(tuple(first.merge(second) for first, second in pairs))
 
 
 class CohortRule(msgspec.Struct, array_like=True, frozen=True):
@@ -132,7 +130,6 @@ class CohortRule(msgspec.Struct, array_like=True, frozen=True):
     threshold_codes: _TaskCodes = b""
     factor_codes: _TaskCodes = b""
     holder_count: _Count = 0
-    max_hop_count: _Count = 0
 
 
 class ExpectedCohort(NamedTuple):
@@ -158,7 +155,10 @@ def compute_level(sample_count: float, remaining_budget: float) -> int:
 
 
 def compute_probability(rule: CohortRule, candidate: Candidate, hop_count: int) -> float:
-    """Return the probability that a holder `hop_count` hops from the sequencer contributes after an entry."""
+    """Return the probability that a holder contributes after an entry.
+
+    `hop_count` is its distance from the sequencer, or 0 if a survey has counted it.
+    """
     if not candidate.levels:
         return 0.0
     codes = rule.threshold_codes
@@ -166,7 +166,7 @@ def compute_probability(rule: CohortRule, candidate: Candidate, hop_count: int) 
     probability = _PROBABILITIES[code, candidate.levels[-1]]
     surveyed_limit = PARAMETERS.max_value_growth * _PROBABILITIES[code, min(candidate.levels)]
     unsurveyed_limit = PARAMETERS.unsurveyed_member_ratio * PARAMETERS.member_count / max(1, rule.holder_count)
-    radius = rule.max_hop_count + PARAMETERS.hop_margin
+    radius = PARAMETERS.unsurveyed_hop_count
     distance_factor = (radius / max(radius, hop_count)) ** PARAMETERS.distance_exponent
     return float(min(probability, max(surveyed_limit, unsurveyed_limit)) * distance_factor)
 
@@ -201,12 +201,12 @@ def compute_member_weight(update: EncoderUpdate, snr: float) -> int:
     return weigh_update(privacy.discount_weight(replace(update, delta=np.zeros(1, np.float32)), snr))[1] if snr else 0
 
 
-def summarize_holder(candidate: Candidate, hop_count: int, probability: float, weight: int) -> CohortSummary:
+def summarize_holder(candidate: Candidate, probability: float, weight: int) -> CohortSummary:
     """Return a holder's part of a survey. `weight` is the result of `compute_member_weight`."""
     level = candidate.levels[-1] if candidate.levels else 0
     scaled_probability = math.ceil(PROBABILITY_UNITS * probability)
     task = TaskSummary((0,) * level + (1,), scaled_probability, scaled_probability * weight)
-    return CohortSummary((TaskSummary(),) * candidate.task_index + (task,), hop_count)
+    return CohortSummary((TaskSummary(),) * candidate.task_index + (task,))
 
 
 def choose_rule(summary: CohortSummary, previous: CohortRule) -> CohortRule:
@@ -214,7 +214,6 @@ def choose_rule(summary: CohortSummary, previous: CohortRule) -> CohortRule:
     if not summary.holder_count:
         return previous
     holder_count = max(summary.holder_count, int(PARAMETERS.min_survey_fraction * previous.holder_count))
-    max_hop_count = max(summary.max_hop_count, int(PARAMETERS.min_survey_fraction * previous.max_hop_count))
     member_counts = _count_members(summary) * (holder_count / summary.holder_count)
     quota = _compute_quota(member_counts[:, 0])
     # A task with fewer holders than the quota gets code 0, with which all of them pass.
@@ -224,7 +223,7 @@ def choose_rule(summary: CohortSummary, previous: CohortRule) -> CohortRule:
     excluded_fraction = 1 - chosen_counts.sum() / member_counts[:, 0].sum() if chosen_counts.any() else 0.0
     factors = _compute_weight_factors(task_weights, excluded_fraction)
     factor_codes = _UNIT_FACTOR_CODE + np.rint(_CODES_PER_OCTAVE * np.log2(factors))
-    return CohortRule(_encode_codes(threshold_codes), _encode_codes(factor_codes), holder_count, max_hop_count)
+    return CohortRule(_encode_codes(threshold_codes), _encode_codes(factor_codes), holder_count)
 
 
 def estimate_cohort(summary: CohortSummary, rule: CohortRule) -> ExpectedCohort:

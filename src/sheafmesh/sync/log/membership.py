@@ -59,6 +59,6 @@ class Membership:
     def summarize_holder(self, position: FloodPosition, can_contribute: bool) -> CohortSummary:
         """Return the holder's part of the survey."""
         if not (can_contribute and self.value):
-            return cohort.summarize_holder(self._earlier.record_level(0), 0, 0.0, 0)
+            return cohort.summarize_holder(self._earlier.record_level(0), 0.0, 0)
         candidate = self._earlier.record_level(self.level)
-        return cohort.summarize_holder(candidate, 0, self.compute_probability(position), self.weight)
+        return cohort.summarize_holder(candidate, self.compute_probability(position), self.weight)

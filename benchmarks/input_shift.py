@@ -113,7 +113,7 @@ def create_fleet(options):
             return SimulatedFleet(load_scenario(path, options.seed))
         settings = {"entry_bytes": 8000, "lost_fraction": 0, "late_fraction": 0, "snapshot_interval": 64}
         settings |= {"scenario": path, "scored_node_count": NODE_COUNT, "no_privacy": False, "seed": options.seed}
-        return LockstepFleet(argparse.Namespace(**settings))
+        return LockstepFleet(argparse.Namespace(**settings, sheaf_mode="off"))
 
 
 def score_fleet(fleet, frames, powers):

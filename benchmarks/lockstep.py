@@ -1,8 +1,8 @@
 """The log engine's optimizer with no network: the roofline for time to target, and the harness for tuning it.
 
 A scenario's nodes run the production `Trainer`, `FactorCodec` and outer optimizer in lockstep. Sums travel up a
-shortest-path tree and are requantised wherever two meet. The sheaf is off, and the scenario's faults are ignored
-except those that change samples. The output is one JSON line with the mean scores by round.
+shortest-path tree and are requantised wherever two meet. Sections cross each link once a round. The scenario's faults
+are ignored, except those that change samples. The output is one JSON line with the mean scores by round.
 
     python benchmarks/lockstep.py scenarios/district.toml --seed 1 --constant sync.plan.PARAMETERS.step_size=0.6
 """
@@ -13,7 +13,8 @@ import json
 import math
 import pkgutil
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -23,9 +24,12 @@ import torch
 
 from sheafmesh.allocator import configure_allocator
 from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
-from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan
+from sheafmesh.model.state import EncoderUpdate, LogEvidence, ModelState, TrainingPlan
 from sheafmesh.model.trainer import Trainer
-from sheafmesh.sync import denoising, outer, privacy
+from sheafmesh.node.engines import STALKS
+from sheafmesh.node.learner import SHEAF_BUDGET_SHARE
+from sheafmesh.sheaf.coupling import Sheaf
+from sheafmesh.sync import cohort, denoising, outer, privacy
 from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.freshness import FreshnessTracker
 from sheafmesh.sync.log.labels import LabelSummary
@@ -38,6 +42,7 @@ from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import load_scenario
 
 UNCOMPRESSED_BYTES = 10**9
+SCORE_NAMES = ("points", "beam", "blockage", "top_1")
 
 
 @dataclass
@@ -69,7 +74,16 @@ class EncoderLog:
         self.basis = self.codec.derive_basis(b"", 0, self.entry_bytes)
         self.rng = np.random.default_rng([options.seed, len(sensor)])
         holders = [node.index for node in deployment.city.nodes if sensor in node.sensors]
-        self.feedback = {index: ErrorFeedback(self.codec) for index in holders}
+        self.feedback: dict[int, ErrorFeedback] = {}
+        self.previous_feedback: dict[int, ErrorFeedback] = {}
+        nodes, tasks = deployment.city.nodes, deployment.fleet.tasks
+        self.candidates = {
+            index: cohort.Candidate(cohort.choose_task_index(str(index), nodes[index].tasks, tasks))
+            for index in holders
+        }
+        self.rule, self.survey = cohort.CohortRule(), cohort.CohortSummary()
+        self.surveys: deque[cohort.CohortSummary] = deque()
+        self.survey_lag, self.expected_cohort = 0, cohort.ExpectedCohort(0, 0)
         input_shape = deployment.fleet.encoders[sensor].input_shape
         self.filters = {index: denoising.NoiseFilter(self.codec, input_shape) for index in holders}
         self.accounts = {index: privacy.PrivacyAccount() for index in holders}
@@ -85,30 +99,63 @@ class EncoderLog:
         self.snapshot = b""
         self.progress, self.labels = Progress(), LabelSummary()
 
+    def survey_holder(self, index: int, update: EncoderUpdate) -> float:
+        """Add the holder to the survey, and return the SNR of its contribution, or 0 if it is not in the cohort."""
+        account, hop_count = self.accounts[index], 0 if self.rule.holder_count else self.depths[index]
+        budget = math.inf if self.options.no_privacy else account.record_samples(update)
+        level = cohort.compute_level(update.trained_fraction * update.label_count, budget)
+        candidate = self.candidates[index] = self.candidates[index].record_level(level)
+        probability = cohort.compute_probability(self.rule, candidate, hop_count)
+        spending_fraction = cohort.compute_spending_fraction(probability)
+        snr = math.inf if self.options.no_privacy else account.compute_snr(update, self.basis, spending_fraction)
+        weight = cohort.compute_member_weight(update, snr)
+        self.survey = self.survey.merge(cohort.summarize_holder(candidate, probability, weight))
+        freshness = self.freshness[index].record_update(update)
+        summary = LabelSummary.from_update(update, snr, account.exposure > 0, freshness=freshness)
+        self.labels = self.labels.merge(summary)
+        return snr if cohort.is_member(probability, str(index), self.basis.index) else 0.0
+
     def build_contribution(self, index: int, update: EncoderUpdate) -> PartialSum | None:
-        """Return the holder's factor, if its privacy budget allows one."""
-        snr = math.inf if self.options.no_privacy else self.accounts[index].compute_snr(update, self.basis)
-        has_contributed, freshness = self.accounts[index].exposure > 0, self.freshness[index].record_update(update)
-        self.labels = self.labels.merge(LabelSummary.from_update(update, snr, has_contributed, freshness=freshness))
-        if not snr or not update.label_count:
-            return None
+        """Return the holder's factor, if it is in the cohort and its privacy budget allows one."""
+        snr = self.survey_holder(index, update)
+        return self.project_update(index, update, snr) if snr else None
+
+    def project_update(self, index: int, update: EncoderUpdate, snr: float) -> PartialSum:
+        """Charge a member's account, and return its factor with the noise for `snr`."""
         self.accounts[index].charge_contribution(snr, self.basis)
-        self.feedback[index].compute_residual()
-        weighted_update = self.feedback[index].add_residual(privacy.discount_weight(update, snr), self.basis)
-        delta, weight = outer.weigh_update(weighted_update)
+        feedback = self.feedback[index] = self.previous_feedback.get(index) or ErrorFeedback(self.codec)
+        feedback.compute_residual()
+        weight_factor = cohort.get_weight_factor(self.rule, self.candidates[index].task_index)
+        update = cohort.scale_weight(privacy.discount_weight(update, snr), weight_factor)
+        delta, weight = outer.weigh_update(feedback.add_residual(update, self.basis))
         factor = privacy.add_noise(self.codec.project(delta, self.basis), snr, self.codec, self.basis, self.rng)
         factor = self.filters[index].filter_factor(factor, snr, self.basis, self.rng)
         return PartialSum(factor, weight)
 
-    def append_entry(self, contributions: dict[int, PartialSum]) -> None:
-        """Sum the round's contributions. Those from beyond `late_depth` count in the next entry."""
-        late = {index: value for index, value in contributions.items() if self.depths[index] > self.late_depth}
+    def choose_rule(self) -> None:
+        """End a survey. The next entry's rule comes from the one that is `survey_lag` entries older."""
+        self.surveys.append(self.survey)
+        if len(self.surveys) > self.survey_lag:
+            survey = self.surveys.popleft()
+            self.rule = cohort.choose_rule(survey, self.rule)
+            self.expected_cohort = cohort.estimate_cohort(survey, self.rule)
+        self.survey = cohort.CohortSummary()
+        self.previous_feedback, self.feedback = self.feedback, {}
+
+    def append_entry(self, contributions: dict[int, PartialSum], late_indices: Collection[int] = ()) -> None:
+        """Sum the round's contributions. Those of `late_indices` or beyond `late_depth` count in the next entry."""
+        late = {
+            index: value
+            for index, value in contributions.items()
+            if index in late_indices or self.depths[index] > self.late_depth
+        }
         total = self.sum_along_tree({index: value for index, value in contributions.items() if index not in late})
         total = total.add(self.late_sum) if total else self.late_sum
         self.late_sum = self.sum_along_tree(late)
         codec, basis, index, encoded = self.codec, self.basis, self.basis.index + 1, b""
         self.progress = self.labels.advance_progress(self.progress, total.weight if total else 0)
         self.labels = LabelSummary()
+        self.choose_rule()
         if total:
             plan = compute_step_plan(self.progress, weight=total.weight)
             encoded = outer.build_entry_factor(codec, total.factor, total.weight, basis, plan, self.pretrained_fraction)
@@ -139,7 +186,9 @@ class Fleet:
     """The trainers, models and logs of a scenario."""
 
     def __init__(self, options: argparse.Namespace, log_type: type[EncoderLog] = EncoderLog) -> None:
-        self.deployment = deployment = Deployment(load_scenario(options.scenario, options.seed))
+        self.deployment = deployment = Deployment(
+            load_scenario(options.scenario, options.seed), [f"sheaf.mode={options.sheaf_mode}"]
+        )
         nodes = deployment.city.nodes
         graph = nx.Graph({node.index: deployment.city.get_neighbors(node.index, 0) for node in nodes})
         self.configs = [deployment.build_node_config(node.index) for node in nodes]
@@ -150,8 +199,15 @@ class Fleet:
         honest = [node.index for node in nodes if node.index not in deployment.samples.bad_label_nodes]
         self.scored = honest[:: max(len(honest) // options.scored_node_count, 1)]
         self.training_seconds = 0.0
+        self.neighbors = {index: list(map(str, graph[index])) for index in graph}
+        self.sheaves = [
+            Sheaf(config, STALKS[options.sheaf_mode], None, index, {}, trainer.count_scenes)
+            for index, (config, trainer) in enumerate(zip(self.configs, self.trainers, strict=True))
+        ]
+        self.inboxes: dict[str, dict[str, bytes]] = defaultdict(dict)
 
     def run_round(self, round_number: int) -> None:
+        inboxes, self.inboxes = self.inboxes, defaultdict(dict)
         contributions: dict[str, dict[int, PartialSum]] = defaultdict(dict)
         for index, (config, trainer) in enumerate(zip(self.configs, self.trainers, strict=True)):
             if self.deployment.samples.get_sample_range(index, round_number):
@@ -162,8 +218,14 @@ class Fleet:
                 compute_step_plan(self.logs[sensor].progress).local_step_count for sensor in config.sensors
             )
             start_seconds = time.process_time()
-            plan = TrainingPlan(trained, step_count, has_outer_optimizer=True)
-            result = trainer.train_round(served, self.models[index].private, None, plan)
+            evidence = {name: LogEvidence(self.logs[name].progress.evidence, math.inf) for name in config.sensors}
+            plan = TrainingPlan(trained, step_count, has_outer_optimizer=True, evidence=evidence)
+            sheaf = self.sheaves[index]
+            sheaf.start_round(round_number, dict.fromkeys(self.neighbors[index], b""), inboxes[str(index)])
+            result = trainer.train_round(served, self.models[index].private, sheaf, plan)
+            sheaf_bytes = int(SHEAF_BUDGET_SHARE * config.fleet.budget_bytes)
+            for peer_id, payload in sheaf.build_messages(sheaf_bytes, result.rotation_report).items():
+                self.inboxes[peer_id][str(index)] = payload
             self.training_seconds += time.process_time() - start_seconds
             self.models[index] = result.model
             for sensor, update in result.updates.items():
@@ -173,13 +235,13 @@ class Fleet:
             log.append_entry(contributions[sensor])
 
     def score_nodes(self, round_number: int, sample_count: int) -> dict[str, float]:
-        """Return the means of `points` and of `top_1` on the test rows, over the nodes that have them."""
+        """Return the means of `SCORE_NAMES` on the test rows, over the nodes that have them."""
         scores = []
         for index in self.scored:
             evaluation = self.deployment.samples.get_evaluation(self.configs[index], round_number)
             samples = evaluation.render_test_samples().select_rows(slice(sample_count))
             scores.append(vars(scoring.score_model(self.configs[index], self.models[index], samples)))
-        values = {name: [score[name] for score in scores if name in score] for name in ("points", "top_1")}
+        values = {name: [score[name] for score in scores if name in score] for name in SCORE_NAMES}
         return {name: round(float(np.mean(items)), 2) for name, items in values.items() if items}
 
 
@@ -194,6 +256,7 @@ def build_parser(description: str) -> argparse.ArgumentParser:
     parser.add_argument("--snapshot-interval", type=int, default=64)
     parser.add_argument("--scored-node-count", type=int, default=100)
     parser.add_argument("--scored-sample-count", type=int, default=500)
+    parser.add_argument("--sheaf-mode", choices=list(STALKS), default="procrustes")
     parser.add_argument("--no-privacy", action="store_true", help="as with encoder.privacy=off")
     parser.add_argument("--constant", "-c", action="append", default=[], metavar="MODULE.NAME=VALUE")
     return parser

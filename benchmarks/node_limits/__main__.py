@@ -29,10 +29,11 @@ KILL_DELAY_SECONDS = 5
 class Phase:
     """One period of load on a running node, and what the node spent in it."""
 
-    def __init__(self, node, workload, rate_hz, duration_seconds, sends_feedback, run_action=None):
+    def __init__(self, node, workload, rate_hz, duration_seconds, feedback_connection_count=0, run_action=None):
         max_row_count = MAX_FRAME_COUNT if workload.has_frames else MAX_ROW_COUNT
         samples = workload.draw_samples(min(round(rate_hz * duration_seconds) + 1, max_row_count))
-        self.load, self.peak_memory_bytes = RadioLoad(node.config.http_address, samples, sends_feedback), 0
+        self.load = RadioLoad(node.config.http_address, samples, feedback_connection_count)
+        self.peak_memory_bytes = 0
         initial_totals, initial_counters = read_totals(node), node.client.get_status()["counters"]
         uvloop.run(self._apply_load(node, rate_hz, duration_seconds, run_action))
         node.wait_until_ready()
@@ -61,8 +62,8 @@ class Phase:
 
 
 def measure_feedback(node, workload, options):
-    Phase(node, workload, options.feedback_rate, WARM_UP_SECONDS, sends_feedback=True)
-    phase = Phase(node, workload, options.feedback_rate, options.seconds, sends_feedback=True)
+    Phase(node, workload, options.feedback_rate, WARM_UP_SECONDS, options.connection_count)
+    phase = Phase(node, workload, options.feedback_rate, options.seconds, options.connection_count)
     record = phase.load.feedback.record
     return {
         f"Feedback stored a second, of {options.feedback_rate}": record.statuses[200] / options.seconds,
@@ -75,10 +76,8 @@ def measure_feedback(node, workload, options):
 
 
 def measure_advice(node, workload, options):
-    Phase(node, workload, options.advice_rate / 10, 2 * WARM_UP_SECONDS, sends_feedback=False)
-    phase = Phase(
-        node, workload, options.advice_rate, options.seconds / 2, sends_feedback=False, run_action=_do_nothing
-    )
+    Phase(node, workload, options.advice_rate / 10, 2 * WARM_UP_SECONDS)
+    phase = Phase(node, workload, options.advice_rate, options.seconds / 2, run_action=_do_nothing)
     record = phase.load.advice.record
     return {
         f"`advise_beams` a second, of {options.advice_rate}": record.statuses[200] / (options.seconds / 2),
@@ -89,15 +88,17 @@ def measure_advice(node, workload, options):
 
 
 def measure_writes(node, workload, options):
-    Phase(node, workload, 10, 3 * WARM_UP_SECONDS, sends_feedback=True)
-    phase = Phase(node, workload, 10, 2 * options.seconds, sends_feedback=True)
+    Phase(node, workload, 10, 3 * WARM_UP_SECONDS, options.connection_count)
+    phase = Phase(node, workload, 10, 2 * options.seconds, options.connection_count)
     return {
         "GB written a day at 10 labels a second": phase.written_bytes / (2 * options.seconds) * SECONDS_PER_DAY / 1e9
     }
 
 
 def measure_frames(node, workload, options):
-    phases = {rate_hz: Phase(node, workload, rate_hz, options.seconds, sends_feedback=True) for rate_hz in (10, 100)}
+    phases = {
+        rate_hz: Phase(node, workload, rate_hz, options.seconds, options.connection_count) for rate_hz in (10, 100)
+    }
     memory = {f"MiB at {rate_hz} frames a second": phase.peak_memory_bytes / 2**20 for rate_hz, phase in phases.items()}
     return memory | {"Frames stored a second, of 100": len(phases[100].load.stored_rows) / options.seconds}
 
@@ -107,8 +108,8 @@ def measure_restart(node, workload, options):
         await asyncio.sleep(KILL_DELAY_SECONDS)
         node.restart_process(is_wiped=False)
 
-    Phase(node, workload, 100, 2 * WARM_UP_SECONDS, sends_feedback=False)
-    phase = Phase(node, workload, 100, options.seconds / 2, sends_feedback=False, run_action=restart_supervisor)
+    Phase(node, workload, 100, 2 * WARM_UP_SECONDS)
+    phase = Phase(node, workload, 100, options.seconds / 2, run_action=restart_supervisor)
     times = phase.load.advice.record.answer_times
     gaps = np.diff([*times, max(times[-1], times[0] + options.seconds / 2)])
     return {"Gap in answers after a kill of the supervisor, s": float(gaps.max())}
@@ -160,6 +161,9 @@ def main():
     parser.add_argument("--baseline-python", help="the interpreter of another installation")
     parser.add_argument("--cases", nargs="+", choices=list(CASES), default=list(CASES))
     parser.add_argument("--feedback-rate", type=int, default=1000)
+    parser.add_argument(
+        "--connection-count", type=int, default=32, help="for feedback, with one request each at a time"
+    )
     parser.add_argument("--advice-rate", type=int, default=5000)
     parser.add_argument("--seconds", type=float, default=60, help="of the feedback case; the others are in proportion")
     parser.add_argument("--repeat-count", type=int, default=1)

@@ -14,7 +14,7 @@ from sheafmesh.runtime.client import encode_inference_request
 
 OUTPUT_NAMES = ("scores", "beam_set", "is_out_of_distribution", "sweep_beams")
 SWEEP_SIZE, FULL_SWEEP_INTERVAL = 8, 10
-ADVICE_CONNECTION_COUNT, FEEDBACK_CONNECTION_COUNT = 64, 32
+ADVICE_CONNECTION_COUNT = 64
 MAX_BACKLOG_SECONDS = 1.0  # A request that has waited this long for a connection is dropped.
 DRAIN_TIMEOUT_SECONDS = 15.0
 ID_PLACEHOLDER = "x" * 16
@@ -112,11 +112,11 @@ class ConnectionPool:
 class RadioLoad:
     """Asks for advice on the rows of `samples` in turn. `stored_rows` has the row of each acknowledged sample id."""
 
-    def __init__(self, http_address, samples, sends_feedback):
+    def __init__(self, http_address, samples, feedback_connection_count):
         host, _, port = http_address.partition(":")
         self.advice = ConnectionPool((host, int(port)), ADVICE_CONNECTION_COUNT)
-        self.feedback = ConnectionPool((host, int(port)), FEEDBACK_CONNECTION_COUNT * sends_feedback)
-        self.stored_rows, self._samples, self._sends_feedback = {}, samples, sends_feedback
+        self.feedback = ConnectionPool((host, int(port)), feedback_connection_count)
+        self.stored_rows, self._samples, self._sends_feedback = {}, samples, feedback_connection_count > 0
         self._decibels = np.round(10 * np.log10(samples.labels["beam"].clip(min=1e-4), dtype=float) - 60, 2)
         first_row = samples.select_rows(slice(1)).inputs
         body, headers = encode_inference_request(first_row, ID_PLACEHOLDER, OUTPUT_NAMES)

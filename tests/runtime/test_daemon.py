@@ -12,7 +12,7 @@ import pytest
 
 from sheafmesh.config import InputError, Peer, parse_address
 from sheafmesh.runtime.client import NodeRequestError
-from sheafmesh.runtime.daemon.lifecycle import BACKGROUND_NICENESS
+from sheafmesh.runtime.daemon.priority import BACKGROUND_NICENESS
 from sheafmesh.runtime.daemon.process import run_node
 from sheafmesh.runtime.keys import load_token, write_private_file
 from sheafmesh.runtime.server.listener import MAX_CONNECTIONS

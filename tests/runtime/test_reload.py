@@ -56,7 +56,7 @@ class ReloadableNode:
 
 @pytest.fixture
 def run_node(tmp_path, monkeypatch):
-    monkeypatch.setattr(lifecycle, "BACKGROUND_NICENESS", 0)
+    monkeypatch.setattr(lifecycle, "lower_thread_priority", lambda: None)
     config = build_config(tmp_path, identity_file=str(tmp_path / "identity.key"))
 
     @asynccontextmanager

@@ -8,6 +8,7 @@ import struct
 import subprocess
 import sys
 import threading
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from torch import nn
 from sheafmesh.config import EncoderDefinition
 from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime.client import NodeRequestError, SampleSelection, create_client
+from sheafmesh.runtime.daemon.priority import BACKGROUND_NICENESS
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.keys import write_private_file
 from sheafmesh.storage.errors import DirectoryLockedError
@@ -135,6 +137,14 @@ def test_command_during_a_restart_of_the_trainer_goes_through_the_node(node):
     with open_node(node.config) as client:
         assert client.delete_samples(SampleSelection(ids=create_samples(1)[0])) == 1
     assert node.client.get_status()["sample_count"] == 199
+
+
+def test_only_the_threads_that_no_request_waits_for_have_a_lower_priority(node):
+    trainer = node.find_child("trainer")
+    niceness_counts = Counter(os.getpriority(os.PRIO_PROCESS, thread.id) for thread in trainer.threads())
+
+    assert trainer.nice() == os.nice(0)
+    assert niceness_counts[min(os.nice(0) + BACKGROUND_NICENESS, 19)] >= 3  # Training, its steps and the compiler.
 
 
 def test_new_server_has_the_model_although_the_trainer_is_paused(node):

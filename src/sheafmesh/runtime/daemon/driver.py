@@ -43,6 +43,7 @@ from sheafmesh.runtime.daemon.core_lease import lease_core
 from sheafmesh.runtime.daemon.erasure import Erasure, build_erasure_error
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.node_clock import read_host_boot_id, read_node_seconds
+from sheafmesh.runtime.daemon.priority import lower_thread_priority
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.daemon.record_file import RecordFile, get_external_path
 from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
@@ -103,7 +104,7 @@ class NodeDriver:
         self.stopped: asyncio.Future[None] = self._loop.create_future()
         self.needs_successor = False  # Whether the process must start another driver once this one has stopped.
         self.wait_for_successor: Callable[[], Awaitable[NodeDriver | None]] = _return_no_successor
-        self._training_executor = ThreadPoolExecutor(1, "training")
+        self._training_executor = ThreadPoolExecutor(1, "training", lower_thread_priority)
         self._scheduler = ThreadScheduler(config.fleet.round_seconds)
         self.core_wait_rounds = 0.0  # Of the latest job.
         self._is_job_awaited = False

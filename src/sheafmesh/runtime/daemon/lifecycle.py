@@ -6,7 +6,6 @@ The server answers predictions from the stopped driver's model until its success
 import asyncio
 import gc
 import logging
-import os
 import signal
 import weakref
 from concurrent.futures import ThreadPoolExecutor
@@ -27,6 +26,7 @@ from sheafmesh.runtime.daemon.cpu_quota import count_usable_cores, limit_default
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
+from sheafmesh.runtime.daemon.priority import lower_thread_priority
 from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.daemon.start_record import record_start
 from sheafmesh.runtime.daemon.udp import DatagramSocket
@@ -35,9 +35,6 @@ from sheafmesh.runtime.server.channels import Channels
 from sheafmesh.storage.correction_file import CORRECTIONS_EXTENSION
 
 logger = logging.getLogger(__name__)
-
-# For the threads that no request waits for: when cores are short, they get a third of the server's share.
-BACKGROUND_NICENESS = 5
 
 
 def _stop_on_error(driver: NodeDriver, task: asyncio.Task[None]) -> None:
@@ -99,7 +96,7 @@ class NodeLifecycle:
             self._driver = resources.enter_context(closing(driver))
             self._nodes.add(driver.node)
             # It verifies every block of the published files. The loop does not use the new driver yet, and a thread of
-            # the default executor would outlive this call without `BACKGROUND_NICENESS`.
+            # the default executor would outlive this call with its present priority.
             with ThreadPoolExecutor(1, "verification") as executor:
                 create_agent = partial(ManifestAgent, driver, self._trials, on_trial_accepted=driver.finish_trial)
                 agent = await asyncio.wrap_future(executor.submit(create_agent))
@@ -131,7 +128,8 @@ class NodeLifecycle:
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, self._request_termination)
         self._api = await self._http_resources.enter_async_context(serve_http(driver, self._channels, agent))
-        os.nice(BACKGROUND_NICENESS)  # Linux applies it to this thread and to those that it starts later.
+        if self._channels is None:  # The server's thread must win the GIL. Otherwise, feedback waits for this one.
+            lower_thread_priority()
         # A full collection that traverses PyTorch's import-time objects would stop the event loop for about 100 ms.
         gc.freeze()
 

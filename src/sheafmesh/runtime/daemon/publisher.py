@@ -33,6 +33,7 @@ from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.driver import POLL_INTERVAL_SECONDS, NodeDriver
 from sheafmesh.runtime.daemon.link_service import LinkService
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
+from sheafmesh.runtime.daemon.priority import lower_thread_priority
 from sheafmesh.runtime.server.channels import Channels, Mailbox
 from sheafmesh.runtime.server.link import ProgramDemand, RequestSample
 from sheafmesh.runtime.server.publication import (
@@ -78,7 +79,8 @@ class ModelPublisher:
 
     def __init__(self, channels: Channels, driver: NodeDriver, outlives_trainer: bool) -> None:
         self._mailbox, self._outlives_trainer = channels.mailbox, outlives_trainer
-        self._loop, self._executor = asyncio.get_running_loop(), ThreadPoolExecutor(1, "compiler")
+        self._loop = asyncio.get_running_loop()
+        self._executor = ThreadPoolExecutor(1, "compiler", lower_thread_priority)
         self._link = LinkService(
             channels.links, lambda item: self._loop.call_soon_threadsafe(self._handle_message, item)
         )

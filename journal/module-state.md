@@ -36,7 +36,7 @@ No units solved a mean of -90 with a deviation of 5: the served average keeps a 
 ## The node's own answers
 
 The stepped weights are private, so the node measures their statistics on its samples in one pass. That alone gave little, since their head had the same weight as the one on the shared encoder, however bad that was.
-Its share now follows the held-out rows if the shared head's error is over 1.5 times its own. Served score of a lone node with 600 labels, at entries 3 and 24:
+Its share now moves to the one that fits the held-out rows as the shared head's error rises from 1.3 to 1.8 times its own. Served score of a lone node with 600 labels, at entries 3 and 24:
 
 | case | before | new units and measured statistics | also the fitted share, without the threshold |
 | --- | --- | --- | --- |
@@ -46,7 +46,9 @@ Its share now follows the held-out rows if the shared head's error is over 1.5 t
 | Raw readings of -90 into the normalisation | 6, 5 | 75, 75 | 98, 99 |
 | An LSTM, which has no statistics | 77, 95 | 77, 96 | 92, 97 |
 
-The threshold leaves the shares as they were wherever both heads are comparable. We did not measure the fitted share on the city.
+The threshold leaves the shares as they were wherever both heads are comparable. A lone node of the synthetic city with 100, 400 or 1,500 labels lost up to 0.3 points in its first round, and nothing from its third (two seeds each).
+We did not measure a whole city. A small MobileNet, whose shared statistics arrive late, fell from 75 to 53 with a threshold of 1.5 to 3 that also shrank with the row count, to 56 with a lower confidence bound of the share, and to 67 with this one.
+That remaining fall is in the stepped weights themselves.
 
 Statistics that are private for the shared encoder too (FedBN) would be exact and cost no bytes, but its copies would then disagree by site. We did not build that.
 

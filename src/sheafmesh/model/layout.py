@@ -27,6 +27,7 @@ from sheafmesh.data.module_copy import get_layer
 from sheafmesh.model.factorization import Factorization
 from sheafmesh.model.manifest import is_within
 from sheafmesh.model.parameters import SCALES
+from sheafmesh.model.precision import HALF_DTYPES
 from sheafmesh.model.state import EncoderLayout, count_parameters, list_matrix_sizes
 from sheafmesh.storage.types import FloatArray
 
@@ -69,7 +70,8 @@ class Slot:
             return torch.complex(values[..., 0], values[..., 1]).to(self.dtype)
         if self.dtype == torch.float64:
             values = values.double()
-        return values.exp() if self.is_logarithm else values
+        values = values.exp() if self.is_logarithm else values
+        return values.to(self.dtype) if self.dtype in HALF_DTYPES else values
 
     def encode_tensor(self, layer: nn.Module) -> Tensor:
         """Return the values that stand for the slot's tensor in `layer`."""
@@ -144,7 +146,8 @@ def assign_slots(
                 continue
             is_logarithm = buffers.get(prefix + name) == "shared_logarithm"
             row_count = len(tensor) if is_parameter and tensor.ndim >= 2 else 1
-            shape, dtype = split_complex_tensor(tensor).shape, torch.promote_types(tensor.dtype, torch.float32)
+            shape, dtype = split_complex_tensor(tensor).shape, tensor.dtype
+            dtype = dtype if dtype in HALF_DTYPES else torch.promote_types(dtype, torch.float32)
             column_count = shape.numel() // row_count
             slot = Slot(layer_name, name, shape, len(shapes), slice(column_count), is_parameter, is_logarithm, dtype)
             if factorization and (layer_name, name) == (factorization.layer, "weight"):

@@ -24,7 +24,8 @@ MEMORISED_LABEL_COUNT = 600
 GAIN_RANGE = (0.13, 0.23)
 GAIN_ROW_COUNT = 30
 # The stepped weights' share rises from a half to its fitted value over this range of the shared ones' relative error.
-ERROR_RATIO_RANGE = (1.5, 3.0)
+ERROR_RATIO_RANGE = (1.3, 1.8)
+MIN_SHARE_ROW_COUNT = 16
 # The readings' prior weight is this times the square of the variance that they explain, and is worth this many rows.
 READINGS_WEIGHT = 0.5
 READINGS_ROW_COUNT = 5
@@ -76,7 +77,7 @@ def _compute_encoder_shares(residuals: Mapping[str, FloatArray]) -> dict[str, fl
         return {SHARED: 1.0}
     shared, stepped = residuals[SHARED], residuals[STEPPED]
     error_ratio = float(np.square(shared).sum()) / (float(np.square(stepped).sum()) + 1e-30)
-    error_ratio **= len(shared) / (len(shared) + GAIN_ROW_COUNT)
+    error_ratio = error_ratio if len(shared) >= MIN_SHARE_ROW_COUNT else 1.0
     share = float(np.interp(np.nan_to_num(error_ratio), ERROR_RATIO_RANGE, (0.5, fit_weight(shared, stepped))))
     return {SHARED: 1 - share, STEPPED: share}
 

@@ -35,12 +35,17 @@ from sheafmesh.model.manifest import (
     is_within,
     resolve_buffers,
 )
+from sheafmesh.model.precision import HALF_DTYPES, add_input_casts, add_output_cast
 from sheafmesh.model.seeding import PortableSampling
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.isolation import USER_ERRORS, is_user_factory
 
 DEFAULT_EXAMPLE_LENGTH = 64
 _EXAMPLE_ROW_COUNT = 2
+
+# In evaluation mode, PyTorch's transformers would switch to fused kernels and nested tensors. Those compute another
+# function than training does at padded steps, fail behind a frozen layer, and cannot be recorded or exported.
+torch.backends.mha.set_fastpath_enabled(False)
 
 
 @contextmanager
@@ -188,11 +193,14 @@ def create_module(source: EncoderSource) -> tuple[nn.Module, tuple[str, ...], Te
     with PortableSampling() if source.rules.has_portable_sampling else nullcontext():  # type: ignore[no-untyped-call]
         module: nn.Module = factory(definition.input_shape, embedding_size, **deepcopy(definition.arguments))
     _convert_sparse_buffers(module)
+    add_input_casts(module)
     frozen_layers, example = _list_frozen_layers(module), source.create_example()
     with torch.no_grad():
         module.eval()  # An override of `train` may return None.
-        output_shape = tuple(module(example.clone()).shape)
-    if output_shape != (len(example), embedding_size):
+        outputs = module(example.clone())
+    if outputs.dtype in HALF_DTYPES:
+        add_output_cast(module)
+    if (output_shape := tuple(outputs.shape)) != (len(example), embedding_size):
         raise DeclarationError(
             f"factory {definition.factory!r} maps {len(example)} rows to shape {output_shape}, "
             f"expected ({len(example)}, {embedding_size}) from embedding_size"
@@ -236,7 +244,7 @@ def _map_weights(
             trained(example.clone())
     # Given weights are not a product of two factors.
     is_factorized = rules.allows_factorization and not pretrained_modules and definition.pretrained_weights is None
-    is_factorized &= all(item.dtype != torch.float64 and not item.is_complex() for item in trainable)
+    is_factorized &= all(item.dtype == torch.float32 for item in trainable)
     weight_map = assign_slots(module, buffers, find_factorization(module, example) if is_factorized else None)
     weight_map = compress_state(weight_map) if rules.compresses_state else weight_map
     if rules.has_step_scales:

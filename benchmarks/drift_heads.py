@@ -1,9 +1,9 @@
-"""Score the beam task's drift correction on fixed encoders, with no network, between no correction and an oracle.
+"""Score how nodes follow a drift on fixed encoders, with no network, between no correction and an oracle.
 
-    python benchmarks/drift_heads.py --seeds 101 102 103
+    python -m benchmarks.drift_heads --seeds 101 102 103
 
 The encoders are `central`'s from before the drift of scenarios/drift.toml. Each case changes the event, the label rate
-of all nodes but the rooftops, or the codebooks. `reported` gives every node a full report for the drift's start.
+of all nodes but the rooftops, or the codebooks. `undeclared` has only the local experts, and `declared` every move.
 `oracle` labels a node's scenes again at its present site, except for the obstacle, if the node has a new label.
 """
 
@@ -24,14 +24,11 @@ import numpy as np
 import torch
 from msgspec import structs
 
-from sheafmesh.model.fitting import compute_task_features
+from benchmarks.task_study.changes import remove_experts
 from sheafmesh.model.fusion import FUSION_KEY
-from sheafmesh.tasks import get_tasks
-from sheafmesh.tasks.drift.reports import RotationPrior
-from sheafmesh.tasks.drift.tracking import estimate_correction
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.pooled import train_pooled
-from sheafmesh.testbed.references import CENTRAL_DECAY_EPOCHS
+from sheafmesh.testbed.references import CENTRAL_DECAY_EPOCHS, align_samples
 from sheafmesh.testbed.samples import concatenate_batches
 from sheafmesh.testbed.scenario import load_scenario
 from sheafmesh.testbed.scenes import render_samples
@@ -39,7 +36,7 @@ from sheafmesh.testbed.scoring import render_test_samples, score_model
 from sheafmesh.testbed.seeding import derive_rng
 
 SCENARIO_PATH = Path(__file__).parent.parent / "scenarios" / "drift.toml"
-METHODS = ("uncorrected", "alone", "reported", "oracle")
+METHODS = ("uncorrected", "undeclared", "declared", "oracle")
 
 
 class Case(NamedTuple):
@@ -84,20 +81,15 @@ def render_oracle_labels(source, config, index, scored_round, seed):
 def score_node(pooled, source, config, index, case, seed):
     """Return the node's scores under each of `METHODS`."""
     samples = source.render_training_samples(index, case.scored_round - 1)
-    fusion = pooled.fit_node_model(index, config, samples).private[FUSION_KEY]
-    task_features = compute_task_features(config, pooled.encoders, fusion, samples)
+    model, moves = pooled.fit_node_model(index, config, samples), source.list_moves(index, case.scored_round, False)
     pre_drift_count = source.get_pre_drift_sample_count(index, case.scored_round)
-    batches = [samples] + [
-        estimate_correction(get_tasks(config), task_features, samples, RotationPrior(report_weights)).relabel_samples(
-            samples
-        )
-        for report_weights in ({}, {pre_drift_count: 1.0})
-    ]
+    batches = [align_samples(config, pooled.encoders, model.private[FUSION_KEY], samples, moves)]
     has_new_label = len(samples) > pre_drift_count
     labels = render_oracle_labels(source, config, index, case.scored_round, seed) if has_new_label else samples.labels
     batches.append(replace(samples, labels=labels))
     test_samples = render_test_samples(config, source.get_site(index, case.scored_round), seed)
-    return [score_model(config, pooled.fit_node_model(index, config, batch), test_samples) for batch in batches]
+    models = [remove_experts(model), model, *(pooled.fit_node_model(index, config, batch) for batch in batches)]
+    return [score_model(config, item, test_samples) for item in models]
 
 
 def score_seed(seed):

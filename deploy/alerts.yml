@@ -95,7 +95,13 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} gets readings unlike those that it has learned, so its live score may be too high."
+          summary: "{{ $labels.instance }} gets readings unlike those that it has learned, so its live score may be too high. If a sensor has a new unit, run `sheafmesh site unit-changed`."
+      - alert: SheafmeshAntennaMoveSuspected
+        expr: sheafmesh_suspected_move == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets labels that are displaced in most of its site. If its antenna moved, run `sheafmesh site antenna-moved` as `sheafmesh site list` shows it, and otherwise `sheafmesh site dismiss`."
       - alert: SheafmeshPredictionsFailing
         expr: >-
           sum without (status) (rate(sheafmesh_http_requests_total{route="infer", status=~"429|5.."}[3m]))

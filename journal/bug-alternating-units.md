@@ -1,10 +1,10 @@
 # A sensor that alternates between two units trains on both
 
-- State: fixed for positions in separate clusters, by [a magnification](bug-new-classes-count-as-new-unit.md); given up for larger readings and overlapping clusters
+- State: fixed in 0.6.0, where [declarations and local experts](site-changes.md) replace the mechanism that this entry describes
 - Rank: 3
 - Scripts: none
 - Found by: an independent model that tested the known bugs
-- Tests: `tests/data/test_units.py::test_sensor_that_alternates_between_two_units_trains_on_the_newest`
+- Tests: `tests/model/test_site_changes.py`
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Correct labels of a crossing road count as a rotation
 
-- State: open
+- State: fixed in 0.6.0, where [declarations and local experts](site-changes.md) replace the mechanism that this entry describes
 - Rank: 1
 - Promises: C94
 - Scripts: `crossing_road_rotates_first_road`

@@ -34,3 +34,7 @@ A change of unit that only one test shows is not adopted, unless it is magnified
 
 In 10 of 90 layouts a road scores under 50 after the first round. In one of them, a road of 11 m among roads of 61 to 105 m, 400 rows of another road stop training, as they did at 0c5019ad.
 The others were not traced. Not tried: comparing the scales of two parts road by road.
+
+## Since 0.6.0
+
+No reading [stops training](site-changes.md) any more, so the layout with a far shorter road passes. The 90 random layouts were not run again.

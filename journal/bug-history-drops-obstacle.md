@@ -5,7 +5,7 @@
 - Promises: C93
 - Scripts: `later_labels_evict_correction`
 - Found by: an independent model that tested the core
-- Tests: expected to fail: `tests/tasks/test_earlier_changes.py::test_history_keeps_the_rows_that_show_an_obstacle`
+- Tests: none since 0.6.0. Its [local experts](site-changes.md) use the same rows as the correction that this entry describes.
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # Later labels from another area undo the correction of an obstacle or a rotation
 
-- State: fixed for labels from other areas; open for some obstacles whose edge the later labels reach
+- State: fixed in 0.6.0, where [declarations and local experts](site-changes.md) replace the mechanism that this entry describes
 - Rank: 1
 - Scripts: `labels_elsewhere_undo_obstacle`, `labels_of_one_area_undo_rotation`
 - Found by: an independent model that tested the core
-- Tests: `tests/tasks/test_earlier_changes.py`; expected to fail: `::test_few_labels_within_an_ended_obstacle_always_end_its_correction`
+- Tests: `tests/model/test_site_changes.py`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # Readings in a new unit count as an earlier one if the newest lie near the origin
 
-- State: fixed for a few rows near the origin; open for a long stop there
+- State: fixed in 0.6.0, where [declarations and local experts](site-changes.md) replace the mechanism that this entry describes
 - Rank: 1
 - Scripts: `followed_unit_change_collapses`
 - Found by: an independent model that tested labels
-- Tests: `tests/data/test_units.py::test_newest_rows_near_the_origin_do_not_restore_the_earlier_unit`
+- Tests: `tests/model/test_site_changes.py`
 - Expected to fail: `tests/data/test_units.py::test_long_stop_near_the_origin_does_not_restore_the_earlier_unit`
 
 ## How it showed

@@ -1,11 +1,11 @@
 # An obstacle in a busy area counts as a rotation, and undoes an earlier one
 
-- State: fixed; open for some obstacles within about 40 labels of a rotation
+- State: fixed in 0.6.0, where [declarations and local experts](site-changes.md) replace the mechanism that this entry describes
 - Rank: 1
 - Promises: C92, C93
 - Scripts: `obstacle_undoes_rotation`, `parked_user_hides_rotation`, `partial_rotation_corrects_nothing`
 - Found by: an independent model that tested the core
-- Tests: `tests/tasks/test_consecutive_changes.py::test_obstacle_in_a_busy_area_moves_no_label_elsewhere`, `::test_obstacle_in_a_busy_area_undoes_no_rotation`, `::test_rotation_is_followed_after_a_parked_user_has_left`, `::test_shift_in_under_half_of_the_site_is_corrected_there`; expected to fail: `::test_obstacle_soon_after_a_rotation_never_undoes_it`
+- Tests: `tests/model/test_site_changes.py`
 
 ## How it showed
 

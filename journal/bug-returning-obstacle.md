@@ -1,11 +1,11 @@
 # An obstacle that returns is followed only in part
 
-- State: fixed for most sets; open for about a sixth
+- State: fixed in 0.6.0, where [declarations and local experts](site-changes.md) replace the mechanism that this entry describes
 - Rank: 2
 - Promises: C93
 - Scripts: `returning_obstacle_is_ignored`
 - Found by: an independent model that tested the core
-- Tests: `tests/tasks/test_consecutive_changes.py::test_obstacle_that_returns_is_mostly_followed`; expected to fail: `::test_obstacle_that_returns_is_always_followed`
+- Tests: `tests/model/test_site_changes.py`
 
 ## How it showed
 

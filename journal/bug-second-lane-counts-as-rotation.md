@@ -1,11 +1,11 @@
 # Correct labels of a second lane count as a rotation
 
-- State: fixed for lanes 8 times the position noise apart; open at 4 times
+- State: fixed in 0.6.0, where [declarations and local experts](site-changes.md) replace the mechanism that this entry describes
 - Rank: 1
 - Promises: C94
 - Scripts: `second_lane_rotates_first_lane`, `new_lane_undoes_rotation`
 - Found by: an independent model that tested the core
-- Tests: `tests/tasks/test_consecutive_changes.py::test_second_lane_with_other_beams_changes_no_label`, `::test_rotation_within_one_lane_is_followed`, `::test_labels_of_a_new_lane_undo_no_rotation`; expected to fail: `::test_second_lane_at_four_times_the_position_noise_changes_no_label`
+- Tests: `tests/model/test_site_changes.py`
 
 ## How it showed
 

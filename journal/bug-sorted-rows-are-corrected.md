@@ -1,6 +1,6 @@
 # Correct labels that are sorted by beam count as a change of the site
 
-- State: open
+- State: fixed in 0.6.0, where [declarations and local experts](site-changes.md) replace the mechanism that this entry describes
 - Rank: 2
 - Scripts: none
 - Found by: an independent model that tested labels, as a lead

@@ -5,25 +5,19 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 9 | 36 | 15 |
-| given up | 0 | 1 | 3 |
+| open | 4 | 35 | 15 |
+| given up | 0 | 1 | 2 |
 | closed as a limit | 0 | 3 | 6 |
-| fixed | 148 | 307 | 246 |
+| fixed | 153 | 309 | 247 |
 
 | rank | bug | state |
 | --- | --- | --- |
-| 1 | [Correct labels of a second lane count as a rotation](bug-second-lane-counts-as-rotation.md) | fixed for lanes 8 times the position noise apart; open at 4 times |
-| 1 | [Correct labels of a crossing road count as a rotation](bug-crossing-road-counts-as-rotation.md) | open |
-| 1 | [Later labels from another area undo the correction of an obstacle or a rotation](bug-later-labels-undo-correction.md) | fixed for labels from other areas; open for some obstacles whose edge the later labels reach |
 | 1 | [With four to six unequal roads, the last one stops earlier roads from training](bug-further-road-discards-roads.md) | fixed for the regression; open for the cases under What remains |
-| 1 | [Readings in a new unit count as an earlier one if the newest lie near the origin](bug-new-unit-counts-as-earlier.md) | fixed for a few rows near the origin; open for a long stop there |
-| 1 | [An obstacle in a busy area counts as a rotation, and undoes an earlier one](bug-obstacle-undoes-rotation.md) | fixed; open for some obstacles within about 40 labels of a rotation |
 | 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bug-deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
 | 1 | [A city's served encoders stop learning after their first 16 entries](bug-city-stops-learning.md) | fixed for the stop; open for the threshold in a city's outage |
-| 2 | [An obstacle that returns is followed only in part](bug-returning-obstacle.md) | fixed for most sets; open for about a sixth |
+| 2 | [A new road beside an obstacle ends that obstacle's expert](bug-road-ends-local-expert.md) | open |
 | 2 | [Thousands of later labels displace those that show an obstacle](bug-history-drops-obstacle.md) | open |
-| 2 | [Correct labels that are sorted by beam count as a change of the site](bug-sorted-rows-are-corrected.md) | open |
 | 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for most drives in recorded order; open for two whose errors agree along the road, for some shuffled drives, and for masks with about 100 labels |
 | 2 | [A heal across several failing links in series can miss its bound](bug-heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, 7% of the forks outlast the bound, from 20%. |
 | 2 | [A machine that is reinstalled while its neighbour is down spends a second privacy budget](bug-cut-off-reinstall-renews-budget.md) | fixed; open if no reachable neighbour has the total |
@@ -73,7 +67,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A small holder's deletion during a partition never retrains the fleet's branch](bug-partition-loses-small-deletion.md) | open |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | open: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
 | 2 | [A machine that is restored with its clock while cut off reports an older round](bug-restored-machine-reports-older-round.md) | fixed if the host has not rebooted; given up after a reboot or a resumed snapshot, where another model has checked that no fix is possible |
-| 3 | [A sensor that alternates between two units trains on both](bug-alternating-units.md) | fixed for positions in separate clusters, by [a magnification](bug-new-classes-count-as-new-unit.md); given up for larger readings and overlapping clusters |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 83% of its gap to central training, where `drift-small` expects 90%. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | a limit, stated in docs/guarantees.md: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
@@ -232,6 +225,11 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [`retained` and `local` models ignore a neighbour's report of an antenna turn](bug-rotation-reports-skip-candidates.md) | fixed |
 | 1 | [`rollout abort` exits with 0 and the group stays on the canary](bug-abort-rejected-after-added-sensor.md) | fixed |
 | 1 | [systemd would discard every notification for its watchdog](bug-watchdog-wrong-process.md) | fixed |
+| 1 | [Correct labels of a second lane count as a rotation](bug-second-lane-counts-as-rotation.md) | fixed: [its mechanism is deleted](site-changes.md) |
+| 1 | [Correct labels of a crossing road count as a rotation](bug-crossing-road-counts-as-rotation.md) | fixed: [its mechanism is deleted](site-changes.md) |
+| 1 | [Later labels from another area undo the correction of an obstacle or a rotation](bug-later-labels-undo-correction.md) | fixed: [its mechanism is deleted](site-changes.md) |
+| 1 | [Readings in a new unit count as an earlier one if the newest lie near the origin](bug-new-unit-counts-as-earlier.md) | fixed: [its mechanism is deleted](site-changes.md) |
+| 1 | [An obstacle in a busy area counts as a rotation, and undoes an earlier one](bug-obstacle-undoes-rotation.md) | fixed: [its mechanism is deleted](site-changes.md) |
 | 2 | [2 MB of gRPC messages without a token take 800 MiB](bug-grpc-messages-exhaust-memory.md) | fixed |
 | 2 | [A CSV file that is saved again with 15 digits brings back its deleted rows](bug-rounded-copy-restores-deleted-rows.md) | fixed |
 | 2 | [A Parquet file that is saved with another time unit is stored twice](bug-timestamp-id-depends-on-unit.md) | fixed |
@@ -784,5 +782,8 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [status --fleet calls a node cut off in an intact mesh](bug-false-cut-off.md) | fixed |
 | 3 | [`local` learns with smaller entries than a node without peers](bug-local-log-has-small-entries.md) | fixed |
 | 3 | [A power cut of a node that has fetched a snapshot ends the testbed's shard](bug-power-cut-ends-shard.md) | fixed |
+| 3 | [A sensor that alternates between two units trains on both](bug-alternating-units.md) | fixed: [its mechanism is deleted](site-changes.md) |
 | 2 | [Independent samples of a noisy road count as a few scenes](bug-noisy-road-counts-as-few-scenes.md) | closed as a limit: such rows send no update |
 | 2 | [A healthy node with few labels reports faulty hardware](bug-healthy-node-quarantines-itself.md) | fixed |
+| 2 | [An obstacle that returns is followed only in part](bug-returning-obstacle.md) | fixed: [its mechanism is deleted](site-changes.md) |
+| 2 | [Correct labels that are sorted by beam count as a change of the site](bug-sorted-rows-are-corrected.md) | fixed: [its mechanism is deleted](site-changes.md) |

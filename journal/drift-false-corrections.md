@@ -1,5 +1,7 @@
 # Corrections on sites that did not change
 
+Since 0.6.0, [declarations and local experts](site-changes.md) replace the inferred corrections of this entry.
+
 ## Problem
 
 | case | loss | cause |

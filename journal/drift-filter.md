@@ -1,5 +1,7 @@
 # A change-point filter in place of the residual head
 
+Since 0.6.0, [declarations and local experts](site-changes.md) replace the inferred corrections of this entry.
+
 ## Problem
 
 The residual head had one change point for the whole site, and six guards against noise. Faulty labels still moved old ones, an obstacle's

@@ -1,5 +1,7 @@
 # A posterior over the antenna's orientation
 
+Since 0.6.0, [declarations and local experts](site-changes.md) replace the inferred corrections of this entry.
+
 ## Problem
 
 With the thresholds of [drift.md](drift.md), the worst tenth of the nodes was more than 1 point below `local` on two of

@@ -1,5 +1,7 @@
 # Following a site that changes
 
+Since 0.6.0, [declarations and local experts](site-changes.md) replace the inferred corrections of this entry.
+
 Since 0.5.0, [a change-point filter](drift-filter.md) replaces the residual head that is described here.
 
 ## Problem

@@ -1,5 +1,7 @@
 # A sensor changes its unit
 
+Since 0.6.0, [declarations and local experts](site-changes.md) replace the inferred corrections of this entry.
+
 ## Problem
 
 Two real nodes learned positions in metres, and then got positions in a unit box, with 60 labels a round. They stayed at 40% top-1 for

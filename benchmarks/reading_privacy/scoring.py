@@ -9,8 +9,8 @@ from benchmarks.reading_privacy import unmixing
 from benchmarks.reading_privacy.capture import Transcript
 from benchmarks.reading_privacy.inversion import invert_updates
 from benchmarks.reading_privacy.unmixing import Matrix, normalize_rows
+from sheafmesh.model.head_trainer import MAX_UNTRAINED_ROW_COUNT
 from sheafmesh.storage.types import SampleBatch
-from sheafmesh.tasks.drift import tracking
 
 
 @dataclass(frozen=True)
@@ -46,7 +46,7 @@ def run_attacks(transcript: Transcript, iteration_count: int) -> AttackResults:
     if indices := transcript.arrival_indices:
         # The newest rows do not train the encoder yet, so they would only lower the median.
         observations = transcript.observations
-        stored = stored[-len(indices) : -tracking.PARAMETERS.max_untrained_row_count]
+        stored = stored[-len(indices) : -MAX_UNTRAINED_ROW_COUNT]
         estimates["difference"] = np.array(
             [
                 unmixing.find_new_direction(observations[:start], observations[start:stop], public)

@@ -1,9 +1,9 @@
-"""The cost of drift correction on real drives of sites that did not change.
+"""The cost of the local experts on real drives of sites that did not change.
 
     python -m benchmarks.task_study.drift DIRECTORY
 
 A node receives its training drives in recorded order, and is scored on other drives every 8 rounds, with and without
-the correction. Figures are differences in top-1 accuracy, or in F1 for blockage: the mean, and the worst single one.
+the experts. Figures are differences in top-1 accuracy, or in F1 for blockage: the mean, and the worst single one.
 """
 
 from functools import partial

@@ -8,6 +8,8 @@ import numpy as np
 import torch
 
 from sheafmesh.config import FleetDefinition, NodeConfig
+from sheafmesh.config.site_changes import SiteChange
+from sheafmesh.data.declared_changes import LocatedChange
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.core import Node
@@ -36,13 +38,21 @@ class VirtualNode:
         self._predictor = Predictor(self.config)
         self._rng = np.random.default_rng(seed)
         self._now, self._checkpoint, self._batches = 0.0, None, []
+        self._site_changes = []
         self.restart_node()
 
     def restart_node(self):
         identity = AUTHORITY.issue_identity("node", bytes(32))
         self._node = Node(self.config, identity, self._checkpoint, self._rng.bytes(8), self._now, self._now)
+        self._node.site_changes = self._site_changes
         for batch in self._batches:
             self._node.add_samples(batch)
+
+    def declare_change(self, kind, first_row=None, **fields):
+        """Declare a change before the row `first_row`, by default the next one."""
+        change = SiteChange(id=f"change-{len(self._site_changes)}", kind=kind, time=0, **fields)
+        first_row = sum(map(len, self._batches)) if first_row is None else first_row
+        self._node.site_changes = self._site_changes = [*self._site_changes, LocatedChange(change, first_row)]
 
     def add_samples(self, arrays):
         self._batches = [*self._batches, self._convert_arrays(arrays)]  # A shallow copy keeps its own list.
@@ -66,9 +76,9 @@ class VirtualNode:
     def get_model(self):
         return self._node.served.model
 
-    def compute_metrics(self, arrays):
+    def compute_metrics(self, arrays, model=None):
         """Return what `sheafmesh evaluate` reports for the node's only task."""
-        (evaluation,) = evaluate_model(self.config, self._node.served.model, [self._convert_arrays(arrays)]).values()
+        (evaluation,) = evaluate_model(self.config, model or self.get_model(), [self._convert_arrays(arrays)]).values()
         return evaluation.metrics
 
     def predict_rows(self, arrays):

@@ -10,6 +10,7 @@ from sheafmesh.testbed import deepsense
 
 BEAM_CASES = ("position-1", "position-2", "position-3", "position-8", "camera-5")
 TEST_DRIVE_FRACTION = 0.3
+METRES_PER_DEGREE = 111_195
 
 
 class Recording(NamedTuple):
@@ -31,8 +32,14 @@ class Recording(NamedTuple):
 
 
 def load_recording(directory, case):
-    """Load one of `BEAM_CASES`."""
+    """Load one of `BEAM_CASES`, or `position-5`, which has the positions of the camera's site."""
     sensor, number = case.split("-")
+    if case == "position-5":
+        with np.load(directory / "deepsense5-camera" / "data.npz") as data:
+            degrees = data["gps"] - data["gps"].mean(axis=0)
+            positions_m = METRES_PER_DEGREE * degrees * [1, np.cos(np.radians(data["gps"][:, 0].mean()))]
+            arrays = {"position": positions_m, "beam": data["power"]}
+            return Recording({"position": EncoderDefinition(input_shape=(2,))}, arrays, data["seq"])
     if sensor == "position":
         site = deepsense.load_site(directory / "deepsense", int(number))
         arrays = {"position": site.positions_m, "beam": site.powers}

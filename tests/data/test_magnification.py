@@ -158,13 +158,13 @@ def test_stop_beside_the_road_is_not_magnified():
 
 
 @pytest.mark.parametrize("factor", [0.1, 10])
-def test_earlier_readings_do_not_train_if_the_new_labels_contradict_theirs(factor):
+def test_all_readings_train_even_if_the_new_labels_contradict_theirs(factor):
     """The road passes through the origin, so the same position has another beam in each unit."""
     batches = draw_samples(600, 0), draw_samples(300, 1)
     for batch, scale in zip(batches, (1, factor), strict=True):
         batch.inputs["sensor"][:] = scale * (batch.inputs["sensor"] - (0, 0.75))
 
-    assert list_training_sequences(*batches).min() >= 590
+    assert len(list_training_sequences(*batches)) == 900
 
 
 @pytest.mark.parametrize("factor", [1e-3, 1e3])

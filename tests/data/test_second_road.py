@@ -233,14 +233,9 @@ UNEQUAL_LAYOUTS = {
         (40, (430, 217), (104, -8), (16, 28)),
     ],
 }
-DISCARDS_ROAD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-further-road-discards-roads.md"
-)
 
 
-@pytest.mark.parametrize(
-    "layout", [*list(UNEQUAL_LAYOUTS)[:-1], pytest.param("short road among long ones", marks=DISCARDS_ROAD)]
-)
+@pytest.mark.parametrize("layout", UNEQUAL_LAYOUTS)
 def test_each_road_of_unequal_length_and_beams_is_answered(layout):
     row_counts, roads = [], []
     for row_count, start, vector, beam_range in UNEQUAL_LAYOUTS[layout]:

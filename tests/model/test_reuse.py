@@ -5,6 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from sheafmesh.config.site_changes import SiteChange
+from sheafmesh.data.declared_changes import LocatedChange
 from sheafmesh.model.predictor import Predictor
 from tests.model.support import build_config, create_encoders, create_trainer, render_samples
 
@@ -33,9 +35,9 @@ class ConvergedNode:
         self.trainer, self.private = create_trainer(CONFIG, self.samples), {}
         assert [self.run_round() for _ in range(36)][-2:] == [False, False]
 
-    def run_round(self, neighbor_reports=()):
+    def run_round(self):
         """Return whether the round has refitted the heads."""
-        self.result = self.trainer.train_round(self.encoders, self.private, self.coupler, None, neighbor_reports)
+        self.result = self.trainer.train_round(self.encoders, self.private, self.coupler)
         previous, self.private = self.private, self.result.model.private
         return self.private is not previous
 
@@ -59,7 +61,7 @@ def test_kept_heads_answer_like_refitted_ones_while_the_encoder_drifts(monkeypat
     assert nodes[0].coupler.call_count == nodes[1].coupler.call_count
 
 
-@pytest.mark.parametrize("change", ["sample", "deletion", "encoder", "report", "pull"])
+@pytest.mark.parametrize("change", ["sample", "deletion", "encoder", "declaration", "pull"])
 def test_change_causes_a_refit(change):
     node = ConvergedNode()
     if change == "sample":
@@ -73,7 +75,10 @@ def test_change_causes_a_refit(change):
     elif change == "pull":
         node.coupler.scale = 1.05
         node.run_round()
-    assert node.run_round([1.0] * (change == "report"))
+    if change == "declaration":
+        node.trainer.buffer.set_site_changes([LocatedChange(SiteChange(id="move", kind="antenna", time=0), 10)])
+
+    assert node.run_round()
 
 
 def test_idle_node_refits_at_doubling_intervals():

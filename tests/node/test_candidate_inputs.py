@@ -1,33 +1,36 @@
-"""What the LOCAL and RETAINED candidates learn of the mesh: reports of antenna turns, and lost forks."""
+"""What the LOCAL and RETAINED candidates learn of the node and the mesh: declared changes, and lost forks."""
 
 import dataclasses
 
 import numpy as np
 import pytest
 
+from sheafmesh.config.site_changes import SiteChange
+from sheafmesh.data.declared_changes import LocatedChange
 from sheafmesh.model.network import NodeModel
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import LogEvidence
 from sheafmesh.node import local_model
 from sheafmesh.node.checkpoint import get_initial_weights
-from sheafmesh.sheaf.coupling import Sheaf
 from sheafmesh.sync.log.engine import LogEngine
-from sheafmesh.tasks.drift import tracking
 from tests.node.lone_node import change_fleet, create_noisy_samples
 
 
 @pytest.mark.parametrize("sources", ["local", "retained", "lost_branch"])
-def test_every_fitted_candidate_gets_the_rotation_reports(start_node, monkeypatch, sources):
-    lone, received, start_round = start_node(sources), [], tracking.start_round
-    lone.run_rounds(2)
-    lone.node.add_samples(create_noisy_samples(lone.config, 1, seed=3))  # A slot is refitted only for new rows.
-    monkeypatch.setattr(Sheaf, "get_rotation_reports", lambda _: [1.0])
-    monkeypatch.setattr(tracking, "start_round", lambda *items: received.append(list(items[2])) or start_round(*items))
+def test_every_served_candidate_follows_a_declared_unit_without_new_samples(start_node, sources):
+    lone = start_node(sources)
+    inputs = create_noisy_samples(lone.config, 200, seed=2).inputs
+    expected = Predictor(lone.config).predict(lone.run_rounds(2)[-1].model, "beam", inputs).argmax(axis=1)
+    changes = (SiteChange(id=sensor, kind="unit", time=0, sensor=sensor, factor=100) for sensor in inputs)
+    validation = create_noisy_samples(lone.config, 500, seed=1)
+    scaled_inputs = {name: 100 * rows for name, rows in validation.inputs.items()}
+    lone.node.set_validation_samples(dataclasses.replace(validation, inputs=scaled_inputs))
+    lone.node.site_changes = [LocatedChange(change, 10**6) for change in changes]
 
-    commit_count = len(lone.run_rounds(1))
+    model = lone.run_rounds(2)[-1].model
 
-    assert len(received) >= commit_count + (1 if sources == "lost_branch" else commit_count) > 1
-    assert all(reports == [1.0] for reports in received)
+    picks = Predictor(lone.config).predict(model, "beam", {name: 100 * rows for name, rows in inputs.items()}).argmax(1)
+    assert np.mean(picks == expected) > 0.8
 
 
 def test_status_scores_the_mixture_and_not_the_current_model(start_node):

@@ -42,7 +42,7 @@ def train_local_model(*batches):
         )
         shared = trainer.train_round(encoders, {}, None, plan)
         for number in range(count_earned_updates(ROW_COUNT) + 2):
-            shared_round = SharedRound(number, shared, encoders, plan, trainer.buffer, LabelCoupler({}), b"", ())
+            shared_round = SharedRound(number, shared, encoders, plan, trainer.buffer, LabelCoupler({}), b"")
             result = local.train_round(shared_round, is_chosen=True, is_scored=True)
         records = local.encode_records(result) | encode_configuration(CONFIG, DIGESTS)
     return result.model
@@ -83,7 +83,7 @@ def test_idle_local_model_starts_anew_after_a_relabelling():
             if index:
                 trainer.add_samples(batch)
             shared = trainer.train_round(encoders, {}, None, plan)
-            shared_round = SharedRound(index, shared, encoders, plan, trainer.buffer, LabelCoupler({}), b"", ())
+            shared_round = SharedRound(index, shared, encoders, plan, trainer.buffer, LabelCoupler({}), b"")
             result = local.train_round(shared_round, is_chosen=False, is_scored=True, is_urgent=True)
         return result.model.encoders["radar"]
 
@@ -99,7 +99,7 @@ def test_serving_local_model_retrains_at_the_recovery_rate_unless_the_job_is_lat
 
     def train_round():
         shared = trainer.train_round(encoders, {}, None, plan)
-        shared_round = SharedRound(0, shared, encoders, plan, trainer.buffer, LabelCoupler({}), b"", ())
+        shared_round = SharedRound(0, shared, encoders, plan, trainer.buffer, LabelCoupler({}), b"")
         local.train_round(shared_round._replace(is_late=lambda: is_late), is_chosen=True, is_scored=True)
         return local.is_retraining
 

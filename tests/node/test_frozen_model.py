@@ -37,7 +37,7 @@ def run_rounds(model, retained, samples, round_count=ROUND_COUNT):
     trainer = create_trainer(CONFIG, samples)
     for number in range(round_count):
         result = trainer.train_round(model.encoders, model.private, None)
-        shared = SharedRound(number, result, model.encoders, TrainingPlan(), trainer.buffer, LabelCoupler({}), b"", ())
+        shared = SharedRound(number, result, model.encoders, TrainingPlan(), trainer.buffer, LabelCoupler({}), b"")
         retained.fit_heads(shared, None)
         model, frozen = result.model, retained.result.model
     return model, frozen
@@ -110,8 +110,8 @@ def run_stream(batches, is_late=False):
     for number, batch in enumerate(batches):
         trainer.add_samples(batch)
         result = trainer.train_round(model.encoders, model.private, None, TrainingPlan(is_frozen=True))
-        shared = SharedRound(number, result, model.encoders, TrainingPlan(), trainer.buffer, LabelCoupler({}), b"", ())
-        frozen.fit_heads(shared._replace(is_late=lambda: is_late), result.drift)
+        shared = SharedRound(number, result, model.encoders, TrainingPlan(), trainer.buffer, LabelCoupler({}), b"")
+        frozen.fit_heads(shared._replace(is_late=lambda: is_late), result.site)
         previous_heads, heads = heads, frozen.result.model.private["beam"]
         yield heads is not previous_heads, frozen.result, trainer.buffer.get_rows()
 

@@ -238,7 +238,7 @@ def test_late_jobs_postpone_an_idle_local_model_by_at_most_16_rounds(is_late, ex
     result = trainer.train_round(get_initial_weights(config), {}, None)
     local = LocalModel(config, compute_encoder_digests(config.fleet), {})
     plan = TrainingPlan(evidence={"position": LogEvidence(1, np.inf)})
-    shared = SharedRound(0, result, {}, plan, trainer.buffer, LabelCoupler({}), b"", (), is_late=lambda: is_late)
+    shared = SharedRound(0, result, {}, plan, trainer.buffer, LabelCoupler({}), b"", is_late=lambda: is_late)
 
     assert [number for number in range(66) if local.train_round(shared, False, True)] == expected_rounds
 

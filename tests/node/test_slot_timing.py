@@ -38,7 +38,7 @@ def list_slot_rounds(
         if log.has_lost_fork:
             trained = replace(trained, model=replace(trained.model, encoders={"position": -encoders["position"]}))
         result = replace(trained, updates={}) if number % step_interval else trained
-        shared = SharedRound(number, result, encoders, plan, trainer.buffer, LabelCoupler({}), b"", ())
+        shared = SharedRound(number, result, encoders, plan, trainer.buffer, LabelCoupler({}), b"")
         shared = shared._replace(is_serving=number <= last_serving_round)
         slots.update_slots(Selection(), Source.SHARED, trained.model, shared)
     return [model.slot.round for model in slots.models.values()]
@@ -79,7 +79,7 @@ def test_overdue_snapshot_is_distilled_after_each_retraining_and_backed_up_with_
     for number, log in enumerate([TRAINED] * 6 + [incomplete] * 3 + [incomplete._replace(unlearning_id=16)] * 2, 1):
         position = LogPosition((1, 1, number), lambda _: True)
         plan = TrainingPlan(evidence={"position": log}, positions={"position": position})
-        shared = SharedRound(number, trained, retrained, plan, trainer.buffer, LabelCoupler({}), b"", ())
+        shared = SharedRound(number, trained, retrained, plan, trainer.buffer, LabelCoupler({}), b"")
         slots.update_slots(Selection(), Source.SHARED, trained.model, shared)
         for item in slots.models.values():
             item.fit_heads(shared, None)

@@ -13,9 +13,11 @@ from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.node.saved_model import PinnedModel, save_model
 from sheafmesh.node.slots import SLOT_COUNT
 from sheafmesh.storage.types import SampleSelection
-from sheafmesh.tasks.drift import tracking
+from sheafmesh.tasks.beam import task as beam_task
+from sheafmesh.tasks.beam.rotation import BeamRotations, Turn
 from sheafmesh.testbed.scoring import score_model
 from sheafmesh.testbed.simulator.simulation import create_simulation
+from sheafmesh.testbed.synthetic_samples import SyntheticSamples
 from tests.sync.log.support import run_round
 
 ROW_COUNT = 60
@@ -116,16 +118,13 @@ def test_relabelling_of_many_samples_removes_the_members(simulation):
     assert not restore_model(host.config, host.store.load_checkpoint()).members
 
 
-def test_members_follow_the_drift_correction(simulation, monkeypatch):
-    def shift_labels(tasks, features, samples, *_):
-        return tracking.Correction({"beam": np.roll(samples.labels["beam"], 5, axis=1)})
-
+def test_members_follow_a_declared_move(simulation, monkeypatch):
     def pick_beams():
         return np.array([predict_beams(simulation, member).argmax(axis=1) for member in get_members(simulation)])
 
     expected = (pick_beams() + 5) % 32
-    monkeypatch.setattr(tracking, "estimate_correction", shift_labels)
-    monkeypatch.setattr(tracking, "PARAMETERS", tracking.TrackingParameters(max_interval_rounds=1))
+    monkeypatch.setattr(beam_task, "estimate_rotations", lambda *_: BeamRotations(np.arange(32), (Turn(5 / 32),)))
+    monkeypatch.setattr(SyntheticSamples, "list_moves", lambda *_: [ROW_COUNT])
     run_round(simulation, FULL_ROUND + 1)
 
     assert np.mean(np.abs(pick_beams() - expected) <= 1) > 0.8

@@ -75,11 +75,11 @@ class SheafNode:
             targets = self.compute_targets(task, angles if label_angles is None else label_angles)
             self.fits[task] = fit_ridge(torch.from_numpy(features), torch.from_numpy(targets), 0.1)
 
-    def run_round(self, round_number, peer_ids, received=None, budget_bytes=BUDGET_BYTES, rotation_report=0.0, **state):
+    def run_round(self, round_number, peer_ids, received=None, budget_bytes=BUDGET_BYTES, **state):
         self.sheaf.start_round(round_number, dict.fromkeys(peer_ids, b"secret"), received or {}, **state)
         self.label_sections = {task: self.sheaf.couple_labels(task, fit.targets) for task, fit in self.fits.items()}
         self.heads = {task: self.sheaf.couple_head(task, fit, fit.targets) for task, fit in self.fits.items()}
-        return self.sheaf.build_messages(budget_bytes, rotation_report)
+        return self.sheaf.build_messages(budget_bytes)
 
     def compute_error(self, task, head):
         outputs = compute_features(TEST_ANGLES, self.config.fleet.embedding_size) @ head.T

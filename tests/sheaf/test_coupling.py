@@ -142,17 +142,7 @@ def test_off_mode_sends_nothing_and_ignores_messages():
     node = SheafNode(POOR_LABEL_COUNT, mode="off")
     history = run_fleet([node, *create_rich_nodes()], round_count=3)
     assert [messages[0] for messages in history] == [{}] * 3
-    assert (node.compute_error_ratio(), node.sheaf.get_rotation_reports()) == (1, [])
-
-
-def test_rotation_report_arrives_without_projections_survives_a_restart_and_expires():
-    node = SheafNode(10)
-    node.run_round(1, ["peer"], {"peer": SheafNode(10).run_round(0, ["node"], rotation_report=0.5)["node"]})
-    node.restart()
-    node.run_round(node.config.fleet.max_stale_rounds, ["peer"])
-    assert node.sheaf.get_rotation_reports() == [pytest.approx(0.5, abs=0.01)]
-    node.run_round(node.config.fleet.max_stale_rounds + 1, ["peer"])
-    assert node.sheaf.get_rotation_reports() == []
+    assert node.compute_error_ratio() == 1
 
 
 @pytest.mark.usefixtures("single_site_quorum")
@@ -210,8 +200,8 @@ def test_wrongly_listed_antenna_earns_no_weight_from_a_data_rich_node():
 def test_node_that_is_catching_up_relays_but_does_not_contribute():
     node, payload = SheafNode(), SheafNode(seed=1).run_round(0, ["node"])["node"]
     assert node.run_round(0, ["peer"], is_serving=False) == {"peer": encode_message([])}
-    (relayed,) = decode_message(node.run_round(1, ["peer"], {"peer": payload}, is_serving=False)["peer"]).projections
-    assert relayed.mass < decode_message(payload).projections[0].mass
+    (relayed,) = decode_message(node.run_round(1, ["peer"], {"peer": payload}, is_serving=False)["peer"])
+    assert relayed.mass < decode_message(payload)[0].mass
 
 
 @pytest.mark.usefixtures("any_quorum")

@@ -20,13 +20,13 @@ VALID_FIELDS = {"task": "beam", "space": "features", "mass": 10.0, "magnitudes":
 
 
 def encode_fields(count=1, **changes):
-    return msgspec.msgpack.encode([0, [list({**VALID_FIELDS, **changes}.values())] * count])
+    return msgspec.msgpack.encode([[list({**VALID_FIELDS, **changes}.values())] * count])
 
 
 def test_each_row_keeps_eight_bits_of_precision():
     values = np.random.default_rng(0).standard_normal((3, 40)) * [[1e-2], [1], [1e3]]
-    (decoded,), report = decode_message(encode_message([encode_projection(Projection("a", "labels", 7, values))], 0.5))
-    assert (decoded[:3], report) == (("a", "labels", 7), pytest.approx(0.5, abs=0.01))
+    (decoded,) = decode_message(encode_message([encode_projection(Projection("a", "labels", 7, values))]))
+    assert decoded[:3] == ("a", "labels", 7)
     assert (np.abs(decoded.values - values) <= np.abs(values).max(axis=1, keepdims=True) / 200).all()
 
 

@@ -22,7 +22,7 @@ def test_reduced_small_drift_meets_its_expectation(tmp_path):
     scenario = tomllib.loads(SCENARIO_PATH.read_text()) | {"round_count": 40}
     for group in scenario["group"]:
         group |= {"node_count": 4, "sensor_sets": ["radar"], "task_sets": ["beam"], "sample_count_range": [10, 60]}
-    scenario["event"][0]["round_range"] = [15, 15]
+    scenario["event"][0] |= {"round_range": [15, 15], "is_declared": True}
     scenario["expect"] |= {"deadline_round": 40, "recovery_rounds": 20}
     (path := tmp_path / "scenario.toml").write_text(tomli_w.dumps(scenario))
 

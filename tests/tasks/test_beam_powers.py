@@ -1,12 +1,9 @@
-"""Beam powers of an unknown unit, or without a best beam, and turns among smooth drives."""
+"""Beam powers of an unknown unit, or without a best beam."""
 
 import numpy as np
 import pytest
 
-from sheafmesh.tasks.beam.rotation import align_beam_powers
 from sheafmesh.tasks.beam.task import BeamTask
-from sheafmesh.tasks.drift.changepoints import list_change_points
-from sheafmesh.tasks.drift.reports import RotationPrior
 
 TASK = BeamTask(beam_count=32)
 
@@ -44,15 +41,3 @@ def test_rows_of_an_outage_change_neither_targets_nor_metrics():
     assert np.isnan(targets[100:]).all()
     np.testing.assert_array_equal(targets[:100], TASK.compute_targets(labels[:100]))
     assert TASK.compute_metrics(predictions, labels) == TASK.compute_metrics(predictions[:100], labels[:100])
-
-
-@pytest.mark.parametrize(("turned_drive_count", "expected_shift"), [(0, 0), (2, 0), (13, 5)])
-def test_turn_is_corrected_once_many_smooth_drives_show_it(turned_drive_count, expected_shift):
-    drives, centres = np.arange(26 * 70) // 70, np.tile(np.linspace(6, 20, 70), 26)
-    features = create_powers(centres + np.random.default_rng(0).normal(0, 0.4, 26)[drives])
-    features /= np.linalg.norm(features, axis=1, keepdims=True)
-    powers = create_powers(centres + 5 * (drives >= 26 - turned_drive_count))
-
-    aligned, _ = align_beam_powers(features, powers, list_change_points(features, powers), RotationPrior())
-
-    assert np.mean(aligned[:700].argmax(axis=1) - powers[:700].argmax(axis=1)) == pytest.approx(expected_shift, abs=0.6)

@@ -13,7 +13,7 @@ from sheafmesh.tasks.guard import GuardedTask
 from tests.model.support import build_config, create_encoders, create_trainer, render_samples, run_rounds
 
 BAD_LABEL = 2.0
-OPTIONAL_HOOKS = ("count_scored_rows", "calibrate_outputs", "smooth_targets", "get_feature_scales", "correct_labels")
+OPTIONAL_HOOKS = ("count_scored_rows", "calibrate_outputs", "smooth_targets", "get_feature_scales", "create_experts")
 
 
 class FragileTask(Task):

@@ -7,12 +7,10 @@ from sheafmesh.model.validation import ScoredRows, estimate_score
 from sheafmesh.node.live_score import compute_steps, estimate_recent_score
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.memory import MemoryStore
-from sheafmesh.tasks.base import LabelHistory
 from sheafmesh.tasks.beam.completion import complete_powers
 from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.beam.templates import copy_similar_sweeps
 from sheafmesh.tasks.classification import ClassificationTask
-from sheafmesh.tasks.drift.reports import RotationPrior
 from tests.storage.old_formats import validate_repeated_samples
 from tests.support import CONFIG
 
@@ -76,11 +74,8 @@ def test_held_out_and_live_scores_equal_those_of_full_sweeps():
     assert held_out_score.metrics["score"] == live_score.metrics["score"] == expected < 80
 
 
-def test_drift_correction_and_label_statistics_take_partial_sweeps():
-    positions, powers = create_sweeps(200, 4)
-    labels = TASK.convert_labels(powers)
-    history = LabelHistory(np.c_[positions, np.ones(200)].astype(np.float32), labels, np.zeros(200, np.bool_))
-    assert TASK.correct_labels(history, RotationPrior()).labels is labels
+def test_label_statistics_take_partial_sweeps():
+    labels = TASK.convert_labels(create_sweeps(200, 4)[1])
     for code in TASK.create_label_stalk().encode_labels(labels, None):
         assert np.abs(code.centres[np.nanargmax(labels, axis=1)] - code.codes).max() < 1.5
 

@@ -24,6 +24,7 @@ def test_rotation_is_corrected_for_the_remaining_sensor(had_lidar):
     node, rng = VirtualNode(encoders, {"beam": TaskDefinition()}, 0), np.random.default_rng(0)
     node.add_samples(draw_samples(rng, 800, 0, had_lidar))
     node.run_rounds(12)
+    node.declare_change("antenna")
 
     for row_count in (60, 140):
         node.add_samples(draw_samples(rng, row_count, 5, not had_lidar))
@@ -41,6 +42,7 @@ def test_few_labels_without_the_only_informative_sensor_undo_no_correction():
 
     node.add_samples(draw_stuck_samples(500, 0, True))
     node.run_rounds(12)
+    node.declare_change("antenna")
     node.add_samples(draw_stuck_samples(60, 6, True))
     node.add_samples(draw_stuck_samples(10, 6, False))
     node.run_rounds(12)

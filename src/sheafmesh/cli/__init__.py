@@ -22,6 +22,7 @@ from sheafmesh.cli import (
     report,
     samples,
     simulate,
+    site,
     status,
     upgrade,
 )
@@ -60,6 +61,7 @@ app.command("references")(references.run_references_command)
 app.command("ingest")(ingest.run_ingest_command)
 app.add_typer(samples.app, name="samples")
 app.add_typer(models.app, name="models")
+app.add_typer(site.app, name="site")
 app.command("status")(status.run_status_command)
 app.command("evaluate")(evaluate.run_evaluate_command)
 app.command("backup")(backup.run_backup_command)

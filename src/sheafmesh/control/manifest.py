@@ -19,6 +19,7 @@ import msgspec
 from sheafmesh.config import InputError
 from sheafmesh.config.encoder_history import EncoderHistory
 from sheafmesh.config.schema import ClassHistory, RelayedLog
+from sheafmesh.config.site_changes import SiteChange
 from sheafmesh.control.notices import NOTICE_KEY_BYTES
 from sheafmesh.mesh.blobs import HASH_BYTES, BlobInfo, encode_blocks
 from sheafmesh.mesh.identity import SIGNATURE_BYTES, Authority, is_manifest_signed
@@ -91,6 +92,17 @@ class LinkRemoval(msgspec.Struct, frozen=True, array_like=True):
         return [link[link[0] == node_id] for link in self.required_links if node_id in link]
 
 
+class PublishedSiteChange(msgspec.Struct, frozen=True, array_like=True):
+    """A change of the sites of the nodes with the concatenated `tags`, or without any, of all nodes."""
+
+    change: SiteChange
+    tags: bytes = b""
+
+    def applies_to(self, node_id: str) -> bool:
+        tags = (self.tags[start : start + _NODE_TAG_BYTES] for start in range(0, len(self.tags), _NODE_TAG_BYTES))
+        return not self.tags or compute_node_tag(node_id) in tags
+
+
 def get_log_notice_key(digest: str) -> bytes:
     """Return the key of the notice that a holder still runs the replaced log `digest`."""
     return hashlib.blake2b(digest.encode(), digest_size=NOTICE_KEY_BYTES).digest()
@@ -128,6 +140,11 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     default_keys: dict[str, dict[str, Any]] = {}
     link_removals: tuple[LinkRemoval, ...] = ()
     partial_groups: tuple[NodeGroup, ...] = ()  # Keys for which `nodes` has no room. They replace no other key.
+    site_changes: tuple[PublishedSiteChange, ...] = ()
+
+    def list_site_changes(self, node_id: str) -> list[SiteChange]:
+        """Return the changes that are declared for a node."""
+        return [item.change for item in self.site_changes if item.applies_to(node_id)]
 
     def index_node_groups(self, is_partial: bool = False) -> dict[bytes, dict[str, Any]]:
         """Return the keys of `node_groups`, or with `is_partial` those of `partial_groups`, by tag."""

@@ -2,8 +2,7 @@
 
 import hashlib
 from bisect import bisect_right
-from collections.abc import Mapping
-from functools import cache, partial
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,15 +12,15 @@ from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data import retention
 from sheafmesh.data.clusters import SceneClusters, estimate_scene_count, find_scene_clusters
 from sheafmesh.data.column import Column
+from sheafmesh.data.declared_changes import LocatedChange, select_changes
 from sheafmesh.data.duplicates import Digests, find_copied_rows, rank_rows
 from sheafmesh.data.held_out import HeldOutState, Sequences
 from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.data.imputation import Imputation, ImputationTracker, select_comparable_rows
-from sheafmesh.data.normalization import compute_input_statistics, fit_input_state
 from sheafmesh.data.reading_sets import ReadingSet
 from sheafmesh.data.scenes import Indices, find_first_rows, find_scenes
 from sheafmesh.data.sketches import compute_label_sketches, compute_row_digests
-from sheafmesh.data.units import find_outdated_readings, remove_readings
+from sheafmesh.data.unit_conversion import UnitConversion, convert_readings, plan_conversion
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
@@ -49,6 +48,7 @@ class TrainingRows(NamedTuple):
     `added_row_count` rows have been added so far, `replaced_row_count` of them before the latest replacement.
     `evicted_row_count` have been evicted since. `copy_counts` has the number of each row's copies that do not train.
     `sequences` are those of the store. No encoder may train on a row that `is_held_out`.
+    The readings of `samples` are after the `unit_conversions` of their sensors, and all else is as stored.
     """
 
     samples: SampleBatch
@@ -66,6 +66,12 @@ class TrainingRows(NamedTuple):
     buffered: BufferedRows
     imputations: Mapping[str, Imputation] = {}  # Those that have filled the gaps in `samples`.
     imputation_tags: Mapping[str, Digests] = {}  # From `Imputation.fill_readings`.
+    site_changes: Sequence[LocatedChange] = ()
+    unit_conversions: Mapping[str, UnitConversion] = {}
+
+    def get_unit_factors(self) -> dict[LocatedChange, float]:
+        """Return the factor of each declared change of unit. While they are equal, so is a row's converted reading."""
+        return {change: factor for item in self.unit_conversions.values() for change, factor in item.factors.items()}
 
 
 class _SensorIndex:
@@ -76,7 +82,6 @@ class _SensorIndex:
         self.distinct_count = self.uncounted_row_count = self.removed_row_count = 0
         self.clusters, self.clustered_keys = SceneClusters(), np.zeros(0, np.uint64)
         self.reading_set: ReadingSet | None = None
-        self.is_outdated = np.zeros(0, np.bool_)  # Of all buffered rows, while `SampleBuffer._rows` is set.
 
     def find_present_rows(self) -> NDArray[np.bool_]:
         return np.asarray(~np.isnan(self.sketches.values[:, :1]).all(axis=1))
@@ -108,6 +113,8 @@ class SampleBuffer:
         self._rows: TrainingRows | None = None
         self._first_pending_sequence = 0  # No result of `get_rows` has had a later row.
         self._fingerprints, self._imputations = IdentityCache(), ImputationTracker()
+        self._site_changes: Sequence[LocatedChange] = ()
+        self._conversion_factors: list[object] = []  # Those under which `_imputations` were fitted.
         self._scenes = np.zeros(0, np.intp)  # Of all buffered rows, while `_rows` is set.
 
     @property
@@ -148,6 +155,11 @@ class SampleBuffer:
             self._append_rows(samples.select_rows(chunk))
             self._sequences.append_rows(sequences[rows[chunk]])
 
+    def set_site_changes(self, changes: Sequence[LocatedChange]) -> None:
+        """Replace the declared changes."""
+        if changes != self._site_changes:
+            self._site_changes, self._rows = changes, None
+
     def count_withdrawn_samples(self, sensor: str) -> int:
         """Return the withdrawn samples that may have had a reading of `sensor`, with those from before a wipe."""
         return self.withdrawn_row_count - self._unrelated_withdrawal_counts.get(sensor, 0)
@@ -156,7 +168,7 @@ class SampleBuffer:
         """Return the number of labelled readings of `sensor`, in which all repeats of a scene count once."""
         self.get_rows()
         index = self._indexes[sensor]
-        rows = np.flatnonzero(index.find_present_rows() & ~index.is_outdated)
+        rows = np.flatnonzero(index.find_present_rows())
         if max(index.uncounted_row_count, index.removed_row_count) > RECOUNT_FRACTION * len(rows):
             sketches, source = index.sketches.values[rows], (self._columns[sensor].values, rows)
             keys = (self._compute_keys() ^ self._label_digests.values)[rows]
@@ -289,24 +301,20 @@ class SampleBuffer:
             self._keep_rows(kept)
         self._scenes = scenes[kept]
 
-    def _mark_outdated_readings(self, samples: SampleBatch, rows: Indices) -> None:
-        """Mark the readings in an earlier unit that an input stage for `rows` of `samples` does not resolve."""
+    def _plan_unit_conversions(self, rows: Indices) -> dict[str, UnitConversion]:
+        conversions = {}
         for sensor, index in self._indexes.items():
-            readings = self._columns[sensor].values
-            get_state = cache(partial(fit_input_state, self._config, sensor, samples, rows=rows))
-            compute_statistics = partial(compute_input_statistics, self._config, sensor, readings, get_state=get_state)
-            is_outdated = find_outdated_readings(
-                readings, index.sketches.values, self._list_labels(), compute_statistics
-            )
-            index.uncounted_row_count += abs(int(is_outdated.sum()) - int(index.is_outdated.sum()))
-            index.is_outdated = is_outdated
+            if changes := select_changes(self._site_changes, "unit", sensor):
+                sequences, labels = self._sequences.values[rows], [values[rows] for values in self._list_labels()]
+                conversions[sensor] = plan_conversion(changes, sequences, index.sketches.values[rows], labels)
+        return conversions
 
     def _compute_keys(self) -> Digests:
         return self._reading_digests.values + self._occurrences.values * retention.GOLDEN_INCREMENT
 
     def _list_label_keys(self, index: "_SensorIndex") -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
         """Return `label_keys` and `scene_keys` of a `ReadingSet`."""
-        rows = np.flatnonzero(index.find_present_rows() & ~index.is_outdated)
+        rows = np.flatnonzero(index.find_present_rows())
         digests = (self._reading_digests.values ^ self._label_digests.values)[rows] * retention.GOLDEN_INCREMENT
         keys, scenes = (digests >> np.uint64(32)).astype(np.uint32), self._scenes[rows]
         if len(rows) and len(index.clusters.means):
@@ -327,21 +335,19 @@ class SampleBuffer:
         sketches = [index.sketches.values for index in self._indexes.values()]
         is_copy = find_copied_rows(self._reading_digests.values, self._label_digests.values, samples, sketches)
         ranks = retention.rank_proportionally(2 * groups + is_copy, self._label_digests.values, keys)
-        is_selected = (ranks < MAX_SCENE_ROWS) & ~is_copy
-        selected = np.flatnonzero(is_selected)
-        self._mark_outdated_readings(samples, selected[np.unique(find_first_rows(self._scenes[selected]))])
-        is_current = np.any([item.find_present_rows() & ~item.is_outdated for item in self._indexes.values()], axis=0)
-        kept = np.flatnonzero(is_selected & is_current)
+        kept = np.flatnonzero((ranks < MAX_SCENE_ROWS) & ~is_copy)
         buffered = BufferedRows(samples, keys, is_copy)
         samples = samples if len(kept) == len(ranks) else samples.select_rows(kept)
         scenes = find_first_rows(self._scenes[kept])
         counts = self.added_row_count, self._replaced_row_count
         sketches = sketches if len(kept) == len(ranks) else [values[kept] for values in sketches]
-        for position, (sensor, index) in enumerate(self._indexes.items()):
-            if (is_outdated := index.is_outdated[kept]).any():
-                readings = remove_readings(samples.inputs[sensor], is_outdated)
-                samples = SampleBatch({**samples.inputs, sensor: readings}, samples.labels)
-                sketches[position] = remove_readings(sketches[position], is_outdated)
+        conversions = self._plan_unit_conversions(kept)
+        for sensor, conversion in conversions.items():
+            readings = convert_readings(samples.inputs[sensor], conversion.row_factors)
+            samples = SampleBatch({**samples.inputs, sensor: readings}, samples.labels)
+        if (factors := [item.factors for item in conversions.values()]) != self._conversion_factors:
+            self._conversion_factors = list(factors)
+            self._imputations.clear_fits()
         samples, imputations, tags = self._fill_gaps(samples, sketches)
         copy_counts = np.bincount(find_first_rows(self._reading_digests.values)[is_copy], minlength=len(keys))[kept]
         sequences, evicted_row_count = self._sequences.values[kept], counts[0] - counts[1] - len(keys)
@@ -361,6 +367,8 @@ class SampleBuffer:
             buffered,
             imputations=imputations,
             imputation_tags=tags,
+            site_changes=self._site_changes,
+            unit_conversions=conversions,
         )
 
     def _fill_gaps(

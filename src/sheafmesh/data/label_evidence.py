@@ -5,7 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
-from sheafmesh.data import units
+from sheafmesh.data import label_matches
 from sheafmesh.data.duplicates import Matrix
 from sheafmesh.data.retention import summarize_readings
 from sheafmesh.data.scenes import Indices
@@ -27,20 +27,20 @@ class LabelEvidence:
 
     def repeats_labels(self, later: Indices, earlier: Indices) -> bool:
         """Return whether the readings at `later` explain the same labels as those at `earlier`."""
-        matches = units.list_label_matches(self._sketches, self._task_labels, later, earlier)
+        matches = label_matches.list_label_matches(self._sketches, self._task_labels, later, earlier)
         return bool(matches) and all(len(item.covering_rows) for item in matches)
 
     def needs_own_readings(self, later: Indices, earlier: Indices) -> bool:
         """Return whether the readings at `later` explain their labels, and those at `earlier` do not."""
-        return bool(units.list_label_matches(self._sketches, self._task_labels, later, earlier))
+        return bool(label_matches.list_label_matches(self._sketches, self._task_labels, later, earlier))
 
     def has_other_scale(self, narrow: Indices, wide: Indices) -> bool:
-        """Return the result of `units.has_other_scale`."""
-        return units.has_other_scale(self._sketches, self._task_labels, narrow, wide)
+        """Return the result of `label_matches.has_other_scale`."""
+        return label_matches.has_other_scale(self._sketches, self._task_labels, narrow, wide)
 
     def needs_feature(self, points: Matrix, feature_index: int) -> bool:
-        """Return the result of `units.needs_feature` for each row's `points`."""
-        return units.needs_feature(points, self._task_labels, feature_index)
+        """Return the result of `label_matches.needs_feature` for each row's `points`."""
+        return label_matches.needs_feature(points, self._task_labels, feature_index)
 
     def find_neutral_direction(self, points: Matrix) -> Matrix:
         """Return the unit vector along which each row's `points` covary least with the labels, as across a road."""

@@ -4,7 +4,7 @@ A second road that is far shorter or longer gives the same rows as a change of u
 clusters, both train and are answered, so the node need not decide (journal/bug-new-classes-count-as-new-unit.md).
 
 The cluster needs an empty margin, in two adjacent features. Without one, the labels of the two clusters contradict each
-other, and `units.py` applies.
+other, unless a change of unit is declared.
 """
 
 import itertools
@@ -25,7 +25,7 @@ from sheafmesh.data.stage import Translation, translate_readings
 from sheafmesh.data.subsampling import subsample_rows
 
 MAX_FEATURE_COUNT = 8
-MIN_GAIN = 0.75 * frames.PARAMETERS.outlier_ratio  # Below the ratio from which `units.py` applies.
+MIN_GAIN = 0.75 * frames.PARAMETERS.outlier_ratio
 MIN_MARGIN_RATIO = 1.25  # Of the distance from a centre to the nearest other row, to that of the cluster's furthest.
 CENTRE_COUNT = 16
 MAX_TESTED_CLUSTER_COUNT = 4  # For each pair of features. Each test of the labels takes milliseconds.

@@ -27,7 +27,6 @@ from sheafmesh.data.stage import (
     encode_scale,
     encode_state,
     list_normalized_columns,
-    translate_readings,
 )
 from sheafmesh.data.subsampling import select_spread_indices
 from sheafmesh.storage.ragged import (
@@ -98,22 +97,13 @@ def fit_input_state(
 
 
 def compute_input_statistics(
-    config: NodeConfig,
-    sensor: str,
-    readings: Readings,
-    rows: NDArray[np.intp],
-    get_state: Callable[[], FloatArray | None] = lambda: None,
+    config: NodeConfig, sensor: str, readings: Readings, rows: NDArray[np.intp]
 ) -> Statistics | None:
-    """Return the statistics of `rows` after the state's translations, or None without a frame or a usable reading."""
+    """Return the statistics of `rows`, or None without a frame or a usable reading."""
     if not config.fleet.encoders[sensor].get_scaling().is_normalized:
         return None
     _, values, input_shape = _sample_values(config, sensor, readings, rows)
-    if not len(values):
-        return None
-    statistics = frames.choose_statistics(values, input_shape)
-    if translations := decode_translations(get_state(), statistics.mean.shape):
-        return frames.choose_statistics(translate_readings(values, translations), input_shape)
-    return statistics
+    return frames.choose_statistics(values, input_shape) if len(values) else None
 
 
 def _sample_values(

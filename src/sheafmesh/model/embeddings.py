@@ -76,15 +76,14 @@ class _SensorEmbeddings:
     def select_rows(self, rows: SensorRows, indices: RowIndices) -> None:
         """Keep what is known of the rows at `indices`, unless the input stage has changed."""
         keys, self._indices = rows.keys[indices], indices
-        is_missing = ~rows.is_usable[indices]  # A known row's reading is missing once it is in an earlier unit.
-        if rows.state is self._state and np.array_equal(keys, self._keys) and not self.is_present[is_missing].any():
+        if rows.state is self._state and np.array_equal(keys, self._keys):
             return
         known_keys = self._keys if rows.state is self._state else keys[:0]
         _, new, old = np.intersect1d(keys, known_keys, assume_unique=True, return_indices=True)
         values = np.zeros((len(indices), *self.values.shape[1:]), np.float32)
         is_present, versions = np.zeros(len(indices), np.bool_), np.full(len(indices), _PENDING)
         values[new], is_present[new], versions[new] = self.values[old], self.is_present[old], self.versions[old]
-        values[is_missing], is_present[is_missing], versions[is_missing] = 0, False, self._version
+        versions[~rows.is_usable[indices]] = self._version
         self.values, self.is_present, self.versions = values, is_present, versions
         self._keys, self._state = keys, rows.state
 

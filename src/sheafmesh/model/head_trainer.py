@@ -1,4 +1,4 @@
-"""The part of a round that concerns the tasks: drift correction, the fit of the heads and their scores."""
+"""The part of a round that concerns the tasks: changes of the site, the fit of the heads and their scores."""
 
 import logging
 from collections.abc import Mapping, Sequence
@@ -12,33 +12,31 @@ from numpy.typing import NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import TrainingRows
 from sheafmesh.data.duplicates import find_possible_stops, locate_rows
-from sheafmesh.data.held_out import Sequences
-from sheafmesh.model import validation
+from sheafmesh.model import site_tracking, validation
+from sheafmesh.model.expert_head import encode_expert_head
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext, KernelFit
 from sheafmesh.model.mixing import compute_readings_lead
 from sheafmesh.model.novelty import NoveltyTracker
 from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress
-from sheafmesh.model.sensor_choice import (
-    find_outranked_sensors,
-    find_unfused_sensors,
-    remove_interrupted_sensors,
-    remove_sensors,
-)
+from sheafmesh.model.sensor_choice import find_outranked_sensors, find_unfused_sensors, remove_sensors
 from sheafmesh.model.served_head import ServedHead, fit_served_head
+from sheafmesh.model.site_tracking import SiteState
 from sheafmesh.model.subset_fitting import create_subset_rows, fit_subset_heads
 from sheafmesh.model.subset_heads import encode_outranked_sensors
 from sheafmesh.model.unlabelled_outputs import encode_unlabelled_outputs
 from sheafmesh.model.validation import ALL_SENSORS, Residuals, ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Task, get_tasks
-from sheafmesh.tasks.drift import tracking
-from sheafmesh.tasks.drift.reports import compute_report
 from sheafmesh.tasks.features import TaskFeatures
 
 # A large node's updates carry little noise, so its new rows start to train in groups: a single one would stand out.
 ROW_GROUP_SIZE = 32
 MIN_GROUPED_ROW_COUNT = 256
+# The newest arrivals do not train the encoders, which would overfit them before a head is scored or shifted on them.
+MAX_UNTRAINED_ROW_COUNT = 8
+MAX_UNTRAINED_FRACTION = 0.2
+START_ROUND_COUNT = 32  # Young encoders need every row, so they train on all that arrive in these rounds.
 # An update has full weight if the heads explain this fraction of the targets' variance on held-out rows,
 # or if the served heads have this skill. They can predict labels whose features the shared encoder has discarded.
 RELIABLE_EXPLAINED_VARIANCE = 0.4
@@ -46,9 +44,6 @@ MIN_RELIABILITY = 0.05
 # A few scored rows cannot show that skill. So a task also counts as reliable, from not at all to fully over this range
 # of standard errors, if the head on the readings has a lower error on all rows than that on the shared encoders.
 READINGS_LEAD_RANGE = (1.0, 3.0)
-ARRIVALS_KEY = "drift/arrivals"  # In `ModelState.private`: the result of `tracking.encode_arrivals`.
-SEQUENCES_KEY = "drift/sequences"  # The result of `_encode_sequences`.
-_SEQUENCE_BASE = 2**24  # float32 holds each digit exactly.
 
 _logger = logging.getLogger(__name__)
 
@@ -62,10 +57,9 @@ class HeadResult(NamedTuple):
     reliability: float
     task_scores: Mapping[str, TaskScore]
     held_out_score: float | None
-    rotation_report: float
     scored_rows: Mapping[str, ScoredRows]
     residuals: Mapping[str, Mapping[str, Residuals]]
-    drift: tracking.DriftState
+    site: SiteState
     novelty: float
 
 
@@ -76,9 +70,11 @@ class HeadTrainer:
         self._config = config
         self._tasks = get_tasks(config)
         self._scorers = {name: _Scorer(config.id, name, task) for name, task in self._tasks.items()}
-        self._drift = tracking.DriftState()
+        self._site, self._round_count = SiteState(), 0
+        self._rows: TrainingRows
+        self._last_start_sequence = -1  # Of the rows that arrived within `START_ROUND_COUNT`.
         self._samples = SampleBatch({}, {})
-        self._keys, self._sequences = np.zeros(0, np.uint64), np.zeros(0, np.int64)
+        self._keys = np.zeros(0, np.uint64)
         self._scenes = self._stops = np.zeros(0, np.intp)
         self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = 0
@@ -86,59 +82,48 @@ class HeadTrainer:
         self.progress, self.novelty = HeadProgress(), NoveltyTracker()
 
     def start_round(
-        self,
-        training_rows: TrainingRows,
-        neighbor_reports: Sequence[float],
-        private: Mapping[str, FloatArray],
-        movement: float,
+        self, training_rows: TrainingRows, private: Mapping[str, FloatArray], movement: float
     ) -> tuple[SampleBatch, NDArray[np.intp]]:
-        """Return the corrected samples, and the indices of the rows on which the encoders may train.
+        """Return the samples after the declared moves, and the indices of the rows on which the encoders may train.
 
         `private` is empty until the node has a model. `movement` is the result of `stepped.measure_movement`.
         """
-        samples, previous_rows = training_rows.samples, self._drift.rows
+        samples, sequences, previous_rows = training_rows.samples, training_rows.sequences, self._site.rows
         first_row = training_rows.added_row_count - len(samples)
         rows = range(first_row, training_rows.added_row_count)
         # After a start or a replacement of all rows, none counts as an arrival.
         is_replaced, self._first_arrival = training_rows.replaced_row_count >= previous_rows.stop, len(samples)
         if rows != previous_rows:
-            self._follow_rows(training_rows, rows, private, is_replaced)
-        if not private:
-            self._drift = tracking.restore_arrivals(self._drift, rows, None)
+            self._follow_rows(training_rows, rows, is_replaced)
+        self._rows, self._samples = training_rows, samples
         new_row_count = len(rows) if previous_rows and is_replaced else len(rows) - self._first_arrival
         self.progress = advance_progress(private, new_row_count / max(len(rows) - new_row_count, 1), movement)
-        self._drift = tracking.start_round(self._drift, rows, neighbor_reports, bool(private))
-        trained_row_count = len(samples) - tracking.count_untrained_rows(self._drift)
+        self._site = site_tracking.start_round(self._site, training_rows, rows, is_replaced)
+
+        self._round_count += 1
+        if self._round_count <= START_ROUND_COUNT:
+            self._last_start_sequence = int(sequences.max())
+        later_row_count = int(np.count_nonzero(sequences > self._last_start_sequence))
+        untrained_row_count = min(later_row_count, MAX_UNTRAINED_ROW_COUNT, int(MAX_UNTRAINED_FRACTION * len(rows)))
+        trained_row_count = len(samples) - untrained_row_count
         if trained_row_count >= MIN_GROUPED_ROW_COUNT:
             trained_row_count -= (first_row + trained_row_count) % ROW_GROUP_SIZE
         self._is_untrained = self._is_held_out | (np.arange(len(samples)) >= trained_row_count)
-        return tracking.correct_samples(self._drift, samples), np.flatnonzero(~self._is_untrained)
+        return self._site.estimate.align_samples(samples, sequences), np.flatnonzero(~self._is_untrained)
 
-    def _follow_rows(
-        self, training_rows: TrainingRows, rows: range, private: Mapping[str, FloatArray], is_replaced: bool
-    ) -> None:
-        """Move what is known of the last round's rows, or of those in `private`, to their new numbers `rows`."""
-        previous_rows = self._drift.rows
+    def _follow_rows(self, training_rows: TrainingRows, rows: range, is_replaced: bool) -> None:
+        """Move what is known of the last round's rows to their new numbers `rows`."""
         indices = locate_rows(self._keys, training_rows.keys)
-        if not previous_rows and SEQUENCES_KEY in private:
-            indices = _locate_sequences(private[SEQUENCES_KEY], training_rows.sequences)
         self.novelty.follow_rows(indices, len(rows))
-        if previous_rows:
-            self._drift = tracking.renumber_rows(self._drift, indices, rows.start, is_replaced)
-        elif (indices >= 0).any():
-            stored = tracking.restore_arrivals(self._drift, range(len(indices)), private.get(ARRIVALS_KEY))
-            self._drift = tracking.renumber_rows(stored, indices, rows.start, is_edited=True)
-        else:
-            self._drift = tracking.restore_arrivals(self._drift, rows, private.get(ARRIVALS_KEY))
         for scorer in self._scorers.values():
             scorer.renumber_arrivals(
-                previous_rows.start, np.where(is_replaced | (indices < 0), -1, indices + rows.start)
+                self._site.rows.start, np.where(is_replaced | (indices < 0), -1, indices + rows.start)
             )
         if not is_replaced:
             self._first_arrival = int(indices.max(initial=-1)) + 1
-        self._is_held_out, self._sequences = training_rows.is_held_out, training_rows.sequences
-        self._samples, self._keys, self._scenes, *_ = training_rows
-        self._stops = find_possible_stops(self._samples, training_rows.sketches, training_rows.copy_counts)
+        self._is_held_out = training_rows.is_held_out
+        samples, self._keys, self._scenes, *_ = training_rows
+        self._stops = find_possible_stops(samples, training_rows.sketches, training_rows.copy_counts)
 
     def fit_heads(
         self,
@@ -148,22 +133,16 @@ class HeadTrainer:
         coupler: HeadCoupler | None,
         context: KernelContext,
         fusion: FloatArray,
-        drift: tracking.DriftState | None = None,
+        site: SiteState | None = None,
     ) -> HeadResult:
         """Fit a head for each task of `task_features`, which come from encoders that predate this round's training.
 
         `subset_features` also have the older rows of each rare sensor.
         """
-        reduced_features = {
-            name: reduced
-            for name, item in task_features.items()
-            if (reduced := remove_interrupted_sensors(item, fusion)) is not item
-        }
-        self._drift = drift or tracking.update_correction(
-            self._drift, self._tasks, task_features, self._samples, self._is_untrained, reduced_features
-        )
-        labels = tracking.correct_samples(self._drift, self._samples).labels
-        samples = SampleBatch(self._samples.inputs, labels)
+        self._site = site or site_tracking.update_estimate(self._site, self._tasks, task_features, self._rows, fusion)
+        estimate, sequences = self._site.estimate, self._rows.sequences
+        samples = estimate.align_samples(self._samples, sequences)
+        labels = samples.labels
         context = context._replace(untrained_rows=np.flatnonzero(self._is_untrained), row_keys=self._keys)
         heads: dict[str, FloatArray] = {}
         errors, scores, scored_rows, residuals = np.zeros(2), {}, {}, {}
@@ -198,17 +177,20 @@ class HeadTrainer:
             if READINGS in head.kernels and 2 * context.encoder_label_count >= len(rows):
                 lead_fits.append((head.fit, head.kernels[READINGS]))
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
+            if table := estimate.expert_tables.get(name):
+                sensors = self._config.sensors
+                heads |= encode_expert_head(name, sensors, table, features, sequences[rows], head.calibration)
             arrays, subsets = self._fit_subset_heads(
-                name, head, rows, labels[name][rows], subset_features[name], fusion, is_unfused
+                name, head, rows, labels[name], subset_features[name], fusion, is_unfused
             )
             heads |= arrays | encode_unlabelled_outputs(name, self._tasks[name], labels[name][rows])
             row_errors[rows] += np.square(head.fit.held_out_outputs - head.fit.targets).sum(axis=1)
             held_out = validation.list_blocks(self._is_held_out[rows])
             blocks = [(block, head.predict_without_block(block)) for block in held_out]
             residuals[name] = self._select_residuals(head, rows, blocks, subsets)
-            inputs = _ScoringInputs(head, rows + self._drift.rows.start, last_repeats[rows] - rows, features)
-            scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
-            if scored := scorer.select_rows(inputs, blocks, labels[name], self._drift.rows.start):
+            inputs = _ScoringInputs(head, rows + self._site.rows.start, last_repeats[rows] - rows, features)
+            scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._round_count)
+            if scored := scorer.select_rows(inputs, blocks, labels[name], self._site.rows.start):
                 scored_rows[name] = scored
                 if score := scorer.estimate_score(scored, labels[name][rows]):
                     scores[name] = score
@@ -225,30 +207,25 @@ class HeadTrainer:
             )
             reliability = max(reliability, float(lead_fractions.sum()) / len(residuals))
         progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()
-        arrivals = tracking.encode_arrivals(self._drift)
-        history = {ARRIVALS_KEY: arrivals, SEQUENCES_KEY: _encode_sequences(arrivals, self._sequences)}
         return HeadResult(
-            heads | history | {PROGRESS_KEY: progress} if heads else heads,
+            heads | {PROGRESS_KEY: progress} if heads else heads,
             min(max(reliability, MIN_RELIABILITY), 1.0),
             scores,
             validation.compute_mean_score(scores.values()),
-            compute_report(self._drift.reports),
             scored_rows,
             residuals,
-            self._drift,
+            self._site,
             self.novelty.record_errors(row_errors),
         )
 
-    def needs_fit(self, last: HeadResult) -> bool:
-        """Return whether the node is young, a drift estimate is due, or the reports have changed since `last`."""
-        is_young = self._drift.round_count <= tracking.PARAMETERS.start_round_count
-        has_same_reports = np.array_equal(tracking.encode_arrivals(self._drift)[2:], last.heads[ARRIVALS_KEY][2:])
-        return is_young or tracking.is_estimate_due(self._drift) or not has_same_reports
+    def needs_fit(self) -> bool:
+        """Return whether the node is young, or an estimate of the site's changes is due."""
+        return self._round_count <= START_ROUND_COUNT or self._site.is_estimate_due
 
     def skip_fit(self, last: HeadResult) -> HeadResult:
         """End a round in place of `fit_heads`, with the heads and the scores of `last`."""
         novelty = self.novelty.record_errors(np.zeros(len(self._samples)))
-        return last._replace(rotation_report=compute_report(self._drift.reports), drift=self._drift, novelty=novelty)
+        return last._replace(site=self._site, novelty=novelty)
 
     def _select_residuals(
         self, head: ServedHead, rows: NDArray[np.intp], blocks: Sequence[_Block], subsets: Mapping[str, Residuals]
@@ -260,7 +237,7 @@ class HeadTrainer:
         independence, residuals = validation.estimate_independence(targets), {}
         target_variance = float(targets.var(axis=0).sum())
         for subset, item in {ALL_SENSORS: Residuals(rows[is_held_out], values.astype(np.float32)), **subsets}.items():
-            is_kept, first_row = self._is_held_out[item.numbers], self._drift.rows.start
+            is_kept, first_row = self._is_held_out[item.numbers], self._site.rows.start
             numbers = item.numbers[is_kept] + first_row
             residuals[subset] = Residuals(numbers, item.values[is_kept], independence, target_variance)
         return residuals
@@ -270,31 +247,14 @@ class HeadTrainer:
         name: str,
         head: ServedHead,
         head_rows: NDArray[np.intp],
-        head_labels: FloatArray,
+        labels: FloatArray,
         features: TaskFeatures,
         fusion: FloatArray,
         is_unfused: NDArray[np.bool_],
     ) -> tuple[dict[str, FloatArray], dict[str, Residuals]]:
-        """The drift correction covers only `head_rows`, so the other rows of `features` have their stored labels."""
-        task, labels = self._tasks[name], self._samples.labels[name][features.rows]
-        labels[features.rows.searchsorted(head_rows)] = head_labels
-        rows = create_subset_rows(task, head, features, labels, head_rows, fusion)
+        task = self._tasks[name]
+        rows = create_subset_rows(task, head, features, labels[features.rows], head_rows, fusion)
         return fit_subset_heads(task, name, self._config.sensors, head, rows, fusion, is_unfused)
-
-
-def _encode_sequences(arrivals: FloatArray, sequences: Sequences) -> FloatArray:
-    """Return the index and the sequence, in two digits, of the last row and of each before an index in `arrivals`."""
-    stops = np.array([*arrivals[:2], *arrivals[3::2], len(sequences)], np.intp)
-    rows = (stops - 1).clip(0, len(sequences) - 1)
-    return np.array([rows, *np.divmod(np.maximum.accumulate(sequences)[rows], _SEQUENCE_BASE)], np.float32)
-
-
-def _locate_sequences(encoded: FloatArray, sequences: Sequences) -> NDArray[np.intp]:
-    """Return, for each row in `encoded`, the index of the last of `sequences` up to it. The other rows get -1."""
-    rows, high_digits, low_digits = encoded.astype(np.int64)
-    indices = np.full(rows.max() + 1, -1)
-    indices[rows] = (sequences <= (high_digits * _SEQUENCE_BASE + low_digits)[:, None]).sum(axis=1) - 1
-    return indices
 
 
 class _ScoringInputs(NamedTuple):

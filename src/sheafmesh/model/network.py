@@ -18,8 +18,10 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.imputation import ReadingImputer
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE, has_variable_length
 from sheafmesh.data.stage import InputStage, copy_tensor, get_state_key
+from sheafmesh.data.unit_conversion import decode_factor
 from sheafmesh.model.code_head import load_code_head
 from sheafmesh.model.encoders import Encoder, get_prototype
+from sheafmesh.model.expert_head import ExpertHead
 from sheafmesh.model.fusion import FUSION_KEY, fuse_embeddings, stack_embeddings
 from sheafmesh.model.kernel_head import STEPPED, STEPPED_KEY_PREFIX, load_kernel_heads
 from sheafmesh.model.layers import run_encoder, sketch_readings
@@ -76,6 +78,7 @@ class NodeModel(nn.Module):
         self.variable_length_flags = [has_variable_length(config, sensor) for sensor in encoders]
         self.stages = nn.ModuleList(InputStage(config, name, private.get(get_state_key(name))) for name in encoders)
         self.imputer = ReadingImputer(() if is_member else self.sensors, private)
+        self.unit_converters = nn.ModuleList(_UnitConverter(decode_factor(private, name)) for name in encoders)
         self.encoders = nn.ModuleList(encoders.values())
         self.register_buffer("fusion", torch.tensor(private[FUSION_KEY][list(map(config.sensors.index, encoders))]))
         self.heads = nn.ParameterList(
@@ -97,6 +100,7 @@ class NodeModel(nn.Module):
             load_kernel_heads(task, name, self.sensors, private) for name, task in self.tasks.items()
         )
         self.recall_heads = nn.ModuleList(RecallHead(name, self.sensors, private) for name in self.tasks)
+        self.expert_heads = nn.ModuleList(ExpertHead(name, self.sensors, private) for name in self.tasks)
         self.stepped_encoders = nn.ModuleList(
             load_encoder(config, sensor, private[STEPPED_KEY_PREFIX + sensor])
             for sensor in (encoders if any(STEPPED in heads for heads in self.kernel_heads) else ())
@@ -133,7 +137,7 @@ class NodeModel(nn.Module):
         """Return each task's outputs before `Task.convert_outputs`."""
         adapted, values, is_present = self._run_stages(inputs, is_complete)
         sketches = None
-        if any(map(len, self.kernel_heads)) or any(head.is_fitted for head in self.recall_heads):
+        if any(map(len, self.kernel_heads)) or any(head.is_fitted for head in (*self.recall_heads, *self.expert_heads)):
             unpadded = (
                 rows.nan_to_num() if stage.may_pad else rows for rows, stage in zip(values, self.stages, strict=True)
             )
@@ -156,7 +160,8 @@ class NodeModel(nn.Module):
                 position = -1 if source == STEPPED else 0
                 result = result + kernel_head(features[position], layers[position], is_used)
             result = self.code_heads[index](result, adapted, weight_change)
-            outputs[name] = self.recall_heads[index](result, layers[0], is_used)
+            result = self.recall_heads[index](result, layers[0], is_used)
+            outputs[name] = self.expert_heads[index](result, layers[0], is_used)
         if intermediates is not None:
             intermediates += [*all_features, *outputs.values()]
         return outputs
@@ -184,10 +189,10 @@ class NodeModel(nn.Module):
         Adapters and encoders get zeros for a missing reading, which stays missing among the adapted ones.
         """
         adapted, values, presence = {}, [], []
-        for sensor, stage, is_variable_length in zip(
-            self.sensors, self.stages, self.variable_length_flags, strict=True
+        for sensor, converter, stage, is_variable_length in zip(
+            self.sensors, self.unit_converters, self.stages, self.variable_length_flags, strict=True
         ):
-            readings = inputs[sensor]
+            readings = converter(inputs[sensor])
             if is_complete:
                 adapted[sensor] = stage.adapt_readings(readings)
                 values.append(stage.normalize_readings(adapted[sensor]))
@@ -213,6 +218,19 @@ class NodeModel(nn.Module):
             return embeddings, None
         hidden = torch.stack([hidden for _, hidden in parts], dim=1)
         return embeddings, torch.stack([embeddings, hidden, torch.stack(sketches, dim=1)], dim=2)
+
+
+class _UnitConverter(nn.Module):
+    """Divides the readings by the `factor` of a sensor's declared changes of unit."""
+
+    factor: Tensor | None
+
+    def __init__(self, factor: float) -> None:
+        super().__init__()
+        self.register_buffer("factor", None if factor == 1 else torch.tensor([factor], dtype=torch.float64))
+
+    def forward(self, readings: Tensor) -> Tensor:
+        return readings if self.factor is None else readings.double() / self.factor
 
 
 class ModuleCache:

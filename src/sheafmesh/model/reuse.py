@@ -1,7 +1,7 @@
 """Decides when a round keeps the heads of the last fit, which saves their computation and their checkpoint.
 
 A converged node's outputs change by about 1e-4 per round, yet every bit of its heads does. The heads are kept while
-their rows are the same, and their embeddings and the sheaf's pull stay within a tolerance. A drift estimate always
+their rows are the same, and their embeddings and the sheaf's pull stay within a tolerance. A site estimate always
 refits them, at intervals of 32 to 512 rounds. journal/unchanged-work.md has the measurements.
 """
 

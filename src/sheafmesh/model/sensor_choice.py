@@ -91,7 +91,7 @@ def find_outranked_sensors(
 def remove_interrupted_sensors(features: TaskFeatures, fusion: FloatArray) -> TaskFeatures:
     """Return `features` without the sensors that have failed or were added late, or itself if there are none.
 
-    With them, drift correction takes the rows with other sensors for another area, which contradicts no earlier label.
+    With them, the rows before a move of the antenna would not predict those after it.
     """
     is_present = features.find_readings().numpy()
     is_continuous = is_present[-MIN_ROW_COUNT:].any(axis=0) & is_present[: (len(is_present) + 1) // 2].any(axis=0)

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,7 +13,9 @@ from sheafmesh.data.reading_sets import ReadingSet
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.validation import Residuals, ScoredRows, TaskScore
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks.drift.tracking import DriftState
+
+if TYPE_CHECKING:
+    from sheafmesh.model.site_tracking import SiteState
 
 # An encoder's weights are one flat vector: the row-major concatenation of matrices of these (rows, columns) shapes.
 EncoderLayout = tuple[tuple[int, int], ...]
@@ -181,7 +183,7 @@ class TrainingPlan:
 
     A round that `is_frozen` takes no step. `evidence`, `positions` and `retired_logs` are for the private models.
     With `has_outer_optimizer`, `step_count` is scaled by the node's rows. Without, as in LOCAL, the local steps are all
-    the training that a small node gets. `drift` is another trainer's for the same rows, and replaces an own estimate.
+    the training that a small node gets. `site` is another trainer's for the same rows, and replaces an own estimate.
     """
 
     encoders: Mapping[str, FloatArray] = field(default_factory=dict)
@@ -192,7 +194,7 @@ class TrainingPlan:
     evidence: Mapping[str, LogEvidence] = field(default_factory=dict)
     positions: Mapping[str, LogPosition] = field(default_factory=dict)
     retired_logs: Mapping[str, RetiredLog] = field(default_factory=dict)
-    drift: DriftState | None = None
+    site: "SiteState | None" = None
     has_peers: bool = True  # Whether the node has ever had a peer.
     # The sensors whose updates are verified, each with the weights to compare the newest ones with, if a vote is due.
     good_weights: Mapping[str, FloatArray | None] = field(default_factory=dict)
@@ -213,10 +215,9 @@ class TrainingResult:
     updates: Mapping[str, EncoderUpdate]
     held_out_score: float | None
     task_scores: Mapping[str, TaskScore] = field(default_factory=dict)
-    rotation_report: float = 0.0
     failed_reading_count: int = 0
     scored_rows: Mapping[str, ScoredRows] = field(default_factory=dict)
     residuals: Mapping[str, Mapping[str, Residuals]] = field(default_factory=dict)  # By task and subset of sensors.
-    drift: DriftState | None = None
+    site: "SiteState | None" = None
     reliability: float = 0.0  # As in `EncoderUpdate`, also of a round without updates.
     failed_step_count: int = 0

@@ -1,6 +1,6 @@
 """One round of local training: propose a change to each encoder, and refit the heads on the served encoders."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping
 from dataclasses import replace
 from functools import partial
 from operator import attrgetter
@@ -11,9 +11,11 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.data.declared_changes import LocatedChange
 from sheafmesh.data.scene_counts import SceneCounter
 from sheafmesh.data.scene_weights import find_surplus_readings
 from sheafmesh.data.stage import get_state_key
+from sheafmesh.data.unit_conversion import UNIT_KEY_PREFIX, encode_factor
 from sheafmesh.model.embeddings import (
     EmbeddingCache,
     PassUrgency,
@@ -98,6 +100,7 @@ class Trainer:
         self.training_set: TrainingSet | None = None
         self._loaded_samples: SampleBatch | None = None
         self._input_states: dict[str, FloatArray] = {}
+        self._unit_factors: dict[LocatedChange, float] = {}
         self._stepped_sensors: list[str] = []  # Those of the latest updates.
         self._stepped_withdrawn_counts: dict[str, int] = {}  # At each sensor's latest delta.
         self._fusion = create_initial_fusion(config)  # After the latest round's steps.
@@ -130,15 +133,14 @@ class Trainer:
         private: Mapping[str, FloatArray],
         coupler: HeadCoupler | None,
         plan: TrainingPlan | None = None,
-        neighbor_reports: Sequence[float] = (),
         is_serving: bool = True,
         may_defer_fit: bool = False,
     ) -> TrainingResult:
         """Fit heads for `encoders`, given the previous round's `private` parameters, which may be empty.
 
         The updates are changes to `plan.encoders`, or to `encoders` for a sensor that is not in it. A sensor has none
-        if no series of steps has ended since the last round. `neighbor_reports` are the neighbours'
-        `TrainingResult.rotation_report`. Unless `is_serving`, good heads matter more than a timely round.
+        if no series of steps has ended since the last round. Unless `is_serving`, good heads matter more than a timely
+        round.
         If it `may_defer_fit`, a round whose passes take too long keeps the heads of `private` (`pending_fit.py`).
         """
         config, buffer, plan = self._config, self.buffer, plan or TrainingPlan()
@@ -152,7 +154,7 @@ class Trainer:
         is_idle = plan.is_converged and buffer.samples is self._loaded_samples and movement < 1
         fitted_private = self._load_samples(private) | {WITHDRAWALS_KEY: _encode_withdrawals(buffer)}
         current_rows = remove_outdated_labels(self._sensors, buffer.get_rows())
-        corrected, indices = self._head_trainer.start_round(current_rows, neighbor_reports, private, movement)
+        corrected, indices = self._head_trainer.start_round(current_rows, private, movement)
         progress = self._head_trainer.progress
         if has_new_withdrawals(private, buffer):  # The next round may withdraw more, so this one's scale must be right.
             progress = progress.restore_unexplained_fraction(private)
@@ -175,7 +177,7 @@ class Trainer:
         self._fusion = fusion
         urgency = self._choose_urgency(private, plan) if may_defer_fit and is_serving else PassUrgency.REQUIRED
         self._pending_fit = self._pending_fit if urgency is PassUrgency.DEFERRABLE else None
-        if is_serving and plan.drift is None and (fitted := self._reuse_heads(encoders, private, coupler)):
+        if is_serving and plan.site is None and (fitted := self._reuse_heads(encoders, private, coupler)):
             deltas, verdicts = self._take_deltas(training_set, start_weights, plan)
             self._unfitted_fusion = fusion
         else:
@@ -213,7 +215,7 @@ class Trainer:
                 recorder = RecordingCoupler(coupler) if coupler else None
                 context = KernelContext({**private, **self._input_states}, progress.tuning_step_count, label_count)
                 fitted = self._head_trainer.fit_heads(
-                    task_features, stepped_features, subset_features, recorder, context, fusion, plan.drift
+                    task_features, stepped_features, subset_features, recorder, context, fusion, plan.site
                 )
                 if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
                     fitted_private |= fit.stepped_weights or {}
@@ -260,11 +262,10 @@ class Trainer:
             self._create_empty_updates(unmoved) | updates,
             fitted.held_out_score,
             fitted.task_scores,
-            fitted.rotation_report,
             sum(rows.failures.finish_round() for rows in self._sensors.values()),
             fitted.scored_rows,
             fitted.residuals,
-            fitted.drift,
+            fitted.site,
             reliability=fitted.reliability,
             failed_step_count=self._optimizer.take_failed_step_count(),
         )
@@ -370,7 +371,7 @@ class Trainer:
         rate = compute_scheduled_rate(self._head_trainer.progress.age_rounds)
         is_settled = not has_kernel_head(private) or rate < REFIT_TOLERANCE
         is_pull_same = bool(coupler) == bool(last.coupler) and not (last.coupler and last.coupler.has_pull_changed)
-        if not (is_settled and is_pull_same) or self._head_trainer.needs_fit(last.result):
+        if not (is_settled and is_pull_same) or self._head_trainer.needs_fit():
             return None
         if not self._embeddings.measure_change(self._sensors, encoders) < REFIT_TOLERANCE:
             return None
@@ -422,12 +423,13 @@ class Trainer:
         ]
 
     def _load_samples(self, private: Mapping[str, FloatArray]) -> dict[str, FloatArray]:
-        """Return the input stages' states and the imputations for the buffered samples."""
+        """Return the input stages' states, the units' factors and the imputations for the buffered samples."""
         config, rows = self._config, self.buffer.get_rows()
         samples, keys, scenes, *_ = rows
         state_keys = {get_state_key(sensor) for sensor in config.sensors}
         if samples is not self._loaded_samples:
             self._surplus = {}
+            self._follow_unit_conversions()
             states = {key: private[key] for key in state_keys if key in private} | self._input_states
             self._loaded_samples, self._input_states = (
                 samples,
@@ -437,7 +439,15 @@ class Trainer:
                 cache_keys, previous = keys + rows.imputation_tags.get(sensor, np.uint64(0)), self._sensors.get(sensor)
                 sensor_rows = SensorRows(config, sensor, samples, self._input_states, cache_keys, previous)
                 self._sensors = self._sensors | {sensor: sensor_rows}  # The steps' thread may read the earlier mapping.
-        arrays = dict(self._input_states)
+        factors = {sensor: item.current_factor for sensor, item in rows.unit_conversions.items()}
+        arrays = self._input_states | {UNIT_KEY_PREFIX + name: encode_factor(item) for name, item in factors.items()}
         for sensor in filter(rows.imputations.__contains__, config.sensors):
-            arrays |= rows.imputations[sensor].encode_arrays(sensor)
+            imputation = rows.imputations[sensor]  # A request is filled before its conversion, so in the current unit.
+            arrays |= imputation._replace(values=imputation.values * factors.get(sensor, 1.0)).encode_arrays(sensor)
         return arrays
+
+    def _follow_unit_conversions(self) -> None:
+        """Discard what was computed from readings under other factors, since the rows' keys do not show those."""
+        if (factors := self.buffer.get_rows().get_unit_factors()) != self._unit_factors:
+            self._unit_factors, self._sensors, self._pending_fit = factors, {}, None
+            self._embeddings, self._stepped = EmbeddingCache(self._config), SteppedEmbeddings(self._config)

@@ -122,20 +122,20 @@ class CandidateTrainer:
             and slots.models.keys().isdisjoint(expiring_ids)
         ):
             slots.freeze_local_model(self._local_model, shared)
-        # New encoders may be too untrained to detect a drift.
-        drift, frozen, gains = None if slots.replaced else current.drift, {}, RoundCandidates().rollout_gains
+        # New encoders may be too untrained to estimate a change of the site.
+        site, frozen, gains = None if slots.replaced else current.site, {}, RoundCandidates().rollout_gains
         replayed_private: Mapping[str, FloatArray] = {}
         for key, model in sorted(slots.models.items(), key=lambda item: item[1] is not slots.replaced):
             if is_replayed := model.needs_replay:
-                model.replay_steps(shared, drift, replayed_private)
-            is_refitted = model.fit_heads(shared, drift) or key not in self._frozen
+                model.replay_steps(shared, site, replayed_private)
+            is_refitted = model.fit_heads(shared, site) or key not in self._frozen
             # A catch-up may pass the snapshots' entries in different rounds, and reach the head in a further one.
             if is_replayed or (model.slot.restored_label_count and model.slot.entry_ids and not shared.is_serving):
                 replayed_private = model.result.model.private
             frozen[key] = self._apply_validation(model.result) if is_refitted else self._frozen[key]
             records |= model.records
             if model is slots.replaced:
-                drift = model.result.drift
+                site = model.result.site
                 gains = tuple(compare_candidates(self._tasks, current, frozen[key], flag) for flag in (False, True))
         self._frozen = frozen
         observation = self._create_observation(source, current, shared, gains[0])

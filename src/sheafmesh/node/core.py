@@ -34,6 +34,7 @@ from msgspec import structs
 
 from sheafmesh.config import NodeConfig, Peer
 from sheafmesh.control.plane import CONTROL_FRAME_TYPES, ControlPlane
+from sheafmesh.data.declared_changes import LocatedChange
 from sheafmesh.data.held_out import HELD_OUT_RECORD
 from sheafmesh.data.readings import find_trainable_rows
 from sheafmesh.mesh.blobs import BlobStore, MemoryBlobStore
@@ -73,6 +74,7 @@ from sheafmesh.node.reports import Claim, ReportTable, add_exposures, add_lead_e
 from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, decode_mesh_round, encode_round_records
 from sheafmesh.node.saved_model import PinnedModel
 from sheafmesh.node.selector import Selector
+from sheafmesh.node.site_status import SiteStatus
 from sheafmesh.node.slot_backup import SavedSlot
 from sheafmesh.node.snapshot_search import SnapshotSearch
 from sheafmesh.node.status import LinkStatus, ManifestStatus, NodeStatus, ServedModel
@@ -219,6 +221,7 @@ class Node:
             lambda now: summarize_status(self.get_status(now), config),
         )
         self.manifest_status = ManifestStatus()  # The driver keeps it current.
+        self.site_changes: Sequence[LocatedChange] = ()  # So it does these, which apply from the next job on.
         self._announce_rollout()
         self._has_served = records.decode_serving_state(stored) is not records.ServingState.NEVER_SERVED
 
@@ -438,6 +441,7 @@ class Node:
             self.served.model if self.served else None,
             list(self._request_rows),
             self._selector.get_task_scores(),
+            site_changes=self.site_changes,
         )
         self._request_rows.clear()
         return partial(self._learner.run_round, job)
@@ -722,6 +726,7 @@ class Node:
             live_score_margin=compute_mean_margin(live.scores.values(), len(self._config.tasks)),
             live_score_drop=live.compute_drop(estimates),
             has_input_shift=bool(live.shifted_tasks),
+            site=result.site if result else SiteStatus(),
             live_task_scores=dict(live.scores),
             manifest=self.manifest_status,
             refusals=dict(self._refusals.counts),

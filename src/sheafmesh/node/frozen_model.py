@@ -18,6 +18,7 @@ from sheafmesh.model.distillation import Distillation
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.reuse import renumber_rows
+from sheafmesh.model.site_tracking import SiteState
 from sheafmesh.model.state import LogEvidence, ModelState, TrainingPlan, TrainingResult
 from sheafmesh.model.stepped import are_steps_settling, continue_steps
 from sheafmesh.model.trainer import Trainer, has_new_withdrawals
@@ -29,12 +30,10 @@ from sheafmesh.node.local_model import (
     SharedRound,
     compute_sufficient_evidence,
     count_earned_updates,
-    select_row_history,
 )
 from sheafmesh.node.saved_model import SavedModel, encode_arrays, encode_slot_heads, encode_slot_model
 from sheafmesh.sheaf.coupling import Sheaf
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks.drift.tracking import DriftState
 
 # An encoder that could not be fetched asks for this many times the usual steps, which the round's length limits.
 _STEP_COUNT_FACTOR = 5
@@ -58,7 +57,7 @@ class FrozenModel:
         self.records = encode_slot_model(slot_id, saved, sheaf_state)
         self._load_sheaf(sheaf_state)
         self._trainer: Trainer | None = None
-        self._drift: DriftState | None = None
+        self._site: SiteState | None = None
         self._deltas: Mapping[str, FloatArray] = {}
         self._rows: TrainingRows | None = None  # Those to which the numbers in `result` refer.
         self._fitted_interval = self._fitted_row_stop = 0
@@ -81,8 +80,8 @@ class FrozenModel:
     def adopt_weights(self, sensor: str, weights: FloatArray, evidence: int, sheaf_state: bytes | None) -> None:
         """Replace an encoder by a log's, with that log's sections if they are given. The heads start anew."""
         private = self._model.private
-        private = select_row_history(private) | {key: private[key] for key in private.keys() & {FUSION_KEY}}
-        self._model, self._drift, self._deltas = replace(self._model, private=private), None, {}
+        private = {key: private[key] for key in private.keys() & {FUSION_KEY}}
+        self._model, self._site, self._deltas = replace(self._model, private=private), None, {}
         self.slot = structs.replace(self.slot, evidence=self.slot.evidence | {sensor: evidence})
         self._load_sheaf(self._sheaf_state if sheaf_state is None else sheaf_state)
         self._replace_encoders({sensor: weights})
@@ -132,7 +131,7 @@ class FrozenModel:
         """Discard the heads and the stepped weights of a restored slot if it now has more of its labels back."""
         if label_count > self.slot.restored_label_count:
             self.slot = structs.replace(self.slot, restored_label_count=label_count)
-            self._model, self._drift = replace(self._model, private=select_row_history(self._model.private)), None
+            self._model, self._site = replace(self._model, private={}), None
 
     @property
     def needs_replay(self) -> bool:
@@ -140,7 +139,7 @@ class FrozenModel:
         is_restored = self.slot.restored_label_count > 0 and not self._saved.distilled_ids
         return is_restored and self._model.private.keys().isdisjoint(self.config.tasks)
 
-    def replay_steps(self, shared: SharedRound, drift: DriftState | None, earlier: Mapping[str, FloatArray]) -> None:
+    def replay_steps(self, shared: SharedRound, site: SiteState | None, earlier: Mapping[str, FloatArray]) -> None:
         """Rebuild the stepped weights, which the backup omits, by repeating the steps of its `encoder_history`.
 
         `earlier` has the private parameters of the preceding snapshot, if any. Call `fit_heads` afterwards.
@@ -151,27 +150,29 @@ class FrozenModel:
             if index < len(history) and shared.is_serving and shared.is_late():
                 continue
             self._model = replace(self._model, encoders=weights.served)
-            plan = self._plan_refit(shared.buffer, drift)
+            plan = self._plan_refit(shared.buffer, site)
             self._fit_round(shared, replace(plan, encoders=weights.start, is_frozen=False))
             self._model = replace(self._model, private=continue_steps(self._model, earlier, label_count))
             earlier = {}
 
-    def fit_heads(self, shared: SharedRound, drift: DriftState | None) -> bool:
-        """Follow the rows and the current model's `drift` correction, and return whether `result` has changed.
+    def fit_heads(self, shared: SharedRound, site: SiteState | None) -> bool:
+        """Follow the rows and the current model's `site` estimate, and return whether `result` has changed.
 
-        Without `drift`, the model estimates its own correction in every round.
+        Without `site`, the model makes its own estimates, and refits in every round.
         """
-        previous, self._drift, buffer = self._drift, drift, shared.buffer
+        previous, self._site, buffer = self._site, site, shared.buffer
         if deltas := self._deltas:
             self._replace_encoders({sensor: self._model.encoders[sensor] + delta for sensor, delta in deltas.items()})
         unfetched = self.list_unfetched_sensors(buffer)
-        plan = self._plan_training(buffer) if unfetched else self._plan_refit(buffer, drift)
+        plan = self._plan_training(buffer) if unfetched else self._plan_refit(buffer, site)
         rows = buffer.get_rows()
         previous_rows, self._rows = self._rows, rows
         # Consecutive slots refit in different rounds.
         interval = (shared.round + self._id * REFIT_INTERVAL_ROUNDS // 2) // REFIT_INTERVAL_ROUNDS
-        if previous_rows and previous and drift and previous.correction is drift.correction and plan.is_frozen:
-            if previous.rows == drift.rows and rows.added_row_count == self._fitted_row_stop:
+        has_same_site = previous is not None and site is not None and previous.estimate is site.estimate
+        has_same_site &= (previous_rows or rows).get_unit_factors() == rows.get_unit_factors()
+        if previous_rows and previous and site and has_same_site and plan.is_frozen:
+            if previous.rows == site.rows and rows.added_row_count == self._fitted_row_stop:
                 return False
             has_few_arrivals = rows.added_row_count - self._fitted_row_stop < MAX_UNFITTED_FRACTION * len(rows.keys)
             is_replaced = rows.replaced_row_count >= self._fitted_row_stop
@@ -190,7 +191,7 @@ class FrozenModel:
         self._trainer = self._trainer or Trainer(self.config, 0, buffer=shared.buffer)
         self._sheaf.start_round(shared.round, {}, {})
         model, coupler = self._model, self._sheaf if self._sheaf_state else shared.coupler
-        result = self._trainer.train_round(model.encoders, model.private, coupler, plan, shared.neighbor_reports)
+        result = self._trainer.train_round(model.encoders, model.private, coupler, plan)
         self._model = replace(result.model, config=self.config)
         self.result = replace(result, model=self._model)
         self.records = self.records | encode_slot_heads(self._id, self._definition, self._model.private)
@@ -212,7 +213,7 @@ class FrozenModel:
             self.slot = structs.replace(slot, label_count=row_count, due_update_count=slot.due_update_count + new_count)
         return TrainingPlan(step_count=_STEP_COUNT_FACTOR * STEPS.step_count, is_frozen=not self.slot.due_update_count)
 
-    def _plan_refit(self, buffer: SampleBuffer, drift: DriftState | None) -> TrainingPlan:
+    def _plan_refit(self, buffer: SampleBuffer, site: SiteState | None) -> TrainingPlan:
         """After a withdrawal, the stepped weights start anew. A first round's are too distant, so more are averaged."""
         private, slot = self._model.private, self.slot
         has_restarted = slot.is_fetched or slot.restored_label_count > 0 or buffer.withdrawn_row_count > 0
@@ -221,5 +222,5 @@ class FrozenModel:
         has_due_steps |= has_restarted and are_steps_settling(private)
         logs = {sensor: LogEvidence(count, count) for sensor, count in self.slot.evidence.items()}
         return TrainingPlan(
-            is_frozen=not has_due_steps, has_outer_optimizer=not self.is_private, evidence=logs, drift=drift
+            is_frozen=not has_due_steps, has_outer_optimizer=not self.is_private, evidence=logs, site=site
         )

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.data.declared_changes import LocatedChange
 from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
 from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.data.merging import merge_batches
@@ -24,6 +25,7 @@ from sheafmesh.node.engines import STALKS
 from sheafmesh.node.live_score import LiveScorer, LiveScores
 from sheafmesh.node.local_model import LabelCoupler, SharedRound
 from sheafmesh.node.saved_model import encode_arrays
+from sheafmesh.node.site_status import SiteStatus, describe_site
 from sheafmesh.node.slots import is_distant
 from sheafmesh.node.snapshot_search import LogSnapshot
 from sheafmesh.sheaf.coupling import Sheaf
@@ -50,6 +52,7 @@ class JobInput:
     served_model: ModelState | None = None
     request_rows: Sequence[Mapping[str, Readings]] = ()
     served_scores: Mapping[str, TaskScore] = field(default_factory=dict)
+    site_changes: Sequence[LocatedChange] = ()
 
 
 @dataclass(frozen=True)
@@ -66,6 +69,7 @@ class JobResult:
     live_scores: LiveScores = field(default_factory=LiveScores)
     reading_sketches: Sequence[NDArray[np.float64]] = ()  # `TrainingRows.sketches`
     is_converged: bool = False  # `TrainingPlan.is_converged`
+    site: SiteStatus = field(default_factory=SiteStatus)
 
     def get_candidates(self) -> RoundCandidates:
         """Return `fitted`, or SHARED alone if the job had no other candidates."""
@@ -103,25 +107,24 @@ class Learner:
         """Train for one round."""
         for batch in merge_batches(job.new_samples):
             self._trainer.add_samples(batch)
+        self._trainer.buffer.set_site_changes(job.site_changes)
         self._trainer.reservoir.add_rows(job.request_rows)
         rows = self._trainer.buffer.get_rows()
         live_scores = self._live_scorer.score_round(job.round, rows, job.served_model, job.served_scores)
         encoders = job.get_encoders()
         plan = job.get_training_plan()
         self._start_sheaf_round(job, encoders, plan)
-        neighbor_reports = self._sheaf.get_rotation_reports()
         initial_weights = {sensor: retired.initial_weights for sensor, retired in plan.retired_logs.items()}
         training = self._trainer.train_round(
             {**encoders, **initial_weights},
             self._private,
             self._sheaf,
             plan,
-            neighbor_reports,
             job.is_serving,
             may_defer_fit=True,
         )
         self._private = training.model.private
-        projections = self._sheaf.build_messages(self._sheaf_budget_bytes, training.rotation_report)
+        projections = self._sheaf.build_messages(self._sheaf_budget_bytes)
         sheaf_state, coupler = self._sheaf.encode_state(), LabelCoupler(self._sheaf.label_sections)
         private_record = self._cache.get_result(None, [self._private], partial(encode_arrays, self._private))
         records = {checkpoint.PRIVATE_RECORD: private_record, SHEAF_RECORD: sheaf_state}
@@ -135,7 +138,6 @@ class Learner:
             buffer,
             coupler,
             sheaf_state,
-            neighbor_reports,
             job.is_serving,
             job.is_in_sync,
             self._trainer.is_late,
@@ -165,6 +167,7 @@ class Learner:
             live_scores,
             sketches,
             is_converged=plan.is_converged,
+            site=describe_site(rows, training.site),
         )
 
     def run_update_job(self, get_plan: Callable[[], UpdatePlan | None]) -> UpdateResult:

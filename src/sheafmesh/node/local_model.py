@@ -11,7 +11,7 @@ A LOCAL that had served is lost with the disk. It then trains anew, with several
 """
 
 import zlib
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, replace
 from math import inf
 from typing import NamedTuple
@@ -22,7 +22,6 @@ import numpy as np
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.encoders import get_encoder_layout, get_prototype
-from sheafmesh.model.head_trainer import ARRIVALS_KEY, SEQUENCES_KEY
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.state import EncoderUpdate, TrainingPlan, TrainingResult
@@ -75,11 +74,6 @@ def compute_sufficient_evidence(label_count: float) -> float:
     return max(min(label_count, LOCAL.sufficient_evidence), label_count / 2)
 
 
-def select_row_history(private: Mapping[str, FloatArray]) -> dict[str, FloatArray]:
-    """Return the entries of `private` that also apply to other encoders."""
-    return {key: private[key] for key in (ARRIVALS_KEY, SEQUENCES_KEY) if key in private}
-
-
 class LabelCoupler:
     """Reads the sheaf's label sections. Its head sections do not apply, since they rest on the shared encoders."""
 
@@ -106,7 +100,6 @@ class SharedRound(NamedTuple):
     buffer: SampleBuffer
     coupler: LabelCoupler
     sheaf_state: bytes
-    neighbor_reports: Sequence[float]
     is_serving: bool = True
     is_in_sync: bool = False
     is_late: Callable[[], bool] = bool
@@ -272,7 +265,6 @@ class LocalModel:
             self._private,
             shared.coupler if is_active else None,
             self._optimizer.create_plan(own, self.required_evidence, is_frozen=self._due_update_count < 1),
-            shared.neighbor_reports,
         )
         self._private = result.model.private
         if result.updates and len(buffer.samples):  # Without samples, they only report that to a log.
@@ -300,7 +292,7 @@ class LocalModel:
 
     def _discard_encoders(self) -> None:
         """The next fit starts from the initial weights, and earns the updates of all rows."""
-        self._weights, self._private, self._trainer, self._successor = {}, select_row_history(self._private), None, None
+        self._weights, self._private, self._trainer, self._successor = {}, {}, None, None
         self._row_stop, self._label_checksum, self._missing_update_count = None, LocalState().label_checksum, inf
 
     def _train_successor(self, shared: SharedRound) -> None:
@@ -311,7 +303,7 @@ class LocalModel:
                 Trainer(self._config, 0, buffer=buffer),
                 _OuterOptimizer(self._config),
                 checkpoint.get_initial_weights(self._config),
-                select_row_history(self._private),
+                {},
                 count_earned_updates(len(buffer.samples)),
                 buffer.withdrawn_row_count,
             )
@@ -320,7 +312,7 @@ class LocalModel:
         own = {sensor: successor.weights[sensor] for sensor in self.required_evidence or self._config.sensors}
         encoders = {**shared.result.model.encoders, **own}
         plan = successor.optimizer.create_plan(own, self.required_evidence)
-        result = successor.trainer.train_round(encoders, successor.private, None, plan, shared.neighbor_reports)
+        result = successor.trainer.train_round(encoders, successor.private, None, plan)
         successor.weights |= successor.optimizer.apply_updates(own, result.updates, len(buffer.samples))
         successor.private, successor.due_update_count = result.model.private, successor.due_update_count - 1
         if not successor.due_update_count:

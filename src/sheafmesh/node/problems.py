@@ -8,7 +8,7 @@ from sheafmesh.node.lateness import MAX_LATE_FRACTION
 # From the most severe to the least. Only a poll of several nodes finds "down" and "no answer".
 PROBLEMS = (
     *("quarantined", "down", "not ready", "cut off", "manifest rejected", "late"),
-    *("suspect", "behind", "scoring badly", "shifted", "better alone", "no answer"),
+    *("suspect", "behind", "antenna moved?", "scoring badly", "shifted", "better alone", "no answer"),
 )
 MAX_SCORE_DEFICIT_POINTS = 20.0
 
@@ -39,6 +39,8 @@ def find_own_problems(status: Status) -> Iterator[tuple[str, str]]:
         if (encoder.get("is_behind") if sensor in rollout_sensors else not encoder["is_in_sync"])
     ]:
         yield "behind", "+".join(sensors)
+    if move := (status.get("site") or {}).get("suspected_move"):
+        yield "antenna moved?", f"labels are {move['shift']:+} beams off; if so, run `sheafmesh site antenna-moved`"
     if (drop := status.get("live_score_drop") or 0) > MAX_SCORE_DEFICIT_POINTS:
         yield "scoring badly", f"its live score dropped by {drop:.0f} points"
     if status.get("has_input_shift"):

@@ -1,9 +1,10 @@
 """Refits a checkpoint's mixture to the stored samples without a running node. Its encoders and weights stay."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.data.declared_changes import LocatedChange
 from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
 from sheafmesh.mixture.records import decode_selection, get_slot_keys
 from sheafmesh.mixture.selection import Origin, Slot, Source, build_mixture
@@ -18,13 +19,20 @@ from sheafmesh.sheaf.records import SHEAF_RECORD
 from sheafmesh.storage.types import Checkpoint, SampleBatch
 
 
-def refit_mixture(config: NodeConfig, stored: Checkpoint, model: ModelState, samples: SampleBatch) -> ModelState:
+def refit_mixture(
+    config: NodeConfig,
+    stored: Checkpoint,
+    model: ModelState,
+    samples: SampleBatch,
+    site_changes: Sequence[LocatedChange] = (),
+) -> ModelState:
     """Return `model`, which is the unpinned one of `stored`, with heads that hold nothing but `samples`."""
     digests = compute_encoder_digests(config.fleet)
     records = checkpoint.convert_records(config, digests, stored)
     selection, buffer = decode_selection(records), _load_buffer(config, records, samples)
+    buffer.set_site_changes(site_changes)
     shared = SharedRound(
-        stored.round, TrainingResult(model, {}, None), {}, TrainingPlan(), buffer, LabelCoupler({}), b"", ()
+        stored.round, TrainingResult(model, {}, None), {}, TrainingPlan(), buffer, LabelCoupler({}), b""
     )
 
     def refit_heads(slot: Slot, saved: SavedModel, sheaf_state: bytes) -> ModelState:

@@ -9,6 +9,7 @@ from msgspec import Struct
 from sheafmesh.mixture.selection import Source
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import TaskScore
+from sheafmesh.node.site_status import SiteStatus
 from sheafmesh.sync.engine import EncoderStatus, FaultStatus
 
 
@@ -130,4 +131,5 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     live_score_margin: float | None = None
     live_score_drop: float | None = None
     has_input_shift: bool = False
+    site: SiteStatus = SiteStatus()
     live_task_scores: dict[str, TaskScore] = {}

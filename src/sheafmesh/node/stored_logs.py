@@ -106,8 +106,8 @@ class StoredLogs:
         sheaf, keys = _create_sheaf(self._config, state), set[object]()
         while True:
             sheaf.start_round(len(payloads), {_LINK_ID: b""}, {})
-            payload = sheaf.build_messages(MESSAGE_OVERHEAD_BYTES + MAX_PAYLOAD_BYTES, 0.0).get(_LINK_ID)
-            if not payload or (new_keys := {item.key for item in decode_message(payload).projections}) <= keys:
+            payload = sheaf.build_messages(MESSAGE_OVERHEAD_BYTES + MAX_PAYLOAD_BYTES).get(_LINK_ID)
+            if not payload or (new_keys := {item.key for item in decode_message(payload)}) <= keys:
                 return payloads
             keys |= new_keys
             payloads.append(payload)

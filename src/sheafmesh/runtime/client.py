@@ -4,6 +4,7 @@ import http.client
 import io
 import json
 import logging
+import math
 import re
 import ssl
 import time
@@ -15,7 +16,7 @@ from functools import partial
 from operator import itemgetter
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
-from urllib.parse import urlencode, urlsplit
+from urllib.parse import quote, urlencode, urlsplit
 
 import msgspec
 import numpy as np
@@ -23,6 +24,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from sheafmesh.config import InputError, NodeConfig, Peer, check_unique, load_node_config, parse_address
 from sheafmesh.config.schema import PROMOTION_WAIT_ROUNDS
+from sheafmesh.config.site_changes import SiteChangeKind, create_change_id
 from sheafmesh.runtime.http.tensors import (
     FILE_ID_HEADER,
     JSON_LENGTH_HEADER,
@@ -315,6 +317,35 @@ class NodeClient:
         """Hand the node an order that the fleet's authority has signed, and wait until it is durable."""
         body = {"sensor": sensor, "order_round": order_round, "entry_id": entry_id, "signature": signature.hex()}
         self.request_json("POST", "/v1/models/revert", msgspec.json.encode(body))
+
+    def declare_site_change(
+        self,
+        kind: SiteChangeKind,
+        *,
+        time: float | str | None = None,
+        first_sample_id: str | int | None = None,
+        sensor: str | None = None,
+        factor: float | None = None,
+        change_id: str | None = None,
+    ) -> Any:
+        """Declare durably that the "antenna" moved, or that the "unit" of `sensor` changed. Return the declaration.
+
+        That happened at `time`, just before the sample `first_sample_id`, or by default now. A repeated call with one
+        `change_id` declares one change.
+        """
+        if not all(math.isfinite(value) for value in (time, factor) if isinstance(value, float)):
+            raise InputError(f"time = {time}, factor = {factor}: expected finite values")  # JSON would have null.
+        body = {"kind": kind, "time": time, "first_sample_id": first_sample_id, "sensor": sensor, "factor": factor}
+        path = f"/v1/site-changes/{quote(change_id or create_change_id(kind), safe='')}"
+        return self.request_json("PUT", path, msgspec.json.encode(body, enc_hook=_convert_numpy_value))
+
+    def withdraw_site_change(self, change_id: str) -> None:
+        """Withdraw a declaration durably."""
+        self.request_json("DELETE", f"/v1/site-changes/{quote(change_id, safe='')}")
+
+    def list_site_changes(self) -> Any:
+        """Return the parsed body of `GET /v1/site-changes`."""
+        return self.request_json("GET", "/v1/site-changes")
 
     def set_peers(self, peers: Sequence[Peer]) -> None:
         """Replace the node's peers durably."""

@@ -22,6 +22,7 @@ from sheafmesh.node.checkpoint import ServingState, decode_serving_state, restor
 from sheafmesh.node.external_record import CommitHistory
 from sheafmesh.node.refit import refit_mixture
 from sheafmesh.runtime.daemon.record_file import read_record
+from sheafmesh.runtime.daemon.site_file import load_site_changes
 from sheafmesh.runtime.ingestion import apply_missing_corrections, read_sample_files
 from sheafmesh.runtime.node_location import is_directory_locked
 from sheafmesh.storage.reader import StoreReader
@@ -114,7 +115,8 @@ def load_exportable_model(config: NodeConfig) -> tuple[int, ModelState]:
                 )
         elif manifest.fitted_withdrawn_count < withdrawn_count:
             _logger.warning("the heads of round %d are refitted without the withdrawn samples", round_number)
-            model = refit_mixture(config, checkpoint, model, load_training_samples(config, reader))
+            samples, site_changes = load_training_samples(config, reader), load_site_changes(config, reader)
+            model = refit_mixture(config, checkpoint, model, samples, site_changes)
     if not model.private:
         raise ValueError("no labelled samples remain; ingest some and let it run for a round")
     return round_number, model

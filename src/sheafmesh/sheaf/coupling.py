@@ -43,14 +43,13 @@ StalkFactory = Callable[[StalkContext], Stalk]
 
 
 class _State(Struct, kw_only=True):
-    """`sections` is a message with the stalks' state. `reports` has each peer's latest report and its round.
+    """`sections` is a message with the stalks' state.
 
     Only release 0.1.0 stored `links`. Their projections are in another space, but their effect is in the stored beam
     head. That head is therefore the prior for `migration_round_count` more rounds in which a message arrives.
     """
 
     sections: bytes = encode_message([])
-    reports: dict[str, tuple[float, int]] = {}
     links: dict[str, dict[str, Any]] = {}
     migration_round_count: int = 0
 
@@ -98,7 +97,6 @@ class Sheaf:
                 self._stalks[name] = create_stalk(context)
                 self._contexts.append(context)
         self._max_stale_rounds = config.fleet.max_stale_rounds
-        self._reports = restored.reports
         self._stored_beam_head = private.get("beam")
         self._migration_round_count = restored.migration_round_count
         if any(link.get("payload") for link in restored.links.values()):
@@ -140,16 +138,14 @@ class Sheaf:
             if fragment := decode_fragment(received[peer_id]):
                 with suppress(ValueError):  # `validate_message` cannot check a part of a projection.
                     payload = self._fragment_links[peer_id].add_fragment(fragment)
-                    message.projections.extend(decode_message(payload).projections)
+                    message.extend(decode_message(payload))
             peer_nonces = decode_log_nonces(received[peer_id])
             if any(self._log_nonces.get(log_id, nonce) != nonce for log_id, nonce in peer_nonces.items()):
-                message.projections[:] = _select_labels(message.projections)
+                message[:] = _select_labels(message)
         self._migration_round_count = max(self._migration_round_count - bool(messages), 0)
-        reports = self._reports | {peer_id: (item.rotation_report, round_number) for peer_id, item in messages.items()}
-        self._reports = {key: item for key, item in reports.items() if round_number - item[1] < self._max_stale_rounds}
         seeds = {peer_id: derive_link_seed(secret) for peer_id, secret in link_secrets.items() if is_serving}
         for name, stalk in self._stalks.items():
-            stalk.start_round(seeds, {peer: _select_task(item.projections, name) for peer, item in messages.items()})
+            stalk.start_round(seeds, {peer: _select_task(item, name) for peer, item in messages.items()})
 
     def couple_head(self, task: str, fit: HeadFit, labels: FloatArray) -> FloatArray:
         if task not in self._stalks or not np.isfinite(fit.head).all():
@@ -166,7 +162,7 @@ class Sheaf:
         self.label_sections[task] = self._stalks[task].couple_labels(labels) if task in self._stalks else None
         return self.label_sections[task]
 
-    def build_messages(self, budget_bytes: int, rotation_report: float) -> dict[str, bytes]:
+    def build_messages(self, budget_bytes: int) -> dict[str, bytes]:
         """Return payloads that fit in `budget_bytes`. Links, and a link's spaces, are served least recent first.
 
         A projection that exceeds the whole budget takes the link's turns until it has been sent in fragments.
@@ -191,16 +187,12 @@ class Sheaf:
                     if not self._fragment_links[peer_id].is_sending:
                         sent_rounds[item.key] = self._round
                     break
-            payload = encode_message(parts.values(), rotation_report, fragment, self._log_nonces)
+            payload = encode_message(parts.values(), fragment, self._log_nonces)
             if (budget_bytes := budget_bytes - len(payload) - MESSAGE_OVERHEAD_BYTES) < 0:
                 break
             messages[peer_id] = payload
             sent_rounds |= dict.fromkeys([None, *parts], self._round)
         return messages
-
-    def get_rotation_reports(self) -> list[float]:
-        """Return each neighbour's latest report, unless it is `max_stale_rounds` old."""
-        return [report for report, _ in self._reports.values()]
 
     def get_link_weights(self) -> dict[str, float]:
         """Return each link's largest weight over the tasks in this round, from 0 to 1."""
@@ -208,11 +200,10 @@ class Sheaf:
         return {peer_id: max(item.get(peer_id, 0.0) for item in weights) for peer_id in self._sent_rounds}
 
     def encode_state(self) -> bytes:
-        """Serialise the sections and the reports."""
+        """Serialise the sections."""
         sections = [item for stalk in self._stalks.values() for item in stalk.get_state() if is_encodable(item)]
         state = _State(
             sections=encode_message(map(encode_projection, sections)),
-            reports=self._reports,
             migration_round_count=self._migration_round_count,
         )
         return msgspec.msgpack.encode(state)

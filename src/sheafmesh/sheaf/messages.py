@@ -1,4 +1,4 @@
-"""The sheaf's wire format: matrices with 8-bit values, and one byte for the drift correction."""
+"""The sheaf's wire format: matrices with 8-bit values."""
 
 from collections.abc import Iterable, Mapping
 from typing import Annotated, Literal, NamedTuple, get_args
@@ -44,13 +44,6 @@ class Fragment(NamedTuple):
     data: bytes
 
 
-class Message(NamedTuple):
-    """A link's projections, and the sender's report from 0 to 1 (tasks/drift/reports.py)."""
-
-    projections: list[Projection]
-    rotation_report: float
-
-
 class _EncodedProjection(Struct, array_like=True, frozen=True):
     """`codes` is a row-major int8 matrix. In each row, `QUANTIZATION_LEVELS` stands for its float16 in `magnitudes`."""
 
@@ -63,7 +56,6 @@ class _EncodedProjection(Struct, array_like=True, frozen=True):
 
 
 class _EncodedMessage(NamedTuple):
-    report_code: Annotated[int, Meta(ge=0, le=QUANTIZATION_LEVELS)]
     projections: list[_EncodedProjection]
     fragment: Fragment | None = None
     log_nonces: Mapping[int, int] = {}
@@ -90,24 +82,22 @@ def encode_projection(projection: Projection) -> bytes:
 
 def encode_message(
     encoded_projections: Iterable[bytes],
-    rotation_report: float = 0.0,
     fragment: Fragment | None = None,
     log_nonces: Mapping[int, int] | None = None,
 ) -> bytes:
     """Join results of `encode_projection`."""
-    report_code = int(rotation_report * QUANTIZATION_LEVELS)
-    fields = report_code, [msgspec.Raw(item) for item in encoded_projections]
+    projections = [msgspec.Raw(item) for item in encoded_projections]
     optional_fields = (fragment, log_nonces) if log_nonces else (fragment,) if fragment else ()
-    return msgspec.msgpack.encode((*fields, *optional_fields))
+    return msgspec.msgpack.encode((projections, *optional_fields))
 
 
-def decode_message(payload: bytes) -> Message:
-    """Return the message in `payload`. Raise `ValueError` if it is malformed or a value is out of range."""
+def decode_message(payload: bytes) -> list[Projection]:
+    """Return the projections in `payload`. Raise `ValueError` if it is malformed or a value is out of range."""
     try:
-        report_code, encoded, *_ = _DECODER.decode(payload)
+        encoded = _DECODER.decode(payload).projections
         if len({(item.task, item.space) for item in encoded}) < len(encoded):
             raise ValueError("a task's space occurs twice")
-        return Message([_decode_projection(item) for item in encoded], report_code / QUANTIZATION_LEVELS)
+        return [_decode_projection(item) for item in encoded]
     except (msgspec.DecodeError, ValueError) as error:
         raise ValueError(f"invalid sheaf message: {error}") from error
 
@@ -124,10 +114,10 @@ def decode_log_nonces(payload: bytes) -> Mapping[int, int]:
 
 def decode_stored_projections(payload: bytes) -> list[Projection]:
     """Decode a stored message. Its `sites` are outdated, and are dropped with any unknown space or field."""
-    report_code, items = msgspec.msgpack.decode(payload)
+    items = msgspec.msgpack.decode(payload)[-1]  # Releases before 0.6.0 stored a number before them.
     field_count = _EncodedProjection.__struct_fields__.index("sites")
     items = [item[:field_count] for item in items if item[1] in get_args(Space)]
-    return decode_message(msgspec.msgpack.encode((report_code, items))).projections
+    return decode_message(msgspec.msgpack.encode((items,)))
 
 
 def _decode_projection(item: _EncodedProjection) -> Projection:

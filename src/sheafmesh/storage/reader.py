@@ -156,6 +156,37 @@ class StoreReader:
         with self._begin_transaction():
             return [sample_id for (sample_id,) in self._select_samples("id", selection)]
 
+    def locate_sample(self, sample_id: str) -> tuple[int, float]:
+        """Return the sample's sequence and time of arrival, or raise `UnknownSampleError`."""
+        with self._begin_transaction():
+            sequence = self._find_rowid(sample_id)
+        return sequence, self.load_arrival_time(sequence)
+
+    def load_arrival_time(self, sequence: int) -> float:
+        """Return the time of arrival of the stored sample `sequence`."""
+        with self._begin_transaction():
+            query = "SELECT arrival_time FROM samples WHERE rowid = ?"
+            return float(self._connection.execute(query, (sequence,)).fetchone()[0])
+
+    def find_sequence_after(self, unix_time: float) -> int:
+        """Return the sequence that follows the last stored sample that arrived before `unix_time`, or 0 without one."""
+        with self._begin_transaction():
+            query = f"SELECT max(rowid) + 1 FROM samples WHERE arrival_time < ? AND {schema.IS_STORED}"
+            return self._connection.execute(query, (unix_time,)).fetchone()[0] or 0
+
+    def find_last_sequence(self, sample_ids: Sequence[str]) -> int | None:
+        """Return the largest sequence of those of `sample_ids` that are stored."""
+        with self._begin_transaction():
+            query = f"SELECT max(rowid) FROM samples WHERE id IN ({','.join('?' * len(sample_ids))})"
+            sequence: int | None = self._connection.execute(query, sample_ids).fetchone()[0]
+            return sequence
+
+    def list_previous_ids(self, sequence: int, max_count: int) -> list[str]:
+        """Return the ids of the last `max_count` stored samples before `sequence`, oldest first."""
+        with self._begin_transaction():
+            query = f"SELECT id FROM samples WHERE rowid < ? AND {schema.IS_STORED} ORDER BY rowid DESC LIMIT ?"
+            return [row[0] for row in self._connection.execute(query, (sequence, max_count))][::-1]
+
     def count_known_rows(self, keys: SampleKeys, batch: SampleBatch) -> int:
         """Count the rows that have the id of a stored sample, or without ids the readings of one that was stored."""
         if not isinstance(keys, Source):

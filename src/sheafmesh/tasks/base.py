@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks.drift.reports import RotationPrior
+from sheafmesh.tasks.drift.protocols import LabelExperts, Rotations
 from sheafmesh.tasks.labels import convert_to_matrix
 from sheafmesh.tasks.stalk import LabelStalk
 
@@ -31,35 +31,6 @@ class Calibration(NamedTuple):
 
     scale: FloatArray | float = 1.0
     offset: FloatArray | float = 0.0
-
-
-class LabelHistory(NamedTuple):
-    """A head's inputs and labels in order of arrival, and whether each row is held out from the encoders' training.
-
-    `sketches` are of the readings themselves, and 0 for one that is missing or has a variable length.
-    """
-
-    features: FloatArray
-    labels: FloatArray
-    is_held_out: NDArray[np.bool_]
-    sketches: FloatArray | None = None
-
-    def select_rows(self, rows: NDArray[np.intp]) -> "LabelHistory":
-        """Return the history of the ascending indices `rows`."""
-        sketches = None if self.sketches is None else self.sketches[rows]
-        return LabelHistory(self.features[rows], self.labels[rows], self.is_held_out[rows], sketches)
-
-    def find_calibration_rows(self) -> NDArray[np.intp]:
-        """Return the held-out rows before the newest trained one. They show the error on unseen rows of the site."""
-        return np.flatnonzero(self.is_held_out[: np.flatnonzero(~self.is_held_out).max(initial=0)])
-
-
-class CorrectedLabels(NamedTuple):
-    """Labels as they would be now, whether the antenna rotated among them, and the probability of a recent rotation."""
-
-    labels: FloatArray
-    is_rotated: bool = False
-    rotation_probability: float = 0.0
 
 
 class Task(ABC):
@@ -120,9 +91,18 @@ class Task(ABC):
         """Return a factor for each embedding dimension. A smaller factor penalises that dimension's weights more."""
         return np.ones(embedding_size, np.float32)
 
-    def correct_labels(self, history: LabelHistory, prior: RotationPrior) -> CorrectedLabels:
-        """Correct `history.labels` for drift. Without a change, return the same array."""
-        return CorrectedLabels(history.labels)
+    def estimate_rotations(
+        self, features: FloatArray, labels: FloatArray, periods: NDArray[np.intp], move_count: int
+    ) -> Rotations | None:
+        """Return the effect of `move_count` declared moves of the antenna, or None if they do not concern the labels.
+
+        The rows are those of the head, in order of arrival. `periods` is the number of moves before each.
+        """
+        return None
+
+    def create_experts(self, labels: FloatArray) -> LabelExperts | None:
+        """Return the experts that follow an undeclared change among the head's `labels`, if the task has any."""
+        return None
 
     def create_label_stalk(self) -> LabelStalk | None:
         """Return the task's label statistics for the sheaf, if it has any. Its head is coupled in either case."""

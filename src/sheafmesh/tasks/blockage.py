@@ -9,10 +9,7 @@ from msgspec import Meta
 from numpy.typing import NDArray
 
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks.base import SCORE_METRIC, Calibration, CorrectedLabels, LabelHistory, Metrics, Task
-from sheafmesh.tasks.drift.earlier_changes import filter_history
-from sheafmesh.tasks.drift.filter import OutcomeModel
-from sheafmesh.tasks.drift.reports import RotationPrior
+from sheafmesh.tasks.base import SCORE_METRIC, Calibration, Metrics, Task
 from sheafmesh.tasks.features import partition_features
 from sheafmesh.tasks.labels import MISSING_INDEX, check_values, convert_to_matrix
 
@@ -30,8 +27,6 @@ PRIOR_ROW_COUNT = 100
 FEW_ROW_COUNTS = (12, 30)
 FEW_ROW_FACTORS = (0.55, 1.0)
 LOGIT_SCALE = 6.0
-# The change-point filter's outcome is the number of blocked horizons. It varies by one of these among similar rows.
-OUTCOME_SPREADS = np.array([0.3, 0.6, 1.2, 2.5])
 # A part of a node's rows is scored as if its odds of blockage were at least this fraction of those of all rows.
 MIN_SCORED_ODDS_RATIO = 0.5
 
@@ -105,15 +100,8 @@ class BlockageTask(Task):
     def get_feature_scales(self, embedding_size: int) -> FloatArray:
         return partition_features(embedding_size, favors_first_quarter=True)
 
-    def correct_labels(self, history: LabelHistory, prior: RotationPrior) -> CorrectedLabels:
-        """Follow a change such as a moved obstacle. Labels with missing horizons are not corrected."""
-        if not self.drift_correction or np.isnan(history.labels).any():
-            return CorrectedLabels(history.labels)
-        counts = np.arange(self.output_size + 1)
-        densities = np.exp(-np.abs(counts[:, None] - counts) / OUTCOME_SPREADS[:, None, None]) + 1e-6
-        confusions = (densities / densities.sum(axis=2, keepdims=True)).astype(np.float32)
-        model = OutcomeModel(lambda labels: labels.sum(axis=1).round().astype(np.intp), confusions, idle_outcome=0)
-        return CorrectedLabels(filter_history(lambda _: model, history).labels)
+    def create_experts(self, labels: FloatArray) -> "BlockageExperts | None":
+        return BlockageExperts() if self.drift_correction else None
 
     def compute_metrics(self, predictions: FloatArray, labels: FloatArray) -> Metrics:
         """The score is F1 of the blocked class. F1 is undefined if no blockage is labelled or predicted."""
@@ -175,3 +163,19 @@ class _PopulationBlockageTask(BlockageTask):
         weight = is_blocked.sum() / min_blocked_count if is_blocked.sum() < min_blocked_count else 1.0
         error_count = np.sum(is_blocked & ~is_predicted) + weight * np.sum(is_clear & is_predicted)
         return float(np.sum(is_blocked & is_predicted)), float(error_count)
+
+
+class BlockageExperts:
+    """Implements `LabelExperts`: the reference, always clear, and always blocked."""
+
+    shift_count = 1
+
+    def compute_gains(self, targets: FloatArray, references: FloatArray) -> FloatArray:
+        predictions = np.stack([references, np.zeros_like(targets), np.ones_like(targets)], axis=1)
+        return np.asarray(1 - np.square(predictions - targets[:, None]).mean(axis=2))
+
+    def shift_targets(self, targets: FloatArray, shifts: NDArray[np.intp]) -> FloatArray:
+        return targets
+
+    def number_runs(self, targets: FloatArray) -> NDArray[np.intp]:
+        return np.cumsum(np.diff(targets.sum(axis=1), prepend=0) != 0)

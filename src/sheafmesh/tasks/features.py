@@ -42,11 +42,6 @@ def scale_task_features(task: Task, features: "Tensor") -> "Tensor":
     return features * features.new_tensor([*task.get_feature_scales(features.shape[-1] - 1).tolist(), 1.0])
 
 
-def compute_ridge_projection(features: NDArray[np.floating]) -> NDArray[np.floating]:
-    """Return the (features, rows) matrix that maps the rows' targets to their ridge head."""
-    return np.linalg.solve(features.T @ features + RIDGE * np.eye(features.shape[1]), features.T)
-
-
 def compute_squared_distances(first: FloatArray, second: FloatArray) -> FloatArray:
     """Return the squared Euclidean distance of each row of `first` from each row of `second`."""
     return np.asarray((np.vecdot(first, first)[:, None] + np.vecdot(second, second) - 2 * first @ second.T).clip(min=0))

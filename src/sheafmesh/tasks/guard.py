@@ -13,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks.base import SCORE_METRIC, Calibration, CorrectedLabels, LabelHistory, Metrics, Task
-from sheafmesh.tasks.drift.reports import RotationPrior
+from sheafmesh.tasks.base import SCORE_METRIC, Calibration, Metrics, Task
+from sheafmesh.tasks.drift.protocols import LabelExperts, Rotations
 from sheafmesh.tasks.isolation import USER_ERRORS, describe_error, isolate_failures
 from sheafmesh.tasks.stalk import LabelCode, LabelStalk, Matrix
 
@@ -152,17 +152,26 @@ class GuardedTask(Task):
         check = partial(_check_finite, shape=(embedding_size,))
         return self._call_optional("get_feature_scales", check, embedding_size)
 
-    def correct_labels(self, history: LabelHistory, prior: RotationPrior) -> CorrectedLabels:
-        def check(values: Any) -> CorrectedLabels:
-            result = CorrectedLabels(*values)
-            labels = _convert_result(result.labels).reshape(history.labels.shape)
-            _check_finite(
-                np.append(labels[np.isfinite(history.labels)], probability := float(result.rotation_probability))
-            )
-            is_unchanged = np.array_equal(labels, history.labels, equal_nan=True)
-            return CorrectedLabels(history.labels if is_unchanged else labels, bool(result.is_rotated), probability)
+    def estimate_rotations(
+        self, features: FloatArray, labels: FloatArray, periods: NDArray[np.intp], move_count: int
+    ) -> Rotations | None:
+        def check(rotations: Rotations | None) -> Rotations | None:
+            if rotations is not None:
+                _check_finite(rotations.list_shifts(), (move_count,))
+                _check_finite(np.nan_to_num(rotations.align_labels(labels.copy(), periods)), labels.shape)
+            return rotations
 
-        return self._call_optional("correct_labels", check, history, prior)
+        return self._call_optional("estimate_rotations", check, features, labels, periods, move_count)
+
+    def create_experts(self, labels: FloatArray) -> LabelExperts | None:
+        def check(experts: LabelExperts | None) -> LabelExperts | None:
+            if experts is not None:
+                targets = np.nan_to_num(self.compute_targets(labels[:PROBE_ROW_COUNT]))
+                _check_finite(experts.compute_gains(targets, targets)[np.arange(len(targets))])
+                _check_finite(experts.shift_targets(targets, experts.number_runs(targets)), targets.shape)
+            return experts
+
+        return self._call_optional("create_experts", check, labels)
 
     def create_label_stalk(self) -> LabelStalk | None:
         stalk = self.call_hook("create_label_stalk", self._task.create_label_stalk, None)

@@ -6,8 +6,9 @@ fleet's `central` is also trained with the mesh's own optimizer (`lossless`). Ea
 keeps the checkpoint that scores best on validation samples, which no mesh node has, and is cached under a digest of
 its samples and its code.
 
-After a drift the product's references correct their labels as a mesh node does: they train on the samples from before
-it, and then again on all samples, corrected. `central` has a report at the exact row, and `local` none.
+After a drift the product's references train on the samples from before it, and then again on all samples. `central`
+knows every move of an antenna, and shifts the earlier labels as a node does after a declaration. `local` knows the
+moves that are declared to the mesh's nodes.
 """
 
 import hashlib
@@ -32,8 +33,7 @@ from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import get_tasks
-from sheafmesh.tasks.drift.reports import RotationPrior
-from sheafmesh.tasks.drift.tracking import estimate_correction
+from sheafmesh.tasks.features import scale_task_features
 from sheafmesh.testbed import lossless, plain, pooled, reference_cache
 from sheafmesh.testbed.allocator import retain_freed_memory
 from sheafmesh.testbed.reference_cache import NodeMetrics
@@ -77,6 +77,7 @@ class ReferenceNode:
     """A node with the samples that have arrived so far. An unscored node only trains `central`.
 
     `pre_drift_row_count` is the number of samples that had arrived when the site began to change, if it has.
+    `moves` and `declared_moves` are results of `SampleSource.list_moves`.
     """
 
     config: NodeConfig
@@ -84,13 +85,17 @@ class ReferenceNode:
     evaluation: Evaluation
     is_scored: bool = True
     pre_drift_row_count: int | None = None
+    moves: Sequence[int] = ()
+    declared_moves: Sequence[int] = ()
 
     @cached_property
     def digest(self) -> bytes:
         """A digest of all that is particular to the node."""
         config = self.config
         fields = (config.id, config.sensors, config.tasks, config.adapters, self.is_scored, self.pre_drift_row_count)
-        digest = hashlib.sha256(msgspec.json.encode(fields) + self.evaluation.compute_digest())
+        digest = hashlib.sha256(
+            msgspec.json.encode((*fields, self.moves, self.declared_moves)) + self.evaluation.compute_digest()
+        )
         for name, values in sorted({**self.samples.inputs, **self.samples.labels}.items()):
             digest.update(f"{name}{values.shape}{values.dtype}".encode())
             digest.update(values.tobytes())
@@ -262,18 +267,32 @@ def _train_plain(job: _Job, selector: _Selector) -> None:
         selector.offer_candidate(model.predict_tasks)
 
 
+def align_samples(
+    config: NodeConfig,
+    encoders: Mapping[str, FloatArray],
+    fusion: FloatArray,
+    samples: SampleBatch,
+    moves: Sequence[int],
+) -> SampleBatch:
+    """Return `samples` with the labels of a node to which a move was declared before each of the rows `moves`."""
+    if not moves:
+        return samples
+    labels, periods = dict(samples.labels), np.searchsorted(moves, np.arange(len(samples)), side="right")
+    for name, (rows, values, _) in compute_task_features(config, encoders, fusion, samples).items():
+        task = get_tasks(config)[name]
+        features = scale_task_features(task, values).numpy()
+        if rotations := task.estimate_rotations(features, labels[name][rows], periods[rows], len(moves)):
+            labels[name] = rotations.align_labels(labels[name], periods)
+    return SampleBatch(samples.inputs, labels)
+
+
 def _train_product(job: _Job, selector: _Selector) -> None:
     nodes = job.nodes
 
     def correct_samples(model: pooled.PooledModel, index: int) -> SampleBatch:
         node = nodes[index]
-        if node.pre_drift_row_count is None:
-            return node.samples
-        task_features = compute_task_features(node.config, model.encoders, model.fusions[index], node.samples)
-        prior = RotationPrior({node.pre_drift_row_count: 1.0} if job.system == "central" else {})
-        return estimate_correction(get_tasks(node.config), task_features, node.samples, prior).relabel_samples(
-            node.samples
-        )
+        moves = node.moves if job.system == "central" else node.declared_moves
+        return align_samples(node.config, model.encoders, model.fusions[index], node.samples, moves)
 
     @lru_cache(maxsize=1)  # A node's folds follow each other.
     def fit_node_model(model: pooled.PooledModel, round_count: int, index: int) -> ModelState:

@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.config.site_changes import SiteChange
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.testbed.city import City
 from sheafmesh.testbed.input_shifts import shift_batch
@@ -94,6 +95,13 @@ class SampleSource(ABC):
     def get_pre_drift_sample_count(self, index: int, time: float) -> int | None:
         """Return the number of samples from before the node's first drift, or None if none has begun by `time`."""
         return None
+
+    def list_moves(self, index: int, time: float, is_declared: bool = True) -> list[int]:
+        """Return the number of samples before each move of the node's antenna that has begun by `time`, ascending.
+
+        The moves are those that the node is told of, or without `is_declared` those of every drift.
+        """
+        return []
 
     def get_sample_range(self, index: int, round_number: int) -> range:
         """Return the numbers of the samples of one round."""
@@ -176,6 +184,11 @@ class SampleSource(ABC):
             return batch
         sensor = self._city.nodes[index].sensors[0]
         return replace(batch, inputs={**batch.inputs, sensor: np.full(batch.inputs[sensor].shape, np.nan, np.float32)})
+
+
+def describe_move(sample_count: int) -> SiteChange:
+    """Return the declaration of the move that follows a node's first `sample_count` samples."""
+    return SiteChange(id=f"after-{sample_count}", kind="antenna", time=0)
 
 
 def concatenate_batches(batches: Sequence[SampleBatch]) -> SampleBatch:

@@ -104,6 +104,7 @@ class Event(Section, frozen=True, kw_only=True):
     sensor: str | None = None
     offset: Finite = 0.0
     noise: NonNegative = 0.0
+    is_declared: bool = False
 
     def __post_init__(self) -> None:
         _validate_range("round_range", self.round_range)
@@ -111,6 +112,8 @@ class Event(Section, frozen=True, kw_only=True):
             raise ValueError(f"kind = {self.kind!r} takes no fraction, but fraction = {self.fraction}")
         if self.role is not None and self.kind != "faulty_compute":
             raise ValueError(f"kind = {self.kind!r} takes no role, but role = {self.role!r}")
+        if self.is_declared and self.kind != "drift":
+            raise ValueError(f"kind = {self.kind!r} cannot be declared, but is_declared = true")
         if self.kind != "input_shift":
             if not self.targets:
                 raise ValueError(f"kind = {self.kind!r} needs targets")

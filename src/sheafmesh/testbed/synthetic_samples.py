@@ -17,6 +17,7 @@ from sheafmesh.testbed.seeding import derive_rng, derive_seed
 from sheafmesh.testbed.sites import create_rng
 
 VALIDATION_SAMPLE_COUNT = 500
+MAX_MOVE_COUNT = 8  # A gradual drift is declared as up to this many moves.
 
 
 @dataclass(frozen=True)
@@ -62,6 +63,14 @@ class SyntheticSamples(SampleSource):
     def get_pre_drift_sample_count(self, index: int, time: float) -> int | None:
         start_time = min((event.start_time for _, event in self._drifts.get(index, ())), default=time)
         return self.get_sample_count(index, int(start_time)) if start_time < time else None
+
+    def list_moves(self, index: int, time: float, is_declared: bool = True) -> list[int]:
+        counts = set()
+        for _, event in self._drifts.get(index, ()):
+            rounds = np.linspace(*event.round_range, MAX_MOVE_COUNT).round().astype(int).tolist()
+            if event.is_declared or not is_declared:
+                counts |= {self.get_sample_count(index, number) for number in rounds if number < time}
+        return sorted(counts - {0})
 
     def _get_unshifted_evaluation(self, config: NodeConfig, time: float) -> SyntheticEvaluation:
         return SyntheticEvaluation(config, self.get_site(self._city.index_by_id[config.id], time), self._scenario.seed)

@@ -29,6 +29,7 @@ from sheafmesh.data.readings import select_example_readings
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.migrations.models import upgrade_checkpoint
+from sheafmesh.migrations.site_changes import list_inferred_changes
 from sheafmesh.mixture.records import PINNED_RECORD
 from sheafmesh.model.scheduling import ThreadScheduler
 from sheafmesh.model.state import UpdateResult
@@ -48,6 +49,7 @@ from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.daemon.record_file import RecordFile, get_external_path
 from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
 from sheafmesh.runtime.daemon.reverts import RevertRequest, add_revert_order, list_restore_points
+from sheafmesh.runtime.daemon.site_changes import SiteChangeKeeper
 from sheafmesh.runtime.daemon.slot_file import SlotFile
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.daemon.weights_copies import update_weights_copies
@@ -141,6 +143,12 @@ class NodeDriver:
             definitions = list_definitions(checkpoint.records) if checkpoint else []
             definitions.append(describe_model(config, compute_encoder_digests(config.fleet)))
             update_weights_copies(config, definitions, self._archive.list_definitions)
+            self.site_changes = SiteChangeKeeper(
+                config,
+                store,
+                lambda: list_inferred_changes(config, checkpoint, samples, store),
+                self.run_on_storage_thread,
+            )
             boot_id = os.urandom(BOOT_ID_BYTES)
             logger.info("node %s boots, and sends nothing for one round", config.id)
             self.node = Node(
@@ -160,6 +168,7 @@ class NodeDriver:
                 not (predecessor and predecessor.served and predecessor.served.pinned_round is None)
                 and store.manifest.fitted_withdrawn_count < store.manifest.withdrawn_sample_count,
             )
+            self.node.site_changes = self.site_changes.located_changes
             self.node.restore_slots(self._slot_file.read_slots())
             keep_replaced_definition(config, checkpoint.records if checkpoint else {})
             if config.validation_file is not None:
@@ -670,6 +679,8 @@ class NodeDriver:
             self._resume_erasure()
             await self._archive_model(withdrawn_count)
             await self.run_on_storage_thread(release_free_memory)
+            await self.site_changes.refresh_changes(self.node.control.distributor.manifest)
+            self.node.site_changes = self.site_changes.located_changes
 
     async def _archive_model(self, withdrawn_count: int | None) -> None:
         """Save the served model if it is due. `withdrawn_count` is that at the start of its job, if it had one."""

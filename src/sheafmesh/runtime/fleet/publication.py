@@ -3,7 +3,8 @@
 Invariants: no version is signed twice, and a command builds only on a manifest that a node has confirmed.
 """
 
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -11,7 +12,16 @@ from msgspec.structs import replace
 
 from sheafmesh.config import InputError, prefix_input_errors
 from sheafmesh.config.loading import load_fleet_definition
-from sheafmesh.control.manifest import FleetManifest, FleetRevision, SignedManifest, sign_manifest, verify_document
+from sheafmesh.config.site_changes import MAX_SITE_CHANGE_COUNT, SiteChange
+from sheafmesh.control.manifest import (
+    FleetManifest,
+    FleetRevision,
+    PublishedSiteChange,
+    SignedManifest,
+    compute_node_tag,
+    sign_manifest,
+    verify_document,
+)
 from sheafmesh.migrations.fleets import upgrade_fleet
 from sheafmesh.model.encoders import verify_declarations
 from sheafmesh.runtime.client import NodeRequestError
@@ -111,6 +121,50 @@ def end_canary(directory: Path, client: ControlClient, is_promoted: bool) -> Sig
         if not is_promoted:
             publication.nodes.write_stable_adapters(aborted)
         return signed
+
+
+def publish_site_change(
+    directory: Path, client: ControlClient, change: SiteChange, groups: Sequence[str] = ()
+) -> SignedManifest:
+    """Declare `change` for the nodes of `groups`, or for all. It replaces a published one with its id."""
+    change.verify_time(time.time())
+
+    def add_change(previous: FleetManifest) -> list[PublishedSiteChange]:
+        change.verify_sensor({sensor: None for revision in previous.list_revisions() for sensor in revision.logs})
+        node_ids = _resolve_groups(directory, groups)[1] if groups else []
+        others = [item for item in previous.site_changes if item.change.id != change.id]
+        if len(others) >= MAX_SITE_CHANGE_COUNT:
+            raise InputError(f"the manifest has {len(others)} declarations, which is the limit; withdraw the oldest")
+        return [*others, PublishedSiteChange(change, b"".join(map(compute_node_tag, node_ids)))]
+
+    return _replace_site_changes(directory, client, add_change)
+
+
+def withdraw_site_change(directory: Path, client: ControlClient, change_id: str) -> SignedManifest:
+    """Publish the latest manifest without the declaration `change_id`."""
+
+    def remove_change(previous: FleetManifest) -> list[PublishedSiteChange]:
+        change_ids = [item.change.id for item in previous.site_changes]
+        if change_id not in change_ids:
+            raise InputError(
+                f"the manifest does not declare {change_id!r:.80}, but {', '.join(change_ids) or 'nothing'}"
+            )
+        return [item for item in previous.site_changes if item.change.id != change_id]
+
+    return _replace_site_changes(directory, client, remove_change)
+
+
+def _replace_site_changes(
+    directory: Path, client: ControlClient, list_changes: Callable[[FleetManifest], list[PublishedSiteChange]]
+) -> SignedManifest:
+    """All else stays as in the latest manifest, so this publishes no edit of `fleet.toml`."""
+    with _open_publication(directory, client) as publication:
+        if (previous := _decode_manifest(publication.latest)) is None:
+            raise InputError(f"the fleet has no manifest yet; run `sheafmesh publish {directory} --via CONFIG` first")
+        manifest = replace(previous, site_changes=tuple(list_changes(previous)))
+        publication.keep_base_manifest()
+        publication.nodes.restore_lost_keys(publication.get_own_manifest(), previous)
+        return publication.send_manifest(manifest, previous)
 
 
 class _Publication:

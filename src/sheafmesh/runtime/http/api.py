@@ -21,6 +21,7 @@ from sheafmesh.runtime.http.middleware import (
 )
 from sheafmesh.runtime.http.model_routes import ModelRoutes
 from sheafmesh.runtime.http.sample_routes import SampleRoutes
+from sheafmesh.runtime.http.site_routes import SiteRoutes
 from sheafmesh.runtime.server.metrics import CONTENT_TYPE
 
 MAX_PENDING_WRITES = 64
@@ -39,6 +40,7 @@ def list_management_routes(driver: NodeDriver, publisher: ModelPublisher) -> lis
     samples = SampleRoutes(driver, management.get_write_slot)
     feedback = FeedbackRoutes(driver, management.get_write_slot)
     models = ModelRoutes(driver, management.get_write_slot, publisher)
+    site = SiteRoutes(driver, management.get_write_slot)
     return [
         web.get("/v1/status", management.get_status, name="status"),
         web.post("/v1/samples", samples.add_samples, name="samples"),
@@ -55,6 +57,9 @@ def list_management_routes(driver: NodeDriver, publisher: ModelPublisher) -> lis
         web.post("/v1/models/promote", models.finish_rollout, name="models.promote"),
         web.get("/v1/models/restore-points", models.list_restore_points, name="models.restore_points"),
         web.post("/v1/models/revert", models.add_revert_order, name="models.revert"),
+        web.get("/v1/site-changes", site.list_changes, name="site-changes.list"),
+        web.put("/v1/site-changes/{id}", site.declare_change, name="site-changes.declare"),
+        web.delete("/v1/site-changes/{id}", site.withdraw_change, name="site-changes.withdraw"),
         web.get("/v1/peers", management.get_peers, name="peers.get"),
         web.put("/v1/peers", management.set_peers, name="peers.put"),
         web.get("/v1/revocations", management.get_revocations, name="revocations.get"),

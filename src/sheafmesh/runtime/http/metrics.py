@@ -72,6 +72,7 @@ class NodeMetrics(Collector):
             ("live_score_margin", "Its 95% margin of error.", status.live_score_margin),
             ("live_score_drop", "Largest significant drop of a task's live score.", status.live_score_drop),
             ("input_shift", "1 if the newest labelled readings are unlike the others.", status.has_input_shift),
+            ("suspected_move", "1 if the labels show an undeclared move.", status.site.suspected_move is not None),
             ("held_out_score", "Score on the node's held-out labels.", status.held_out_score),
             ("held_out_score_margin", "Its 95% margin of error.", status.held_out_score_margin),
             ("mesh_gain", "Held-out score minus that of training alone.", gain.points if gain else None),

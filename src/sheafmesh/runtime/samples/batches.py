@@ -193,8 +193,13 @@ def format_time(value: float | None) -> float | str | None:
     return datetime.fromtimestamp(min(value, _MAX_UNIX_SECONDS), UTC).isoformat()
 
 
+def parse_time(name: str, value: float | str) -> float:
+    """Return the Unix seconds of a time that `build_selection` accepts. An `InputError` names the field `name`."""
+    return _parse_seconds(name, str(value).strip())
+
+
 def _parse_time(name: str, value: float | str | None) -> float | None:
-    return None if value is None else _ParsedTime(_parse_seconds(name, str(value).strip()))
+    return None if value is None else _ParsedTime(parse_time(name, value))
 
 
 def _parse_seconds(name: str, text: str) -> float:

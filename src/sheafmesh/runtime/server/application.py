@@ -44,7 +44,7 @@ logger = logging.getLogger(__name__)
 SHUTDOWN_TIMEOUT_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 0.25
 # The first part of a path under /v1, which is also its label in the metrics.
-MANAGEMENT_RESOURCES = ("status", "models", "peers", "revocations", "mesh", "manifest")
+MANAGEMENT_RESOURCES = ("status", "models", "peers", "revocations", "mesh", "manifest", "site-changes")
 
 
 class Server:

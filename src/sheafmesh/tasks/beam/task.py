@@ -9,11 +9,12 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks.base import SCORE_METRIC, CorrectedLabels, LabelHistory, Metrics, Task
+from sheafmesh.tasks.base import SCORE_METRIC, Metrics, Task
 from sheafmesh.tasks.beam.completion import complete_powers
-from sheafmesh.tasks.beam.correction import correct_beam_labels
+from sheafmesh.tasks.beam.experts import BeamExperts
+from sheafmesh.tasks.beam.ordering import estimate_beam_order
+from sheafmesh.tasks.beam.rotation import BeamRotations, estimate_rotations
 from sheafmesh.tasks.beam.stalk import BeamStalk
-from sheafmesh.tasks.drift.reports import RotationPrior
 from sheafmesh.tasks.features import partition_features
 from sheafmesh.tasks.labels import check_values, convert_indices, convert_to_matrix
 
@@ -38,9 +39,8 @@ class BeamTask(Task):
     `beam_count` 0 stands for the node's own. With `power_unit` "sign", a row with no positive value is in dB.
     "auto" also refuses positive rows that may be in either unit.
 
-    `is_numbered_by_angle` declares what index labels cannot show. 5 to 8 of them then correct a rotation, or 4 to 6
-    after a report, in place of 6 to 12 or more. It is off because a shift ruins the labels of a grid of beams
-    (journal/bug-index-labels-need-six.md).
+    `drift_correction` turns on the local experts. With `is_numbered_by_angle`, a shift moves the labels along the
+    beams' numbers. Without it, the node recovers the order of the angles from its full sweeps, if it has any.
     """
 
     beam_count: Annotated[int, Meta(ge=0)] = 0
@@ -93,11 +93,22 @@ class BeamTask(Task):
     def get_feature_scales(self, embedding_size: int) -> FloatArray:
         return partition_features(embedding_size, favors_first_quarter=False)
 
-    def correct_labels(self, history: LabelHistory, prior: RotationPrior) -> CorrectedLabels:
-        """Follow a rotation or an obstacle, and replace faulty labels."""
-        if not self.drift_correction:
-            return CorrectedLabels(history.labels)
-        return correct_beam_labels(history, prior, self.is_numbered_by_angle)
+    def estimate_rotations(
+        self, features: FloatArray, labels: FloatArray, periods: NDArray[np.intp], move_count: int
+    ) -> BeamRotations | None:
+        if not len(rows := np.flatnonzero(~find_flat_rows(labels))):
+            return None
+        return estimate_rotations(features[rows], labels[rows], periods[rows], move_count, self._order_beams(labels))
+
+    def create_experts(self, labels: FloatArray) -> BeamExperts | None:
+        return BeamExperts(self._order_beams(labels)) if self.drift_correction else None
+
+    def _order_beams(self, labels: FloatArray) -> NDArray[np.intp]:
+        order = np.arange(self.beam_count)
+        is_full_sweep = ~np.isnan(labels).any(axis=1) & (np.count_nonzero(labels, axis=1) > 1)
+        if self.is_numbered_by_angle or not is_full_sweep.any():
+            return order
+        return estimate_beam_order(labels[is_full_sweep].astype(np.float64), order)
 
     def create_label_stalk(self) -> BeamStalk:
         return BeamStalk()
@@ -173,6 +184,6 @@ def choose_exponent(labels: FloatArray) -> float:
 
 
 def _normalize_powers(labels: FloatArray, exponent: float) -> FloatArray:
-    """Drift correction leaves powers outside 0 to 1. The floor keeps the power of `exponent` from being subnormal."""
+    """The floor keeps the power of `exponent` from being subnormal."""
     ratios = labels / labels.max(axis=1, keepdims=True).clip(min=1e-30)
     return np.asarray(ratios.clip(min=MIN_POWER_RATIO ** (1 / exponent)))

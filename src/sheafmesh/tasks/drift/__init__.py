@@ -1,1 +1,1 @@
-"""Correction of old labels after a site has changed."""
+"""Sites that change: the effect of declared moves of the antenna, and the local experts for undeclared changes."""

@@ -18,6 +18,7 @@ from sheafmesh.storage.types import AppliedUpdate
 from sheafmesh.testbed.cluster.recording import BackgroundRecorder
 from sheafmesh.testbed.cluster.shard import Shard
 from sheafmesh.testbed.record.recorder import Recorder
+from sheafmesh.testbed.samples import describe_move
 from sheafmesh.testbed.seeding import derive_rng
 
 RETRY_INTERVAL_SECONDS = 0.1
@@ -70,6 +71,9 @@ class NodeAgent:
                     await self._send_until_accepted("POST", "/v1/samples", body)
                     time = shard.get_time()
                     self._recorder.submit_call(Recorder.record_acknowledged_samples, self._id, time, numbers[rows])
+                if numbers.start in samples.list_moves(self._index, round_number):
+                    body = msgspec.json.encode({"kind": "antenna", "first_sample_id": numbers.start})
+                    await self._send_until_accepted("PUT", f"/v1/site-changes/{describe_move(numbers.start).id}", body)
             self._next_sample_round += 1
 
     async def supply_peers(self, known_peers: tuple[Peer, ...] | None) -> None:

@@ -84,6 +84,8 @@ def train_references(
                     evaluation=samples.get_evaluation(config, round_number),
                     is_scored=index in schedule.scored_weights,
                     pre_drift_row_count=samples.get_pre_drift_sample_count(index, round_number),
+                    moves=samples.list_moves(index, round_number, is_declared=False),
+                    declared_moves=samples.list_moves(index, round_number),
                 )
             )
     weights = {deployment.node_ids[index]: weight for index, weight in schedule.scored_weights.items()}

@@ -12,6 +12,7 @@ from enum import StrEnum
 from functools import partial
 from typing import Protocol, TypeVar
 
+from sheafmesh.data.declared_changes import LocatedChange
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.mesh.blobs import MemoryBlobStore
 from sheafmesh.mesh.revocation import Revocation
@@ -25,6 +26,7 @@ from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import Commit, SampleBatch
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.faulty_compute import inject_faulty_compute
+from sheafmesh.testbed.samples import describe_move
 from sheafmesh.testbed.seeding import derive_seed
 from sheafmesh.testbed.simulator.observer import Observer
 from sheafmesh.testbed.simulator.timing import Timing
@@ -390,6 +392,11 @@ class Host:
                     node.add_samples(receipt.added)
                 self._environment.observer.observe_acknowledgement(self, time, numbers)
             self._next_sample_round += 1
+        node.site_changes = [
+            LocatedChange(describe_move(count), sequence + 1)
+            for count in samples.list_moves(self.index, self._next_sample_round - 1)
+            if (sequence := self.store.find_last_sequence([str(count - 1)])) is not None
+        ]
 
     def _check_crash(self, point: CrashPoint) -> None:
         if self.crash_point is point:

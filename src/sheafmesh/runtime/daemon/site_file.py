@@ -1,0 +1,101 @@
+"""The file with a node's declared changes of its site, and their positions among its samples.
+
+One copy survives a wipe or a restore of the data directory, and the other is in each backup. The later revision counts.
+"""
+
+import logging
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from sheafmesh.config import NodeConfig, Section
+from sheafmesh.config.site_changes import SiteChange
+from sheafmesh.data.declared_changes import LocatedChange
+from sheafmesh.runtime.daemon.record_file import get_external_path
+from sheafmesh.storage.errors import select_error_type
+from sheafmesh.storage.files import PRIVATE_MODE, replace_file, sync_path
+from sheafmesh.storage.reader import StoreReader, describe_owner
+
+SITE_CHANGES_FILENAME = "site-changes.json"
+# A declaration names this many samples before it, so that it still finds one after some deletions and a wipe.
+ANCHOR_COUNT = 8
+
+_logger = logging.getLogger(__name__)
+
+
+class Declaration(Section, frozen=True, kw_only=True, omit_defaults=True):
+    """`change` follows the samples of `previous_sample_ids`, oldest first. Without any, the times of arrival decide.
+
+    The ids outlast a wipe, after which all samples have a new time of arrival. It `is_published` in a manifest.
+    """
+
+    change: SiteChange
+    previous_sample_ids: tuple[str, ...] = ()
+    is_published: bool = False
+
+
+class SiteDocument(Section, frozen=True, kw_only=True):
+    """The content of the file. `owner` is the result of `describe_owner`."""
+
+    owner: str
+    revision: int
+    declarations: tuple[Declaration, ...]
+
+
+def create_declaration(
+    store: StoreReader, change: SiteChange, first_sequence: int | None = None, is_published: bool = False
+) -> Declaration:
+    """Place `change` before the sample `first_sequence`, or by default at its time."""
+    first_sequence = store.find_sequence_after(change.time) if first_sequence is None else first_sequence
+    sample_ids = tuple(store.list_previous_ids(first_sequence, ANCHOR_COUNT))
+    return Declaration(change=change, previous_sample_ids=sample_ids, is_published=is_published)
+
+
+def locate_declaration(
+    store: StoreReader, declaration: Declaration, sequences_by_time: dict[float, int]
+) -> LocatedChange:
+    """`sequences_by_time` caches the query by time, which reads the whole table."""
+    change = declaration.change
+    if (sequence := store.find_last_sequence(declaration.previous_sample_ids)) is not None:
+        return LocatedChange(change, sequence + 1)
+    if change.time not in sequences_by_time:
+        sequences_by_time[change.time] = store.find_sequence_after(change.time)
+    return LocatedChange(change, sequences_by_time[change.time])
+
+
+def load_site_changes(config: NodeConfig, store: StoreReader) -> list[LocatedChange]:
+    """Return the node's declared changes, without any write."""
+    latest = select_latest_document([read_document(config, path) for path in list_copy_paths(config)])
+    return [locate_declaration(store, item, {}) for item in (latest.declarations if latest else ())]
+
+
+def list_copy_paths(config: NodeConfig) -> list[Path]:
+    """Return the copy beside `identity_file`, and that in the data directory."""
+    return [get_external_path(config, SITE_CHANGES_FILENAME), Path(config.data_directory, SITE_CHANGES_FILENAME)]
+
+
+def select_latest_document(documents: Sequence[SiteDocument | None]) -> SiteDocument | None:
+    """Take the results of `read_document`."""
+    return max(filter(None, documents), key=lambda item: item.revision, default=None)
+
+
+def read_document(config: NodeConfig, path: Path) -> SiteDocument | None:
+    """Return None if the copy is missing, unusable, or that of an earlier node on this machine."""
+    try:
+        document = msgspec.json.decode(path.read_bytes(), type=SiteDocument)
+    except FileNotFoundError:
+        return None
+    except (OSError, ValueError) as error:
+        _logger.error("%s is unusable, so only its other copy declares changes of the site: %s", path, error)
+        return None
+    return document if document.owner == describe_owner(config) else None
+
+
+def write_document(path: Path, document: SiteDocument) -> None:
+    """Replace one copy durably, or raise `StorageError`."""
+    try:
+        replace_file(path, msgspec.json.format(msgspec.json.encode(document)) + b"\n", PRIVATE_MODE)
+        sync_path(path.parent)
+    except OSError as error:
+        raise select_error_type(error)(f"cannot write {path}: {error.strerror}") from error

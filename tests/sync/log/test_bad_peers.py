@@ -35,7 +35,7 @@ VALID_PAYLOADS = [
         SumRequest(LOG_ID, 7, Span((Kind.SUM, 7, 0)), True),
         Release(LOG_ID, 7),
         RouteQuery(LOG_ID, NAME, (b"link",), 3),
-        Route(LOG_ID, NAME, 5, b"path", 1, False),
+        Route(LOG_ID, NAME, 5, b"path", False),
         Rejection(LOG_ID, 7),
     )
 ]

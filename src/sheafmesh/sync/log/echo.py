@@ -39,7 +39,7 @@ from sheafmesh.sync.log.messages import (
 from sheafmesh.sync.log.parameters import FLOOD, ROUTES, STEP, SUMS
 from sheafmesh.sync.log.route import Router
 from sheafmesh.sync.log.schedule import compute_send_times
-from sheafmesh.sync.log.state import FloodPosition, LogState
+from sheafmesh.sync.log.state import FloodPosition, LogState, Role
 from sheafmesh.sync.log.store import ObjectStore, put_item
 from sheafmesh.sync.log.sums import Accumulator, Part, is_on_branch
 from sheafmesh.sync.log.survey import SurveyBuffer
@@ -144,6 +144,8 @@ class Echo:
 
     def run_due_work(self, is_contribution_pending: bool, time: float) -> float:
         """Send what is due, and return when to call again."""
+        if self._state.role is Role.SUCCESSOR:
+            self.router.start_wave(time)
         if time >= self.router.wave_time:
             self.router.forward_wave(time)
         send_time = self._send_sums(is_contribution_pending, time) if self._is_sending else inf
@@ -197,7 +199,8 @@ class Echo:
     def receive_route(self, peer_id: str, route: Route, time: float) -> None:
         """Take a reply or a wave. A wave can overtake its entry."""
         if route.head_hash != self._position.head.hash:
-            put_item(self._early_routes, peer_id, route, FLOOD.max_neighbor_count)
+            if not route.is_reply:
+                put_item(self._early_routes, peer_id, route, FLOOD.max_neighbor_count)
             return
         self._retry_time = min(self._retry_time, self.router.receive_route(peer_id, route, time))
         if self._position.head.fields.successor is not None and not self._has_sent:

@@ -64,7 +64,7 @@ class Holder(Participant):
         self._sequencer.restart_timeout(time)
 
     def run_due_work(self, time: float) -> None:
-        self._sequencer.run_due_work(time)
+        self._sequencer.append_if_due(time)
         deadline = self._relay.echo.deadline
         self._contribution_time = self._contributor.add_initial_update(self._state.position, deadline, time)
 

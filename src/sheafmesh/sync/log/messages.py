@@ -30,7 +30,6 @@ _CHUNK_INDEX_COUNT = 2**16
 MAX_SUM_COUNT = 8
 # The surveys of this many entries can be on their way to the sequencer.
 MAX_SURVEY_COUNT = 5
-MAX_WAVE_INDEX = 15
 
 ChunkIndex = Annotated[int, msgspec.Meta(ge=0, lt=_CHUNK_INDEX_COUNT)]
 # `route.py` defines paths and links.
@@ -195,7 +194,6 @@ class Route(Message, tag=21, frozen=True):
     head_hash: Hash
     path_delay: Fraction
     path: Path
-    wave_index: Annotated[int, msgspec.Meta(ge=0, le=MAX_WAVE_INDEX)]
     is_reply: bool
 
 

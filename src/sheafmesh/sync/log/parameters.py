@@ -185,9 +185,6 @@ class RouteParameters:
     max_retry_rounds: float = 0.2
     # After a handover's entry, a node waits this long for the successor's wave before it sends a query.
     wave_wait_rounds: float = 0.6
-    # The sequencer starts a route wave if the quorum is missing this long after the slot, and then at that interval.
-    wave_delay_rounds: float = 0.2
-    wave_interval_rounds: float = 0.5
     # A node passes a wave on after this fraction of the time that a sum takes on its uplink.
     wave_hold_fraction: float = 0.3
 

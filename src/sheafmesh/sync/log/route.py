@@ -6,8 +6,8 @@ neighbours' routes avoid them.
 
 - A node without such a neighbour sends a `RouteQuery`. Nodes whose routes it breaks pass it on, up to a hop limit that
   grows with each query, and the first `Route` returns along the way that the query took.
-- A *route wave* is a flood of `Route` messages from the node at which the sums end. It replaces all routes by ones
-  that avoid the failed links. So it finds the long detours, and turns the routes toward a successor.
+- The flood of an entry that names a successor leads to the old sequencer. So the successor floods `Route` messages,
+  a *route wave*, and only those give routes.
 """
 
 import zlib
@@ -16,7 +16,7 @@ from math import inf
 
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry
-from sheafmesh.sync.log.messages import MAX_WAVE_INDEX, Announcement, Route, RouteQuery
+from sheafmesh.sync.log.messages import Announcement, Route, RouteQuery
 from sheafmesh.sync.log.parameters import FLOOD, ROUTES
 from sheafmesh.sync.log.state import FloodPosition
 from sheafmesh.sync.log.store import put_item
@@ -33,13 +33,13 @@ def extend_path(node_id: str, head: Entry, path: bytes = b"") -> bytes:
 class Router:
     """One node's route for the sums of one head. `next_hop` is None where they end, and while no route is known.
 
-    `path_delay` is that of the flood, which is wave 0, or of the latest wave.
+    `path_delay` is that of the flood, or of the successor's wave.
     """
 
     def __init__(
         self, modality: int, position: FloodPosition, channel: Channel, avoided_peers: Collection[str] = ()
     ) -> None:
-        self.path_delay, self.wave_index = position.path_delay, 0
+        self.path_delay = position.path_delay
         self.wave_time = inf
         """When to call `forward_wave`."""
         self._modality = modality
@@ -48,9 +48,9 @@ class Router:
         self._avoided_peers = avoided_peers
         self._tag = position.path[:_TAG_BYTES]
         self._path, self._route_delay = position.path, position.path_delay
-        # The flood of a handover leads to the old sequencer, so only the successor's wave gives routes.
         self._is_handover = position.head.fields.successor is not None
         self._is_root = not (position.upstream or self._is_handover)
+        self._has_wave = False
         self._parent_id = next(iter(position.upstream), None) if not self._is_handover else None
         self.next_hop = None if self._parent_id in avoided_peers else self._parent_id
         self._peer_routes: dict[str, Announcement | Route] = {}
@@ -92,15 +92,16 @@ class Router:
 
         A negative `max_hop_limit` stands for a sum that is worth no query.
         """
-        if self._is_handover and not self.wave_index and time < self._position.arrival_time + ROUTES.wave_wait_rounds:
-            return None, self._position.arrival_time + ROUTES.wave_wait_rounds - time
+        wave_end_time = self._position.arrival_time + ROUTES.wave_wait_rounds
+        if self._is_handover and not self._has_wave and time < wave_end_time:
+            return None, wave_end_time - time
         if max_hop_limit < 0 or self._hop_limit >= max_hop_limit:
             self._search_count = max(self._search_count, len(ROUTES.hop_limits))
         self._search_count += 1
         if self.is_exhausted:
             # An outage may end, and one hop upstream is progress even if the sum then waits for the next entry.
             retry_index = self._search_count - len(ROUTES.hop_limits) - 1
-            upstream = [self._parent_id] if self.wave_index or self._is_handover else list(self._position.upstream)
+            upstream = [self._parent_id] if self._is_handover else list(self._position.upstream)
             timeout = self._channel.compute_timeout(ROUTES.retry_backoff_steps + retry_index)
             return upstream[retry_index % len(upstream)], min(timeout, ROUTES.max_retry_rounds)
         self._send_query(min(ROUTES.hop_limits[self._search_count - 1], max_hop_limit), time)
@@ -151,10 +152,9 @@ class Router:
         return inf
 
     def start_wave(self, time: float) -> None:
-        """Make this node the end of all routes, and flood that."""
-        if self.wave_index < MAX_WAVE_INDEX:
-            self.wave_index, self._is_root, self.next_hop = self.wave_index + 1, True, None
-            self._path, self._peer_routes = self._tag, {}
+        """Make this node the end of all routes and flood that, unless it has done so."""
+        if not self._is_root:
+            self._is_root, self.next_hop, self._path = True, None, self._tag
             self.path_delay = self._route_delay = 0
             self.forward_wave(time)
 
@@ -169,13 +169,11 @@ class Router:
     def _receive_wave(self, peer_id: str, route: Route, time: float) -> float:
         """A slow node holds a wave longer, so the first to arrive has come over a fast path for sums."""
         is_usable = peer_id not in self._avoided_peers and self._get_link(peer_id) not in self._failed_links
-        if self._is_root or not is_usable or route.wave_index < self.wave_index:
+        if self._is_root or not (is_usable and self._is_handover):
             return inf
-        if route.wave_index > self.wave_index:
-            own_links = [link for link in self._failed_links if link.startswith(self._tag)]
-            self.wave_index, self._peer_routes, self._failed_links = route.wave_index, {}, own_links
+        if not self._has_wave:
+            self._has_wave, self.next_hop = True, None
             self.wave_time = time + ROUTES.wave_hold_fraction * self._channel.estimate_sum_rounds(self._position.head)
-            self.next_hop = None
         self.record_route(peer_id, route)
         is_shorter = self._channel.add_hop_delay(route.path_delay, self._position.head) < self._route_delay
         if self._tag in route.path or (self.next_hop and not (is_shorter and self.wave_time < inf)):
@@ -208,7 +206,7 @@ class Router:
 
     def _send_route(self, peer_id: str, time: float, is_reply: bool) -> None:
         head_hash = self._position.head.hash
-        route = Route(self._modality, head_hash, self._route_delay, self._path, self.wave_index, is_reply)
+        route = Route(self._modality, head_hash, self._route_delay, self._path, is_reply)
         self._channel.send_message(peer_id, route, time)
 
     def _send_query(self, hop_limit: int, time: float) -> None:

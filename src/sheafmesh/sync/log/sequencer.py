@@ -9,7 +9,7 @@ from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.election import Election
 from sheafmesh.sync.log.entry_size import compute_modality_budget_bytes
 from sheafmesh.sync.log.messages import RevertOrder, SubtreeStatistics
-from sheafmesh.sync.log.parameters import CHECKS, ELECTION, FLOOD, ROUTES, SUMS
+from sheafmesh.sync.log.parameters import CHECKS, ELECTION, FLOOD, SUMS
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.route import extend_path
 from sheafmesh.sync.log.schedule import compute_append_time
@@ -31,7 +31,6 @@ class Sequencer:
         self._order_survey_count = 0
         self._was_quarantined = False  # When it began its latest entry.
         self._remaining_poll_count = 0
-        self._wave_time = inf
         self._is_step_timed = False  # The head's times do not apply after a pause or a clock step.
         self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
         self.election = Election(config, relay.channel, relay.flood.timeout, relay.generator)
@@ -47,11 +46,10 @@ class Sequencer:
         )
 
     def get_timer(self) -> float:
-        """Return when `run_due_work` next has work."""
-        return min(self._get_append_time(), self._wave_time if self._relay.state.is_collecting else inf)
+        """Return when `append_if_due` next has work.
 
-    def _get_append_time(self) -> float:
-        """A quarantined holder first lets the others elect a sequencer, which is better placed than a successor."""
+        A quarantined holder first lets the others elect a sequencer, which is better placed than a successor.
+        """
         append_time = max(self.election.append_time, self._replaced_until)
         if self._relay.state.is_collecting and self._is_step_timed:
             head = self._relay.state.position.head
@@ -65,7 +63,7 @@ class Sequencer:
 
     def restart_timeout(self, time: float) -> None:
         """Wait for a neighbour's head before appending to this node's own chain."""
-        self._is_step_timed, self._wave_time = False, inf
+        self._is_step_timed = False
         self.election.schedule_at(time + ELECTION.boot_timeout_rounds, 1.0)
         self._relay.advance_timer(self.election.append_time)
 
@@ -78,30 +76,11 @@ class Sequencer:
         self.election.schedule_for_position(state.position, state.role is Role.SEQUENCER)
         if not state.position.is_flooded:
             self.election.schedule_at(time, 1.0)
-        fields, self._is_step_timed = state.position.head.fields, state.position.is_flooded
-        self._wave_time = time if fields.successor == state.node_id else self._get_repair_time()
+        self._is_step_timed = state.position.is_flooded
 
-    def _get_repair_time(self) -> float:
-        """Return when a missing quorum suggests that sums have no route."""
-        fields = self._relay.state.position.head.fields
-        slot_time = fields.append_time + fields.timing.slot_rounds
-        return max(fields.earliest_next_time, slot_time + ROUTES.wave_delay_rounds)
-
-    def run_due_work(self, time: float) -> None:
-        """Start a route wave, or append an entry."""
-        state = self._relay.state
-        if time >= self._wave_time and state.is_collecting:
-            is_first_wave = state.role is Role.SUCCESSOR and not self._relay.echo.router.wave_index
-            end_time = min(self._get_append_time(), state.position.head.fields.latest_next_time)
-            if is_first_wave or end_time > time + ROUTES.wave_delay_rounds:
-                self._relay.channel.port.count_event("route_waves")
-                self._relay.echo.router.start_wave(time)
-            self._wave_time = max(self._get_repair_time(), time + ROUTES.wave_interval_rounds)
-        self._append_if_due(time)
-
-    def _append_if_due(self, time: float) -> None:
+    def append_if_due(self, time: float) -> None:
         """Append an entry, or first poll for one that was lost."""
-        if time >= self._get_append_time():
+        if time >= self.get_timer():
             relay = self._relay
             backup_time = relay.state.position.timeout_start_time + ELECTION.backup_timeout_rounds
             if time < backup_time and not relay.state.is_collecting and relay.flood.is_head_extended():

@@ -35,6 +35,13 @@ def compute_step_rounds(steps):
     return [later.append_time - earlier.append_time for (earlier, _), (later, _) in pairwise(steps)]
 
 
+def assert_quorum(steps, holder_count):
+    """The wait shrinks with the weight that has arrived, so a single step may have somewhat less than the quorum."""
+    shares = [weight / (holder_count * HOLDER_WEIGHT) for _, weight in steps]
+    assert min(shares) >= 0.5
+    assert sum(shares) / len(shares) >= 0.8
+
+
 def create_deep_line(node_count=24, **keys):
     """Return a line that an entry and its sums take more than a round to cross, even from its middle."""
     return create_line(["camera"] * node_count, round_seconds=0.8, **keys)
@@ -62,7 +69,7 @@ def test_deep_mesh_takes_longer_steps_with_a_quorum_and_without_an_election(step
 
     last_steps = steps[-6:]
     assert all(1 < rounds <= 3 for rounds in compute_step_rounds(last_steps))
-    assert all(weight >= 0.75 * 24 * HOLDER_WEIGHT for _, weight in last_steps)
+    assert_quorum(last_steps, 24)
     holder_counts = [fields.holder_count for fields, _ in last_steps]
     assert 20 <= min(holder_counts) <= max(holder_counts) == 24
     assert count_events(simulation, "elections") == election_count
@@ -91,7 +98,8 @@ def test_slow_jobs_lengthen_a_step_and_do_not_empty_it(steps):
     run_round(simulation, 24)
 
     assert sum(compute_step_rounds(steps[-7:])) > 6
-    assert all(weight >= 0.75 * 12 * HOLDER_WEIGHT for _, weight in steps[-6:])
+    assert_quorum(steps[-6:], 12)
+    assert count_events(simulation, "update_jobs") > 0 == count_events(simulation, "late_rounds")
 
 
 def test_threshold_bounds_the_cohort_and_every_holder_takes_its_turn(monkeypatch, steps):

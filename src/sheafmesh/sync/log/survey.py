@@ -30,7 +30,7 @@ class SurveyBuffer:
         self._head = head
         self._surveys: dict[_SurveyKey, SubtreeStatistics] = {}
         self._new_parts: dict[_SurveyKey, SubtreeStatistics] = {}  # Since the last `take_surveys` or `choose_survey`.
-        self._late_key: _SurveyKey | None = None  # The last choice, if that had grown and was not the head's.
+        self._kept_key: _SurveyKey | None = None  # The last choice, if it may serve again.
         self.holder_count = 0
         """The number of reports in the fullest survey."""
 
@@ -68,7 +68,7 @@ class SurveyBuffer:
 
         The counts are those of the latest survey that is nearly the fullest, among those that have grown since the last
         call. That is the head's in a shallow mesh, also just after a partition, and an earlier entry's in a deep one.
-        Late parts arrive irregularly, so an earlier entry's survey also serves for one further entry. The requests of
+        Late parts arrive irregularly, so in a deep mesh a survey also serves for one further entry. The requests of
         the holders and relays are those of all new parts.
         """
         new_parts, self._new_parts = self._new_parts, {}
@@ -76,12 +76,13 @@ class SurveyBuffer:
         for (_, term_id), part in new_parts.items():
             # A score as a successor holds only for the sequencer of its own term.
             latest = latest.merge(part if term_id == self._head.term_id else replace(part, best_holder=None))
-        keys = [key for key in self._surveys if key in new_parts or key == self._late_key]
+        keys = [key for key in self._surveys if key in new_parts or key == self._kept_key]
         if not keys:
             return SubtreeStatistics()
         min_holder_count = SUMS.min_survey_fraction * max(self._surveys[key].holder_count for key in keys)
         key = max(key for key in keys if self._surveys[key].holder_count >= min_holder_count)
-        self._late_key = key if key in new_parts and key[0] < self._head.index else None
+        is_deep = key[0] < self._head.index or self._head.fields.is_slow
+        self._kept_key = key if key in new_parts and is_deep else None
         chosen = self._surveys[key]
         return replace(
             latest,

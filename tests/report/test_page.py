@@ -60,7 +60,7 @@ def test_the_page_shows_the_curves_the_map_and_each_verdict(tmp_path, open_repor
 
     expect(page.locator("#verdict")).to_have_text("failed")
     expect(page.locator(".figure.failed > span:first-child")).to_have_text(["Most bytes in a round", "Violations"])
-    expect(page.locator("#promises tbody tr")).to_have_count(10)
+    expect(page.locator("#promises tbody tr")).to_have_count(11)
     expect(page.locator("#promises tr:has(.failed) td:nth-child(2)")).to_have_text(["budget", "availability"])
     for section, line_count in {"learning": 3, "disagreement": 2, "traffic": 4, "latency": 3}.items():
         expect(page.locator(f"#{section} polyline")).to_have_count(line_count)

@@ -33,7 +33,7 @@ The first five rows are a line of three camera holders for 29 rounds, which take
 | Freeze the garbage collector | It takes 1% of the time. | No |
 | No kernel heads | 10.1 s | No |
 | Keep the first heads, with 32 centres and no `local` | 6.9 s | As part of the next row |
-| The same with three local steps: `reduced_training` | The listed tests that ran both ways fell from 39 to 13 core-minutes. | Yes |
+| The same with three local steps: `reduced_training` | The listed tests that ran both ways fell from 36 to 13 core-minutes. | Yes |
 | Further seeds and cases in `make release-check` | About 90 core-minutes less, partly estimated from the other cases of each function. | Yes |
 | One trained lone node of each kind for all workers | Each worker had trained its own, for up to 25 s. A test's results are unchanged. | Yes |
 | Longest unit first, on 32 workers | Work stealing could start a test of 350 s last. | Yes |
@@ -46,6 +46,7 @@ The first five rows are a line of three camera holders for 29 rounds, which take
 The first version kept the reliability of a node's first fit, which is on untrained encoders. Its labels then had little weight and its log little evidence,
 and about 20 tests of forks, deletions and readiness failed. With a reliability of 1, the 12 of them that were repeated passed. A prediction fails a marked test,
 so that no test can score such a model by mistake. Tests of faulty nodes and of masked labels keep full training, since their subject is the quality of updates.
+A few others fail with it, and are not listed.
 `make release-check` runs every test with full training.
 
 ### What moved to the release check
@@ -62,8 +63,15 @@ so that no test can score such a model by mistake. Tests of faulty nodes and of 
 | A draft that a new holder has promoted | The same for an earlier holder |
 | The mean of 12 seeds in which a node without a privacy budget learns as well as alone (216 s) | `test_candidates.py` and `test_unexplained_site.py` compare with training alone, with wider limits. |
 
+## Result
+
+The tests that CI runs sum to about 265 core-minutes: 99 in `tests/node`, 41 in `tests/sync`, 36 in `tests/simulator`, 18 in `tests/model` and 16 in `tests/tasks`.
+That sum combines partial runs at several commits, and undercounts the tests that wait for real processes. With the installation and the collection, it implies
+10 to 11 minutes on 32 cores. It misses the aim of 230, and the whole of `.ci/run` has not been timed.
+
 ## Next steps
 
+- Time `.ci/run` on 32 idle cores. Tests of real processes no longer have eight spare cores, so look for timeouts among them.
 - About 30 tests start from the same 30 rounds of `test_rollout.Fleet`, which take 27 s, and about 20 from one pair in `test_slots.py`. A simulation holds closures,
   SQLite connections and keys, so it cannot be pickled. Forking each test from a trained fleet would save about 10 core-minutes, and was not built.
 - `BeamTask.compute_metrics` sorts all beams for the best three, which is 3.5% of the time. Three passes of `argmax` would do.

@@ -94,3 +94,12 @@ With it, the three planted bugs were missed there too.
 | --- | --- | --- |
 | 35 of `tests/compatibility` | The stored ids and tombstones are digests of the rows, which the tests regenerated with `np.exp`. | The arrays are stored. The other hashes in fixtures are of replayed logs, whose arithmetic is exact, and pass with these kernels. |
 | `test_correction_that_does_not_reach_the_trainer_is_found`, `test_loss_long_after_a_promotion_is_found` | The planted bug left 1,500 random labels beside 500 correct ones. Random labels add noise, but do not move the best beam. The kernel head on the readings got a weight of 0.6 with AVX-512 and 0.25 without, and the node lost 12 or 3 points, against the checker's limit of 6.5. | The wrong labels are those of the mirrored beams. The bug costs 43 to 46 points with both sets of kernels, and the controls pass. The earlier controls with random labels are a test of their own. |
+
+About half of the tests then ran with these kernels, at several commits of 0.6.0: `tests/compatibility`, most of `tests/simulator`, the tests with reduced training, a quarter of the others in `tests/node`,
+and much of `tests/data` and `tests/model`. The other settings and `--perturb-weights` were not repeated. Two tests failed at f19bf100 and passed at later commits with the same kernels,
+so their margins are probably too small. They are unchanged.
+
+| test | result at f19bf100 | limit |
+| --- | --- | --- |
+| `test_wiped_node_rebuilds_the_stepped_weights_of_its_members_and_its_current_model` | An error ratio of 0.82 for the current model | 0.7 |
+| `test_small_holders_stop_answering_from_deleted_labels_if_the_log_loses_their_site` | A loss of 9 points | 7 |

@@ -96,8 +96,8 @@ With it, the three planted bugs were missed there too.
 | `test_correction_that_does_not_reach_the_trainer_is_found`, `test_loss_long_after_a_promotion_is_found` | The planted bug left 1,500 random labels beside 500 correct ones. Random labels add noise, but do not move the best beam. The kernel head on the readings got a weight of 0.6 with AVX-512 and 0.25 without, and the node lost 12 or 3 points, against the checker's limit of 6.5. | The wrong labels are those of the mirrored beams. The bug costs 43 to 46 points with both sets of kernels, and the controls pass. The earlier controls with random labels are a test of their own. |
 
 About half of the tests then ran with these kernels, at several commits of 0.6.0: `tests/compatibility`, most of `tests/simulator`, the tests with reduced training, a quarter of the others in `tests/node`,
-and much of `tests/data` and `tests/model`. The other settings and `--perturb-weights` were not repeated. Two tests failed at f19bf100 and passed at later commits with the same kernels,
-so their margins are probably too small. They are unchanged.
+`tests/data`, `tests/sheaf`, `tests/mixture`, and `tests/model` without its exports. With the two other commands, only the planted lost deletion ran, and was found. Two tests failed at f19bf100 and passed at later commits with the same kernels,
+so their margins may be too small. They are unchanged. The first also passed 12 seeds of `--perturb-weights` at a7a45977.
 
 | test | result at f19bf100 | limit |
 | --- | --- | --- |

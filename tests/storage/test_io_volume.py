@@ -4,6 +4,7 @@ import numpy as np
 import psutil
 import pytest
 
+from sheafmesh.config import StorageSettings
 from sheafmesh.storage.errors import AmbiguousSampleError, CorruptStorageError
 from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
@@ -80,13 +81,17 @@ def test_large_record_is_written_about_once(tmp_path):
         assert store.load_checkpoint().records == {"heads": values[-1]}
 
 
-def test_record_is_written_about_once_under_a_stream(tmp_path):
+@pytest.mark.parametrize("sample_limit_bytes", [2**29, 10**6])
+def test_record_is_written_about_once_under_a_stream(tmp_path, sample_limit_bytes):
+    settings = StorageSettings(sample_limit_bytes=sample_limit_bytes, sample_overflow="evict_oldest")
+
     def count_stream_bytes(record_bytes):
         def write_rounds():
             for number in range(1, 25):
                 store.write_commit(Commit(number, {"heads": np.random.default_rng(number).bytes(record_bytes)}, ()))
                 for index in range(10):
-                    store.add_samples(*create_rows(100 * number + 10 * index, 10, 190))
+                    store.add_samples(*create_rows(100 * number + 10 * index, 10, 190), settings)
+            store._empty_log("PASSIVE")  # Otherwise the result depends on the round of the last checkpoint.
 
         with open_store(tmp_path / str(record_bytes)) as store:
             return count_io_bytes(write_rounds, "write_chars")

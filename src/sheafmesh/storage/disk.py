@@ -71,7 +71,8 @@ WAL_CHECKPOINT_PAGES = 512
 WAL_SIZE_LIMIT_BYTES = 2 * 2**20
 # Commits rewrite the same pages, so a log that holds several copies each to the database only once.
 WAL_COMMIT_COUNT = 8
-WAL_BYTES_PER_SAMPLE_BYTE = 2  # With the index, the manifest and partly filled pages.
+WAL_BYTES_PER_SAMPLE_BYTE = 2  # With its history, the indexes and partly filled pages.
+WAL_BYTES_PER_TRANSACTION = 12 * schema.PAGE_BYTES  # The header, the manifest and the ends of each table and index.
 MAX_WAL_CHECKPOINT_PAGES = 2**14
 # A write that fails for lack of space is retried at most this often, each time with more of the reserve in the log.
 RESERVED_RETRY_COUNT = 16
@@ -141,16 +142,15 @@ class DiskStore(Store):
             if self.manifest.needs_vacuum:
                 self._vacuum_database()
             self._cleanup = cleanup.pop_all()
-        self._committed_sample_bytes = self.manifest.sample_bytes
+        self._previous_round_manifest = self.manifest
 
     def write_commit(
         self, commit: Commit, withdrawn_count: int | None = None, pins_model: bool = False, uses_reserve: bool = False
     ) -> None:
         """Store a round. The first one, and one with `uses_reserve`, may use the reserved space."""
         commit_bytes = sum(len(value) for value in commit.records.values() if value)
-        added_bytes = max(self.manifest.sample_bytes - self._committed_sample_bytes, 0)
-        self._committed_sample_bytes = self.manifest.sample_bytes
-        self._resize_log(commit_bytes + WAL_BYTES_PER_SAMPLE_BYTE * added_bytes)
+        self._resize_log(commit_bytes + _estimate_logged_bytes(self._previous_round_manifest, self.manifest))
+        self._previous_round_manifest = self.manifest
         if uses_reserve or not self._has_committed:
             self._write_with_reserve(partial(super().write_commit, commit, withdrawn_count, pins_model))
         else:
@@ -688,6 +688,14 @@ class DiskStore(Store):
                 if self._log.get_size() > WAL_SIZE_LIMIT_BYTES and not self._uses_reserve:
                     self._empty_log()
             raise
+
+
+def _estimate_logged_bytes(earlier: schema.Manifest, later: schema.Manifest) -> int:
+    """Return what new samples have added to the write-ahead log between two manifests, whatever they have evicted."""
+    row_count = later.last_sequence - earlier.last_sequence
+    sample_bytes = row_count * later.sample_bytes // max(later.sample_count, 1)
+    transaction_count = min(later.transaction_count - earlier.transaction_count, row_count)
+    return WAL_BYTES_PER_SAMPLE_BYTE * sample_bytes + WAL_BYTES_PER_TRANSACTION * transaction_count
 
 
 def _is_last_page_truncated(path: Path) -> bool:

@@ -101,6 +101,14 @@ lay between it and the near ones. *The fullest* stayed four entries behind, whil
 The rule first bounded the cohort by the distance of the farthest surveyed holder. A partial survey is no full disc, so 3,000 of 4,600 holders passed
 in the third step. Now only a holder's own earlier report lifts its bound; that step then had about 550.
 
+## Rules that counted one step a round
+
+Three older rules assumed that a step is a round, and were wrong once a step could be longer.
+
+- **Fork choice** added evidence for each entry, so a cut-off district with quicker steps would have outranked the city. It now adds it for each round.
+- **A restarted member** waited a round, and could then contribute to the same long step again. It now skips that step.
+- **Quarantine** counted faults within a window of rounds, which long steps could never fill. The window is now in steps.
+
 ## Evidence that no contribution counts twice
 
 `tests/sync/log/test_handoff.py` runs the real sender and receiver of four nodes under random loss, reordering, copies of old datagrams, withdrawals and

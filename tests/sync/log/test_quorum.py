@@ -10,7 +10,8 @@ from sheafmesh.sync.log import builder
 from sheafmesh.sync.log.entry import EntryFields, StepTiming
 from sheafmesh.sync.log.return_times import ReturnTimes
 from sheafmesh.sync.log.schedule import choose_timing, compute_append_time
-from tests.sync.log.support import count_events, create_line, cut_link, get_encoder_statuses, run_round
+from sheafmesh.sync.log.sums import Accumulator
+from tests.sync.log.support import count_events, create_line, cut_link, get_encoder_statuses, get_relay, run_round
 
 pytestmark = pytest.mark.usefixtures("random_updates")
 
@@ -111,6 +112,44 @@ def test_threshold_bounds_the_cohort_and_every_holder_takes_its_turn(monkeypatch
     assert 8 <= sum(counts) / len(counts) <= 12
     assert max(counts) <= 20
     assert len({status.sequencer for status in get_encoder_statuses(simulation).values()}) == 1
+
+
+def test_evidence_of_long_steps_grows_as_fast_as_that_of_a_side_with_quick_steps(steps):
+    """The evidence orders the branches after a partition, and its growth is limited in both fleets."""
+    roots = []
+    for simulation in (create_deep_line(), create_line(["camera"] * 24)):
+        run_round(simulation, 16)
+        (first, _), (last, _) = next(step for step in steps if step[0].round >= 7), steps[-1]
+        growth = last.progress.scaled_evidence_root - first.progress.scaled_evidence_root
+        roots.append((last.index - first.index, growth / (last.round - first.round)))
+        steps.clear()
+
+    (slow_count, slow_growth), (quick_count, quick_growth) = roots
+    assert slow_count < 0.8 * quick_count
+    assert slow_growth == pytest.approx(quick_growth, rel=0.02)
+
+
+def test_member_that_restarts_within_a_step_contributes_to_it_once(monkeypatch, steps):
+    entry_indices, add_part = [], Accumulator.add_part
+    simulation = create_deep_line(node_count=36)
+    run_round(simulation, 12)
+    host = simulation.hosts[simulation.deployment.city.index_by_id[steps[-1][0].sequencer] + 1]
+
+    def record_part(accumulator, part):
+        if part.encoded is None and host.node and accumulator is get_relay(simulation, host.index).accumulator:
+            entry_indices.append(part.entry.index)
+        add_part(accumulator, part)
+
+    monkeypatch.setattr(Accumulator, "add_part", record_part)
+    host.is_disk_full = True  # The stored chain then lacks the entry.
+    while not entry_indices:
+        simulation.run_until(simulation.time + 0.01)
+    host.kill_process()
+    host.is_disk_full = False
+    host.start_process()
+    simulation.run_until(simulation.time + 7)
+
+    assert len(set(entry_indices)) == len(entry_indices) > 1
 
 
 def test_wait_for_a_quorum_shrinks_with_the_weight_that_has_arrived():

@@ -83,7 +83,12 @@ class EntryBuilder:
         if total is not None:
             weight, contributor_count = total.weight, total.contributor_count
         deletions = self._store.order.deletions
-        progress, ledger = advance_branch(parent, statistics.labels, weight, deletions, floor(time), self.is_outage)
+        is_handover = parent.successor == self._node_id
+        is_election = is_new_term and not is_handover
+        step_rounds = 1 if is_election else max(1, min(floor(time) - parent.round, ceil(parent.timing.max_step_rounds)))
+        progress, ledger = advance_branch(
+            parent, statistics.labels, weight, deletions, floor(time), self.is_outage, step_rounds
+        )
         is_retraining = progress.retraining_round != parent.progress.retraining_round
         checks = advance_checks(head, statistics.tally, progress.step_count, is_retraining)
         if total is not None and checks.trace_end_index:
@@ -94,7 +99,8 @@ class EntryBuilder:
                 step_count = progress.step_count - (head.index - self.revert.point_index)
             progress = replace(progress, step_count=min(progress.step_count, max(1, step_count)))
         support_growth = 1 + round(progress.training_fraction * statistics.labels.label_count)
-        support = parent.support + (1 + parent.skipped_round_count + self.lead_entry_count) * support_growth
+        support_rounds = max(step_rounds, 1 + parent.skipped_round_count)
+        support = parent.support + (support_rounds + self.lead_entry_count) * support_growth
         ledger = self._add_lead(ledger, progress, statistics.labels.label_count)
         plan = compute_step_plan(progress, weight)
         if total is not None:
@@ -104,8 +110,7 @@ class EntryBuilder:
         mean_holder_count = parent.mean_holder_count if is_new_term else _update_holder_count(parent, statistics)
         if head is GENESIS and self._is_fleet_large:
             mean_holder_count = FLOOD.large_fleet_holder_count
-        is_handover = parent.successor == self._node_id
-        cohort, timing = self._plan_step(parent, statistics, weight, is_new_term and not is_handover, time)
+        cohort, timing = self._plan_step(parent, statistics, weight, is_election, time)
         origin = self._choose_origin(head, time)
         term_nonce = self._generator.getrandbits(32) if is_new_term else parent.term_nonce
         if head is GENESIS:
@@ -147,7 +152,7 @@ class EntryBuilder:
             skipped_round_count=self._congested_interval - 1 if skips_rounds else 0,
             timing=timing,
             cohort=cohort,
-            handover_count=parent.handover_count + is_handover if is_handover or not is_new_term else 0,
+            handover_count=0 if is_election else parent.handover_count + is_handover,
         )
         is_snapshot_awaited = statistics.is_serving_early or (is_snapshot and statistics.needs_snapshot)
         return Entry.create(schedule_activation(parent, fields, is_snapshot_awaited))

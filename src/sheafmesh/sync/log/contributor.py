@@ -155,6 +155,10 @@ class Contributor:
         """Return whether the update from `entry` has been taken."""
         return entry.hash in self._contributed_hashes
 
+    def skip_entry(self, entry: Entry) -> None:
+        """Contribute no update from `entry`."""
+        self._contributed_hashes.append(entry.hash)
+
     def add_update(self, base: Entry, update: EncoderUpdate | None, position: FloodPosition) -> None:
         """Contribute the update that was trained from `base`, an entry on the chain of `position.head`."""
         if update is not None and (self.is_idle(base) or not update.delta.any()):

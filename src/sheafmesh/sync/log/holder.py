@@ -50,6 +50,7 @@ class Holder(Participant):
         self._labels, self._labels_expiry_time = LabelSummary(), -inf
         self._labels_entry_id = GENESIS.id
         self._contribution_time = inf
+        self._has_restarted = self._follower.chain.tip is not GENESIS
         self.last_update: EncoderUpdate | None = None
         """That of the last round, without its delta."""
         self._uses_snapshot = False  # In its present catch-up.
@@ -113,6 +114,8 @@ class Holder(Participant):
     def handle_new_head(self, time: float) -> None:
         self._contributor.membership.start_entry(self.head)
         if self._state.position.is_flooded:
+            if self._has_restarted and not self._arrival_delays and self.head.fields.extra_step_rounds:
+                self._contributor.skip_entry(self.head)  # The last process may have contributed to this long step.
             self._arrival_delays.append(self._state.position.arrival_delay)
         if self._relay.snapshots.get_progress_time(self._relay.modality) >= self._head_time:
             self._follower.record_progress()

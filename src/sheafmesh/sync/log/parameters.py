@@ -131,7 +131,8 @@ class SumParameters:
     # The sequencer prefers a later entry's survey with this fraction of the holders of the fullest.
     min_survey_fraction: float = 0.96
 
-    max_part_count: int = 32
+    # A sequencer keeps all sums of a step, of which each neighbour can send 8 in a round.
+    max_part_count: int = 256
     # The fraction of the cohort's weight that a part needs, by how many entries it is older than the head.
     min_fractions_by_age: tuple[float, ...] = (0.0, 0.0, 0.03, 0.15)
     # A step with this many contributors is taken even if most holders are cut off.

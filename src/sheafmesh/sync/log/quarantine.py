@@ -15,7 +15,7 @@ from sheafmesh.sync.log.parameters import CHECKS
 
 _logger = logging.getLogger(__name__)
 
-# How many failures within how many rounds prove each fault. The first two are proofs by themselves.
+# How many failures within how many steps prove each fault. The first two are proofs by themselves.
 _FAILURE_LIMITS = {
     Fault.WRONG_WEIGHTS: (1, 0),
     Fault.HARMFUL_UPDATE: (1, 0),
@@ -27,10 +27,14 @@ _FAILURE_LIMITS = {
 
 
 class Quarantine:
-    """One log's state at one node. `end_time` is when the latest quarantine ends or ended."""
+    """One log's state at one node. `end_time` is when the latest quarantine ends or ended.
+
+    The relay keeps `step_rounds` at the time that the log's steps may take.
+    """
 
     def __init__(self, node_id: str, sensor: str, port: SyncPort) -> None:
         self.end_time = -inf
+        self.step_rounds = 1.0
         self._description = f"node {node_id} quarantines itself from the {sensor} log"
         self._port = port
         self._fault: Fault | None = None
@@ -51,10 +55,10 @@ class Quarantine:
 
     def record_failure(self, fault: Fault, time: float) -> None:
         """Count a failed check. During a quarantine, it postpones the end, and a proved fault replaces `WRONG_STEP`."""
-        times, (count, window_rounds) = self._failure_times[fault], _FAILURE_LIMITS[fault]
+        times, (count, window_step_count) = self._failure_times[fault], _FAILURE_LIMITS[fault]
         times.append(time)
         is_relapse = fault is self._fault and time < self.end_time + CHECKS.probation_rounds
-        is_proved = len(times) == count and time - times[0] <= window_rounds
+        is_proved = len(times) == count and time - times[0] <= window_step_count * self.step_rounds
         if time < self.end_time:
             self._fault = fault if is_proved and self._fault is Fault.WRONG_STEP else self._fault
             self.end_time = max(self.end_time, time + CHECKS.min_quarantine_rounds)

@@ -205,6 +205,7 @@ class Relay:
 
     def start_flood(self, time: float) -> None:
         """Start the round of a head that `state` has just taken."""
+        self.quarantine.step_rounds = max(1.0, self.state.position.head.fields.timing.max_step_rounds)
         self.echo.start_position(self.state.position, time)
         self.downloader.start_position(time)
         self._participant.handle_new_head(time)

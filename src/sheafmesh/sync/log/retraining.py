@@ -21,10 +21,12 @@ def advance_branch(
     deletions: DeletionSet,
     entry_round: int,
     is_outage: bool = False,
+    step_rounds: int = 1,
 ) -> tuple[Progress, Ledger]:
     """Return the state after an entry whose contributions have `weight`. Add the survey's records to `deletions`.
 
     The survey accumulates the deletions of all present holders. Records add those of absent holders.
+    The evidence grows for each of the `step_rounds`. A district would otherwise outrank its city by its quicker steps.
     """
     progress, deleted = parent.progress, survey.deleted
     if deleted is None or deleted.retraining_round != progress.retraining_round:
@@ -41,6 +43,8 @@ def advance_branch(
             entry_round, deleted_weight, fraction, survey.stored_weight, survey.spent_weight
         )
     progress = survey.advance_progress(progress, weight, is_outage)
+    for _ in range(0 if is_outage else step_rounds - 1):
+        progress = progress.record_labels(survey.label_count)
     # A holder whose disk was restored or wiped reports an old record, but the labels that it has now.
     reports = [replace(report, deletion=deletions.get_latest(report.holder_id)) for report in survey.reports]
     ledger = ledger.discount_credits(parent.ledger, parent.round)

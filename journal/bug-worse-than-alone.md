@@ -4,7 +4,7 @@
 - Rank: 2
 - Promises: P4, P30
 - Scripts: none
-- Found by: [the ray-traced city](targets.md) (K22)
+- Found by: [the ray-traced city](targets-0.5.0.md) (K22)
 - Tests: `tests/simulator/test_few_labels.py::test_small_node_scores_as_well_in_the_mesh_as_alone`
 
 ## How it showed

@@ -182,4 +182,4 @@ entries late, and meanwhile the size grew by 100 bytes a round, on a hub that ca
 | **that increase, and a decrease of up to 65%** | 1 | 3 |
 
 We did not take the fifth row, since behind failing links some holder nearly always lags. In the first 20 rounds every rule has lags of 5 to 8,
-because the initial size is too large for such a hub. [The targets](targets.md) have the scenarios that were repeated. Those runs also damped the increase in a schedule's first steps, by at most 50 bytes.
+because the initial size is too large for such a hub. [The targets](targets-0.5.0.md) have the scenarios that were repeated. Those runs also damped the increase in a schedule's first steps, by at most 50 bytes.

@@ -5,7 +5,7 @@
 - Promises: P63, P113
 - Scripts: `adjacent_rows_cancel_drift_correction`
 - Found by: an independent model that tested the fixes
-- Tests: `tests/tasks/test_repaired_antenna.py::test_rows_from_the_strip_beside_an_obstacle_cancel_no_correction`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P113
 - Scripts: `single_reflector_change_not_corrected`
 - Found by: an independent model that tested the fixes
-- Tests: `tests/tasks/test_random_labels.py::test_one_best_beam_for_all_new_rows_corrects_the_older_ones`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: C94
 - Scripts: `crossing_road_rotates_first_road`
 - Found by: an independent model that tested the latest repairs
-- Expected to fail: `tests/tasks/test_crossing_road.py`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

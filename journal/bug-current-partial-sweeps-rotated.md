@@ -5,7 +5,7 @@
 - Promises: C92
 - Scripts: `full_sweeps_rotate_current_partial_sweeps`
 - Found by: an independent model that tested learning
-- Tests: `tests/tasks/test_correct_labels_stay.py::test_partial_sweeps_from_after_a_rotation_stay`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

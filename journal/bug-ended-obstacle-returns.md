@@ -5,7 +5,7 @@
 - Promises: C93
 - Scripts: `ended_obstacle_returns`
 - Found by: an independent model that tested the fixes of labels
-- Tests: `tests/tasks/test_earlier_changes.py::test_ended_obstacle_does_not_return_with_labels_from_another_area`, `::test_labels_of_the_whole_road_end_a_rotation_that_far_more_labels_of_one_area_show`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P63, P114
 - Scripts: `false_rotation_report_turns_labels`
 - Found by: the journal, and reproduced by an independent model
-- Tests: `tests/tasks/test_drift.py::test_three_outliers_of_a_neighbor_and_two_own_turn_no_label`, `tests/tasks/test_drift.py::test_few_labels_are_not_reported`, `tests/tasks/test_drift.py::test_few_outliers_in_one_direction_move_no_label_without_a_report`, `tests/tasks/test_drift_durability.py::test_rows_that_begin_to_train_are_no_change_of_the_site`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Scripts: `fast_label_stream_lowers_accuracy`
-- Tests: `tests/tasks/test_fast_recordings.py`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P114
 - Scripts: none
 - Found by: the work on bug-memorised-random-labels.md
-- Tests: `tests/tasks/test_random_labels.py::test_four_random_arrivals_are_never_a_turn`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

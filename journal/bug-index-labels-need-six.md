@@ -5,7 +5,7 @@
 - Promises: P113
 - Scripts: none
 - Found by: a lead of an independent model
-- Tests: `tests/tasks/test_index_labels_after_report.py`, `tests/tasks/test_few_index_labels.py`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -5,9 +5,7 @@
 - Promises: C92 to C94
 - Scripts: `simultaneous_drives_rotate_labels`
 - Found by: an independent model that tested learning
-- Tests: `tests/tasks/test_correct_labels_stay.py`: `test_interleaved_users_are_no_change_of_the_site`, `test_rotation_among_interleaved_users_is_corrected`,
-  `test_independent_rows_are_not_interleaved`, `test_many_fast_users_are_no_change_of_the_site`, `test_rotation_by_two_beams_among_many_fast_users_is_corrected`;
-  `tests/tasks/test_stationary_site.py`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P63, P113
 - Scripts: none
 - Found by: the model that fixed [the strip beside an obstacle](bug-adjacent-rows-cancel-correction.md)
-- Tests: `tests/tasks/test_repaired_antenna.py::test_further_rows_from_one_spot_of_a_removed_obstacle_restore_no_correction`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P114, P152
 - Scripts: none
 - Found by: the journal's upgrade benchmark
-- Tests: `tests/tasks/test_drift_durability.py::test_memorised_random_labels_never_change_the_older_ones`, `tests/tasks/test_drift_durability.py::test_held_out_rows_refute_a_change_that_is_memorised_noise`, `tests/tasks/test_random_labels.py`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

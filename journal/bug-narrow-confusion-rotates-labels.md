@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Found by: [the audit](audit.md), check `node_regression`
-- Tests: `tests/tasks/test_drift_filter.py::test_too_narrow_confusion_is_no_evidence_of_a_rotation`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P113
 - Scripts: none
 - Found by: the review of changed tests
-- Tests: `tests/tasks/test_drift.py::test_three_of_the_first_five_seeds_follow_a_reported_rotation`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

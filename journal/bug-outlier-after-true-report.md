@@ -5,7 +5,7 @@
 - Promises: P114
 - Scripts: none
 - Found by: the journal
-- Tests: `tests/tasks/test_drift_durability.py::test_outlier_after_a_neighbors_true_turn_moves_no_label`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

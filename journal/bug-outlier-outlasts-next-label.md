@@ -5,7 +5,7 @@
 - Promises: P114
 - Scripts: none
 - Found by: the work on bug-outlier-after-true-report.md
-- Tests: `tests/tasks/test_outlier_after_report.py`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

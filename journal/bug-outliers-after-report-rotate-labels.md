@@ -4,7 +4,7 @@
 - Rank: 2 (B35)
 - Scripts: `two_outliers_rotate_all_labels`
 - Found by: an independent model that tested the known bugs
-- Tests: `tests/tasks/test_correct_labels_stay.py::test_three_outliers_after_a_report_rotate_no_label`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

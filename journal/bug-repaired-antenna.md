@@ -5,7 +5,7 @@
 - Promises: P63, P113
 - Scripts: `repaired_antenna_ruins_model`, `unaffected_rows_cancel_drift_correction`, `removed_obstacle_keeps_correction`
 - Found by: an independent model that tested the core
-- Tests: `tests/tasks/test_repaired_antenna.py`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

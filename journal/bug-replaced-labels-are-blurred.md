@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Found by: CI on another CPU
-- Tests: `tests/tasks/test_drift.py::test_random_new_labels_do_not_replace_the_older_ones`, which is unchanged
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

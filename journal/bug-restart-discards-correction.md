@@ -5,7 +5,7 @@
 - Promises: P35, P113
 - Scripts: `restart_discards_antenna_correction`
 - Found by: an independent model that tested histories of requests
-- Tests: `tests/tasks/test_drift_durability.py::test_reported_turn_outlasts_a_restart`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A new road beside an obstacle ends that obstacle's expert
 
-- State: open
+- State: open; fixed where the two roads' rows have their own anchors
 - Rank: 2
 - Found by: the model-based test of [site changes](site-changes.md)
 - Tests: expected to fail: `tests/model/test_site_changes.py::test_road_beside_an_obstacle_does_not_end_its_expert`
@@ -15,4 +15,4 @@ An anchor's neighbourhood holds rows of both roads. Those of the new road count 
 
 ## What a fix needs
 
-Remove only the separated rows from the neighbourhood, and search it again. The new road's own anchors must stay, or its requests would get the obstacle's answers.
+The search is already repeated without the later rows of every separated anchor. Those include the obstacle's own rows where the roads share anchors. A test of each row against the earlier rows would keep them.

@@ -5,7 +5,7 @@
 - Promises: C92
 - Scripts: `rotation_after_random_labels_is_ignored`
 - Found by: an independent model that tested the core
-- Tests: `tests/tasks/test_consecutive_changes.py::test_rotation_after_faulty_labels_is_followed`, `::test_no_end_of_faulty_labels_is_a_rotation`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 - Rank: 2
 - Scripts: none
 - Found by: an independent model that tested labels, as a lead
-- Expected to fail: `tests/tasks/test_correct_labels_stay.py::test_order_of_noisy_beams_is_no_change_of_the_site[True]`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: C92, C93
 - Scripts: `blocked_standing_user_rotates_site`
 - Found by: an independent model that tested the core
-- Tests: `tests/tasks/test_correct_labels_stay.py`: `test_standing_users_on_a_reflection_rotate_no_label`, `test_rotation_stays_corrected_while_a_user_stands`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

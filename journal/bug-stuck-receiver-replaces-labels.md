@@ -4,7 +4,7 @@
 - Rank: 1 (B35)
 - Scripts: `stuck_receiver_replaces_all_labels`
 - Found by: an independent model that tested the known bugs
-- Tests: `tests/tasks/test_correct_labels_stay.py::test_stuck_receiver_changes_no_earlier_label`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: C92, C93
 - Scripts: `stuck_receiver_undoes_rotation`
 - Found by: an independent model that tested the core
-- Tests: `tests/tasks/test_consecutive_changes.py::test_stuck_receiver_undoes_no_rotation`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

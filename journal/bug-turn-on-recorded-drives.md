@@ -5,7 +5,7 @@
 - Promises: P113
 - Scripts: `turn_not_corrected_on_recorded_drives`
 - Found by: an independent model that tested files
-- Tests: `tests/tasks/test_beam_powers.py::test_turn_is_corrected_once_many_smooth_drives_show_it`, `tests/tasks/test_pass_count.py`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

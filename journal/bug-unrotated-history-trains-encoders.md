@@ -4,7 +4,7 @@
 - Rank: 2
 - Scripts: none
 - Found by: an independent model that tested learning, as a lead
-- Tests: `tests/tasks/test_earlier_changes.py::test_rows_between_those_of_the_head_lose_their_labels_if_they_precede_a_rotation`
+- Tests: `tests/model/test_site_changes.py` and `tests/tasks/test_rotation.py`, since [declarations](site-changes.md) replaced this mechanism
 
 ## How it showed
 

@@ -48,6 +48,12 @@ HISTORIES = {
     "undeclared turn": [TURN, SETTLE, CHECK, RESTART, CHECK, ("add_labels", 300)],
     "undeclared turn after random labels": [("add_faulty_labels", 16, "random"), TURN, SETTLE],
     "undeclared turn and its repair": [TURN, SETTLE, ("turn_antenna", -5, False), SETTLE],
+    "undeclared turn and its declared repair": [TURN, SETTLE, ("turn_antenna", -5, True), ("add_labels", 4)],
+    "late declaration that is not dated back": [TURN, SETTLE, ("declare_change", "antenna"), ("add_labels", 4)],
+    "undeclared turn, a new lane and a repair": [
+        *(TURN, SETTLE, ("add_other_road", 80, 6, 0, "drives")),
+        *(("turn_antenna", -5, False), SETTLE),
+    ],
     "undeclared turn, then a busy obstacle": [TURN, SETTLE, ("set_obstacle", 2, -5), ("add_labels", 200, [2])],
     "undeclared turn, then labels of one zone": [TURN, SETTLE, ("add_labels", 400, [0])],
     "obstacle": [OBSTACLE, ("add_labels", 20), CHECK, SETTLE],
@@ -132,7 +138,9 @@ def test_undeclared_turn_is_suspected_until_it_is_declared_or_dismissed():
         assert site.check_invariants().site.estimate.find_suspicion(site.changes) is None
 
 
-@pytest.mark.parametrize("name", ["obstacle", "lane at 8 times the noise", "stuck receiver", "sorted labels"])
+@pytest.mark.parametrize(
+    "name", ["obstacle", "obstacle in a busy zone", "lane at 8 times the noise", "stuck receiver", "sorted labels"]
+)
 def test_other_history_is_no_suspected_turn(name):
     assert run_history(1, HISTORIES[name]).site.estimate.find_suspicion([]) is None
 

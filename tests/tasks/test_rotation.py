@@ -21,7 +21,7 @@ CONFIG = build_config(("position",), ("beam",))
 
 def estimate_shifts(labels, centres, periods):
     features = create_powers(centres) / np.linalg.norm(create_powers(centres), axis=1, keepdims=True)
-    return TASK.estimate_rotations(features, labels, periods, int(periods.max()))
+    return TASK.estimate_rotations(features, labels, periods, np.zeros(periods.max(), np.intp))
 
 
 @pytest.mark.parametrize("form", ["sweeps", "indices", "partial sweeps"])

@@ -129,7 +129,8 @@ def update_estimate(
     for name, features in task_features.items() if moves else ():
         rows, values, _ = remove_interrupted_sensors(features, fusion)
         inputs = scale_task_features(tasks[name], values).numpy(), samples.labels[name][rows], periods[rows]
-        estimated = tasks[name].estimate_rotations(*inputs, len(moves))
+        first_sequences = _find_last_rotations(tasks[name], features, samples.labels[name], sequences, moves)
+        estimated = tasks[name].estimate_rotations(*inputs, sequences[rows].searchsorted(first_sequences))
         if estimated and not (name in rotations and _have_same_shifts(estimated, rotations[name])):
             rotations[name] = estimated
     estimate = SiteEstimate(moves, rotations)
@@ -149,6 +150,21 @@ def update_estimate(
         age_rounds=0,
         idle_rounds=state.idle_rounds + state.age_rounds if state.rows == state.estimated_rows else 0,
     )
+
+
+def _find_last_rotations(
+    task: Task, features: TaskFeatures, labels: FloatArray, sequences: Sequences, moves: Sequence[LocatedChange]
+) -> Sequences:
+    """Return, for each move, the first sequence of the last undeclared rotation before it, or 0.
+
+    Against older rows, the move's estimate would include that rotation, and shift the rows that show it twice.
+    """
+    first_sequences, periods = np.zeros(len(moves), np.int64), number_periods(moves, sequences[features.rows])
+    for period in np.unique(periods[periods < len(moves)]):
+        part = features.select_rows(periods == period)
+        if (table := find_expert_table(task, part, labels[part.rows], sequences[part.rows])) and table.rotation:
+            first_sequences[period:] = table.rotation[0]
+    return first_sequences
 
 
 def _have_same_shifts(first: Rotations, second: Rotations) -> bool:

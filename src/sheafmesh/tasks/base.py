@@ -92,11 +92,12 @@ class Task(ABC):
         return np.ones(embedding_size, np.float32)
 
     def estimate_rotations(
-        self, features: FloatArray, labels: FloatArray, periods: NDArray[np.intp], move_count: int
+        self, features: FloatArray, labels: FloatArray, periods: NDArray[np.intp], first_rows: NDArray[np.intp]
     ) -> Rotations | None:
-        """Return the effect of `move_count` declared moves of the antenna, or None if they do not concern the labels.
+        """Return the effect of the declared moves of the antenna, or None if they do not concern the labels.
 
         The rows are those of the head, in order of arrival. `periods` is the number of moves before each.
+        For each move, `first_rows` has the first row that shows the site as it was just before it.
         """
         return None
 

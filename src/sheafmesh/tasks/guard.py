@@ -153,15 +153,15 @@ class GuardedTask(Task):
         return self._call_optional("get_feature_scales", check, embedding_size)
 
     def estimate_rotations(
-        self, features: FloatArray, labels: FloatArray, periods: NDArray[np.intp], move_count: int
+        self, features: FloatArray, labels: FloatArray, periods: NDArray[np.intp], first_rows: NDArray[np.intp]
     ) -> Rotations | None:
         def check(rotations: Rotations | None) -> Rotations | None:
             if rotations is not None:
-                _check_finite(rotations.list_shifts(), (move_count,))
+                _check_finite(rotations.list_shifts(), first_rows.shape)
                 _check_finite(np.nan_to_num(rotations.align_labels(labels.copy(), periods)), labels.shape)
             return rotations
 
-        return self._call_optional("estimate_rotations", check, features, labels, periods, move_count)
+        return self._call_optional("estimate_rotations", check, features, labels, periods, first_rows)
 
     def create_experts(self, labels: FloatArray) -> LabelExperts | None:
         def check(experts: LabelExperts | None) -> LabelExperts | None:

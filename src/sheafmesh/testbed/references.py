@@ -281,7 +281,8 @@ def align_samples(
     for name, (rows, values, _) in compute_task_features(config, encoders, fusion, samples).items():
         task = get_tasks(config)[name]
         features = scale_task_features(task, values).numpy()
-        if rotations := task.estimate_rotations(features, labels[name][rows], periods[rows], len(moves)):
+        first_rows = np.zeros(len(moves), np.intp)
+        if rotations := task.estimate_rotations(features, labels[name][rows], periods[rows], first_rows):
             labels[name] = rotations.align_labels(labels[name], periods)
     return SampleBatch(samples.inputs, labels)
 

@@ -86,17 +86,17 @@ class BeamRotations:
 
 
 def estimate_rotations(
-    features: FloatArray, labels: FloatArray, periods: Indices, move_count: int, order: Indices
+    features: FloatArray, labels: FloatArray, periods: Indices, first_rows: Indices, order: Indices
 ) -> BeamRotations:
-    """Estimate each of `move_count` moves from the rows that have a best beam. `periods` ascend from 0 to that count.
+    """Estimate each move against the rows from its entry of `first_rows` on. Each row has a best beam.
 
     A move without a later label has the offset 0, and the next move then includes its displacement.
     """
     powers = complete_powers(labels[:, order])
     spectra, peaks, turns = compute_spectra(powers), _locate_peaks(powers), []
-    for period in range(move_count):
+    for period, first_row in enumerate(first_rows):
         old_rows, new_rows = np.flatnonzero(periods <= period), np.flatnonzero(periods == period + 1)
-        turns.append(_estimate_turn(features, spectra, peaks, old_rows, new_rows))
+        turns.append(_estimate_turn(features, spectra, peaks, old_rows[first_row:], new_rows))
         shifts = turns[-1].compute_shifts(peaks[old_rows])
         spectra[old_rows] = shift_spectra(spectra[old_rows], shifts)
         peaks[old_rows] += shifts

@@ -94,11 +94,12 @@ class BeamTask(Task):
         return partition_features(embedding_size, favors_first_quarter=False)
 
     def estimate_rotations(
-        self, features: FloatArray, labels: FloatArray, periods: NDArray[np.intp], move_count: int
+        self, features: FloatArray, labels: FloatArray, periods: NDArray[np.intp], first_rows: NDArray[np.intp]
     ) -> BeamRotations | None:
         if not len(rows := np.flatnonzero(~find_flat_rows(labels))):
             return None
-        return estimate_rotations(features[rows], labels[rows], periods[rows], move_count, self._order_beams(labels))
+        first_rows = rows.searchsorted(first_rows)
+        return estimate_rotations(features[rows], labels[rows], periods[rows], first_rows, self._order_beams(labels))
 
     def create_experts(self, labels: FloatArray) -> BeamExperts | None:
         return BeamExperts(self._order_beams(labels)) if self.drift_correction else None

@@ -54,10 +54,14 @@ class ExpertParameters:
     separation_fraction: float = 0.2
     separation_count_range: tuple[int, int] = (32, 1024)
     # For a group that is the whole site: by how much the statistic may exceed 1, and the observations that it needs.
-    max_separation_excess: float = 1.1
+    max_separation_excess: float = 0.7
     min_separation_observation_count: float = 6.5
     # A smaller group's statistic varies more, and its error costs less. Both limits follow these powers of its size.
     group_size_exponents: tuple[float, float] = (-0.75, 0.3)
+    # The statistic may also grow by this squared distance, in variances, per observation. A smaller one is no road.
+    min_separation_effect: float = 0.1
+    # An anchor stays unchanged if more than the first number of its nearest rows (the second) are of another road.
+    other_road_row_counts: tuple[int, int] = (1, 16)
     answer_row_count: int = 3
 
 
@@ -123,12 +127,18 @@ def find_local_changes(
     rows = np.flatnonzero(~is_other_road)
     if (changes := _search_rows(experts, points[rows], readings[rows], targets[rows])[0]) is None:
         return None
+    # Among an anchor's own rows, the removed ones may be the newest of the same road, and may have ended its change.
+    max_count, neighbor_count = PARAMETERS.other_road_row_counts
+    points = points - points.mean(axis=0)
+    distances = compute_squared_distances(points[rows[changes.anchors]], points)
+    neighbors = Neighborhoods.find_nearest(distances, neighbor_count)
+    is_changed = changes.is_changed & (is_other_road[neighbors.rows].sum(axis=1) <= max_count)
     # The other road keeps its anchors, which leave its requests to the heads.
     road_anchors = np.intersect1d(_select_anchors(len(targets)), np.flatnonzero(is_other_road))
     rotation = changes.suspected_rotation
     return LocalChanges(
         np.append(rows[changes.anchors], road_anchors),
-        np.pad(changes.is_changed, (0, len(road_anchors))),
+        np.pad(is_changed, (0, len(road_anchors))),
         np.pad(changes.answers, ((0, len(road_anchors)), (0, 0))),
         rotation and rotation._replace(first_row=int(rows[rotation.first_row])),
     )
@@ -249,13 +259,14 @@ def _test_roads(site: _Site, switches: _Switches, readings: FloatArray) -> tuple
     is_same_road, is_tested = np.zeros((2, len(switches.last_experts)), np.bool_)
     site_fractions = (groups.sum(axis=1) / len(is_tested)).clip(min=PARAMETERS.separation_fraction)
     excess_factors, count_factors = (site_fractions**exponent for exponent in PARAMETERS.group_size_exponents)
-    is_same_road[changed] = statistics <= 1 + PARAMETERS.max_separation_excess * excess_factors
+    excesses = statistics - 1 - PARAMETERS.min_separation_effect * observation_counts
+    is_same_road[changed] = excesses <= PARAMETERS.max_separation_excess * excess_factors
     is_tested[changed] = observation_counts >= PARAMETERS.min_separation_observation_count * count_factors
     return is_same_road, is_tested
 
 
 def _find_rotation(site: _Site, switches: _Switches, is_changed: Mask) -> SuspectedRotation | None:
-    """A rotation is suspected if most anchors have changed from one shift to another."""
+    """A rotation is suspected if most of the earlier rows are in cells that have changed from one shift to another."""
     shift_count = site.experts.shift_count
     earlier_experts = switches.row_experts[switches.last_earlier_rows]
     is_rotated = is_changed & (switches.last_experts < shift_count) & (earlier_experts < shift_count)
@@ -264,6 +275,8 @@ def _find_rotation(site: _Site, switches: _Switches, is_changed: Mask) -> Suspec
     shifts = wrap_shifts(switches.last_experts - earlier_experts, shift_count)[is_rotated]
     # Each anchor's last earlier row precedes the change by its distance to the next row of its neighbourhood.
     first_row = int(np.quantile(switches.last_earlier_rows[is_rotated], 0.75)) + 1
+    if not is_rotated[site.cells[:first_row]].mean() > 1 / 2:  # The later rows of a busy obstacle add anchors.
+        return None
     return SuspectedRotation(first_row, int(np.median(shifts)))
 
 

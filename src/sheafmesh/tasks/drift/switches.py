@@ -20,7 +20,7 @@ class SwitchParameters:
     """journal/site-changes.md has the effect of each."""
 
     noise_gain_fraction: float = 0.3  # Of the way from the mean expert's gain to the best one's.
-    min_gain_fraction: float = 0.55  # The same for the last expert, on all rows since its switch.
+    min_gain_fraction: float = 0.5  # The same for the last expert, on all rows since its switch.
     noise_cost_fraction: float = 0.5  # Of an expert's switch cost, which pays for the choice among many.
     min_shift_fraction: float = 0.04  # Of the shifts. A position's error causes smaller ones.
     min_z_score: float = 3.0

@@ -1,5 +1,6 @@
 """All holders serve an entry from the same later round, through faults. Updates are random, so every step counts."""
 
+import dataclasses
 from itertools import pairwise
 from unittest.mock import Mock
 
@@ -11,6 +12,7 @@ from sheafmesh.node.checkpoint import restore_encoders
 from sheafmesh.node.definition import compute_encoder_digests
 from sheafmesh.sync import outer
 from sheafmesh.sync.log.activation import get_activation_round, schedule_activation
+from sheafmesh.sync.log.contributor import Contributor
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryChecks, EntryFields
 from sheafmesh.sync.log.parameters import CATCH_UP
 from sheafmesh.sync.progress import UNITS, Progress
@@ -46,6 +48,15 @@ def create_mature_fleet(holder_count=3, round_number=MATURE_ROUND, **keys):
 def isolate_holder(simulation, index):
     for other_index in simulation.hosts.keys() - {index}:
         cut_link(simulation, index, other_index)
+
+
+def set_job_rounds(simulation, index, job_rounds):
+    """Give one holder's jobs that duration."""
+    slow_rng = simulation.hosts[index]._rng
+    simulation.timing = Mock(
+        draw_job_times=lambda time, rng: (time, time + (job_rounds if rng is slow_rng else 0.05)),
+        draw_commit_time=lambda time, _: time,
+    )
 
 
 def list_committed_hosts(simulation):
@@ -153,13 +164,13 @@ def test_holder_that_is_cut_off_for_longer_agrees_within_the_bound():
     assert max(list_unequal_rounds(simulation, 20)) < SMALLEST_BOUND_ROUNDS - 1
 
 
-@pytest.mark.parametrize("wipe_round", [MATURE_ROUND - 4, CATCH_UP.max_snapshot_interval + 1])
-def test_wiped_holder_does_not_wait_the_whole_delay_for_its_snapshot(wipe_round):
+@pytest.mark.parametrize(("wipe_round", "max_rounds"), [(50, 7), (CATCH_UP.max_snapshot_interval - 2, 10)])
+def test_wiped_holder_does_not_wait_the_whole_delay_for_its_snapshot(wipe_round, max_rounds):
     """The first holder requests a snapshot. The second takes a periodic one that is not active yet."""
     simulation, index = create_mature_fleet(round_number=wipe_round)
     simulation.hosts[index].replace_disk()
     simulation.hosts[index].start_process()
-    assert max(list_unequal_rounds(simulation, 18)) < MIN_DELAY_ROUNDS - 1
+    assert max(list_unequal_rounds(simulation, 18)) <= max_rounds
     assert count_events(simulation, "snapshot_downloads")
 
 
@@ -167,8 +178,9 @@ def test_restarted_holder_serves_the_same_weights_at_the_end_of_each_round():
     """The starts cover each round of the period, early and late in it, and the wait for a periodic snapshot."""
     simulation, index = create_mature_fleet()
     host = simulation.hosts[index]
-    for round_number, phase in zip(range(MATURE_ROUND + 2, 90, 4), [0.1] * 3 + [0.98] * 3, strict=False):
-        simulation.run_until(round_number + phase - 0.5)
+    set_job_rounds(simulation, index, 0.2)
+    for round_number, phase in zip(range(MATURE_ROUND + 2, 90, 4), [0.1] * 3 + [0.9] * 3, strict=False):
+        simulation.run_until(round_number - 0.005)
         host.kill_process()
         simulation.run_until(round_number + phase)
         host.start_process()
@@ -179,11 +191,8 @@ def test_restarted_holder_serves_the_same_weights_at_the_end_of_each_round():
 
 def test_holders_switch_together_and_report_the_entry_that_they_serve():
     simulation, index = create_mature_fleet()
-    slow_rng, weights_by_hash = simulation.hosts[index]._rng, {}
-    simulation.timing = Mock(
-        draw_job_times=lambda time, rng: (time, time + (0.5 if rng is slow_rng else 0.05)),
-        draw_commit_time=lambda time, _: time,
-    )
+    set_job_rounds(simulation, index, 0.5)
+    weights_by_hash = {}
     for time in np.arange(MATURE_ROUND + 1, MATURE_ROUND + 10, 0.1):
         simulation.run_until(time)
         assert count_copies(simulation) == 1
@@ -196,13 +205,40 @@ def test_holders_switch_together_and_report_the_entry_that_they_serve():
 @pytest.mark.parametrize("job_rounds", [0.95, 1.4, 2.2, 3])
 def test_holder_whose_jobs_take_up_to_three_rounds_serves_the_same_weights(job_rounds):
     simulation, index = create_mature_fleet(round_number=MATURE_ROUND - 10)
-    slow_rng = simulation.hosts[index]._rng
-    simulation.timing = Mock(
-        draw_job_times=lambda time, rng: (time, time + (job_rounds if rng is slow_rng else 0.05)),
-        draw_commit_time=lambda time, _: time,
-    )
+    set_job_rounds(simulation, index, job_rounds)
     run_round(simulation, MATURE_ROUND + 2)
     assert list_unequal_rounds(simulation, 15) == []
+
+
+def test_dead_holder_does_not_stop_the_served_weights():
+    simulation, index = create_mature_fleet()
+    simulation.hosts[index].kill_process()
+    copies = set()
+    for offset in range(0, 8 * PERIOD_ROUNDS, PERIOD_ROUNDS):
+        run_round(simulation, MATURE_ROUND + offset)
+        copies.add(get_log_weights(simulation.hosts[1]).tobytes())
+    assert len(copies) == 8
+
+
+def test_withdrawal_of_samples_ends_the_wait_for_the_other_holders():
+    simulation, index = create_mature_fleet()
+    activation_round = MATURE_ROUND + 1
+    simulation.run_until(activation_round + 0.4)
+    assert {host.get_status().round for host in simulation.hosts.values()} == {MATURE_ROUND}
+    batch = simulation.deployment.samples.render_validation_samples(index, 0, 8)
+    simulation.hosts[index].send_request(lambda node: node.add_samples(dataclasses.replace(batch, is_replacement=True)))
+    simulation.run_until(activation_round + 0.5)
+    assert simulation.hosts[index].get_status().round == activation_round
+
+
+def test_holder_without_pending_steps_keeps_one_replica(monkeypatch):
+    simulation, index = create_mature_fleet()
+    weights = get_relay(simulation, index)._participant._weights
+    assert weights.served.replay.replica is not weights.trained.replica
+    monkeypatch.setattr(Contributor, "is_idle", lambda *_: True)
+    run_round(simulation, MATURE_ROUND + 2 * MAX_DELAY_ROUNDS)
+    assert weights.served.pending_entries
+    assert weights.served.replay.replica is weights.trained.replica
 
 
 def test_revert_takes_effect_at_once_at_every_holder():

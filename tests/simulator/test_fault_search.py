@@ -20,7 +20,7 @@ from sheafmesh.testbed import deployment
 from sheafmesh.testbed.scenario import parse_scenario
 from sheafmesh.testbed.simulator import fault_schedule, fault_search
 from sheafmesh.testbed.simulator.fault_schedule import draw_scenario
-from sheafmesh.testbed.simulator.fault_search import run_seed
+from sheafmesh.testbed.simulator.fault_search import run_seed, run_seed_with_early_delay
 from sheafmesh.testbed.sizing import MIN_PARAMETER_COUNT
 
 # The last six cover skipped rounds, a clock that steps back at a sequencer, clocks before the epoch, a sequencer on a
@@ -262,3 +262,8 @@ def test_holder_that_stays_one_entry_behind_is_found(run_events, monkeypatch):
     assert run_events(create_event("partition", 2, 4)) == set()
     monkeypatch.setattr(Holder, "start_replay", replay_previous_chain)
     assert run_events(create_event("partition", 2, 4)) == {"reconvergence"}
+
+
+@pytest.mark.parametrize("seed", [72004, 72006])
+def test_fault_schedule_among_delayed_entries_breaks_no_promise(seed):
+    assert run_seed_with_early_delay(seed, engine="log").failures == []

@@ -2,12 +2,17 @@
 
 import tempfile
 from collections.abc import Sequence
+from dataclasses import replace
 from math import floor, inf
 from pathlib import Path
+from typing import Any
+from unittest.mock import patch
 
 from sheafmesh.mesh.wire import open_captured_datagram
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
+from sheafmesh.sync.log import activation
+from sheafmesh.sync.log.parameters import ACTIVATION
 from sheafmesh.testbed.checkers import find_violations
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
@@ -127,6 +132,15 @@ def run_seed(
         for finding in check_answers(run, operations, operator.acknowledgement_times):
             result.add_finding(run, finding)
     return result
+
+
+def run_seed_with_early_delay(seed: int, **arguments: Any) -> SeedResult:
+    """Return `run_seed` for logs whose activation delay grows from their first step on.
+
+    Most schedules have their faults within a log's first 26 steps, which otherwise have no delay.
+    """
+    with patch.object(activation, "ACTIVATION", replace(ACTIVATION, young_step_count=ACTIVATION.max_delay_rounds)):
+        return run_seed(seed, **arguments)
 
 
 def _check_run(run: Run, faults: list[Fault], log: LogInvariants | None, result: SeedResult) -> None:

@@ -133,7 +133,7 @@ class EngineHost:
             self._outbox.enqueue_item(Item(peer_id, ((FrameType.SYNC, payload),), expiry_time), priority)
 
     def get_send_time(self, priority, payload_bytes):
-        return self._outbox.get_send_time(priority, payload_bytes, self._simulation.time)
+        return self._outbox.get_send_time(priority, payload_bytes, self._simulation.time, is_log_traffic=True)
 
     def get_free_bytes(self, priority):
         return self._outbox.get_free_bytes(priority, self._simulation.time)

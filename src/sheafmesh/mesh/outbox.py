@@ -13,8 +13,10 @@ from sheafmesh.mesh.budget import BudgetWindow, Priority
 _MAX_BACKLOG_ROUNDS = 0.003
 # A projection shares the next datagram to its peer, and takes one of its own only this shortly before it expires.
 _SHEAF_LEAD_ROUNDS = 0.1
-# What entries and sums leave of the budget while backlog waits for it.
+# What entries and sums leave of the budget while backlog waits for it. For a catch-up, that is added to what backlog
+# has used, up to the maximum: the few nodes at a district's bridges carry all of it, and are the busiest.
 _BULK_BUDGET_SHARE = 0.14
+_MAX_CATCH_UP_BUDGET_SHARE = 0.4
 _COALESCE_SEARCH_LENGTH = 24
 
 
@@ -65,6 +67,7 @@ class Outbox:
         self._round_seconds = round_seconds
         self._uplink_ready_at = -inf
         self._bulk_share_bytes = int(_BULK_BUDGET_SHARE * budget_bytes)
+        self._max_catch_up_bytes = int(_MAX_CATCH_UP_BUDGET_SHARE * budget_bytes)
         self._has_new_projections = False
         self._needs_scan = False  # Whether an item may be able to leave before `timer`.
         self.timer = inf
@@ -80,7 +83,7 @@ class Outbox:
         if priority is Priority.SHEAF:
             self._has_new_projections = True
 
-    def get_send_time(self, priority: Priority, payload_bytes: int, now: float) -> float:
+    def get_send_time(self, priority: Priority, payload_bytes: int, now: float, is_log_traffic: bool = False) -> float:
         """Return when the budget and the uplink let a further payload leave, behind the more urgent frames.
 
         Chunks are queued only when they can leave, so this call reserves bytes for one that has to wait. Sums may fill
@@ -92,7 +95,8 @@ class Outbox:
         needed_bytes = self._overhead_bytes + queued_bytes + payload_bytes
         release_time = self.window.get_release_time(priority, needed_bytes)
         if priority is Priority.BULK and release_time > now:
-            self.window.reserve_bytes(priority, self._bulk_share_bytes, now)
+            share_bytes = is_log_traffic * self.window.get_used_bytes(priority) + self._bulk_share_bytes
+            self.window.reserve_bytes(priority, min(share_bytes, self._max_catch_up_bytes), now)
         elif priority is Priority.ENTRY and release_time > now and payload_bytes <= wire.MAX_PAYLOAD_BYTES:
             self.window.reserve_bytes(priority, self.window.get_used_bytes(priority) + needed_bytes, now)
         return max(uplink_ready_at + queued_bytes * self._uplink_seconds_per_byte, release_time)

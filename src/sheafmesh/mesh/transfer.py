@@ -53,6 +53,10 @@ class TransferParameters:
     # and after this long its next route, or another blob of the same name.
     route_timeout_rounds: float = 1.0
     query_rounds: float = 1.0
+    # A stream that waits for its source's budget would take that with these messages. So it seeks more often than
+    # `query_rounds` only this soon after a block, and polls at this interval once the route has timed out.
+    seek_rounds: float = 0.6
+    slow_poll_rounds: float = 0.5
     # A relay keeps fetching for this long while the link to its requester is down.
     request_lifetime_rounds: int = 8
     budget_poll_rounds: float = 0.04
@@ -142,6 +146,7 @@ class Stream:
     source_load: int = 0
     requested_count: int = 0
     early_blocks: dict[int, bytes] = field(default_factory=dict)
+    start_time: float = -inf  # Of the present download.
     progress_time: float = -inf
     source_time: float = -inf  # Of the last progress or change of the source.
     poll_time: float = inf
@@ -270,7 +275,7 @@ class Transfer(ABC):
             self._set_source(stream, None, time)
             stream.poll_time = stream.query_time = stream.repair_time = inf
         elif stream.poll_time == inf:
-            stream.poll_time = stream.query_time = time
+            stream.poll_time = stream.query_time = stream.start_time = time
 
     def _poll_source(self, stream: Stream, time: float) -> None:
         silent_rounds = time - stream.source_time
@@ -279,11 +284,14 @@ class Transfer(ABC):
             if routes := [peer_id for peer_id in routes if peer_id not in stream.requests] or routes:
                 next_index = routes.index(stream.source_id) + 1 if stream.source_id in routes else 0
                 self._set_source(stream, routes[next_index % len(routes)], time)
-        if TRANSFER.source_timeout_rounds < time - stream.progress_time < TRANSFER.request_lifetime_rounds:
+        if TRANSFER.source_timeout_rounds < time - stream.progress_time < TRANSFER.seek_rounds:
             stream.query_time = min(
                 stream.query_time, ceil(time / TRANSFER.source_timeout_rounds) * TRANSFER.source_timeout_rounds
             )
         self._send_request(stream, (), time)
+        is_stalled = time > stream.progress_time + TRANSFER.route_timeout_rounds
+        if is_stalled and time > stream.start_time + TRANSFER.slow_poll_rounds:
+            stream.poll_time = _round_up(time, TRANSFER.slow_poll_rounds)
 
     def _set_source(self, stream: Stream, peer_id: str | None, time: float) -> None:
         if peer_id != stream.source_id:

@@ -50,7 +50,8 @@ class Exchange:
         self._transport.send_frame(peer_id, (FrameType.SNAPSHOT, payload), priority, expiry_time, self.now)
 
     def get_send_time(self, priority: Priority, payload_bytes: int) -> float:
-        return self._clock.get_time(self._transport.outbox.get_send_time(priority, payload_bytes, self.now))
+        outbox = self._transport.outbox
+        return self._clock.get_time(outbox.get_send_time(priority, payload_bytes, self.now, is_log_traffic=True))
 
     def get_free_bytes(self, priority: Priority) -> int:
         return self._transport.outbox.get_free_bytes(priority, self.now)

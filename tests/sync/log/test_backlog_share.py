@@ -29,7 +29,7 @@ class OutboxPort:
         self.sent_bytes = Counter()
 
     def get_send_time(self, priority, payload_bytes):
-        return self.outbox.get_send_time(priority, payload_bytes, self.time)
+        return self.outbox.get_send_time(priority, payload_bytes, self.time, is_log_traffic=True)
 
     def send_payload(self, peer_id, payload, priority, expiry_time):
         self.outbox.enqueue_item(Item(peer_id, [(wire.FrameType.SYNC, payload)], expiry_time), priority)
@@ -49,7 +49,7 @@ def create_upload(is_head):
 
 
 @pytest.mark.parametrize("head_count", [1, 4])
-def test_backlog_gets_a_tenth_of_the_budget_while_heads_wait_for_it(head_count):
+def test_backlog_gets_a_third_of_the_budget_while_heads_wait_for_it(head_count):
     port = OutboxPort()
     uploader = Uploader(Channel(port, BUDGET_BYTES), 0)
     uploads = {f"current-{index}": create_upload(is_head=True) for index in range(head_count)}
@@ -61,5 +61,5 @@ def test_backlog_gets_a_tenth_of_the_budget_while_heads_wait_for_it(head_count):
         port.flush_outbox()
         uploader.send_chunks(port.time)
 
-    assert port.sent_bytes["lagging"] >= 0.1 * ROUND_COUNT * BUDGET_BYTES
-    assert sum(port.sent_bytes[peer_id] for peer_id in uploads) >= 0.7 * ROUND_COUNT * BUDGET_BYTES
+    assert port.sent_bytes["lagging"] >= ROUND_COUNT * BUDGET_BYTES / 3
+    assert sum(port.sent_bytes[peer_id] for peer_id in uploads) >= 0.5 * ROUND_COUNT * BUDGET_BYTES

@@ -142,7 +142,7 @@ class Downloader:
             self._head_request, self._attempt_counts[request] = request, 0
             self._head_time = time + channel.compute_chunk_timeout(chunk)
         elif is_new and chunk.key in self._backlog:
-            self._progress_time, self._backlog_time = time, channel.compute_poll_time(time)
+            self._progress_time, self._backlog_time = time, self._compute_backlog_poll_time(time)
             self._received_bytes += len(chunk.data)
             if self._received_bytes >= CATCH_UP.renewal_fraction * channel.budget_bytes:
                 self._due_peers.setdefault(peer_id, False)
@@ -342,14 +342,27 @@ class Downloader:
         self._backlog_source = source
         return source
 
+    def _compute_backlog_poll_time(self, time: float) -> float:
+        """A long backlog mostly waits for its source's budget, which frequent polls and their answers would take."""
+        is_long = len(self._backlog) > CATCH_UP.max_repair_count
+        return self._channel.compute_poll_time(time + is_long * CATCH_UP.long_poll_delay_rounds)
+
     def _poll_upstream(self, time: float) -> float:
-        """While the next entry is late, poll each upstream neighbour until it answers, and then once per round."""
+        """While the next entry is late, poll each upstream neighbour until it answers, and then once per round.
+
+        Neighbours without spare budget do not answer, so they are polled in turn.
+        """
         if time >= self._poll_time:
             self._poll_time = self._channel.compute_poll_time(time)
-            for peer_id in filter(None, (*self._position.upstream, self._push_source)):
-                request_time = self._request_times[peer_id]
-                if request_time <= self._late_time or not self._channel.has_heard(peer_id, max(request_time, time - 1)):
-                    self._due_peers[peer_id] = True
+            request_times, has_heard = self._request_times, self._channel.has_heard
+            peer_ids = [
+                peer_id
+                for peer_id in filter(None, (*self._position.upstream, self._push_source))
+                if request_times[peer_id] <= self._late_time
+                or not has_heard(peer_id, max(request_times[peer_id], time - 1))
+            ]
+            if peer_ids:
+                self._due_peers[min(peer_ids, key=request_times.__getitem__)] = True
         return self._poll_time
 
     def _send_request(self, peer_id: str, masks: dict[ObjectKey, int], time: float) -> None:
@@ -374,7 +387,7 @@ class Downloader:
         channel.send_message(peer_id, request, time)
         self._requested_keys[peer_id], self._request_times[peer_id] = set(masks), time
         if peer_id == self._backlog_source:
-            self._received_bytes, self._backlog_time = 0, channel.compute_poll_time(time)
+            self._received_bytes, self._backlog_time = 0, self._compute_backlog_poll_time(time)
 
     def _get_report_receiver(self) -> str | None:
         """Return the neighbour that is told of the need for a snapshot."""

@@ -285,6 +285,9 @@ class CatchUpParameters:
     # A source that has sent nothing for this long is replaced, and after that long its encoding of a snapshot too.
     source_timeout_rounds: float = 0.25
     stall_rounds: float = 1.0
+    # A node that lacks more entries than a short outage costs polls their source this much later.
+    max_repair_count: int = 2
+    long_poll_delay_rounds: float = 0.2
     max_waiting_head_count: int = 6
     # A stalled plan is given up after this many heads, or after as many as a new snapshot of all encoders would take.
     min_stalled_head_count: int = 4

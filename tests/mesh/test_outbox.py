@@ -104,3 +104,16 @@ def test_sums_do_not_starve_an_entry_that_waits_for_the_budget():
             enqueue_frame(outbox, "parent", 100, Priority.UPDATE, expiry=now + 1)
         outbox.take_datagrams(now, seal_frames)
     assert entry_count >= 3
+
+
+def test_entries_and_backlog_do_not_starve_a_sum():
+    outbox, sum_count = Outbox(BUDGET_BYTES, ROUND_SECONDS, 1e6), 0
+    for tick in range(600):
+        now = tick * ROUND_SECONDS / 100
+        for priority in (Priority.ENTRY, Priority.BULK, *[Priority.UPDATE] * (tick >= 200)):
+            byte_count = 1000 if priority is Priority.UPDATE else 300
+            if outbox.get_send_time(priority, byte_count, now, is_log_traffic=True) <= now:
+                enqueue_frame(outbox, priority.name, byte_count, priority)
+                sum_count += priority is Priority.UPDATE
+                outbox.take_datagrams(now, seal_frames)
+    assert sum_count >= 2

@@ -3,7 +3,7 @@
 Invariant: no interval of `round_seconds` contains more than `budget_bytes`, however late the caller sends what it was
 given. A charge is timestamped at the *next* call, which follows the actual send, so it never expires early.
 
-Backlog, projections and waiting entries *reserve* a share, so the classes with a higher limit cannot starve them.
+Each class but control traffic *reserves* a share while it has to wait, so that the others cannot starve it.
 """
 
 from collections import deque
@@ -29,8 +29,14 @@ _WINDOW_SHARES = (0.999, 0.98, 0.99, 0.94, 0.99)
 _WINDOW_ROUNDS = 1.001
 # A reservation outlasts the next round's entries, which would otherwise take the bytes that the window releases.
 _RESERVATION_ROUNDS = 2.0
-# These classes leave the reserved shares free.
-_YIELDING_PRIORITIES = frozenset((Priority.ENTRY, Priority.UPDATE, Priority.BULK))
+# The reservations that each class leaves free. Backlog ignores that of entries, whose next one may be rounds away.
+_BINDING_RESERVATIONS = {
+    Priority.CONTROL: (),
+    Priority.ENTRY: (Priority.UPDATE, Priority.BULK, Priority.SHEAF),
+    Priority.UPDATE: (Priority.ENTRY, Priority.BULK, Priority.SHEAF),
+    Priority.BULK: (Priority.UPDATE, Priority.SHEAF),
+    Priority.SHEAF: (),
+}
 
 
 class BudgetWindow:
@@ -93,9 +99,13 @@ class BudgetWindow:
         return inf
 
     def _compute_free_bytes(self, priority: Priority, class_bytes: list[int], used_bytes: int) -> int:
-        free_bytes = self._limits[priority] - used_bytes
-        if priority in _YIELDING_PRIORITIES:
-            for other, (_, reserved_bytes) in self._reservations.items():
-                if other is not priority and reserved_bytes > class_bytes[other]:
-                    free_bytes -= reserved_bytes - class_bytes[other]
-        return free_bytes
+        free_bytes, own_bytes, other_bytes = self._limits[priority] - used_bytes, 0, 0
+        binding = _BINDING_RESERVATIONS[priority]
+        for other, (_, reserved_bytes) in self._reservations.items():
+            if (unused_bytes := reserved_bytes - class_bytes[other]) > 0:
+                if other in binding:
+                    other_bytes += unused_bytes
+                elif other is priority is Priority.UPDATE:
+                    own_bytes = unused_bytes
+        # A sum may use its reservation even if those of the others would leave it nothing.
+        return max(free_bytes - other_bytes, min(free_bytes, own_bytes)) if own_bytes else free_bytes - other_bytes

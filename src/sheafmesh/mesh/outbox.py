@@ -17,6 +17,8 @@ _SHEAF_LEAD_ROUNDS = 0.1
 # has used, up to the maximum: the few nodes at a district's bridges carry all of it, and are the busiest.
 _BULK_BUDGET_SHARE = 0.14
 _MAX_CATCH_UP_BUDGET_SHARE = 0.4
+# What entries and backlog leave for sums that wait. Their surveys tell the sequencer of the overload.
+_UPDATE_BUDGET_SHARE = 0.12
 _COALESCE_SEARCH_LENGTH = 24
 
 
@@ -67,6 +69,7 @@ class Outbox:
         self._round_seconds = round_seconds
         self._uplink_ready_at = -inf
         self._bulk_share_bytes = int(_BULK_BUDGET_SHARE * budget_bytes)
+        self._update_share_bytes = int(_UPDATE_BUDGET_SHARE * budget_bytes)
         self._max_catch_up_bytes = int(_MAX_CATCH_UP_BUDGET_SHARE * budget_bytes)
         self._has_new_projections = False
         self._needs_scan = False  # Whether an item may be able to leave before `timer`.
@@ -99,6 +102,8 @@ class Outbox:
             self.window.reserve_bytes(priority, min(share_bytes, self._max_catch_up_bytes), now)
         elif priority is Priority.ENTRY and release_time > now and payload_bytes <= wire.MAX_PAYLOAD_BYTES:
             self.window.reserve_bytes(priority, self.window.get_used_bytes(priority) + needed_bytes, now)
+        elif priority is Priority.UPDATE and release_time > now:
+            self.window.reserve_bytes(priority, max(self._update_share_bytes, needed_bytes), now)
         return max(uplink_ready_at + queued_bytes * self._uplink_seconds_per_byte, release_time)
 
     def get_free_bytes(self, priority: Priority, now: float) -> int:

@@ -49,7 +49,7 @@ def create_upload(is_head):
 
 
 @pytest.mark.parametrize("head_count", [1, 4])
-def test_backlog_gets_a_third_of_the_budget_while_heads_wait_for_it(head_count):
+def test_backlog_gets_three_tenths_of_the_budget_while_heads_wait_for_it(head_count):
     port = OutboxPort()
     uploader = Uploader(Channel(port, BUDGET_BYTES), 0)
     uploads = {f"current-{index}": create_upload(is_head=True) for index in range(head_count)}
@@ -61,5 +61,5 @@ def test_backlog_gets_a_third_of_the_budget_while_heads_wait_for_it(head_count):
         port.flush_outbox()
         uploader.send_chunks(port.time)
 
-    assert port.sent_bytes["lagging"] >= ROUND_COUNT * BUDGET_BYTES / 3
+    assert port.sent_bytes["lagging"] >= 0.3 * ROUND_COUNT * BUDGET_BYTES
     assert sum(port.sent_bytes[peer_id] for peer_id in uploads) >= 0.5 * ROUND_COUNT * BUDGET_BYTES

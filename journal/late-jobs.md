@@ -47,9 +47,10 @@ A fit cannot wait in two cases. After a deletion, the served heads have learned 
 
 - A slow node learns later: the table's mean scores are 4 to 6 points lower than with an unchecked map, and never fall.
 - Its answers come from weights that trail the log by up to two passes. Its replica of the log is the same as every other holder's, and that is what the checkers of agreement compare.
-- Each such fit writes one copy of the encoder's weights.
+- Each such fit writes one copy of the encoder's weights. A node that fine-tuned ResNet-18 on 49 frames wrote 180 MB every four rounds, or 390 GB a day. So an encoder of over 2¹⁹ parameters makes no copy:
+  its job waits for accurate embeddings, and it commits less often than before. `backbone_holder_stops_committing` still fails.
 
 ## Next steps
 
-- Store the index of a log entry in place of the copy. For ResNet-18 the copy is 45 MB.
+- Store the index of a log entry in place of the copy. Large encoders can then spread their passes too.
 - Spread the passes after a start and a lost fork, and those of frozen models, over rounds too.

@@ -32,6 +32,19 @@ The last run reached 1,208, 990 and 1,054 by round 20, so it had not levelled of
 At 95 frames of 224 px a second, a node in one process peaked at 2,195 MiB of RSS. A job kept its new batches after the buffer had copied them.
 With those freed, it peaked at 1,561 at 100 frames a second (one run each). The old buffer, the new one and the pending samples remain.
 
+## Fine-tuning ResNet-18
+
+One real node with 49 frames of 224 x 224 on two cores of a busy machine, for 16 rounds of 10 s; one run each. A weight vector has 45 MB. Other processes shared its libraries, which lowers its PSS.
+
+| change | peak PSS, MiB | MB written in rounds 7 to 16 |
+| --- | --- | --- |
+| before, with [deferred fits](late-jobs.md) | 1,379 | not measured |
+| Anchors are the prototype's tensors, the initial vector's zeros are never written, idle threads hold no outdated vector, and the compiler loads no module that it refuses | 1,291 | 544 |
+| and no fit is deferred | 1,199 | 22 |
+
+That misses 1 GiB. By our count from the code, the peak holds about 18 vectors: five for a local step, six while an entry is applied, five for a delta, its verification and its error feedback, and two modules.
+Applying entries in place, and accumulating gradients in the flat vector, are the next steps. No setting limits the memory yet.
+
 ## Open
 
 The summed RSS misses 1 GiB. Each thread copies the weights of a user's module, since that may write to them; sharing those is the next step.

@@ -130,3 +130,15 @@ def test_export_has_the_weights_of_the_last_complete_fit(tmp_path):
 
     actual = torch.export.load(tmp_path / "model.pt2").module()({"radar": torch.from_numpy(inputs["radar"])})
     np.testing.assert_allclose(actual["speed"], Predictor(node.config).predict(node.model, "speed", inputs), atol=1e-3)
+
+
+def test_large_encoder_waits_for_its_pass_in_place_of_storing_a_copy(monkeypatch):
+    monkeypatch.setattr("sheafmesh.model.trainer.MAX_COPIED_PARAMETER_COUNT", 1000)
+    node = SlowNode()
+    node.run_rounds(2)
+    PassClock.row_rounds = 0.01
+
+    node.run_rounds(3)
+
+    assert FITTED_KEY_PREFIX + "radar" not in node.private and min(node.job_times[2:]) > 1
+    assert node.compute_largest_fall() < MAX_FALL_POINTS and node.scores[-1] > node.scores[1]

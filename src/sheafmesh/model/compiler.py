@@ -210,17 +210,16 @@ class ModelCompiler:
     ) -> dict[tuple[str, Signature], ProgramCode]:
         rows = {}
         for signature in group:
+            limit_bytes = _MAX_ROW_ACTIVATION_BYTES if signature.capacity == 1 else _MAX_BATCH_ACTIVATION_BYTES
             try:
                 predictor, inputs = self._predictor.select_predictor(model, _create_check_rows(signature, examples))
-                module, cost = predictor.load_module(model, inputs), predictor.get_row_cost(inputs)
+                # The cost comes first, since a large encoder's module is a further copy of its weights.
+                if predictor.get_row_cost(inputs).activation_bytes * signature.capacity <= limit_bytes:
+                    module, rows[signature] = predictor.load_module(model, inputs), inputs
+                elif signature.capacity == 1:
+                    _log_refusal(sensors, f"the activations of one row exceed {limit_bytes} bytes")
             except USER_ERRORS as error:  # Such as a format from before a change of `input_shape`.
                 _log_refusal(sensors, describe_error(error))
-                continue
-            limit_bytes = _MAX_ROW_ACTIVATION_BYTES if signature.capacity == 1 else _MAX_BATCH_ACTIVATION_BYTES
-            if cost.activation_bytes * signature.capacity <= limit_bytes:
-                rows[signature] = inputs
-            elif signature.capacity == 1:
-                _log_refusal(sensors, f"the activations of one row exceed {limit_bytes} bytes")
         if not rows:
             return {}
         structure, tensors = _describe_module(module)

@@ -49,7 +49,7 @@ class PassUrgency(Enum):
     """When a pass ends although its embeddings are insufficient."""
 
     DEFERRABLE = auto()  # Soon. It continues in the next round, and the last heads keep serving (`pending_fit.py`).
-    REQUIRED = auto()  # After `first_embedding_deadline_rounds`. No earlier heads suit these weights.
+    REQUIRED = auto()  # After `first_embedding_deadline_rounds`. The job is late, and the last model keeps serving.
     IMMEDIATE = auto()  # With the round, since the served heads have learned deleted or corrected labels.
 
     def get_time_limit(self, start_time: float) -> float:

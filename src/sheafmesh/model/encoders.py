@@ -7,6 +7,7 @@ per definition and thread.
 import dataclasses
 import functools
 import threading
+import weakref
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from operator import attrgetter
@@ -77,7 +78,9 @@ class Encoder:
         ]
         self.has_buffers = len(self.parameters) < len(self._slots)
         self.is_plain_mlp = is_plain_mlp(self.module, prototype.weight_map)
-        self._bound_weights: Vector = None
+        # An idle thread must not keep an outdated vector alive.
+        self._get_bound_weights: Callable[[], Vector] = lambda: None
+        self._is_bound_to_tensor = False
         self._bound_views: list[Tensor] = []
         self._factors: tuple[Tensor, Tensor]
         self._reset_names = [name for name, storage in prototype.buffers.items() if storage == "reset"]
@@ -97,7 +100,7 @@ class Encoder:
 
     def bind(self, weights: Vector, is_training: bool = False) -> None:
         """Give the module the tensors that `weights` stand for. The module never writes to `weights`."""
-        if weights is self._bound_weights and not is_training and not self.module.training:
+        if weights is self._get_bound_weights() and not is_training and not self.module.training:
             return
         if weights.shape != (expected_shape := self.prototype.initial_weights.shape):
             raise ValueError(f"encoder weights must have shape {expected_shape}, got {weights.shape}")
@@ -116,7 +119,8 @@ class Encoder:
                 self._factors = tensor, self.prototype.weight_map.get_mixing_view(array)
                 tensor = slot.factorization.multiply_factors(*self._factors)
             is_read_only = slot.is_parameter and not self.prototype.is_user_code
-            getattr(layer, slot.name).data = tensor if is_read_only else copy_tensor(tensor)
+            is_own = tensor is not view and tensor.is_contiguous()
+            getattr(layer, slot.name).data = tensor if is_read_only or is_own else copy_tensor(tensor)
         for slot, layer in zip(self._slots, self._layers, strict=True) if self.has_buffers else ():
             if slot.is_standardized:
                 getattr(layer, slot.name).data *= slot.get_unit(layer)
@@ -130,7 +134,8 @@ class Encoder:
             set_training_mode(self.module, self.prototype.frozen_layers)
         elif not is_training and self.module.training:
             self.module.eval()
-        self._bound_weights, self._bound_views = weights, views
+        self._get_bound_weights, self._is_bound_to_tensor = weakref.ref(weights), isinstance(weights, Tensor)
+        self._bound_views = views if self.has_buffers else []
 
     def compute_frozen_features(self, inputs: Tensor) -> Tensor:
         """Return the results of the layers that training never changes, or `inputs` if there are none."""
@@ -151,7 +156,7 @@ class Encoder:
 
     def flatten_gradients(self, gradients: Iterator[Tensor]) -> Vector:
         """Take the gradients of `self.parameters`, and return that of the bound vector. It is zero for buffers."""
-        flat = torch.empty(len(self._bound_weights), device=self.prototype.device)
+        flat = torch.empty(len(self.prototype.initial_weights), device=self.prototype.device)
         for slot, view in zip(self._slots, self.prototype.weight_map.get_views(flat), strict=True):
             if not slot.is_parameter:
                 view.zero_()
@@ -190,7 +195,9 @@ class Encoder:
 
         A normalisation layer's statistics move `statistics_rate` of the way to those of the passes.
         """
-        changes = torch.zeros(len(self._bound_weights), device=self.prototype.device)
+        changes = torch.zeros(len(self.prototype.initial_weights), device=self.prototype.device)
+        if not self.has_buffers:
+            return self._convert_vector(changes)
         views = self.prototype.weight_map.get_views(changes)
         for slot, layer, view, bound_view in zip(self._slots, self._layers, views, self._bound_views, strict=True):
             is_unused = slot.path in self.prototype.manifest.rules.unused_slots
@@ -202,7 +209,7 @@ class Encoder:
         return self._convert_vector(changes)
 
     def _convert_vector(self, flat: Tensor) -> Vector:
-        return flat if isinstance(self._bound_weights, Tensor) else download_vector(flat)
+        return flat if self._is_bound_to_tensor else download_vector(flat)
 
 
 def _has_global_hook_state(module: nn.Module) -> bool:

@@ -113,13 +113,24 @@ class WeightMap:
 
     def read_weights(self, module: nn.Module) -> FloatArray:
         """Return the module's initial tensors as a new flat vector. Factors come from PyTorch's global generator."""
-        weights = np.empty(count_parameters(self.layout), np.float32)
+        weights = np.zeros(count_parameters(self.layout), np.float32)
         for slot, view in zip(self.slots, self.get_views(weights), strict=True):
             values = slot.encode_tensor(get_layer(module, slot.layer))
             if slot.factorization:
                 values, self.get_mixing_view(weights)[:] = slot.factorization.draw_factors(values)
-            view.copy_(values)
+            if slot.anchor is None or values.any():  # Pages of zeros that are never written take no memory.
+                view.copy_(values)
         return weights
+
+    def share_anchors(self, module: nn.Module) -> "WeightMap":
+        """Return the map in which each anchor that equals its tensor in `module` is that tensor, and not a copy."""
+
+        def share_anchor(slot: Slot) -> Slot:
+            tensor = getattr(get_layer(module, slot.layer), slot.name).detach()
+            is_equal = slot.anchor is not None and tensor.dtype == slot.anchor.dtype and tensor.equal(slot.anchor)
+            return replace(slot, anchor=tensor) if is_equal else slot
+
+        return replace(self, slots=tuple(map(share_anchor, self.slots)))
 
 
 def split_complex_tensor(tensor: Tensor) -> Tensor:

@@ -14,6 +14,9 @@ from sheafmesh.model.progress import HeadProgress
 from sheafmesh.model.state import FITTED_KEY_PREFIX, RowIndices
 from sheafmesh.storage.types import FloatArray
 
+# A larger encoder's job waits for its pass instead. Copies of ResNet-18 would write 390 GB a day.
+MAX_COPIED_PARAMETER_COUNT = 2**19
+
 TaskRows = Mapping[str, RowIndices]
 
 

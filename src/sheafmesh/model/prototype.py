@@ -149,6 +149,7 @@ def build_prototype(source: EncoderSource) -> Prototype:
             needs_second_row = is_user_code and not _accepts_single_row(copy_module(module), example)
         return replace(
             prototype,
+            weight_map=prototype.weight_map.share_anchors(module),
             last_layer=last_layer,
             is_user_code=is_user_code,
             needs_second_row=needs_second_row,

@@ -80,7 +80,9 @@ class LocalOptimizer:
         """
         weights = {sensor: upload_vector(values, samples.sensors[sensor].device) for sensor, values in weights.items()}
         with self._lock:
-            moved = {sensor: weights[sensor] + delta for sensor, delta in self._subtract_start_weights().items()}
+            moved = self._subtract_start_weights()
+            for sensor in moved:
+                moved[sensor] += weights[sensor]
             self._start_weights, self._weights = dict(weights), {**weights, **moved}
             self.fusion = self.fusion if moved or self._deltas else fusion
             self._samples = samples

@@ -30,7 +30,13 @@ from sheafmesh.model.head_trainer import HeadResult, HeadTrainer
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, has_kernel_head, list_kernel_sensors
 from sheafmesh.model.parameters import LIMITS, SCALES
-from sheafmesh.model.pending_fit import PendingFit, TaskRows, add_fitted_weights, select_task_keys
+from sheafmesh.model.pending_fit import (
+    MAX_COPIED_PARAMETER_COUNT,
+    PendingFit,
+    TaskRows,
+    add_fitted_weights,
+    select_task_keys,
+)
 from sheafmesh.model.progress import HeadProgress, compute_scheduled_rate
 from sheafmesh.model.recall_head import fit_recall_head
 from sheafmesh.model.reservoir import RequestReservoir
@@ -280,7 +286,8 @@ class Trainer:
         has_left_branch = bool(plan.retired_logs) or any(log.has_lost_fork for log in plan.evidence.values())
         has_left_branch |= any(position.restored_index is not None for position in plan.positions.values())
         has_lost_rows = pending is not None and not pending.has_most_rows(self.buffer.get_rows().keys)
-        return PassUrgency.REQUIRED if has_left_branch or has_lost_rows else PassUrgency.DEFERRABLE
+        is_large = sum(map(len, last.encoders.values())) > MAX_COPIED_PARAMETER_COUNT
+        return PassUrgency.REQUIRED if has_left_branch or has_lost_rows or is_large else PassUrgency.DEFERRABLE
 
     def _start_fit(self, encoders: Mapping[str, FloatArray], progress: HeadProgress) -> PendingFit:
         rows = self.buffer.get_rows()

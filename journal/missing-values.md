@@ -30,6 +30,7 @@ That rule was chosen on these two recordings. The pilot's script, on a real node
 - The store keeps the gaps. A row from an earlier release, which was stored without such a reading, gains it if its file is ingested again.
 - The buffer fills its training rows once, so the normalisation, the steps and the heads need no change. The fill values are part of the model, so programs and exports apply them with ordinary operators.
 - Half a position is worse than none. So a request's reading with unusually many gaps yields to the row's other sensors, as it did before.
+- A value that stops arriving is filled in all readings. My first version filled only the gaps: after a change of the site, the old complete rows then decided all complete requests, and 4% of the answers were right.
 - Points of a variable length are unchanged: one with a NaN is padding.
 
 ## Privacy

@@ -94,6 +94,27 @@ def test_reading_with_unusually_many_gaps_yields_to_another_sensor_only():
     assert np.mean(predict_rows(sparse, dead).argmax(axis=1) == beams) > 2 / idioms.BEAM_COUNT
 
 
+def test_value_that_has_stopped_is_ignored_on_every_path_until_a_sample_has_it_again(tmp_path):
+    powers, beams = draw_powers(200, seed=0)
+    readings = powers.copy()
+    readings[100:, 3] = np.nan
+    trainer, encoders = create_trainer(CONFIG, build_samples({"sensor": readings}, beams)), create_encoders(CONFIG)
+    model, inputs = trainer.train_round(encoders, {}, None).model, {"sensor": powers[100:]}
+    expected = Predictor(CONFIG).predict(model, "beam", {"sensor": readings[100:]})
+    export_model(CONFIG, model, tmp_path / "model.pt2")
+
+    answers = [
+        Predictor(CONFIG).predict(model, "beam", inputs),
+        Compilation(CONFIG).get_program(model, "beam", inputs).run_steps(inputs)[0],
+        torch.export.load(tmp_path / "model.pt2").module()({"sensor": torch.tensor(powers[100:])})["beam"].detach(),
+    ]
+    trainer.add_samples(build_samples({"sensor": powers[:1] + 1}, beams[:1]))
+
+    for actual in answers:
+        np.testing.assert_allclose(actual, expected, atol=1e-3)
+    assert f"{FILL_KEY_PREFIX}sensor/ignored" not in trainer.train_round(encoders, model.private, None).model.private
+
+
 def test_fill_values_leave_with_the_samples_that_they_came_from():
     powers, beams = draw_powers(40, seed=0)
     samples = build_samples({"sensor": powers.astype(np.float32)}, beams)

@@ -88,7 +88,7 @@ def test_routes_take_query_parameters(node):
 def test_unusable_rows_are_counted_and_errors_name_the_row_of_the_whole_input(node, monkeypatch):
     monkeypatch.setattr(client_module, "REQUEST_SIZE_BYTES", 1000)
     client, arrays = NodeClient(node.client.url), create_arrays(100) | {"id": list(range(100))}
-    arrays["position"][:3] = [[1e13, 0], [np.nan, 0], None]
+    arrays["position"][:3] = [[1e13, 0], [np.nan, np.nan], None]
     arrays["beam"][3] = -1
     assert client.ingest(arrays)["unusable_count"] == 4
     arrays["beam"][77] = 3 - arrays["beam"][77]

@@ -84,7 +84,7 @@ def test_distant_second_road_does_not_hide_a_shift():
 
 def test_discrete_readings_are_known_in_any_precision():
     samples = np.c_[np.arange(100) % 3 * 0.1, np.full(100, 33.4)]
-    requests = np.array([[0.1, 33.4], [0.15, 33.4], [0.1, 33.5], [np.nan, 0]], np.float32)
+    requests = np.array([[0.1, 33.4], [0.15, 33.4], [0.1, 33.5], [np.nan, np.nan]], np.float32)
     assert find_outliers(samples, requests).tolist() == [False, True, True, True]
 
 

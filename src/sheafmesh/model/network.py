@@ -117,11 +117,11 @@ class NodeModel(nn.Module):
         the outputs before `Task.convert_outputs` are appended to `intermediates`. Nothing writes to `inputs`.
         """
         intermediates = [] if intermediates is None else intermediates
+        inputs = self._fill_gaps(inputs, is_complete)
         if is_complete and self._is_unweighted:
             changes = [member(inputs, None, intermediates, None) for member in self.members]
             outputs = {name: reduce(add, (item[name] for item in changes if name in item)) for name in self.tasks}
             return {name: task.convert_outputs(outputs[name]) for name, task in self.tasks.items()}
-        inputs = inputs if is_complete else self._fill_gaps(inputs)
         outputs = self.compute_outputs(inputs, is_complete, intermediates)
         is_present = None
         if self.members and not is_complete:
@@ -168,10 +168,12 @@ class NodeModel(nn.Module):
 
     def compute_features(self, inputs: dict[str, Tensor], is_complete: bool = False) -> Tensor:
         """Return the fused features, (rows, embedding + 1). An encoder's NaN reaches them."""
-        _, values, is_present = self._run_stages(inputs if is_complete else self._fill_gaps(inputs), is_complete)
+        _, values, is_present = self._run_stages(self._fill_gaps(inputs, is_complete), is_complete)
         return self._fuse_present(self._run_encoders(self.encoders, values, None)[0], is_present)
 
-    def _fill_gaps(self, inputs: dict[str, Tensor]) -> dict[str, Tensor]:
+    def _fill_gaps(self, inputs: dict[str, Tensor], is_complete: bool) -> dict[str, Tensor]:
+        if is_complete and not self.imputer.has_ignored_values:
+            return inputs
         variable_sensors = compress(self.sensors, self.variable_length_flags) if self.imputer.sensors else ()
         other_readings = [_find_present_rows(inputs[sensor], is_variable_length=True) for sensor in variable_sensors]
         filled: dict[str, Tensor] = self.imputer(inputs, other_readings)

@@ -66,7 +66,7 @@ def measure_testbed_cores(launcher: subprocess.Popen[bytes]) -> dict[str, float]
     cores: Counter[str] = Counter()
     for name, core_count in readings.values():
         cores[name] += core_count
-    return {name: round(cores[f"sheafmesh-{name}"], 2) for name in ("links", "super", "load", "score")}
+    return {name: round(cores[f"sheafmesh-{name}"], 2) for name in ("links", "super", "load", "copy", "score")}
 
 
 def main() -> None:

@@ -4,10 +4,13 @@ import json
 import os
 import sys
 
+import msgspec
 import pytest
 
 from sheafmesh.cli import main
+from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.report import build, reference_file, reference_rounds
+from sheafmesh.testbed.scenario import Group, parse_scenario
 from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 from tests.report.support import SyntheticRun
 
@@ -109,3 +112,17 @@ def test_reference_file_replaces_the_training_for_its_own_scenario_and_seed(tmp_
     assert run_report(monkeypatch, output_directory, "--references", scenario_path) == 2
     errors = capsys.readouterr().err
     assert all(part in errors for part in ("is for seed 0, not 5", "is for another scenario", "is not a file of"))
+
+
+def test_new_scenario_key_with_its_default_keeps_the_digest_of_a_reference_file():
+    class LaterGroup(Group, frozen=True, kw_only=True):
+        new_key: int = 0
+
+    deployment = Deployment(parse_scenario({"parameter_count": 1500, "group": [{"name": "a", "node_count": 2}]}))
+    digests = [reference_file._compute_scenario_digest(deployment)]
+    for value in (0, 1):
+        groups = (LaterGroup(name="a", node_count=2, new_key=value),)
+        deployment.scenario = msgspec.structs.replace(deployment.scenario, groups=groups)
+        digests.append(reference_file._compute_scenario_digest(deployment))
+
+    assert digests[0] == digests[1] != digests[2]

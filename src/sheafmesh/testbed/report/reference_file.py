@@ -77,7 +77,17 @@ def read_reference_file(path: Path, deployment: Deployment) -> ReferenceFile:
 def _compute_scenario_digest(deployment: Deployment) -> str:
     """Scenarios that differ only in the speed of their jobs or in their expectations have the same references."""
     scenario = msgspec.structs.replace(deployment.scenario, job_seconds_range=None, expect=Expectations())
-    return hashlib.sha256(msgspec.json.encode(scenario)).hexdigest()
+    return hashlib.sha256(msgspec.json.encode(_remove_defaults(scenario), order="sorted")).hexdigest()
+
+
+def _remove_defaults(value: object) -> object:
+    """Return `value` without the fields that have their default, so that a new scenario key invalidates no file."""
+    if isinstance(value, tuple):
+        return list(map(_remove_defaults, value))
+    if not isinstance(value, Struct):
+        return value
+    items = ((field, getattr(value, field.name)) for field in msgspec.structs.fields(value))
+    return {field.name: _remove_defaults(item) for field, item in items if item != field.default}
 
 
 def _compute_trainers_digest(deployment: Deployment) -> str:

@@ -57,3 +57,42 @@ What follows from it:
 2. A slow job empties a step, because a contribution must be trained and summed within its entry's round. Small Arm boards would be as slow as these machines were.
 3. A log can stop although thousands of its holders have labels. Lidar's sequencer probably stood in an outer area, where nodes have too few labels for a privacy budget. That was not traced.
 4. The testbed could not hold its own target.
+
+[A testbed for that size](testbed-density.md) has what was changed since.
+
+## How to run it
+
+**Train the references first,** on one machine, once for the seed. They do not depend on the protocol, and the run does not need them.
+
+    sheafmesh references scenarios/city-12000-streams-large.toml --seed SEED --output references-SEED.json
+
+This has not run at full size. From its parts' timings we expect about 5 core-hours, or 20 minutes on 32 idle cores, and about 30 GB of memory.
+Train them again if `model/` has learned to fit better heads since: the report notes when a file is from other code.
+
+**Then start one shard on each host,** from a checkout with its `.venv`. `HOSTS` is the same comma-separated list on all, and `I` a host's index in it.
+
+    .venv/bin/python -m benchmarks.time_profile.trace scenarios/city-12000-streams-large.toml --seed SEED \
+        --hosts HOSTS --host-index I --output SHARD --data-root NODES > SHARD/log 2>&1
+
+`SHARD` must exist, for the log, which shows the nodes that are up, serving and in sync in every fifth round. SIGTERM to that process stops a shard and keeps its record and trace.
+
+| on each host, with 100 nodes | measured, unless stated |
+| --- | --- |
+| Start-up | 46 CPU seconds before the shards meet, then about 30 s until round 0 |
+| The run | 800 s. The scorer then finishes within a few seconds. |
+| Memory | 13 GB at round 10, and 20 GB at round 32. Later rounds were not measured. |
+| CPU of the nodes | 40 core-seconds a round at first, and 60 to 90 from round 5 on, on oversubscribed cores. Eight cores have 80. |
+| CPU and memory of the testbed | 0.4 core and 0.9 GB |
+| `NODES` | 4.8 GB at round 32. Give it 15 GB. |
+| `SHARD/record` | 0.21 MB after 32 rounds. We expect 0.5 to 0.8 MB after 80. |
+
+**Use 160 hosts of 8 cores and 32 GiB, with 75 nodes on each.** That is about 400 core-hours for 19 minutes. At 120 hosts the memory fits, but those of the centre would have almost no idle core
+from round 15 to 30. The baseline's machines took 0.39 s for a node's round where ours took about 0.42, so we cannot count on faster cores.
+120 hosts will do once a node's round takes under 0.55 s there; [the largest items](testbed-density.md#next-steps) are known.
+
+**Copy each `SHARD/record` to one machine,** keeping the shards apart, and merge them. The second command prints this page's tables.
+
+    sheafmesh report shards/* --references references-SEED.json --output report
+    python -m benchmarks.time_profile.summary shards/* --references references-SEED.json
+
+Before the full run, repeat the [test of one host](testbed-density.md#a-nodes-memory-and-cpu) on the commit that is to run, since a node's cost moves with every change of its training.

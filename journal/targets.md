@@ -10,6 +10,9 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | A step counts most of its cohort at 5M | 83 to 87% of the weight, in steps of 1.5 rounds; 1,850 holders, no training, one seed ([quorum](quorum-steps.md)) | Met in that model. |
 | No contribution counts twice | A model-based test of the real sender and receiver passes, and finds three planted bugs ([quorum](quorum-steps.md#evidence-that-no-contribution-counts-twice)) | Met. |
 | One rule for every fleet size | The horizon and the rotation are deleted. `is_fleet_large` still decides a new log's first election and entry sizes | Open. |
+| The testbed holds 100 nodes of 5M on 8 cores and 32 GiB | Its scorers take 0.16 core and 0.75 GB, and are exact. The nodes take 20 GB, and 6 to 9 busy cores; real processes, 32 rounds, one seed ([density](testbed-density.md)) | Met for the testbed and the memory. Missed for the nodes' CPU: use 75 nodes a host. |
+| The 5M references, once for each seed | `sheafmesh references`; about 20 minutes on 32 cores by its parts' timings | Not run at full size. |
+| A daily city in ten minutes on 32 cores | About 8 minutes, and 2,000 core-seconds of references, projected from a quarter of `city-2000-streams` | Not timed. |
 
 ## The fourth promise and heals
 

@@ -29,9 +29,14 @@ We then tried 40 others, once and without any change to the code. Each was enrol
 | transformers 5.27: BERT, RoBERTa, DeBERTa, GPT-2, T5, Llama (also in bfloat16), Mixtral, Mamba | 9 | 8 pass. `enroll` takes Mamba's initial values for trained ones, and asks for `pretrained_modules`. |
 | timm 1.1: ResNet, ByobNet, NFNet, two EfficientNets, ConvNeXt, MambaOut, ViT, Swin | 9 | All pass. |
 | torchvision: ShuffleNet, MobileNet 3, SqueezeNet | 3 | All pass. |
-| PyTorch: `nn.Transformer`, lazy and synchronised normalisation, pruning, orthogonal weights, sparse and bounded embeddings, a routed mixture, checkpointing, FFT, nearest neighbours and others | 19 | 18 pass. A packed sequence trains and serves, but has no export. |
+| PyTorch: `nn.Transformer`, lazy and synchronised normalisation, pruning, orthogonal weights, sparse and bounded embeddings, a routed mixture, checkpointing, FFT, nearest neighbours and others | 19 | 18 pass. A packed sequence trains and serves, but had no export. |
+
+## Packed sequences
+
+Their sizes depend on the lengths, so `torch.export` cannot trace them. During an export, `model/packing.py` runs each layer and direction on the padded steps instead, and gathers the states at the lengths.
+The backward direction reverses only the valid steps. No operator returns an LSTM's cell state at each step, so an encoder that uses the last one is still refused by `export`.
 
 ## Next steps
 
-- `enroll` accepts the encoders that [an exported file cannot hold](../docs/guarantees.md#what-an-exported-file-cannot-hold), without a note. The packed sequence is the common one.
+- `enroll` accepts the encoders that [an exported file cannot hold](../docs/guarantees.md#what-an-exported-file-cannot-hold), without a note.
 - The executor lacks half precision, recurrent layers with fused kernels, transposed convolutions and `index_add`.

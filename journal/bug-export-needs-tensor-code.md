@@ -32,7 +32,7 @@ None.
 
 Tracing every path, as for [branches](bug-export-cannot-trace-python-reads.md), does not end for such a loop.
 
-A recurrent layer on the result of `pack_padded_sequence` loops on the lengths. `torch.export` fails for that module by itself too.
+A recurrent layer on the result of `pack_padded_sequence` loops on the lengths. `torch.export` fails for that module by itself too. [A later attempt](architectures.md#packed-sequences) succeeded.
 
 With a variable length, a Python loop over the points fails with an error too.
 

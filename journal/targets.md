@@ -26,7 +26,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | A late or incomplete job never replaces a better model | A fall of 0 points on a real node, from 56; under 2 in the tests ([late jobs](late-jobs.md)) | Met. |
 | State that training changes is handled or refused | 98 points at entry 25 on a real node, from 47 ([module state](module-state.md)) | Met, but a shared mean that is tens of deviations from 0 never arrives. |
 | Single values may be missing | 93.8 without the weakest beam on a real node, from 11; 96.3 with it ([missing values](missing-values.md)) | Met. |
-| What `enroll` accepts trains, serves and exports | 17 of 17 in the table test; 38 of 40 others ([architectures](architectures.md)) | Met, except for what `torch.export` cannot hold, such as packed sequences. |
+| What `enroll` accepts trains, serves and exports | 17 of 17 in the table test; 38 of 40 others at first, and packed sequences since ([architectures](architectures.md)) | Met, except for what an exported file cannot hold, such as a call of NumPy. |
 
 ## A node's limits
 

@@ -10,7 +10,7 @@ from tests.model import idioms
 from tests.model.idioms import SHAPE, build_config, draw_samples
 from tests.model.support import train_model
 from tests.model.test_answer_paths import TOLERANCE, load_exported_model
-from tests.model.test_exported_branches import LazyOffset, PackedSequences, UnboundedLoop
+from tests.model.test_exported_branches import LazyOffset, UnboundedLoop
 
 
 class NumPyCall(idioms.Plain):
@@ -34,7 +34,7 @@ class MaskedAssignment(idioms.Plain):
     ("encoder", "shape"),
     [
         *((encoder, SHAPE) for encoder in (NumPyCall, UnboundedLoop, LazyOffset, idioms.SparseAttribute)),
-        *((encoder, (-1, 4)) for encoder in (PackedSequences, PointLoop)),
+        (PointLoop, (-1, 4)),
     ],
 )
 def test_encoder_that_pytorch_cannot_export_is_served_and_gets_no_file(encoder, shape, tmp_path):

@@ -199,7 +199,6 @@ class PackedSequences(idioms.Recurrent):
         return self.last(self.first(packed)[1][-1])
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="journal/bug-export-needs-tensor-code.md")
 def test_encoder_with_packed_sequences_is_exported(tmp_path):
     config = build_config(PackedSequences, shape=(-1, 4))
     export_model(config, train_model(config, draw_samples(config, 40), 1), tmp_path / "model.pt2")

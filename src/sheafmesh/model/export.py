@@ -24,6 +24,7 @@ from sheafmesh.data.readings import EXAMPLE_LENGTH, create_example_readings
 from sheafmesh.data.stage import InputStage
 from sheafmesh.model.branches import trace_branches
 from sheafmesh.model.network import NodeModel, copy_encoder
+from sheafmesh.model.packing import replace_packed_sequences
 from sheafmesh.model.prototype import DEFAULT_EXAMPLE_LENGTH
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.unlabelled_outputs import find_unlabelled_outputs
@@ -282,14 +283,17 @@ def _keep_sizes_symbolic(module: NodeModel, replaces_types: bool) -> Iterator[No
     def get_length(value: Sized) -> int:
         return value.shape[0] if isinstance(value, Tensor) else builtins.len(value)
 
+    library_names = {"torch", *sys.stdlib_module_names}
     with ExitStack() as stack:
         task_types = [task.task_type for task in module.tasks.values() if isinstance(task, GuardedTask)]
-        for name in {base.__module__ for item in (*map(type, module.modules()), *task_types) for base in item.__mro__}:
-            if name in sys.modules and name.partition(".")[0] not in {"torch", *sys.stdlib_module_names}:
-                stack.enter_context(mock.patch.object(sys.modules[name], "len", get_length, create=True))
-                if replaces_types and not name.startswith("sheafmesh."):
-                    for item in (_NumberType(base.__name__, (base,), {}) for base in (int, float)):
-                        stack.enter_context(mock.patch.object(sys.modules[name], item.__name__, item, create=True))
+        names = {base.__module__ for item in (*map(type, module.modules()), *task_types) for base in item.__mro__}
+        names = {name for name in names & sys.modules.keys() if name.partition(".")[0] not in library_names}
+        for name in names:
+            stack.enter_context(mock.patch.object(sys.modules[name], "len", get_length, create=True))
+            if replaces_types and not name.startswith("sheafmesh."):
+                for item in (_NumberType(base.__name__, (base,), {}) for base in (int, float)):
+                    stack.enter_context(mock.patch.object(sys.modules[name], item.__name__, item, create=True))
+        stack.enter_context(replace_packed_sequences(module, names))
         if _needs_symbolic_lengths(module):
             from torch.export import _patches
 

@@ -224,7 +224,7 @@ class Fleet:
             sheaf.start_round(round_number, dict.fromkeys(self.neighbors[index], b""), inboxes[str(index)])
             result = trainer.train_round(served, self.models[index].private, sheaf, plan)
             sheaf_bytes = int(SHEAF_BUDGET_SHARE * config.fleet.budget_bytes)
-            for peer_id, payload in sheaf.build_messages(sheaf_bytes, result.rotation_report).items():
+            for peer_id, payload in sheaf.build_messages(sheaf_bytes).items():
                 self.inboxes[peer_id][str(index)] = payload
             self.training_seconds += time.process_time() - start_seconds
             self.models[index] = result.model

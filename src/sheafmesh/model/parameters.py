@@ -88,7 +88,8 @@ class SectionParameters:
     relative_damping: float = 0.001
     # The section's head over the targets' root mean square. Its coordinates then have a norm of 1 / gain.
     gain: float = 1.6
-    loss_weight: float = 0.5
+    # Sites whose heads have nothing in common contest the section's coordinates. 0.5 harms them, and gains no more.
+    loss_weight: float = 0.2
 
 
 @dataclass(frozen=True)

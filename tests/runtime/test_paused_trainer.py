@@ -118,6 +118,34 @@ def test_management_request_gets_503_only_once_the_trainer_is_silent(monkeypatch
     asyncio.run(pause_after_accepting())
 
 
+def test_groups_share_a_connection_until_it_is_idle_or_the_trainer_is_silent(monkeypatch):
+    monkeypatch.setattr(proxy, "PROBE_INTERVAL_SECONDS", 0.01)
+
+    async def send_groups():
+        with closing(ConnectionQueue()) as queue, closing(proxy.ManagementProxy(queue, Mock())) as management:
+
+            async def send_two_groups():
+                return [(await management.send_group("/", body))[1] for body in (b"a", b"b")]
+
+            bodies = asyncio.create_task(send_two_groups())
+            reader, writer = await asyncio.open_unix_connection(sock=await wait_for_value(queue.accept_connection))
+            with closing(writer):
+                for body in (b"a", b"b"):
+                    await reader.readuntil(b"\r\n\r\n" + body)
+                    writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n" + body.upper())
+                assert await bodies == [b"A", b"B"]
+                assert await asyncio.wait_for(reader.read(), 30) == b""
+
+            monkeypatch.setattr(proxy, "TRAINER_TIMEOUT_SECONDS", 1)
+            response = asyncio.create_task(management.send_group("/", b"c"))
+            with await wait_for_value(queue.accept_connection):
+                with pytest.raises(proxy.TrainerAbsentError) as caught:
+                    await response
+                assert "may have taken effect" in caught.value.text
+
+    asyncio.run(send_groups())
+
+
 def test_disconnected_client_is_not_counted_as_a_stopped_trainer():
     async def disconnect_client():
         async with serve_proxy() as (client, queue, outcomes):

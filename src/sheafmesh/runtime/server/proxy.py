@@ -19,6 +19,7 @@ from sheafmesh.runtime.server.link import TRAINER_TIMEOUT_SECONDS, open_trainer_
 MAX_PENDING_REQUESTS = 128
 DISCONNECT_POLL_SECONDS = 0.1
 PROBE_INTERVAL_SECONDS = 1.0
+GROUP_IDLE_TIMEOUT_SECONDS = 0.25  # A trainer that stops waits for the open connections.
 CHUNK_BYTES = 2**16
 CLIENT_TIMEOUT_SECONDS = 75.0  # For a client that does not read its response, as for an idle connection.
 _CONNECTION_HEADERS = frozenset({"Connection", "Date", "Server", "Transfer-Encoding"})
@@ -28,7 +29,7 @@ _Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 
 class TrainerAbsentError(web.HTTPServiceUnavailable):
-    """No trainer has accepted the request within its timeout."""
+    """No trainer has accepted a connection within the timeout."""
 
 
 class TrainerResponse(NamedTuple):
@@ -82,6 +83,7 @@ class ManagementProxy:
         self._queue, self._on_response = queue, on_response
         self._slots = asyncio.Semaphore(MAX_PENDING_REQUESTS)
         self._group_stream: _Stream | None = None
+        self._idle_timer: asyncio.TimerHandle | None = None
 
     async def forward_request(self, request: web.Request) -> web.StreamResponse:
         """Answer `request` with the trainer's response."""
@@ -135,24 +137,28 @@ class ManagementProxy:
 
         They share one connection, since opening one takes as long as a write to the disk.
         """
+        if self._idle_timer:
+            self._idle_timer.cancel()
         while True:
             if self._group_stream is None or self._group_stream[0].at_eof() or self._group_stream[1].is_closing():
                 self.close()
                 self._group_stream = await self._open_stream(TRAINER_TIMEOUT_SECONDS)
-            reader, writer = self._group_stream
+            (reader, writer), is_reusable = self._group_stream, False
             watcher = asyncio.create_task(self._close_after_silence(writer))
             try:
                 writer.writelines([_encode_head([f"POST {path} HTTP/1.1"], body), body])
                 response = await _read_final_head(None, reader)
                 response_body = await response.read_body()
+                is_reusable = response.status == HTTPStatus.OK  # The trainer may close it after an error.
             except (ConnectionError, EOFError) as error:
-                self.close()
-                raise web.HTTPServiceUnavailable(text=_INTERRUPTION_MESSAGE) from error
+                error_type = TrainerAbsentError if watcher.done() else web.HTTPServiceUnavailable
+                raise error_type(text=_INTERRUPTION_MESSAGE) from error
             finally:
                 watcher.cancel()
-            if response.status != HTTPStatus.OK:  # The trainer may close the connection after an error.
-                self.close()
+                if not is_reusable:
+                    self.close()
             if RETRY_HEADER not in response.headers:
+                self._idle_timer = asyncio.get_running_loop().call_later(GROUP_IDLE_TIMEOUT_SECONDS, self.close)
                 self._on_response()
                 return response, response_body
 

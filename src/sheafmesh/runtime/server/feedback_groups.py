@@ -12,6 +12,7 @@ import json
 import time
 from collections import deque
 from collections.abc import Callable, Hashable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any
@@ -31,9 +32,9 @@ from sheafmesh.storage.types import FloatArray
 
 MAX_PENDING_REQUESTS, MAX_PENDING_BYTES = 1024, 2**26
 MAX_GROUP_BYTES = 2**22  # A round's commit may wait for one group.
-# Between two groups of concurrent clients, as a fraction of the first one's duration. The clients that it has answered
-# then join the second. Otherwise they would alternate with the others, and each request would take two writes' time.
-PAUSE_FRACTION, MAX_PAUSE_SECONDS = 0.25, 0.01
+# After a write with concurrent clients, the next waits until as many have a request again, but at most this multiple of
+# its duration. Writes then leave most of the trainer's time to its job, and clients that are all waiting lose no time.
+MAX_PAUSE_RATIO, MAX_PAUSE_SECONDS = 2.0, 0.05
 # One request of a group can cause these, and the group has then stored nothing.
 _REQUEST_ERROR_STATUSES = frozenset(
     {HTTPStatus.BAD_REQUEST, HTTPStatus.CONFLICT, HTTPStatus.INTERNAL_SERVER_ERROR, HTTPStatus.INSUFFICIENT_STORAGE}
@@ -78,6 +79,7 @@ class FeedbackGrouper:
         self._state, self._proxy = state, proxy
         self._queues: dict[Hashable, deque[PendingFeedback]] = {}  # By format, in the order of their turns.
         self._pending_count = self._pending_bytes = 0
+        self._has_arrival = asyncio.Event()
         self._task: asyncio.Task[None] | None = None
 
     def submit_feedback(self, feedback: PendingFeedback) -> None:
@@ -90,6 +92,7 @@ class FeedbackGrouper:
         self._queues.setdefault(feedback.describe_format(), deque()).append(feedback)
         self._pending_count += 1
         self._pending_bytes += feedback.size_bytes
+        self._has_arrival.set()
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._store_groups())
 
@@ -105,8 +108,16 @@ class FeedbackGrouper:
                 for feedback in group:
                     if not feedback.response.done():
                         feedback.response.set_exception(error)
-            if self._queues or len(group) > 1:
-                await asyncio.sleep(min(PAUSE_FRACTION * (time.monotonic() - start_time), MAX_PAUSE_SECONDS))
+            if (client_count := len(group) + self._pending_count) > 1:
+                pause_seconds = min(MAX_PAUSE_RATIO * (time.monotonic() - start_time), MAX_PAUSE_SECONDS)
+                await self._wait_for_clients(client_count, pause_seconds)
+
+    async def _wait_for_clients(self, client_count: int, timeout_seconds: float) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while self._pending_count < client_count and self._pending_bytes < MAX_GROUP_BYTES:
+                    self._has_arrival.clear()
+                    await self._has_arrival.wait()
 
     def _take_group(self) -> list[PendingFeedback]:
         queue = self._queues.pop(key := next(iter(self._queues)))

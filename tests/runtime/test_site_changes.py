@@ -76,6 +76,22 @@ def test_move_is_dated_back_outlasts_a_kill_and_a_wipe_and_can_be_withdrawn(node
     assert not list_changes(node)
 
 
+@pytest.mark.parametrize("lost_row_count", [8, 40])
+def test_move_keeps_its_position_if_the_last_samples_before_it_do_not_return_after_a_wipe(node, lost_row_count):
+    for first_id in range(1000, 1000 + lost_row_count, 2):
+        node.client.ingest(draw_rows(first_id, 2))
+    node.client.declare_site_change("antenna")
+    node.kill_process()
+    shutil.rmtree(node.config.data_directory)
+    node.start_process()
+
+    node.client.ingest(draw_rows(0, OLD_ROW_COUNT))
+    node.client.ingest(draw_rows(OLD_ROW_COUNT, 6, shift_beams=5))
+
+    wait_for_answers(node, shift_beams=5)
+    wait_until(lambda: list_changes(node)[0]["estimate"]["sample_count"] == 6)
+
+
 def test_declared_factor_applies_without_a_label_and_only_once(node):
     for _ in range(2):
         node.client.declare_site_change("unit", sensor="position", factor=3.28, change_id="feet")

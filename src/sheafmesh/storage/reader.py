@@ -187,6 +187,24 @@ class StoreReader:
             query = f"SELECT id FROM samples WHERE rowid < ? AND {schema.IS_STORED} ORDER BY rowid DESC LIMIT ?"
             return [row[0] for row in self._connection.execute(query, (sequence, max_count))][::-1]
 
+    def list_anchor_ids(self, sequence: int, count: int) -> list[str]:
+        """Return ids of samples before `sequence`, oldest first, that end the parts that may return after a wipe.
+
+        They are the last `count` ids, the last of the `count` newest prefixes (such as files) and largest batches, and
+        one at each power of 2 as a distance.
+        """
+        last_row = f"SELECT max(rowid), id FROM samples WHERE rowid < ? AND {schema.IS_STORED}"
+        queries = (
+            f"SELECT rowid, id FROM samples WHERE rowid < ? AND {schema.IS_STORED} ORDER BY rowid DESC LIMIT ?",
+            f"{last_row} GROUP BY rtrim(id, '0123456789') HAVING count(*) > 4 ORDER BY 1 DESC LIMIT ?",
+            f"{last_row} GROUP BY arrival_time ORDER BY count(*) DESC, 1 DESC LIMIT ?",
+        )
+        with self._begin_transaction():
+            rows = {row for query in queries for row in self._connection.execute(query, (sequence, count))}
+            for exponent in range(sequence.bit_length()):
+                rows.update(self._connection.execute(queries[0], (sequence - 2**exponent, 1)))
+        return [sample_id for _, sample_id in sorted(rows)]
+
     def count_known_rows(self, keys: SampleKeys, batch: SampleBatch) -> int:
         """Count the rows that have the id of a stored sample, or without ids the readings of one that was stored."""
         if not isinstance(keys, Source):

@@ -18,8 +18,7 @@ from sheafmesh.storage.files import PRIVATE_MODE, replace_file, sync_path
 from sheafmesh.storage.reader import StoreReader, describe_owner
 
 SITE_CHANGES_FILENAME = "site-changes.json"
-# A declaration names this many samples before it, so that it still finds one after some deletions and a wipe.
-ANCHOR_COUNT = 8
+ANCHOR_COUNT = 8  # Of each kind in `StoreReader.list_anchor_ids`.
 
 _logger = logging.getLogger(__name__)
 
@@ -48,7 +47,7 @@ def create_declaration(
 ) -> Declaration:
     """Place `change` before the sample `first_sequence`, or by default at its time."""
     first_sequence = store.find_sequence_after(change.time) if first_sequence is None else first_sequence
-    sample_ids = tuple(store.list_previous_ids(first_sequence, ANCHOR_COUNT))
+    sample_ids = tuple(store.list_anchor_ids(int(first_sequence), ANCHOR_COUNT))
     return Declaration(change=change, previous_sample_ids=sample_ids, is_published=is_published)
 
 
@@ -57,11 +56,15 @@ def locate_declaration(
 ) -> LocatedChange:
     """`sequences_by_time` caches the query by time, which reads the whole table."""
     change = declaration.change
-    if (sequence := store.find_last_sequence(declaration.previous_sample_ids)) is not None:
-        return LocatedChange(change, sequence + 1)
+    sample_ids = declaration.previous_sample_ids
+    sequence = store.find_last_sequence(sample_ids)
+    first_sequence = 0 if sequence is None else sequence + 1
+    if store.find_last_sequence(sample_ids[-1:]) is not None:
+        return LocatedChange(change, first_sequence)
+    # The time is exact after a deletion, and gives 0 after a wipe.
     if change.time not in sequences_by_time:
         sequences_by_time[change.time] = store.find_sequence_after(change.time)
-    return LocatedChange(change, sequences_by_time[change.time])
+    return LocatedChange(change, max(first_sequence, sequences_by_time[change.time]))
 
 
 def load_site_changes(config: NodeConfig, store: StoreReader) -> list[LocatedChange]:

@@ -147,7 +147,7 @@ def withdraw_site_change(directory: Path, client: ControlClient, change_id: str)
         change_ids = [item.change.id for item in previous.site_changes]
         if change_id not in change_ids:
             raise InputError(
-                f"the manifest does not declare {change_id!r:.80}, but {', '.join(change_ids) or 'nothing'}"
+                f"the manifest does not declare {change_id!r:.80}; its declarations: {', '.join(change_ids) or 'none'}"
             )
         return [item for item in previous.site_changes if item.change.id != change_id]
 

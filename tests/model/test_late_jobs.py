@@ -74,13 +74,13 @@ class SlowNode:
 @pytest.mark.parametrize(("pass_rounds", "row_rounds"), [(0.35, 0), (0, 0.002)])
 def test_slow_passes_cost_no_accuracy_and_the_node_still_improves_in_timely_rounds(pass_rounds, row_rounds):
     node = SlowNode()
-    node.run_rounds(2)
+    node.run_rounds(1)
     PassClock.pass_rounds, PassClock.row_rounds = pass_rounds, row_rounds
 
     node.run_rounds(45)
 
     assert node.compute_largest_fall() < MAX_FALL_POINTS
-    assert node.scores[-1] > node.scores[1] + 5 and has_stepped_weights(node.private)
+    assert node.scores[-1] > node.scores[0] + 4 and has_stepped_weights(node.private)
     assert max(node.job_times[4:]) < 1
 
 

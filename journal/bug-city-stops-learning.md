@@ -1,12 +1,11 @@
 # A city's served encoders stop learning after their first 16 entries
 
-- State: fixed for the stop; [the limit still delays a city's label stream](bug-limit-delays-label-streams.md), and an outage can now exceed the threshold there
+- State: fixed: [scheduled activation](scheduled-activation.md) has replaced the limit
 - Rank: 1
 - Promises: C3, C19
 - Scripts: `sheafmesh cluster scenarios/city-12000-streams.toml --seed 801`, on 80 machines
 - Found by: [the run that measured where the time goes](where-the-time-goes.md). It was the first with 12,000 nodes since release 0.5.0, and no release has the bug.
-- Tests: `tests/sync/log/test_movement_limit.py::test_city_with_late_confirmations_moves_by_a_constant_share_of_the_budget`
-- Expected to fail: `tests/sync/log/test_movement_limit.py::test_silent_holders_of_a_city_stay_within_the_threshold`
+- Tests: `tests/sync/log/test_activation.py`
 
 ## How it showed
 

@@ -1,12 +1,12 @@
 # Copies can disagree at the bound behind failing links, or while an entry is in flight
 
-- State: fixed for copies that have agreed, apart from the unlimited entries below. [The heal itself can still be late](bug-heal-across-failing-links.md) across several failing links in series.
+- State: fixed by [scheduled activation](scheduled-activation.md), which has replaced the limit described below; open for the entries without a delay
 - Rank: 2
 - Promises: P18, P59
 - Scripts: none
 - Found by: the journal
-- Tests: `tests/sync/log/test_agreement_under_loss.py::test_copies_that_have_agreed_stay_within_the_threshold_during_and_after_an_outage`, `tests/sync/log/test_agreement_under_loss.py::test_copies_stay_within_the_threshold_while_one_holders_jobs_take_three_rounds`, `tests/sync/log/test_movement_limit.py`, `tests/simulator/test_fault_search.py::test_fault_schedule_of_an_open_bug_breaks_no_promise`
-- Expected to fail: `tests/sync/log/test_agreement_under_loss.py::test_copies_that_have_agreed_stay_within_the_threshold_if_a_holder_misses_unlimited_entries`
+- Tests: `tests/sync/log/test_activation.py`, `tests/sync/log/test_agreement_under_loss.py`
+- Expected to fail: `tests/sync/log/test_agreement_under_loss.py::test_copies_that_have_agreed_stay_within_the_threshold_if_a_holder_misses_undelayed_entries`
 
 ## How it showed
 

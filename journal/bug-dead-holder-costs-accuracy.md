@@ -1,11 +1,11 @@
 # The movement limit costs a fleet accuracy for good
 
-- State: fixed; [the delay, and a loss with a holder that is mostly absent, remain](bug-limit-delays-label-streams.md)
+- State: fixed: [scheduled activation](scheduled-activation.md) has replaced the limit
 - Rank: 2
 - Promises: C3, C4, C17, C88
 - Scripts: `dead_holder_freezes_learning`, `movement_limit_loses_streamed_labels`
 - Found by: independent models that tested the log and the core
-- Tests: `tests/sync/log/test_movement_limit.py::test_average_of_a_young_log_makes_up_for_its_wait_for_a_dead_holder`, `tests/sync/log/test_movement_limit.py::test_schedule_repeats_the_steps_that_a_snapshot_discards`, `tests/sync/log/test_movement_limit.py::test_schedule_repeats_discarded_steps_while_labels_are_slightly_fresh`, `tests/sync/log/test_lag.py::test_replay_after_a_lost_fork_is_not_lag`, `tests/sync/log/test_limited_learning.py::test_average_moves_after_its_wait_for_a_dead_holder_although_no_steps_follow`
+- Tests: `tests/sync/log/test_activation.py`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: C3, C4
 - Scripts: `labels_after_start_leave_encoder_untrained`
 - Found by: an independent model that tested the log
-- Tests: `tests/sync/log/test_limited_learning.py`
+- Tests: `tests/sync/log/test_served_learning.py`
 
 ## How it showed
 

@@ -1,11 +1,11 @@
 # The movement limit delays a label stream, and makes up only part of a long wait
 
-- State: open
+- State: fixed: [scheduled activation](scheduled-activation.md) has replaced the limit
 - Rank: 2
 - Promises: C3, C4, C88
 - Scripts: `python -m benchmarks.input_shift CAMERA --simulate --seed 601`, `movement_limit_loses_streamed_labels --variant bus`
 - Found by: independent models that tested labels, the core and the log
-- Expected to fail: `tests/sync/log/test_limited_learning.py::test_served_weights_keep_up_with_a_label_stream_without_faults`, `tests/sync/log/test_movement_limit.py::test_average_makes_up_for_all_of_its_wait_in_a_label_stream`
+- Tests: `tests/sync/log/test_served_learning.py::test_served_weights_keep_up_with_a_label_stream_without_faults`
 
 ## How it showed
 

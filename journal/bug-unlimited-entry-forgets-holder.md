@@ -1,11 +1,11 @@
 # A holder whose link fails just after an unlimited entry is not waited for
 
-- State: fixed
+- State: fixed: [scheduled activation](scheduled-activation.md) has replaced the limit
 - Rank: 2
 - Promises: C19
 - Scripts: none
 - Found by: a trace of `label-stream` for [the limit's delay](bug-limit-delays-label-streams.md)
-- Tests: `tests/sync/log/test_movement_limit.py::test_holder_that_falls_silent_with_the_last_unlimited_entry_stays_within_the_threshold`
+- Tests: `tests/sync/log/test_activation.py`
 
 ## How it showed
 

@@ -5,17 +5,17 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 4 | 35 | 15 |
+| open | 3 | 34 | 16 |
 | given up | 0 | 1 | 2 |
 | closed as a limit | 0 | 3 | 6 |
-| fixed | 153 | 309 | 247 |
+| fixed | 154 | 310 | 247 |
 
 | rank | bug | state |
 | --- | --- | --- |
 | 1 | [With four to six unequal roads, the last one stops earlier roads from training](bug-further-road-discards-roads.md) | fixed for the regression; open for the cases under What remains |
 | 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bug-deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
-| 1 | [A city's served encoders stop learning after their first 16 entries](bug-city-stops-learning.md) | fixed for the stop; open for the threshold in a city's outage |
+| 1 | [A city's served encoders stop learning after their first 16 entries](bug-city-stops-learning.md) | fixed |
 | 2 | [A new road beside an obstacle ends that obstacle's expert](bug-road-ends-local-expert.md) | open; fixed where the two roads' rows have their own anchors |
 | 2 | [Thousands of later labels displace those that show an obstacle](bug-history-drops-obstacle.md) | open |
 | 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for most drives in recorded order; open for two whose errors agree along the road, for some shuffled drives, and for masks with about 100 labels |
@@ -38,7 +38,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bug-restore-after-wipe-returns-class-samples.md) | fixed, except for the cases under Limit; the rest is open |
 | 2 | [An older relabelling in the corrections file undoes a later correction of the same sample](bug-older-relabelling-undoes-later-correction.md) | fixed, except for the case under Limit; the rest is open |
 | 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed; the rest is open |
-| 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | fixed for copies that have agreed, apart from the unlimited entries below. [The heal itself can still be late](bug-heal-across-failing-links.md) across several failing links in series; the rest is open |
+| 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | fixed for delayed entries; open for the others |
 | 2 | [Most positions with an offset are not out of distribution](bug-shifted-positions-are-not-flagged.md) | open: `is_out_of_distribution` flags only 27 to 51% of the positions that are shifted by one standard deviation, at three of four real sites. |
 | 2 | [Neighbours refuse each other's updates after their fast clocks are corrected](bug-corrected-clocks-refuse-updates.md) | fixed; open if the sender has lost its `identity.key.state`, either end runs 0.5.0, or `encoder.sync` is not `log` |
 | 2 | [Frames of a single static scene count as distinct samples](bug-lone-scene-counts-as-distinct.md) | fixed for white noise; open for varying gain |
@@ -48,7 +48,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Small holders keep answering from another holder's deleted wrong labels](bug-earlier-model-serves-deleted-labels.md) | fixed for the answers; the rest is open |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
 | 2 | [The live score of a slow drive overstates the accuracy elsewhere](bug-live-score-overstates-new-site.md) | open |
-| 2 | [The movement limit delays a label stream, and makes up only part of a long wait](bug-limit-delays-label-streams.md) | open |
+| 2 | [The movement limit delays a label stream, and makes up only part of a long wait](bug-limit-delays-label-streams.md) | fixed |
 | 2 | [The shared encoder does not learn a kind of site that only small holders have](bug-late-small-holders.md) | their updates now get their weight; an encoder that has already trained still learns less from them (open) |
 | 2 | [Without a manifest, a rollback does not pass a node of release 0.5.0](bug-rollback-stops-at-earlier-release.md) | open |
 | 3 | [A busy node needs more CPU than in 0.4.0](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
@@ -58,6 +58,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | fixed for a replaced file whose predecessor had only equal rows; no fix is possible for a file that is truncated in place; the rest is open |
 | 3 | [A node without earlier files skips the comparison of an encoder from before the upgrade](bug-return-to-first-encoder-is-forced.md) | open |
 | 3 | [A restored node exits on a full disk if samples were deleted after its backup](bug-restored-node-exits-on-full-disk.md) | fixed, except for the case under Limit; the rest is open |
+| 3 | [Holders behind a busy relay miss activations after a short outage](bug-busy-relay-misses-activations.md) | open |
 | 3 | [A saved model keeps a deleted position as its normalisation offset](bug-saved-model-keeps-position.md) | open |
 | 3 | [A small node's score dips while a fleet of 0.1.0 is upgraded](bug-score-dips-in-upgrade-from-first-release.md) | open only while a node still runs 0.1.0; the part after its own upgrade is within the limit of 2 points |
 | 3 | [An export of a discrete sensor is refused as a copy](bug-discrete-export-is-refused.md) | fixed; open for a sensor that is mostly constant |
@@ -501,7 +502,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [The initial weights depend on `compute.thread_count`](bug-thread-count-changes-initial-weights.md) | fixed |
 | 2 | [The live score skips one of two interleaved users](bug-live-score-skips-users.md) | fixed |
 | 2 | [The migration needs free space for a second copy of the database](bug-migration-needs-second-copy.md) | fixed |
-| 2 | [The movement limit costs a fleet accuracy for good](bug-dead-holder-costs-accuracy.md) | fixed; [the delay, and a loss with a holder that is mostly absent, remain](bug-limit-delays-label-streams.md) |
+| 2 | [The movement limit costs a fleet accuracy for good](bug-dead-holder-costs-accuracy.md) | fixed |
 | 2 | [A holder whose link fails just after an unlimited entry is not waited for](bug-unlimited-entry-forgets-holder.md) | fixed |
 | 2 | [The reserve does not cover an outdated start, or one beside another writer](bug-reserve-does-not-cover-start.md) | fixed |
 | 2 | [The sections of a fork's losers lower the winners' scores](bug-losers-sections-misdirect-winners.md) | fixed |

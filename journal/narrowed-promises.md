@@ -4,6 +4,8 @@ Models that wrote none of the code compared the manual with that of 48160976, by
 Most rows are a refusal or a wait in place of a wrong answer, or a limit that 48160976 had without stating it. No promise may become weaker,
 so each row needs either a fix or the finding that it is a fix's recorded cost.
 
+[Scheduled activation](scheduled-activation.md) has since replaced the movement limit, so the rows C3, C5, C19 and C88 on that limit no longer apply.
+
 | promise | the manual now says |
 | --- | --- |
 | C92, I116 | A reported rotation needs 4 labels (was 2 to 4), indices 4 to 6 (3 to 6); "many reflections" is a new exception. drift-filter.md measures only 57 points at 4 labels. |

@@ -43,6 +43,9 @@ The map stays, because it saves both the delay and that copy. It counts if its l
 
 A fit cannot wait in two cases. After a deletion, the served heads have learned deleted labels, so the pass ends with the round. After a start, a lost fork or a revert, no earlier heads suit the weights, so the job waits for the pass.
 
+An idle LOCAL model trains inside the job, and its limit used only the counted cost. With 2 ms of uncounted time a row, its trial left a node one commit in 11 to 16 rounds.
+A node now skips it if a whole pass through user code, at its best measured speed, takes over 0.3 rounds. The same real node then committed in each of 62 rounds (one run). It has no `mesh_gain`, like any costly encoder.
+
 ## Cost
 
 - A slow node learns later: the table's mean scores are 4 to 6 points lower than with an unchecked map, and never fall.

@@ -142,3 +142,13 @@ def test_large_encoder_waits_for_its_pass_in_place_of_storing_a_copy(monkeypatch
 
     assert FITTED_KEY_PREFIX + "radar" not in node.private and min(node.job_times[2:]) > 1
     assert node.compute_largest_fall() < MAX_FALL_POINTS and node.scores[-1] > node.scores[1]
+
+
+def test_encoder_counts_as_slow_only_if_its_fastest_pass_misses_the_deadline():
+    fast_node = SlowNode()
+    fast_node.start_deferred_fit()
+    slow_node, PassClock.row_rounds = SlowNode(), 0.001
+
+    slow_node.run_rounds(1)
+
+    assert slow_node.trainer.is_user_code_slow() and not fast_node.trainer.is_user_code_slow()

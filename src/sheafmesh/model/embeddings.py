@@ -69,6 +69,7 @@ class _SensorEmbeddings:
         self.versions = np.zeros(0, np.intp)  # That of the weights behind each embedding.
         self._keys, self._indices = np.zeros(0, np.uint64), np.zeros(0, np.intp)
         self._version = self._refreshed_row_count = 0
+        self._min_row_time = math.inf  # The least of any chunk, so that a busy moment does not count.
         self._map_error = math.inf  # That of `_move_rows`, in each outdated row.
         self._weights: FloatArray | None = None
         self._state: FloatArray | None = None
@@ -94,6 +95,11 @@ class _SensorEmbeddings:
         max_error = LIMITS.max_embedding_error * np.count_nonzero(self.is_present)
         is_accurate = not outdated_count or self._map_error * outdated_count <= max_error
         return bool(is_accurate and (self.versions != _PENDING).all())
+
+    @property
+    def user_pass_time(self) -> float:
+        """The time of a whole pass through user code, as measured so far, or 0."""
+        return self._min_row_time * np.count_nonzero(self.is_present) if self._min_row_time < math.inf else 0.0
 
     def refresh_rows(
         self,
@@ -122,8 +128,11 @@ class _SensorEmbeddings:
         while row_count < len(due):
             chunk_rows = self._choose_chunk_rows(row_count) if has_timed_chunks else max_chunk_rows
             chunk = due[row_count:][: min(chunk_rows, max_chunk_rows)]
+            start_time = scheduler.get_time()
             scheduler.record_work(rows.count_flops(indices[chunk]))
             self._compute_rows(rows, weights, indices, chunk)
+            if rows.has_user_code:
+                self._min_row_time = min(self._min_row_time, (scheduler.get_time() - start_time) / len(chunk))
             row_count += len(chunk)
             if scheduler.get_time() >= deadline:
                 self._correct_outdated_rows(old_values, is_due & was_present)
@@ -209,6 +218,10 @@ class EmbeddingCache:
     def is_sufficient(self) -> bool:
         """Whether heads on the last result of `compute_task_features` are as good as on exact features."""
         return all(item.is_sufficient for item in self._sensors.values())
+
+    def is_user_code_slow(self) -> bool:
+        """Return whether a whole pass through user code misses `embedding_deadline_rounds` even at its best speed."""
+        return sum(item.user_pass_time for item in self._sensors.values()) > LIMITS.embedding_deadline_rounds
 
     def measure_change(self, sensors: Mapping[str, SensorRows], encoders: Mapping[str, FloatArray]) -> float:
         """Return how far `encoders` move the unit embeddings of the last `compute_task_features`. It may be NaN."""

@@ -129,6 +129,10 @@ class Trainer:
         """Return whether the job has passed `optional_fit_deadline_rounds`."""
         return self._scheduler.get_time() > LIMITS.optional_fit_deadline_rounds
 
+    def is_user_code_slow(self) -> bool:
+        """Return `EmbeddingCache.is_user_code_slow`, which the encoders' counted cost may not show."""
+        return self._embeddings.is_user_code_slow()
+
     def has_exceeded_round(self) -> bool:
         """Return whether the job has taken longer than a round."""
         return self._scheduler.get_time() > 1

@@ -143,6 +143,7 @@ class Learner:
             self._trainer.is_late,
             self._trainer.has_exceeded_round,
             self._is_machine_busy,
+            self._trainer.is_user_code_slow(),
         )
         fitted = job.train_candidates(shared) if job.train_candidates else None
         if fitted:

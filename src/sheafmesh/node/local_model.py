@@ -105,6 +105,7 @@ class SharedRound(NamedTuple):
     is_late: Callable[[], bool] = bool
     has_exceeded_round: Callable[[], bool] = bool
     is_machine_busy: Callable[[], bool] = bool
+    is_user_code_slow: bool = False  # An idle LOCAL, whose work no clock limits, then does not train.
 
 
 class _OuterOptimizer:
@@ -247,7 +248,7 @@ class LocalModel:
         has_recovery_rows = self.lost_row_count > 0 and buffer.added_row_count != self._row_stop
         is_active = is_chosen or bool(self.required_evidence) or self.is_recovering or has_recovery_rows
         self._wait_round_count -= 1
-        is_comparable = self._is_affordable and plan.evidence and is_scored
+        is_comparable = self._is_affordable and not shared.is_user_code_slow and plan.evidence and is_scored
         is_due = self._wait_round_count <= (-LOCAL.max_postponed_round_count if shared.is_late() else 0)
         if not is_active and not (is_due and is_comparable):
             return None

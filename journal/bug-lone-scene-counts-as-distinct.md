@@ -26,6 +26,8 @@ All rows count as one if they have no structure beyond white noise, are not whit
 
 For camera, lidar and radar with 21 to 200 rows, that limited none of 1,440 sets of independent synthetic samples. It found 95 to 100% of the single scenes in each of 54 cells of 40 sets.
 
+With `fading-scenes` at a noise of 1.2, none of the four sensors now sends an update on those seeds.
+
 ## What remains
 
 About 1% of the counts miss such a scene, since the test for structure has a z-score of 3. A varying gain is structure, and so hides the scene. Requiring every holder's readings to explain its labels would close both.

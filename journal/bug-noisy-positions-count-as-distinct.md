@@ -97,3 +97,17 @@ no set counts over 40, so none sends an update. Independent positions have these
 | 64 | 0.019 | 0.053 |
 | 100 | 0.013 | 0.045 |
 | 200 | 0.023 | 0.038 |
+
+With 50 or 70 positions, a noise of 0.05 to 0.3 and indices or fading sweeps, 36 cases on the same seeds had a greatest mean gain of 0.053, and a worst seed of 0.058.
+
+### Cost
+
+`label-stream` in lockstep, with and without the two minimums, in points:
+
+| seed | round 10 | 20 | 30 |
+| --- | --- | --- | --- |
+| 11 | 60.2, 61.4 | 75.6, 75.0 | 80.3, 80.4 |
+| 12 | 55.2, 59.3 | 72.8, 72.1 | 78.5, 78.2 |
+| 13 | 57.5, 57.8 | 71.9, 70.4 | 76.4, 75.7 |
+
+The stream cities were not run both ways. The rule limits no independent synthetic set from 64 rows on, so it costs them what a plain minimum of 64 does: in a model, 0.3% of the gap, and 8% without label-rich nodes.

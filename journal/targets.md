@@ -34,6 +34,9 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | State that training changes is handled or refused | 98 points at entry 25 on a real node, from 47 ([module state](module-state.md)) | Met, but a shared mean that is tens of deviations from 0 never arrives. |
 | Single values may be missing | 93.8 without the weakest beam on a real node, from 11; 96.3 with it ([missing values](missing-values.md)) | Met. |
 | What `enroll` accepts trains, serves and exports | 17 of 17 in the table test; 38 of 40 others at first, and packed sequences since ([architectures](architectures.md)) | Met, except for what an exported file cannot hold, such as a call of NumPy. |
+| Healthy nodes report no faulty hardware | No quarantine in 70 rounds on a real node ([the bug](bug-healthy-node-quarantines-itself.md)) | Met. |
+| Static positions send no update | None in 459 sets of 2 to 40 positions; 50 to 70 positions gain at most 0.053 ([the rule](bug-noisy-positions-count-as-distinct.md#the-rule-that-replaced-the-exemptions)) | Met, except in very mixed units. [A single scene with varying gain](bug-lone-scene-counts-as-distinct.md) still counts as distinct. |
+| Only the node's user and root reach its samples; process 1; threads by the quota | Tests in real user and PID namespaces. The quota is tested without a real cgroup ([hosts](ordinary-hosts.md#process-1)) | Met. |
 
 ## A node's limits
 
@@ -41,6 +44,12 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | --- | --- | --- |
 | Fine-tuning ResNet-18 within 1 GiB | A peak PSS of 1,199 MiB in 16 rounds; one real node ([memory](memory.md#fine-tuning-resnet-18)) | Missed. |
 | Its longest time without a commit is 1 round | 9.6 rounds with 800 frames on one core, before large encoders began to wait for accurate embeddings | Missed. |
+| 1,000 labels of feedback a second, with no late round | 821 to 1,000 on 128 connections, and about 670 on 32, from 60; the client shared the two cores ([node limits](node-limits.md)) | Met in one of two runs with 128 connections; missed with 32. |
+| A round's job does not grow with the label rate | 4.5 to 5.5 s of CPU at 1,000 a second, from 10; about 3.4 at 10 | Missed. |
+| 5,000 `advise_beams` a second at a p99 of 5 ms | 4,577 to 5,000, from 1,030; a p99 of 29 ms at best, on those shared cores | The rate is met in one of two runs; the p99 is missed. |
+| 8 GB a day at 10 labels a second | 61, from 69 | Missed. |
+| 1 GiB at 10 and 100 frames a second | 1,030 and 1,254 MiB | Missed; not started. |
+| Answers 2 s after a kill of the supervisor | 11 s | Missed; not started. |
 
 ## Declarations
 

@@ -1,0 +1,111 @@
+# One node under a radio's loop
+
+## Problem
+
+At 139a2c3a a node stored 52 to 76 labels a second, and gave 640 to 1,010 answers with advice. Each feedback had its own connection to the trainer, conversion, transaction and
+append to the buffer. Advice was computed for each request after the shared forward pass.
+
+## Method
+
+`python -m benchmarks.node_limits --seconds 40` on two cores of a virtual Xeon. **The client and the neighbour shared those two cores,** where the client takes about a quarter of one, and the rest of the machine was overloaded.
+So rates are low, latencies are high, and equal runs differ by a fifth. Each figure is one run, and the two versions did not alternate. The baseline's figures are near those from an EPYC with a core for the client.
+Seed 1 served for tuning. A second figure is seed 12, beside a test suite on the same cores. The store is full, with 12,000 samples of 3.1 kB.
+
+| seed 11 | 139a2c3a | now | target |
+| --- | --- | --- | --- |
+| Feedback a second, of 1,000 on 32 connections; late rounds of 4 | 60; 3 | 671; 0, and 667; 2 | 1,000; 0 |
+| The same on 128 connections | not run | 1,000; 0, and 821; 3 | |
+| Of 500, and of 200, on 32 connections | not run | all; 0, at a median of 62 and 37 ms | |
+| `advise_beams` a second, of 5,000 | 1,030 | 5,000, and 4,577 | 5,000 |
+| Its p50 and p99, ms | saturated | 8.3 and 29, and saturated; 3.1 and 13 at 2,500 a second | a p99 of 5 |
+| GB a day at 10 labels a second | 69 | 61 | 8 |
+| MiB at 10 and 100 frames a second | 1,093; 1,235 | 1,030; 1,254 | 1,024 |
+| Frames stored a second, of 100 | 34 | 68 | |
+| Gap after a kill of the supervisor, s | 12.1 | 11.1 | 2 |
+
+The rows from the advice down precede the last change of the pause, below. At 1,000 labels a second the node takes 1,030 to 1,080 MiB. The benchmark checks that the newest acknowledged ids are stored. It does not check the answers.
+
+## Limits
+
+| work | cost here | limit on one core |
+| --- | --- | --- |
+| A forward pass with the kernel heads, and the socket's write | 50 and 25 µs a request | 13,000 answers a second; it is now 6,500 |
+| Converting and storing | 3.2 ms a group and 0.2 ms a row | 3,300 labels a second in groups of 32, without a job |
+| Two syncs | 3 to 9 ms a group on this busy disk | |
+
+A connection has one request at a time, so 32 of them need a cycle of 32 ms for 1,000 a second. A write of 24 rows takes 23 ms beside the job, and the clients need the rest to return.
+That latency is the limit with 32 connections, and CPU is with 128: the server takes 7.3 s of a round, and the trainer 8.3.
+
+## Feedback
+
+Each row adds one change. All have seed 1 and 32 connections, except the last two, which have seed 11.
+
+| change | a second |
+| --- | --- |
+| Groups, merged batches in the job, and batched advice | 268 |
+| One ridge problem in place of 32 if a row has no target at all, and cheaper advice | 435 |
+| A few statements for a group, in place of about ten for each row | 453, and 419 under a trace |
+| One connection for all groups, a pause of a quarter of each write, one test of dtypes, and a smaller search for scenes | 499 |
+| The storage thread and the event loop keep the normal priority | 682; 580 on seed 11 |
+| The pause lasts until the clients have returned, up to twice the write | 671, and no late round in place of 3 |
+
+- The server forms the groups, since it has the readings, and the trainer's route then converts one larger request. A refused group is halved, so no error needs to be attributed to a row.
+- **Wrong guess:** the wait for the GIL after each statement would explain a group's 36 ms. Fewer statements gained nothing by themselves, because the thread also waited for a core at the job's priority.
+- **Wrong guess:** natural batching needs no pause. Without one, the storage thread is busy at any rate, and 500 labels a second made 4 of 4 rounds late. With it, none was.
+- A least interval of 3 ms between batches of predictions cut the server's CPU from 7.8 to 5.9 s a round, and stored no more. It was not kept.
+- Readings of variable length share a group only if their lengths are equal.
+
+## Advice
+
+| change | server CPU for each request at 5,000 a second, µs |
+| --- | --- |
+| 139a2c3a | 985 |
+| One pass for the requests of an iteration, and outliers first compared with 48 samples | 232 |
+| Rows with an id or advice share their decoding and their response's JSON | 152 |
+
+The 48 samples alone cut the test for outliers from 467 to 276 µs for one row, and from 1,009 to 359 for eight. The result is the same, since a row that none of them matches is compared with all.
+A batch still has a fixed cost of about 0.5 ms in NumPy calls, so the server takes most of a core from 1,000 requests a second. A C kernel for the advice would remove that.
+
+## The job still grows with the rate
+
+With a full buffer and partial sweeps, a job took 3.4 s of CPU at 10 labels a second, while few of its rows were partial, and 10 s at 1,000. It now takes 4.5 to 5.5 s at 1,000.
+
+| part, at 1,000 a second | before, s | now |
+| --- | --- | --- |
+| Local steps | 2.7 | about 0.6 |
+| The search for scenes | 1.8 | 0.85 |
+| Selecting the buffer's rows, and adding them | 2.0 | 1.9 |
+| The sheaf's counts of scenes | 0.8 | 0.8 |
+
+Only the third is proportional to the rate. The searches reach their full cost once a sixteenth of the rows is new in each round. Searching less often was rejected: static frames would meanwhile train without a budget.
+
+## Writes
+
+The store alone, full, with one label of 3.1 kB in each transaction:
+
+| change | kB a label |
+| --- | --- |
+| 139a2c3a | 57.2 |
+| Evict before inserting, so that the freed pages are not written as zeros | 52.9 |
+| Size the write-ahead log by the rows written, and not by the store's growth | 43.8 |
+| Evict 200 kB at a time (not kept: it costs batches of ten 19.4 in place of 18.3, and evicts more than the limit asks) | 37.0 |
+
+The target is 9.3 kB a label, with the heads. A transaction changes 15 pages of 2 kB and syncs two files, so no tuning of SQLite reaches it. Heads and saved models are the other 23 GB.
+
+## The restart
+
+One restart took 14.7 s: 1.4 to import the supervisor, 5.3 to import the trainer, 3.3 to open the store and load the samples, and 4.7 for the first job, whose commit precedes any answer. Nothing was changed.
+Importing PyTorch alone exceeds 2 s, so the new server must get the old model's programs. Three ways were considered, and not built:
+
+- A file in the data directory would be written in every round, which adds to the writes above.
+- A file in `/dev/shm` would outlast a killed node with the sketches of its samples, outside the directory that a deletion or a wipe erases.
+- A server that outlives its supervisor would be killed by systemd and by containers anyway.
+
+## Next steps
+
+1. Repeat the table with a core for the client, alternating, three times. The p99 of 5 ms has not been measured fairly.
+2. Give the ports and the mailbox to systemd's descriptor store, and lower `RestartSec`. A new supervisor is then in the state that follows a kill of both children, which exists.
+   Elsewhere, serving a current disk's model before loading the samples would save 8 of the 14.7 s.
+3. For the writes: append each group to a preallocated file with one sync, keep the values only there, and write the rows once a round. A prototype without erasure reached 14 GB. Every reader, the backup and the
+   erasure must then know that file. Heads need a rule that keeps one which a refit does not improve.
+4. One memory limit. It must also size the pending samples and the request log.

@@ -2,8 +2,107 @@
 
 ## Problem
 
-A node inferred rotations, obstacles, faulty receivers and changes of unit, and rewrote or dropped labels accordingly. Six of the nine open bugs of rank 1 came from that.
+A node inferred rotations, obstacles, faulty receivers and changes of unit, and rewrote or dropped labels accordingly. Six of the nine open bugs of rank 1 came from that:
+on real positions, a crossing road cost the first road 55 points on average. [The earlier entry](drift-posterior.md) has that mechanism.
 
 ## Decision
 
 No label is rewritten or dropped on an inference. Rotations and units are [declared](../docs/drift.md), and local experts follow the rest.
+
+- A declaration names the first sample of the new site, so it is exact under any clock, and is found again after a wipe. Its last eight ids did not suffice for that, since feedback does not return, so it also names the ends of files and batches. The node shifts the earlier labels, or converts the later readings, in memory.
+- The experts are a table beside the heads. They change no head and no encoder, so removing them gives exactly the node without any correction.
+- The neighbours' reports of a rotation are gone. A declaration for a group replaces them.
+- An earlier release stored no correction. The first start compares the stored model with the stored labels, and declares what that model follows.
+- `data/origins.py` and `data/magnification.py` stay. They only choose the normalisation, which lets distant roads train, and drop no row. Their removal was not measured.
+
+## Results on sites that were not tuned on
+
+`benchmarks.task_study.changes` on the positions of DeepSense scenarios 5 and 8, seeds 101 to 103. A node has 200 labels in random order, and is scored on other drives after each number of further labels.
+The changes are simulated. Tuning used scenarios 1 to 3 and the camera of scenario 5, with seeds 1 to 3.
+
+| event | 2 | 4 | 6 | 16 | 32 | 64 | 128 | the experts add: mean, worst | suspected moves |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| none | 79.7 | 79.7 | 79.7 | 80.0 | 80.3 | 80.4 | 80.8 | 0.0, 0 | 0 of 6 |
+| declared rotation | 65.4 | 77.2 | 77.1 | 81.1 | 80.1 | 80.0 | 80.5 | 0.0, 0 | 0 |
+| declared, but none | 79.1 | 79.7 | 79.7 | 80.0 | 80.3 | 80.4 | 80.9 | 0.0, 0 | 0 |
+| declared unit, no factor | 75.7 | 77.4 | 79.7 | 80.0 | 79.4 | 80.0 | 80.8 | 0.0, 0 | 0 |
+| rotation | 13.1 | 13.2 | 13.5 | 20.8 | 24.2 | 71.7 | 75.8 | 14.7, 0 | 6 |
+| obstacle | 54.2 | 54.1 | 54.1 | 55.6 | 67.2 | 77.3 | 80.9 | 7.3, 0 | 0 |
+| lane, 4 m away | 79.7 | 79.4 | 79.5 | 79.1 | 78.1 | 77.3 | 79.7 | -0.7, -16 | 0 |
+| crossing road | 79.7 | 79.1 | 79.0 | 79.0 | 77.4 | 75.1 | 69.5 | -0.7, -27 | 1 |
+| 16 random labels | 79.8 | 79.4 | 79.2 | 77.0 | 78.2 | 78.5 | 79.2 | 0.0, 0 | 0 |
+| 16 stuck labels | 80.0 | 79.6 | 79.3 | 78.1 | 78.3 | 78.6 | 79.7 | 0.0, 0 | 0 |
+
+A run has recovered once it is within 5 points of the unchanged site. The median run takes 4 labels after a declared rotation. After an obstacle, the mean is there at 64 labels, but at least half of the runs need 128.
+After an undeclared rotation, at least half are still short at 128. The first road's loss beside a crossing road is mostly that of the heads.
+The means include steps of 2 to 6 labels, in which no expert starts; over 16 to 128 labels, the lane and the road each cost about 1.2 points.
+
+Labels in recorded drives, and cameras, were measured only on the tuning sites. `drift.toml` was not run at its full size.
+
+## The upgrade
+
+Real nodes of 139a2c3a with 600 synthetic positions were killed and started with this code. All scored 100 before, at the first answer, and for 15 rounds.
+After a rotation by 6 beams with 40 later labels, the node declared `upgrade-1`, with a shift of 6.0. It declared nothing for an unchanged site,
+or after positions that were 100 times as large, where both units train. No real recording was upgraded.
+
+## Options for the experts
+
+Offline, on the tuning sites' rows. Without experts, an unchanged site scores 81, a rotation 12, 15, 19, 31 after 16, 32, 64, 128 labels, and an obstacle 54, 54, 54, 65.
+The last design scores 12, 21, 71, 76 and 54, 59, 74, 81. Its lane costs 0.5, and its crossing road 1.6, or 45 at worst. Each row compares with the design of its time.
+
+| option | result | kept |
+| --- | --- | --- |
+| The head's leave-one-out outputs as the reference, as in the prototype | The head blends both periods. Rotation 71 at 64 and 128; crossing road -20 | No |
+| The older neighbours' labels as the reference, with no test of the road | Crossing road -42, lane -20, unchanged -2.1 | With the test |
+| A second pass with the shifts undone | Unchanged: from -1.3 to -0.3 | Yes |
+| Another road by the rank of the nearest distance | 0.55 for one road against 0.8 for two, with overlap | No |
+| Another road by Hotelling's T², without the direction along the road | Leaving that direction out doubles the power | Yes |
+| A least effect in that test | Level on real sites. Without it, chance ended a followed rotation in 1 of 3 synthetic seeds | Yes |
+| The gated variant: a lower cost for the shift that the whole site shows | Rotation 64 against 39 at 32 labels, and 73 against 66 at 64; crossing road -4.6 against -2.1 | Yes, behind the test of the road |
+| That test from 4 observations, in place of 6.5 | Rotation 61 at 32 labels; crossing road -5.5 | No: the road wins |
+| No least number of observations | A rotation on drives scores 73; their crossing road -23 | No: the road wins |
+| A switch at 2 standard errors, in place of 3 | Rotation 73 against 71; crossing road -5.5 against -2.2 | No |
+| No such test of significance | 64 to 91% of the anchors changed on stationary, noisy beam indices | No |
+| Weights by the labels' reliability, in place of that test | Obstacles lose 7 | No |
+| No state for unexplained labels | 64 random labels cost up to 60 | No |
+| A kernel regression as the answer, in place of a table | 1 to 2 points more | No: the table is simpler |
+| A distance that weighs each coordinate by the labels | Crossing road -6.3 | No |
+
+An estimate takes about 50 ms, where the earlier one took 94 to 206.
+
+## Options for the declared estimate
+
+On the tuning sites, it scores 77.5, 78.5, 78.8 after 2, 4, 6 labels, where the unchanged sites score 81.8. Without the subtraction of the noise floor and the posterior mean of the curvature, it scored 72.9, 75.1, 75.0.
+A standing user decided the estimate until each area's weight was limited. A move is measured against the rows since the last suspected rotation before it;
+against all rows, a late declaration shifted the newest ones twice.
+
+The reference `central` uses this estimate for every move. On the six cases of `benchmarks.drift_heads`, seed 1, ridge heads score 84.9, 81.2, 76.2, 65.7, 84.4, 77.9 with it, and scored 85.0, 78.8, 50.5, 41.7, 84.9, 77.3 with the earlier correction and a true report.
+`local` knows only the declared moves and has no experts, so it is weaker than in 0.5.1 after an undeclared drift. Compare such runs in points, not in the gap that they close.
+
+## What fails
+
+- An undeclared rotation takes over five times the labels that it did, and stays about 5 points short until it is declared. On the tuning camera it reached only 60 and 73 of 95 points at 64 and 128 labels.
+- A few drives cannot tell a rotation from another road, so the experts ignore them. They may still raise a suspicion, also a false one.
+- The synthetic city's large drifts move the road too, and often count as another road.
+- [A road beside an obstacle](bug-road-ends-local-expert.md) can end its expert.
+- The model-based test's random histories stack four events. In 3 of the first 12 seeds, a part of the road is then under the test's accuracy; six of those seeds are in the suite. None has changed a label.
+- The experts of `blockage` are tested only on stationary labels, and are off by default.
+
+## Reproductions that need a declared twin
+
+These scripts of earlier bugs rely on a removed inference, by their descriptions. The twin adds the command at the change.
+
+| script | twin |
+| --- | --- |
+| `labels/two_outliers_rotate_all_labels.py` | `site antenna-moved` on `roof`, whose 24 labels no longer suffice for the setup |
+| `labels/full_sweeps_rotate_current_partial_sweeps.py` | `site antenna-moved` before the partial sweeps |
+| `labels/regression_unit_blocks_unit_change.py` | `site unit-changed CONFIG position` |
+| `training/turn_not_corrected_on_recorded_drives.py` | `site antenna-moved` before the later drives |
+| `training/restored_samples_reverse_drift_correction.py` | `site antenna-moved --first-sample` with the second file's first id |
+
+## Next
+
+1. Answer a shifted area with the heads' outputs, shifted, from a head that is fitted on unshifted labels. The table's answers lose about 4 points where every anchor has changed.
+2. Test each later row against the earlier ones, which would keep an obstacle's rows beside a new road.
+3. Give `local` the experts, and add an undeclared drift of a fleet to the tests.
+4. Measure the removal of `origins.py` and `magnification.py`.

@@ -48,7 +48,10 @@ The first version had 20 undelayed steps, and then half a round more for each. I
 At round 30 a delay of under 3 rounds cost seed 7202 0.9 points, or 6% of the gap. The guess that a short delay is nearly free was wrong: the score still rises fast there, and hardly at round 50.
 
 So 26 steps have no delay, and each later one adds a round. Nothing is delayed at round 30, where the main job is scored, and the delay is as long as before from round 40 on.
-A city takes fewer than 26 steps in 30 rounds, so its target is unaffected, and the growth was not tuned there. The cost is that a log's first 30 rounds, or more in a city, have only the promise of a heal.
+The cost is that a log's first 30 rounds have only the promise of a heal.
+
+Counting steps was wrong for a deep mesh. On a line of 16 real nodes whose steps took 2.2 rounds, the delay was still under 4 at round 70, and `reconvergence` failed with 0.056 at round 65.
+A step now counts for the rounds that it took, up to 3. On a simulated line of 16 nodes with slow steps, the last round above the threshold moved from 35 to 24, for at most 0.3 points. The results below precede that change, and their steps took about one round. The growth was not measured on a city.
 
 ## Results
 
@@ -67,7 +70,7 @@ The ratio is 1.06, against a target of 1.15. Seeds 7201 and 7202 chose the growt
 | scenario | seeds | `reconvergence` | `agreement` |
 | --- | --- | --- | --- |
 | `stream-partition`, 48 to 50 rounds | 7301 to 7305 | Passed | Passed |
-| `stream-valley`, 62 to 64 rounds | 7301 to 7304 | Passed | Passed |
+| `stream-valley`, 62 to 64 rounds | 7301 to 7305 | Four passed. **Seed 7305 failed**, with 0.093 at the bound | Passed |
 | `stream-valley` on real processes, 90 rounds at speed 1.5 | 7311 | Passed | Passed |
 | `valley`, 43 nodes | 7321 | **Failed**, with 0.86 at the bound | Passed, with most of the far side exempt |
 | The fault search | 91 from 73000 | Passed | Passed |

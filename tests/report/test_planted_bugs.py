@@ -261,7 +261,7 @@ def test_reconvergence_fails_if_a_link_that_was_down_never_carries_encoders_agai
 @pytest.fixture
 def early_delay(monkeypatch):
     """Give a log the full delay from its first entry on."""
-    parameters = dataclasses.replace(activation.ACTIVATION, young_step_count=0, join_step_count=0)
+    parameters = dataclasses.replace(activation.ACTIVATION, young_round_count=0, join_step_count=0)
     monkeypatch.setattr(activation, "ACTIVATION", parameters)
 
 

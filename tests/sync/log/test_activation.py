@@ -79,12 +79,12 @@ def list_unequal_rounds(simulation, round_count):
     return offsets
 
 
-def append_entries(parent, count, is_snapshot_awaited=False, **changes):
-    """Return `count` entries after the fields `parent`, one in each round. By default they are steps of 3 holders."""
+def append_entries(parent, count, step_rounds=1, **changes):
+    """Return `count` entries after the fields `parent`, `step_rounds` apart. By default they are steps of 3 holders."""
     entries = []
     for _ in range(count):
-        step = {"index": parent.index + 1, "round": parent.round + 1, "factor": b"step", "holder_count": 3}
-        parent = schedule_activation(parent, replace(parent, **step | changes), is_snapshot_awaited)
+        step = {"index": parent.index + 1, "round": parent.round + step_rounds, "factor": b"step", "holder_count": 3}
+        parent = schedule_activation(parent, replace(parent, **step | changes), is_snapshot_awaited=False)
         entries.append(Entry.create(parent))
     return entries
 
@@ -104,6 +104,13 @@ def test_delay_grows_from_zero_and_activations_keep_their_order():
     assert set(list_delays(entries[50:])) == set(range(MIN_DELAY_ROUNDS, MAX_DELAY_ROUNDS + 1))
     assert all(0 <= later - earlier <= PERIOD_ROUNDS for earlier, later in pairwise(delayed_rounds))
     assert all(number % PERIOD_ROUNDS == 0 for number in delayed_rounds)
+
+
+@pytest.mark.parametrize("step_rounds", [2, 3])
+def test_log_with_slow_steps_gets_its_delay_in_the_same_rounds(step_rounds):
+    entries = append_entries(GENESIS.fields, 30, step_rounds)
+    assert not any(list_delays(entry for entry in entries if entry.fields.round <= UNDELAYED_STEP_COUNT))
+    assert min(list_delays(entry for entry in entries if entry.fields.round >= 45)) >= MIN_DELAY_ROUNDS
 
 
 @pytest.mark.parametrize("changes", [{"factor": b""}, {"holder_count": 1}], ids=["without_labels", "lone_holder"])

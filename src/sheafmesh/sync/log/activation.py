@@ -31,9 +31,9 @@ def schedule_activation(parent: EntryFields, fields: EntryFields, is_snapshot_aw
     A holder that starts from a snapshot cannot compute the entries before it. If `is_snapshot_awaited`, the delay is
     therefore short, so that the others soon serve that snapshot too.
     """
-    young_step_count = _count_young_steps(parent, fields)
+    young_round_count = _count_young_rounds(parent, fields)
     undelayed_step_count = _count_undelayed_steps(parent, fields)
-    max_delay = ACTIVATION.max_delay_rounds - young_step_count
+    max_delay = ACTIVATION.max_delay_rounds - young_round_count
     if is_snapshot_awaited:
         max_delay = min(max_delay, ACTIVATION.max_snapshot_delay_rounds)
     if undelayed_step_count or fields.checks.restored_index:
@@ -43,18 +43,20 @@ def schedule_activation(parent: EntryFields, fields: EntryFields, is_snapshot_aw
     return replace(
         fields,
         activation_delay=max(0, activation_round - fields.round),
-        young_step_count=young_step_count,
+        young_round_count=young_round_count,
         undelayed_step_count=undelayed_step_count,
     )
 
 
-def _count_young_steps(parent: EntryFields, fields: EntryFields) -> int:
+def _count_young_rounds(parent: EntryFields, fields: EntryFields) -> int:
     """A lone holder has nobody to agree with. It may merely be cut off, so its activations never move back."""
     if not parent.index:
-        return ACTIVATION.young_step_count
+        return ACTIVATION.young_round_count
     if max(fields.holder_count, fields.mean_holder_count) < 2:
-        return min(parent.young_step_count + 1, ACTIVATION.young_step_count)
-    return max(0, parent.young_step_count - bool(fields.factor))
+        return min(parent.young_round_count + 1, ACTIVATION.young_round_count)
+    # A slow step counts for its rounds: a mesh that is deep needs the delay most. A longer gap is an outage.
+    step_rounds = min(max(1, fields.round - parent.round), ACTIVATION.period_rounds) if fields.factor else 0
+    return max(0, parent.young_round_count - step_rounds)
 
 
 def _count_undelayed_steps(parent: EntryFields, fields: EntryFields) -> int:

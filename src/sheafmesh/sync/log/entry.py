@@ -113,9 +113,9 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True, di
     unused_survey_count: Count = 0
     is_snapshot_fine: bool = False  # See `encode_snapshot`.
     unused_withheld_rate: float | None = None
-    # The rounds until the holders serve this entry, and the remaining steps with a shorter delay (`activation.py`).
+    # The rounds until the holders serve this entry, and for how long delays remain shorter (`activation.py`).
     activation_delay: Annotated[int, msgspec.Meta(ge=0, le=ACTIVATION.max_delay_rounds)] = 0
-    young_step_count: Count = 0
+    young_round_count: Count = 0
     undelayed_step_count: Count = 0
     timing: StepTiming = StepTiming()
     cohort: CohortRule = CohortRule()  # Who contributes to the step after this entry.

@@ -313,9 +313,9 @@ class ActivationParameters:
     period_rounds: int = 3
     # A request for a snapshot and this delay fit in the smallest reconvergence bound.
     max_snapshot_delay_rounds: int = 6
-    # A new log lacks a round of the delay for each of these steps that remains, so its first 26 have none. A delay
+    # A new log's delay is shorter by what remains of these rounds of training, so its first 26 have none. A delay
     # of 3 rounds costs a label stream a twentieth of its gap at round 30, and one of 12 little from round 45 on.
-    young_step_count: int = 39
+    young_round_count: int = 39
     # This many steps have no delay after a deletion has restarted the training,
     retraining_step_count: int = 20
     # and this many after new labels have restarted the schedule with at most this fraction of known ones.

@@ -137,9 +137,9 @@ def run_seed(
 def run_seed_with_early_delay(seed: int, **arguments: Any) -> SeedResult:
     """Return `run_seed` for logs whose activation delay grows from their first step on.
 
-    Most schedules have their faults within a log's first 26 steps, which otherwise have no delay.
+    Most schedules have their faults within a log's first 26 rounds, which otherwise have no delay.
     """
-    with patch.object(activation, "ACTIVATION", replace(ACTIVATION, young_step_count=ACTIVATION.max_delay_rounds)):
+    with patch.object(activation, "ACTIVATION", replace(ACTIVATION, young_round_count=ACTIVATION.max_delay_rounds)):
         return run_seed(seed, **arguments)
 
 

@@ -80,7 +80,7 @@ def test_slow_passes_cost_no_accuracy_and_the_node_still_improves_in_timely_roun
     node.run_rounds(45)
 
     assert node.compute_largest_fall() < MAX_FALL_POINTS
-    assert node.scores[-1] > node.scores[0] + 4 and has_stepped_weights(node.private)
+    assert node.scores[-1] > node.scores[0] + 5 and has_stepped_weights(node.private)
     assert max(node.job_times[4:]) < 1
 
 

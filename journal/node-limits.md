@@ -51,7 +51,7 @@ Each row adds one change. All have seed 1 and 32 connections, except the last tw
 
 - The server forms the groups, since it has the readings, and the trainer's route then converts one larger request. A refused group is halved, so no error needs to be attributed to a row.
 - **Wrong guess:** the wait for the GIL after each statement would explain a group's 36 ms. Fewer statements gained nothing by themselves, because the thread also waited for a core at the job's priority.
-- **Wrong guess:** natural batching needs no pause. Without one, the storage thread is busy at any rate, and 500 labels a second made 4 of 4 rounds late. With it, none was.
+- **Wrong guess:** groups that form by themselves leave the job enough time. With a pause of a quarter of each write, the storage thread was busy at any rate, and 500 labels a second made 4 of 4 rounds late. With the longer pause, none was.
 - A least interval of 3 ms between batches of predictions cut the server's CPU from 7.8 to 5.9 s a round, and stored no more. It was not kept.
 - Readings of variable length share a group only if their lengths are equal.
 
@@ -72,7 +72,7 @@ With a full buffer and partial sweeps, a job took 3.4 s of CPU at 10 labels a se
 
 | part, at 1,000 a second | before, s | now |
 | --- | --- | --- |
-| Local steps | 2.7 | about 0.6 |
+| Local steps | 2.7 | about 0.6, estimated |
 | The search for scenes | 1.8 | 0.85 |
 | Selecting the buffer's rows, and adding them | 2.0 | 1.9 |
 | The sheaf's counts of scenes | 0.8 | 0.8 |
@@ -90,7 +90,7 @@ The store alone, full, with one label of 3.1 kB in each transaction:
 | Size the write-ahead log by the rows written, and not by the store's growth | 43.8 |
 | Evict 200 kB at a time (not kept: it costs batches of ten 19.4 in place of 18.3, and evicts more than the limit asks) | 37.0 |
 
-The target is 9.3 kB a label, with the heads. A transaction changes 15 pages of 2 kB and syncs two files, so no tuning of SQLite reaches it. Heads and saved models are the other 23 GB.
+The target is 9.3 kB a label, with the heads. A transaction changes 15 pages of 2 kB and syncs two files, so no tuning of SQLite reaches it. That leaves 23 of the 61 GB for heads and saved models.
 
 ## The restart
 

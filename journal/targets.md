@@ -36,6 +36,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | What `enroll` accepts trains, serves and exports | 17 of 17 in the table test; 38 of 40 others at first, and packed sequences since ([architectures](architectures.md)) | Met, except for what an exported file cannot hold, such as a call of NumPy. |
 | Healthy nodes report no faulty hardware | No quarantine in 70 rounds on a real node ([the bug](bug-healthy-node-quarantines-itself.md)) | Met. |
 | Static positions send no update | None in 459 sets of 2 to 40 positions; 50 to 70 positions gain at most 0.053 ([the rule](bug-noisy-positions-count-as-distinct.md#the-rule-that-replaced-the-exemptions)) | Met, except in very mixed units. [A single scene with varying gain](bug-lone-scene-counts-as-distinct.md) still counts as distinct. |
+| No attack gains over 0.1 in the mean | At most 0.072, and 0.080 on the worst seed, for 64 and 100 samples of camera, radar and position (seeds 101 to 103) | Met there; lidar and most other situations were not repeated. |
 | Only the node's user and root reach its samples; process 1; threads by the quota | Tests in real user and PID namespaces. The quota is tested without a real cgroup ([hosts](ordinary-hosts.md#process-1)) | Met. |
 
 ## A node's limits

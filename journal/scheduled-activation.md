@@ -72,11 +72,14 @@ The ratio is 1.06, against a target of 1.15. Seeds 7201 and 7202 chose the growt
 | `stream-partition`, 48 to 50 rounds | 7301 to 7305 | Passed | Passed |
 | `stream-valley`, 62 to 64 rounds | 7301 to 7305 | Four passed. **Seed 7305 failed**, with 0.093 at the bound | Passed |
 | `stream-valley` on real processes, 90 rounds at speed 1.5 | 7311 | Passed | Passed |
-| `valley`, 43 nodes | 7321 | **Failed**, with 0.86 at the bound | Passed, with most of the far side exempt |
+| `valley`, 43 nodes | 7321, and 7322 at 81101627 | **Seed 7321 failed**, with 0.86 at the bound. The other healed in 59 of its 68 rounds | Passed; a holder in a heal is exempt |
 | The fault search | 91 from 73000 | Passed | Passed |
 | The same with `--early-delay` | 37 from 72000, of which the first 8 had shaped the checker | Passed | Passed |
 
 Only the second search has its faults among delayed entries. In the runs of 48 to 64 rounds, the delay is full only from about round 52 on.
+
+On seed 7305 of `stream-valley`, failing links brought two holders no entry of the winning branch in rounds 39 to 50, which outlasts the delay, and the bound fell in round 49. It fails at 01c087d9 too.
+The limit waited 24 rounds for such holders, so this is a cost of the design.
 
 On seed 7321 of `valley`, the far side still lacked its camera snapshot 74 rounds after the heal. Those holders wait for the transfer, not for an activation. The engine of f16f7483, without training, does not heal that seed by
 round 130 either. But its factors had 375 to 460 bytes there, and now have 900 to 1,270, since lag no longer shrinks them.

@@ -21,7 +21,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | `label-stream` needs at most 1.15 times the rounds without a delay | 34.2 against 32.2 on five seeds, or 1.06; 1.11 on the three that chose nothing ([activation](scheduled-activation.md)) | Met, in shortened runs. |
 | `district` is no slower | Its target falls within the undelayed steps | Not run. |
 | Both checkers pass on five seeds of `stream-partition` and `stream-valley`, and on real processes | In shortened runs, 9 of 10 pass; `stream-valley` fails `reconvergence` on seed 7305. The one on real processes passes ([seeds](scheduled-activation.md#results)) | Missed. |
-| The same on `valley` and `city-1000-partition` | `valley` fails `reconvergence` on seed 7321, by a starved catch-up. The city was not run | Missed. |
+| The same on `valley` and `city-1000-partition` | `valley` fails `reconvergence` on one of two seeds, by a starved catch-up. The city was not run | Missed. |
 | The fault search passes 1,000 seeds | 128 ran and passed, 37 of them with `--early-delay` | Not run in full. |
 | A holder agrees 4 rounds after its path returns | 7 to 10 rounds after an outage beyond the delay, and [as long behind a busy relay](bug-busy-relay-misses-activations.md) | Missed. The promise has the bound. |
 | Nightfall is followed as in 0.5.0, plus the delay | At most 10 rounds later; one seed | Met. |

@@ -78,8 +78,8 @@ Train them again if `model/` has learned to fit better heads since: the report n
 
 | on each host, with 100 nodes | measured, unless stated |
 | --- | --- |
-| Start-up | 46 CPU seconds before the shards meet, then about 30 s until round 0 |
-| The run | 800 s. The scorer then finishes within a few seconds. |
+| Start-up | 46 CPU seconds before the shards meet, then a computed lead of about 30 s until round 0 |
+| The run | 800 s. The scorer then finishes within half a minute. |
 | Memory | 13 GB at round 10, and 20 GB at round 32. Later rounds were not measured. |
 | CPU of the nodes | 40 core-seconds a round at first, and 60 to 90 from round 5 on, on oversubscribed cores. Eight cores have 80. |
 | CPU and memory of the testbed | 0.4 core and 0.9 GB |
@@ -87,8 +87,8 @@ Train them again if `model/` has learned to fit better heads since: the report n
 | `SHARD/record` | 0.21 MB after 32 rounds. We expect 0.5 to 0.8 MB after 80. |
 
 **Use 160 hosts of 8 cores and 32 GiB, with 75 nodes on each.** That is about 400 core-hours for 19 minutes. At 120 hosts the memory fits, but those of the centre would have almost no idle core
-from round 15 to 30. The baseline's machines took 0.39 s for a node's round where ours took about 0.42, so we cannot count on faster cores.
-120 hosts will do once a node's round takes under 0.55 s there; [the largest items](testbed-density.md#next-steps) are known.
+from round 15 to 30. The baseline's machines took 0.39 s for a node's round where ours took about 0.47 on similar code, so they are at most a fifth faster.
+120 hosts should do once a node's round takes under 0.55 s there; [the largest items](testbed-density.md#next-steps) are known.
 
 **Copy each `SHARD/record` to one machine,** keeping the shards apart, and merge them. The second command prints this page's tables.
 

@@ -37,7 +37,7 @@ To resemble a large fleet, it scored 3 nodes and probed in every fifth round, an
 | `malloc_trim` after each commit | 184 to 128 MiB a node, as the mean of 20 rounds, and 238 to 170 at the last. CPU rose from 0.54 to 0.57 s a round, which is within the noise. |
 | A zlib window of 15 bits for the Huffman codes, in place of 9 | 76 to 15 ms for a million values. That coding had been 9 to 11% of a node's CPU, and is now 2%. |
 | The local steps' momentum in blocks of 128 kB | 3.7 to 2.6 ms a call, bit for bit; about 3% of a node's CPU. |
-| One update a round in a trial of `local`, on a machine whose nodes wait for cores | From entry 16 on, a round had cost 0.4 and then about 1.0 s, which saturated the cores. It now rises by about 0.15 s, for longer. Those runs differ in their protocol too. |
+| One update a round in a trial of `local`, on a machine whose nodes wait for cores | From entry 16 on, a round had cost about 1.0 s in place of 0.5, which saturated the cores. It now rises by about 0.15 s, for longer. Those runs differ in their protocol too. |
 | A queue of their own for the jobs that a sequencer waits for | Not measured alone. With it, an update job took 1.1 s in the median, of a round of 33 s; without it, with more members and on fuller cores, 9.1 s. |
 
 A node with two sensors keeps about 65 MB of weight vectors. Most of the rest was freed heap, which the allocator is told to keep during a job.

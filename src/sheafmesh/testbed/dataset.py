@@ -26,6 +26,7 @@ from sheafmesh.config import (
 )
 from sheafmesh.runtime.samples.archives import read_npz
 from sheafmesh.runtime.samples.batches import convert_samples
+from sheafmesh.storage.ragged import pad_readings
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import create_task, find_labelled_rows
 from sheafmesh.tasks.beam.task import BeamTask
@@ -99,7 +100,9 @@ class Recording:
         with prefix_input_errors(self.directory / f"{split}.npz"):
             if not row_count:
                 raise InputError(f"there are no rows of {', '.join(self.config.tasks)}")
-            return convert_samples(self.config, arrays)
+            batch = convert_samples(self.config, arrays)
+        # Requests, probes and the plain references take dense arrays.
+        return SampleBatch({sensor: pad_readings(rows) for sensor, rows in batch.inputs.items()}, batch.labels)
 
 
 class Dataset:

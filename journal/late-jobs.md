@@ -56,4 +56,5 @@ A node now skips it if a whole pass through user code, at its best measured spee
 ## Next steps
 
 - Store the index of a log entry in place of the copy. Large encoders can then spread their passes too.
+- Rows that arrive in a round without a fit get no novelty weight.
 - Spread the passes after a start and a lost fork, and those of frozen models, over rounds too.

@@ -297,6 +297,10 @@ def _keep_sizes_symbolic(module: NodeModel, replaces_types: bool) -> Iterator[No
         if _needs_symbolic_lengths(module):
             from torch.export import _patches
 
+            # The registrations do not clear the kernels that an earlier export in this process has cached.
+            for operator in (torch.ops.aten.gru.input, torch.ops.aten.lstm.input):
+                operator._dispatch_cache.clear()
+                stack.callback(operator._dispatch_cache.clear)
             stack.enter_context(_patches.register_gru_while_loop_decomposition())
             stack.enter_context(_patches.register_lstm_while_loop_decomposition())
             stack.enter_context(symbolic_shape_config.patch(backed_size_oblivious=True))  # type: ignore[attr-defined]

@@ -44,6 +44,9 @@ MIN_RELIABILITY = 0.05
 # A few scored rows cannot show that skill. So a task also counts as reliable, from not at all to fully over this range
 # of standard errors, if the head on the readings has a lower error on all rows than that on the shared encoders.
 READINGS_LEAD_RANGE = (1.0, 3.0)
+# In `ModelState.private`: the newest fitted row's sequence, in two digits that float32 holds exactly.
+LAST_SEQUENCE_KEY = "rows/last_sequence"
+_SEQUENCE_BASE = 2**24
 
 _logger = logging.getLogger(__name__)
 
@@ -95,6 +98,10 @@ class HeadTrainer:
         is_replaced, self._first_arrival = training_rows.replaced_row_count >= previous_rows.stop, len(samples)
         if rows != previous_rows:
             self._follow_rows(training_rows, rows, is_replaced)
+        if not previous_rows and LAST_SEQUENCE_KEY in private:  # Later rows arrived while the node was stopped.
+            high_digit, low_digit = map(int, private[LAST_SEQUENCE_KEY])
+            known_rows = np.flatnonzero(sequences <= high_digit * _SEQUENCE_BASE + low_digit)
+            self.novelty.follow_rows(known_rows, len(rows))
         self._rows, self._samples = training_rows, samples
         new_row_count = len(rows) if previous_rows and is_replaced else len(rows) - self._first_arrival
         self.progress = advance_progress(private, new_row_count / max(len(rows) - new_row_count, 1), movement)
@@ -207,8 +214,9 @@ class HeadTrainer:
             )
             reliability = max(reliability, float(lead_fractions.sum()) / len(residuals))
         progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()
+        last_sequence = np.array(divmod(int(self._rows.sequences.max()), _SEQUENCE_BASE), np.float32)
         return HeadResult(
-            heads | {PROGRESS_KEY: progress} if heads else heads,
+            heads | {PROGRESS_KEY: progress, LAST_SEQUENCE_KEY: last_sequence} if heads else heads,
             min(max(reliability, MIN_RELIABILITY), 1.0),
             scores,
             validation.compute_mean_score(scores.values()),

@@ -5,7 +5,7 @@
 - Promises: I43
 - Scripts: none
 - Found by: an independent model that read the code
-- Tests: `tests/model/test_outdated_embeddings.py`
+- Tests: none, since no reading becomes missing now that [units are declared](site-changes.md)
 
 ## How it showed
 

@@ -128,7 +128,8 @@ def test_large_first_batch_after_a_fault_is_a_drop():
 @pytest.mark.parametrize("is_rotated", [False, True])
 def test_partial_sweeps_after_an_archive_are_a_drop_only_if_they_measure_the_picks(is_rotated, batch_size):
     """An unmeasured pick is a miss, so random sweeps lower the live score of a correct model."""
-    node = VirtualNode({"position": EncoderDefinition(input_shape=(2,))}, {"beam": TaskDefinition()}, 0, 8)
+    task = TaskDefinition(arguments={"drift_correction": False})  # The experts would end the drop after 32 rows.
+    node = VirtualNode({"position": EncoderDefinition(input_shape=(2,))}, {"beam": task}, 0, 8)
     rng = np.random.default_rng(0)
 
     def draw_sweeps(row_count, shift=0):

@@ -387,7 +387,9 @@ class Downloader:
         channel.send_message(peer_id, request, time)
         self._requested_keys[peer_id], self._request_times[peer_id] = set(masks), time
         if peer_id == self._backlog_source:
-            self._received_bytes, self._backlog_time = 0, self._compute_backlog_poll_time(time)
+            # The first poll comes early, so that it replaces the credit which a failed link is wasting.
+            compute_time = self._compute_backlog_poll_time if request.needs_answer else channel.compute_poll_time
+            self._received_bytes, self._backlog_time = 0, compute_time(time)
 
     def _get_report_receiver(self) -> str | None:
         """Return the neighbour that is told of the need for a snapshot."""

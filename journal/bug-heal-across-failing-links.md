@@ -1,11 +1,11 @@
 # A heal across several failing links in series can miss its bound
 
-- State: open: across links in series that are each down a fifth of the time, 7% of the forks outlast the bound, from 20%.
+- State: open: across links in series that are each down a fifth of the time, 4% of the forks outlast the bound, from 20% and then 7%.
 - Rank: 2
 - Promises: P18
 - Scripts: none
 - Found by: runs of `valley` for [the movement limit](bug-copies-disagree-at-bound.md)
-- Tests: `tests/sync/log/test_heal_across_failing_links.py::test_both_ends_serve_a_common_entry_within_the_bound_of_a_heal`, of which one case is expected to fail, `tests/sync/log/test_heal_across_failing_links.py::test_fork_ends_after_three_crossings_of_two_links_that_are_never_up_together`, `tests/sync/log/test_heal_across_failing_links.py::test_relay_whose_other_link_is_down_stores_the_head_for_that_neighbor`
+- Tests: `tests/sync/log/test_heal_across_failing_links.py::test_both_ends_serve_a_common_entry_within_the_bound_of_a_heal`, of which one case is expected to fail, `tests/sync/log/test_heal_across_failing_links.py::test_fork_ends_after_three_crossings_of_two_links_that_are_never_up_together`, `tests/sync/log/test_heal_across_failing_links.py::test_relay_whose_other_link_is_down_stores_the_head_for_that_neighbor`, `tests/sync/log/test_heal_across_failing_links.py::test_relay_at_which_two_branches_meet_fetches_a_snapshot_for_the_holders_that_it_cannot_reach`
 
 ## How it showed
 
@@ -46,6 +46,21 @@ A relay also fetched no head while its only live neighbour had it, so it had not
 | 3 | 20.7 | 18.1 | 5 | 3 |
 | 5 | 24.4 | 22.8 | 3 | 2 |
 
+### Two crossings
+
+The losing head floods toward the winner too. A relay that changes from it to the winner can tell that the holders behind it will need a snapshot, so it now asks for one at once, and that request no longer waits for the winning head to reach them.
+A relay also keeps its demand for 24 rounds, whether or not the request or its own head has expired. Every relay fetches whole entries from a source that is not busy.
+
+`python -m benchmarks.failing_chains --first-seed 1000 --seed-count 60` runs the engine without training. Seeds 0 to 29 and 100 to 129 tuned. The later figures also have the cohort's protocol and the other changes of [the flood](local-heals.md#the-flood).
+
+| relays | mean rounds to heal, before | after | one crossing takes | the mean bound | late of 60, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 | 10.9 | 9.7 | 4.1 | 20.3 | 3 | 1 |
+| 3 | 20.6 | 17.4 | 10.6 | 28.6 | 6 | 5 |
+| 5 | 23.4 | 17.5 | 7.8 | 34.1 | 2 | 2 |
+
+So 8 of 180 heals are late, from 11, which these samples cannot tell apart; the mean is a fifth shorter. With this change alone, 2 of the 90 runs on seeds 0 to 29 were late, from 5. The bound is unchanged.
+
 ## Cost
 
 A relay with one live link among several receives a header in each round. One that has joined a log receives entries that no holder behind it may need, and at most one snapshot for each request whose holder has taken another path.
@@ -53,6 +68,9 @@ A relay with one live link among several receives a header in each round. One th
 ## Open
 
 - The bound's model starts the three crossings at the heal, and takes no time between them. With seed 31, a link is up while its relays boot, and then fails in one direction or both for 27 rounds. The bound is 13, which no protocol with a round of silence after a boot can meet.
+- With seed 1013, no data can cross the line even once within the bound of 13, after the relays' round of silence: that takes 34 rounds.
+- In the late runs that we traced, a link failed for many rounds between the request and the snapshot. The sequencer takes a snapshot only with its next entry, up to a round later, and the bound's model allows no time for that.
+  Blocks also need both directions of a link, where entries need one. Pushing a snapshot's first window with its entry is untried.
 - A head expires at a relay after 7 to 13 rounds, so that a lesser branch which still grows can pass. The model keeps it for good.
 - In the three late runs with 3 relays that remain, the relays' first two rounds after their boot use up most of the time for which a link is up.
 
@@ -62,3 +80,5 @@ We started the model's crossings after the detection and the election. The mean 
 With 3 more rounds between the crossings, the bound grew by 1 to 10 rounds, and 5 of the 90 fresh runs were late by one. Neither was kept.
 
 A relay with one live link kept its head for 24 more rounds. With 3 relays, the same three runs were late, and the mean was 18.0 rounds. It was not kept.
+
+A relay that had changed the branch subscribed to the next 8 entries. On seeds 100 to 129, 5 of 90 runs were late, against 4 without that. It was not kept.

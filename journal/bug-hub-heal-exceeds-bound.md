@@ -1,6 +1,6 @@
 # The leaves of a hub catch up after the bound
 
-- State: open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24.
+- State: open: A hub with 12 leaves that lose a fork together heals in 29 to 37 rounds, about twice what its snapshots require, and one with 8 can take 26 in a new fleet; the usual bound is 23 or 24.
 - Rank: 2
 - Promises: P18, P59
 - Scripts: `hub_heal_exceeds_bound`

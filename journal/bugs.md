@@ -19,7 +19,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A new road beside an obstacle ends that obstacle's expert](bug-road-ends-local-expert.md) | open; fixed where the two roads' rows have their own anchors |
 | 2 | [Thousands of later labels displace those that show an obstacle](bug-history-drops-obstacle.md) | open |
 | 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for most drives in recorded order; open for two whose errors agree along the road, for some shuffled drives, and for masks with about 100 labels |
-| 2 | [A heal across several failing links in series can miss its bound](bug-heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, 7% of the forks outlast the bound, from 20%. |
+| 2 | [A heal across several failing links in series can miss its bound](bug-heal-across-failing-links.md) | open: across links in series that are each down a fifth of the time, 4% of the forks outlast the bound, from 20% and then 7%. |
 | 2 | [A machine that is reinstalled while its neighbour is down spends a second privacy budget](bug-cut-off-reinstall-renews-budget.md) | fixed; open if no reachable neighbour has the total |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: A node with few labels can score less than it would alone: by up to 3 points in 30 simulated cases with the default encoder, and 22 with four hidden units. In 0.4.0, the ray-traced city's worst tenth lost 5 points, and one node with 12 labels 23 F1 points. |
 | 2 | [Another holder's deletion takes a present holder's snapshots, and 14 to 24 points](bug-deletion-lowers-present-holder.md) | fixed up to the score of the holder's `local`; the rest is open |
@@ -46,7 +46,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Once one holder serves a draft, the others take that for a rollback](bug-served-draft-counts-as-rollback.md) | fixed; the rest is open |
 | 2 | [Random labels get full weight if consecutive frames share them](bug-correlated-random-labels-get-weight.md) | fixed for the readings' lead; open for the held-out rows of shuffled frames |
 | 2 | [Small holders keep answering from another holder's deleted wrong labels](bug-earlier-model-serves-deleted-labels.md) | fixed for the answers; the rest is open |
-| 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 26 to 38 rounds, about twice what its snapshots require, and one with 8 can take 28 in a new fleet; the usual bound is 23 or 24. |
+| 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: A hub with 12 leaves that lose a fork together heals in 29 to 37 rounds, about twice what its snapshots require, and one with 8 can take 26 in a new fleet; the usual bound is 23 or 24. |
 | 2 | [The live score of a slow drive overstates the accuracy elsewhere](bug-live-score-overstates-new-site.md) | open |
 | 2 | [The movement limit delays a label stream, and makes up only part of a long wait](bug-limit-delays-label-streams.md) | fixed |
 | 2 | [The shared encoder does not learn a kind of site that only small holders have](bug-late-small-holders.md) | their updates now get their weight; an encoder that has already trained still learns less from them (open) |

@@ -1,5 +1,7 @@
 # Agreement with holders that lag
 
+The limit of this entry is [deleted](local-heals.md), since [scheduled activation](scheduled-activation.md) keeps lagging holders in agreement.
+
 **Problem.** `heal-line` and `flapping-bridge` ended above the disagreement threshold of 0.05 in two seeds of three, and one
 late entry failed an audit run on 7 nodes.
 

@@ -58,7 +58,6 @@ Changes and the log:
 Among [12,000 real nodes](where-the-time-goes.md), in one run with a partition:
 
 - After the heal, surveys counted up to 124,665 holders for a log with at most 6,343. We did not trace which offers repeat a subtree, or what the counts did to the steps.
-- The logs then skipped many rounds for the remaining 25, and elected sequencers repeatedly. One congested relay suffices for that rule, and a city may always have one.
 - One rooftop did not commit for 2.5 rounds in round 20. Its log has only late rounds. In five such runs, no request failed at the start, as some had at release 0.5.0.
 
 Serving:

@@ -25,6 +25,9 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | The fault search passes 1,000 seeds | 128 ran and passed, 37 of them with `--early-delay` | Not run in full. |
 | A holder agrees 4 rounds after its path returns | 7 to 10 rounds after an outage beyond the delay, and [as long behind a busy relay](bug-busy-relay-misses-activations.md) | Missed. The promise has the bound. |
 | Nightfall is followed as in 0.5.0, plus the delay | At most 10 rounds later; one seed | Met. |
+| At 12,000 nodes, the majority keeps 90% of its steps and entry bytes through a partition | The worst log keeps 93% and 90%, at 1,500 nodes with 0.1M and at 1,000 with 5M; no training, one seed ([local heals](local-heals.md)) | Met at those sizes; not run at 12,000. |
+| 99% of the district agree within 12 rounds; 45 with 5M | 10; 6, at those sizes. In a district of the full size with 0.1M, 86% after 13 | Missed with 0.1M; not run at full size with 5M. |
+| Heals meet their bound across failing links in series | 8 of 180 are late, from 11 ([the bug](bug-heal-across-failing-links.md#two-crossings)) | Missed. |
 
 ## Right answers, leaks and CI
 

@@ -15,13 +15,14 @@ LEAF_COUNT = 14
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-hub-heal-exceeds-bound.md")
 def test_hub_whose_snapshots_fit_the_usual_bound_heals_within_it():
     simulation = create_healed_star(LEAF_COUNT, leaf_row_count=0)
-    fleet, chain = simulation.deployment.fleet, simulation.hosts[0].node._engine._holders["radar"]._follower.chain
+    fleet = simulation.deployment.fleet
     bound_rounds = compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), 2)
+    run_round(simulation, HEAL_ROUND + bound_rounds - 1)
+
+    chain = simulation.hosts[0].node._engine._holders["radar"]._follower.chain
     copy_rounds = LEAF_COUNT * len(chain.snapshot) / BudgetWindow(fleet.budget_bytes, 1).get_free_bytes(Priority.BULK)
     if copy_rounds >= bound_rounds:
         pytest.fail(f"the snapshots need copy_rounds = {copy_rounds:.1f}, which exceeds bound_rounds = {bound_rounds}")
-
-    run_round(simulation, HEAL_ROUND + bound_rounds - 1)
 
     assert (
         len({(status.entry_hash, status.trained_hash) for status in get_encoder_statuses(simulation, "radar").values()})

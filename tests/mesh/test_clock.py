@@ -33,6 +33,15 @@ def test_confirmed_clock_ignores_an_unconfirmed_one_and_never_goes_back():
     assert clock.get_time(0.0) == 500.0
 
 
+def test_contradicted_lower_bound_confirms_no_equal_one():
+    near, far = create_clock(500.0, durable_round=1500), create_clock(500.0, durable_round=1500)
+    near.observe_peer_time(500.0, ClockState.CONFIRMED, max_age_rounds=inf, now=0.0)
+    far.observe_peer_time(near.get_time(0.0), near.get_announced_state(0.0), max_age_rounds=0.1, now=0.0)
+    assert not far.is_confirmed
+    far.observe_peer_time(500.0, ClockState.CONFIRMED, max_age_rounds=0.1, now=0.0)
+    assert (far.is_confirmed, far.get_time(0.0)) == (True, 500.0)
+
+
 def test_two_equally_wrong_clocks_do_not_outvote_a_confirmed_neighbour():
     clock = create_clock(510.0)
     clock.observe_peer_time(500.0, ClockState.CONFIRMED, max_age_rounds=inf, now=0.0)

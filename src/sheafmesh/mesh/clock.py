@@ -42,6 +42,12 @@ class ClockState(IntEnum):
     """Announced in place of UNCONFIRMED after the conflict timeout, if no received earlier time can be taken."""
     REFUSING_LOWER_BOUND = 5
     """The same, in place of LOWER_BOUND."""
+    CONTRADICTED_LOWER_BOUND = 6
+    """Like CONTRADICTED, in place of LOWER_BOUND."""
+
+
+_CONTRADICTED_STATES = (ClockState.CONTRADICTED, ClockState.CONTRADICTED_LOWER_BOUND)
+_LOWER_BOUND_STATES = (ClockState.LOWER_BOUND, ClockState.REFUSING_LOWER_BOUND, ClockState.CONTRADICTED_LOWER_BOUND)
 
 
 class MeshClock:
@@ -82,13 +88,14 @@ class MeshClock:
         """Return the state for a datagram's header."""
         is_conflict_expired = self._is_conflict_expired(now)
         is_refusing = self._has_refused_time and is_conflict_expired and self._min_peer_boot_time >= self._boot_time
-        if self.state is ClockState.LOWER_BOUND and is_refusing:
-            return ClockState.REFUSING_LOWER_BOUND
-        if self.state is not ClockState.UNCONFIRMED:
+        is_lower_bound = self.state is ClockState.LOWER_BOUND
+        if self.is_confirmed:
             return self.state
         if self._is_contradicted and not is_conflict_expired:
-            return ClockState.CONTRADICTED
-        return ClockState.REFUSING if is_refusing else self.state
+            return ClockState.CONTRADICTED_LOWER_BOUND if is_lower_bound else ClockState.CONTRADICTED
+        if is_refusing:
+            return ClockState.REFUSING_LOWER_BOUND if is_lower_bound else ClockState.REFUSING
+        return self.state
 
     def get_boot_time(self) -> float | None:
         """Return the mesh time of the boot, or None while the only estimate is a wall clock that must be wrong."""
@@ -104,13 +111,13 @@ class MeshClock:
 
     def observe_introduction(self, peer_state: ClockState) -> None:
         """Take a neighbour's state from a bare introduction, which has no time."""
-        self._is_contradicted |= peer_state in (ClockState.CONFIRMED, ClockState.CONTRADICTED)
+        self._is_contradicted |= peer_state in (ClockState.CONFIRMED, *_CONTRADICTED_STATES)
 
     def observe_peer_time(self, peer_time: float, peer_state: ClockState, max_age_rounds: float, now: float) -> None:
         """Take a neighbour's time from a datagram that was sent at most `max_age_rounds` ago."""
         lead = peer_time - self.get_time(now)
         is_agreeing, is_peer_confirmed = abs(lead) < _AGREEMENT_ROUNDS, peer_state is ClockState.CONFIRMED
-        if is_agreeing and peer_state is ClockState.CONTRADICTED:
+        if is_agreeing and peer_state in _CONTRADICTED_STATES:
             self._is_contradicted = True
             return
         if self.is_confirmed or max_age_rounds >= _AGREEMENT_ROUNDS:
@@ -135,8 +142,7 @@ class MeshClock:
         lead, is_conflict_expired = peer_time - self.get_time(now), self._is_conflict_expired(now)
         agrees_with_wall_clock = abs(lead + self._boot_time - self._wall_time) < _AGREEMENT_ROUNDS
         earliest_time = self.confirmed_round if agrees_with_wall_clock else self._earliest_time
-        is_lower_bound = peer_state in (ClockState.LOWER_BOUND, ClockState.REFUSING_LOWER_BOUND)
-        is_possible = peer_time >= earliest_time and not is_lower_bound
+        is_possible = peer_time >= earliest_time and peer_state not in _LOWER_BOUND_STATES
         if is_possible:
             self._min_peer_boot_time = min(self._min_peer_boot_time, self._boot_time + lead)
         min_lead = self._min_peer_boot_time - self._boot_time

@@ -94,6 +94,7 @@ The larger loss is that each window waits for its slowest worker. We recorded ea
 | 32 cores | 0.44 | 0.60 | 0.72 |
 
 So the default is now two workers a core; more would load the coordinator, which that replay leaves out. By these figures the daily city takes about 8 minutes on 32 cores, in place of 11. **Neither has been timed.**
+On three shared cores, four rounds of 159 nodes took 54, 53 and 50 s with six workers. With three they took 50 s once, and twice exceeded a limit of 70 s. That shows no loss, but is too noisy to show the gain.
 
 Assigning nodes to workers by position, so that a flood's jobs spread evenly, gained at most 0.04. Running jobs in a worker's idle time would make results depend on the worker count.
 

@@ -33,6 +33,9 @@ Rounds until all leaves of a star agree, before the cohort's protocol:
 Four parts that we had deleted had to return, each as one rule, before the tests passed: a snapshot for a congested hub, an empty entry for that snapshot, its return to the anchor, and a lower size limit while a hub's leaves catch up.
 Entries now regain their initial size as soon as the congestion ends, and not by 8% an entry.
 
+A hub in a larger fleet is at the edge of its test: `test_leaves_that_send_sums_catch_up_while_heads_wait_for_the_budget` passed at 81101627, and at 31e65493 its leaves lag for 11 rounds, where it allows 10.
+The last change of the polls is not the cause. In the engine's trace, the lower size limit comes only about 8 rounds after the overload. Applying it from half a budget of backlog on did not help, and failed two other hub tests.
+
 ## The result
 
 **The 12,000 nodes were not run,** since each model takes about two core-hours. These are `city-12000-streams` scaled down, with privacy budgets, on seed 101, at 81101627. The west is cut off in rounds 11 to 25.

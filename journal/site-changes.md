@@ -37,7 +37,10 @@ A run has recovered once it is within 5 points of the unchanged site. The median
 After an undeclared rotation, at least half are still short at 128. The first road's loss beside a crossing road is mostly that of the heads.
 The means include steps of 2 to 6 labels, in which no expert starts; over 16 to 128 labels, the lane and the road each cost about 1.2 points.
 
-Labels in recorded drives, and cameras, were measured only on the tuning sites. `drift.toml` was not run at its full size.
+Labels in recorded drives, and cameras, were measured only on the tuning sites.
+
+`drift.toml` was not run at its full size. A copy of `drift-declared.toml` with 25 nodes and the drift in rounds 50 to 59, seed 101, scored 81.4 points at round 50, 49.9 at 60, 60.7 at 70 and 66.3 at 130.
+Most nodes get 4 labels in that time. Its references, the undeclared run and that of the earlier mechanism did not finish, so the cost of the replacement in a fleet is unknown.
 
 ## The upgrade
 
@@ -86,6 +89,7 @@ The reference `central` uses this estimate for every move. On the six cases of `
 - The synthetic city's large drifts move the road too, and often count as another road.
 - [A road beside an obstacle](bug-road-ends-local-expert.md) can end its expert.
 - The model-based test's random histories stack four events. In 3 of the first 12 seeds, a part of the road is then under the test's accuracy; six of those seeds are in the suite. None has changed a label.
+- While an archive returns in parts after a wipe, the rows after the last returned one that a declaration names count as later ones. With 150 of 300 rows, a declared unit scored 66 against 100 until the rest had returned.
 - The experts of `blockage` are tested only on stationary labels, and are off by default.
 
 ## Reproductions that need a declared twin
@@ -102,7 +106,8 @@ These scripts of earlier bugs rely on a removed inference, by their descriptions
 
 ## Next
 
-1. Answer a shifted area with the heads' outputs, shifted, from a head that is fitted on unshifted labels. The table's answers lose about 4 points where every anchor has changed.
-2. Test each later row against the earlier ones, which would keep an obstacle's rows beside a new road.
-3. Give `local` the experts, and add an undeclared drift of a fleet to the tests.
-4. Measure the removal of `origins.py` and `magnification.py`.
+1. Run `drift.toml` both ways and with the earlier mechanism, and compare the nodes and both references in points.
+2. Answer a shifted area with the heads' outputs, shifted, from a head that is fitted on unshifted labels. The table stays about 5 points short at 128 labels.
+3. Test each later row against the earlier ones, which would keep an obstacle's rows beside a new road.
+4. Give `local` the experts, and add an undeclared drift of a fleet to the tests.
+5. Measure the removal of `origins.py` and `magnification.py`.

@@ -64,7 +64,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | An obstacle recovers in 64 | 77.3 of 80.4 on average, but at least half of the runs need 128 to be within 5 points | Met only on average. |
 | A new lane or road costs at most 3 more than no correction | 1.2 each on average; 16 and 27 at worst | Met. |
 | An unchanged site loses under 0.5 | 0.0 | Met. |
-| `drift.toml` both ways | | Not run at its full size. |
+| `drift.toml` both ways | Only declared, at a quarter of the nodes and without references: 81 points before the drift, 66 after 70 rounds | Not run; the cost is unknown. |
 | Labels stored by class id; sample keys without content; no code for mixed fleets | | Not started. |
 
 ## The operator's features and the release

@@ -166,3 +166,10 @@ It can help after one missed entry, and is worse after two or more, so it was no
 
 [Relays that keep room in their budgets](busy-relays.md) lower the lag on four of six fresh runs. On seed 701, `district` is over the threshold in 1 of the rounds 15 to 24, from 5.
 The 100 streaming nodes are over it in all of them, before and after. The cause remained: one entry could move the outputs further than the threshold.
+
+## In a deep mesh
+
+The entries without a delay were counted in steps, so they lasted longest where an entry needs more than a round to spread. In a line of 16 real nodes with 2.2 rounds a step,
+some holder was over the threshold in 47 of the probed rounds before round 68, and `reconvergence` failed with 0.056 in round 65. `agreement` exempts all of those rounds.
+01c087d9 counts them in rounds. The verdict at a bound within those rounds still depends on whether an entry is in flight. [The check](check-of-0.6.0-first.md#steps-and-scheduled-activation) has a simulated case.
+A least delay of one slot, also for a young log, might remove it; that was not tried.

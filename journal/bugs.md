@@ -5,10 +5,10 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 3 | 34 | 16 |
+| open | 3 | 35 | 16 |
 | given up | 0 | 1 | 2 |
 | closed as a limit | 0 | 3 | 6 |
-| fixed | 154 | 310 | 247 |
+| fixed | 154 | 310 | 248 |
 
 | rank | bug | state |
 | --- | --- | --- |
@@ -16,6 +16,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bug-deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
 | 1 | [A city's served encoders stop learning after their first 16 entries](bug-city-stops-learning.md) | fixed |
+| 2 | [After a wipe, samples that return only in part can count as later than a declared change](bug-partial-return-misplaces-declaration.md) | open; fixed if the last sample of an earlier file or large batch returns |
 | 2 | [A new road beside an obstacle ends that obstacle's expert](bug-road-ends-local-expert.md) | open; fixed where the two roads' rows have their own anchors |
 | 2 | [Thousands of later labels displace those that show an obstacle](bug-history-drops-obstacle.md) | open |
 | 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for most drives in recorded order; open for two whose errors agree along the road, for some shuffled drives, and for masks with about 100 labels |
@@ -783,6 +784,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [status --fleet calls a node cut off in an intact mesh](bug-false-cut-off.md) | fixed |
 | 3 | [`local` learns with smaller entries than a node without peers](bug-local-log-has-small-entries.md) | fixed |
 | 3 | [A power cut of a node that has fetched a snapshot ends the testbed's shard](bug-power-cut-ends-shard.md) | fixed |
+| 3 | [With an encoder whose cost is not counted, `local` delays each commit by 10 rounds or more](bug-local-trial-blocks-commits.md) | fixed |
 | 3 | [A sensor that alternates between two units trains on both](bug-alternating-units.md) | fixed: [its mechanism is deleted](site-changes.md) |
 | 2 | [Independent samples of a noisy road count as a few scenes](bug-noisy-road-counts-as-few-scenes.md) | closed as a limit: such rows send no update |
 | 2 | [A healthy node with few labels reports faulty hardware](bug-healthy-node-quarantines-itself.md) | fixed |

@@ -132,8 +132,10 @@ class City:
         config, logs = node.config, {sensor: self.logs[sensor] for sensor in node.config.sensors}
         rows = np.flatnonzero(np.arange(1, len(samples) + 1) % HELD_OUT_INTERVAL)
         sensors = {sensor: SensorRows(config, sensor, samples, {}) for sensor in config.sensors}
-        training_set = TrainingSet(
-            config, sensors, samples.labels, rows, has_section=self.options.sheaf_mode == "procrustes"
+        training_set = replace(
+            TrainingSet(config, sensors, samples.labels, rows),
+            has_section=self.options.sheaf_mode == "procrustes",
+            full_cohort_sensors=frozenset(sensor for sensor, log in logs.items() if log.rule.is_cohort_full),
         )
         step_count = max(compute_step_plan(log.progress).local_step_count for log in logs.values())
         optimizer = LocalOptimizer(self.rng, RequestReservoir(config))

@@ -15,7 +15,7 @@ import pkgutil
 import time
 from collections import defaultdict, deque
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import networkx as nx
@@ -220,6 +220,8 @@ class Fleet:
             start_seconds = time.process_time()
             evidence = {name: LogEvidence(self.logs[name].progress.evidence, math.inf) for name in config.sensors}
             plan = TrainingPlan(trained, step_count, has_outer_optimizer=True, evidence=evidence)
+            full_sensors = frozenset(name for name in config.sensors if self.logs[name].rule.is_cohort_full)
+            plan = replace(plan, full_cohort_sensors=full_sensors)
             sheaf = self.sheaves[index]
             sheaf.start_round(round_number, dict.fromkeys(self.neighbors[index], b""), inboxes[str(index)])
             result = trainer.train_round(served, self.models[index].private, sheaf, plan)

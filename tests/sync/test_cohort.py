@@ -71,6 +71,7 @@ def test_every_holder_of_a_small_fleet_contributes_as_without_a_cohort(task_coun
     for rule in (CohortRule(), choose_rule(holders), choose_rule([item.record_level(0) for item in holders])):
         assert {item.record_level(0).record_level(MAX_LEVEL).compute_probability(rule) for item in holders} == {1}
         assert {item.compute_probability(rule) for item in holders} == {1}
+        assert not rule.is_cohort_full
         assert {cohort.get_weight_factor(rule, index) for index in range(len(task_counts))} == {1}
     assert cohort.compute_spending_fraction(1.0) == pytest.approx(0.08)
     assert all(cohort.is_member(1.0, "node", index) for index in range(1000))
@@ -86,6 +87,7 @@ def test_a_large_fleet_has_about_member_count_members_and_the_estimate_agrees(ta
     ]
     rule = choose_rule(holders)
     assert 0.9 * MEMBER_COUNT < count_members(holders, rule) <= MEMBER_COUNT
+    assert rule.is_cohort_full
     expected = cohort.estimate_cohort(survey_holders(holders, rule), rule)
     assert expected == pytest.approx((count_members(holders, rule), sum_weights(holders, rule)), rel=0.02)
 

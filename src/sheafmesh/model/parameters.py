@@ -59,6 +59,9 @@ class StepParameters:
     max_row_ratio: int = 4
     min_step_count: int = 4
     step_norm: float = 0.6
+    # The factor on that norm for a plain MLP in a full cohort, whose mean cancels what each member overfits. The delta
+    # is divided by it. Small fleets and their CNNs lose with longer steps (journal/cohort-rule.md).
+    cohort_step_factor: float = 2.15
     # The fraction of the steps' total movement that an update proposes. It keeps a delta's norm near 1.3.
     delta_scale: float = 0.63
     momentum: float = 0.7

@@ -201,6 +201,7 @@ class TrainingPlan:
     # What each log's newest entry will serve once it is active. The default is the served weights.
     newest_weights: Mapping[str, FloatArray] = field(default_factory=dict)
     keeps_tuning: bool = False  # The kernels' hyperparameters then continue even if the stepped weights start anew.
+    full_cohort_sensors: frozenset[str] = frozenset()  # Those whose logs have more candidates than members.
 
 
 @dataclass(frozen=True)

@@ -17,6 +17,7 @@ import numpy as np
 
 from sheafmesh.model.cost import BACKWARD_COST_RATIO
 from sheafmesh.model.declarations import describe_undeclared_state
+from sheafmesh.model.dense import is_plain_mlp
 from sheafmesh.model.device import Vector, compute_norm, download_vector, upload_vector
 from sheafmesh.model.encoders import get_encoder, get_prototype
 from sheafmesh.model.failures import EncoderError, isolate_failures
@@ -48,6 +49,7 @@ class LocalOptimizer:
         self.fusion: FloatArray
         self.max_delta_norm, self._failed_step_count = 0.0, 0
         self._step_scales: Mapping[str, float] = {}
+        self._cohort_factors: Mapping[str, float] = {}
         self._rng, self._reservoir = rng, reservoir
         self._lock = threading.Lock()
         self._samples: TrainingSet
@@ -91,6 +93,7 @@ class LocalOptimizer:
             max_step_count = max(STEPS.step_count, int(samples.count_timely_rows(samples.get_cost()) / self._row_count))
             if not self._remaining_step_count:
                 self._remaining_step_count, self._step_scales = min(step_count, max_step_count), step_scales or {}
+                self._cohort_factors = _choose_cohort_factors(samples)
                 path_length = self._remaining_step_count * STEPS.step_norm
                 self.max_delta_norm = max(self.max_delta_norm, STEPS.delta_scale * path_length)
 
@@ -165,7 +168,8 @@ class LocalOptimizer:
             if norm > 0:
                 gradient /= norm
                 self._precondition_gradient(sensor, gradient)
-                gradient *= float(-STEPS.step_norm * self._step_scales.get(sensor, 1.0) / compute_norm(gradient))
+                scale = self._step_scales.get(sensor, 1.0) * self._cohort_factors.get(sensor, 1.0)
+                gradient *= float(-STEPS.step_norm * scale / compute_norm(gradient))
                 steps[sensor] = gradient if buffer_change is None else gradient + buffer_change
         return steps, gradients.fusions[0]
 
@@ -191,7 +195,8 @@ class LocalOptimizer:
         for sensor, difference in self._subtract_start_weights().items():
             delta = download_vector(difference)
             if np.isfinite(delta).all() and sensor not in faulty_sensors:
-                self._deltas[sensor] = np.multiply(delta, STEPS.delta_scale, out=delta)
+                scale = STEPS.delta_scale / self._cohort_factors.get(sensor, 1.0)
+                self._deltas[sensor] = np.multiply(delta, scale, out=delta)
         self._start_weights, self._weights, self._full_batch = {}, {}, None
 
     def _subtract_start_weights(self) -> dict[str, Vector]:
@@ -223,6 +228,13 @@ class LocalOptimizer:
             message = "node %s skips training steps that fail; an encoder must mask NaN padding before its first layer"
             is_padded = any(np.ptp(rows.lengths[indices]) for rows in samples.sensors.values())
             _logger.error(message if is_padded else message.partition(";")[0], samples.config.id, exc_info=error)
+
+
+def _choose_cohort_factors(samples: TrainingSet) -> dict[str, float]:
+    """Return the factor on the norm of the steps, for the sensors that take longer ones."""
+    prototypes = {sensor: get_prototype(samples.config.fleet, sensor) for sensor in samples.full_cohort_sensors}
+    sensors = [sensor for sensor, item in prototypes.items() if is_plain_mlp(item.module, item.weight_map)]
+    return dict.fromkeys(sensors, STEPS.cohort_step_factor)
 
 
 def _verify_rows(rows: SensorRows, weights: Vector, indices: RowIndices) -> None:

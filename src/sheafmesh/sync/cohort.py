@@ -131,6 +131,11 @@ class CohortRule(msgspec.Struct, array_like=True, frozen=True):
     factor_codes: _TaskCodes = b""
     holder_count: _Count = 0
 
+    @property
+    def is_cohort_full(self) -> bool:
+        """Whether more holders could contribute than `member_count`."""
+        return any(self.threshold_codes)
+
 
 class ExpectedCohort(NamedTuple):
     """The mean number of members, and the mean of their total weight, which includes the tasks' factors."""

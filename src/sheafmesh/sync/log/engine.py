@@ -203,6 +203,9 @@ class LogEngine:
             newest_weights={name: self._weights[name].replica.served_weights for name in evidence},
             retired_logs=dict(self._retired_logs),
             has_peers=self._had_peers,
+            full_cohort_sensors=frozenset(
+                sensor for sensor, item in self._weights.items() if item.chain.tip.fields.cohort.is_cohort_full
+            ),
         )
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:

@@ -4,6 +4,7 @@
     in its 6th and 12th round of training       once the node's labels have doubled
     before a lost fork or a switch of source    when a further one is frozen, if it has the least weight
     before a log retrains after a deletion      once that log has relearned this node's labels
+    before many new labels, if it has no budget like a snapshot, but not while they train
     from LOCAL, when those models then leave    like a snapshot
 
 Each also leaves once it has learned many of this node's labels that were since deleted, and once a log has relearned
@@ -163,6 +164,8 @@ class SlotTable:
             self.withdrawn_count = shared.buffer.withdrawn_row_count
         elif self._has_served and _has_jumped(previous, current):
             self._freeze_model(previous, Origin.DISCONTINUITY)
+        elif self._has_served and not self.models and _may_be_overwritten(previous, current):
+            self._freeze_model(previous, Origin.SECOND_SNAPSHOT)
 
     def _freeze_model(self, current: _Round, origin: Origin) -> None:
         shared, is_shared = current.shared, current.source is Source.SHARED
@@ -285,6 +288,14 @@ def _is_protected(slot: Slot, precedes_retraining: bool, shared: SharedRound) ->
         return slot.origin is Origin.DISCONTINUITY
     restart_weight = (1 + PROGRESS.restart_weight_fraction) * slot.stored_weight
     return slot.is_shared and 0 < restart_weight < sum(log.stored_weight for log in logs)
+
+
+def _may_be_overwritten(previous: _Round, current: _Round) -> bool:
+    """Return whether other holders' new labels begin to train a log that this node has no budget to teach again."""
+    old, new = (item.shared.plan.evidence.values() for item in (previous, current))
+    restart_weight = (1 + PROGRESS.restart_weight_fraction) * sum(log.stored_weight for log in old)
+    is_spent = previous.source is Source.SHARED and any(log.is_budget_spent for log in new)
+    return is_spent and 0 < restart_weight < sum(log.stored_weight for log in new)
 
 
 def _has_jumped(previous: _Round, current: _Round) -> bool:

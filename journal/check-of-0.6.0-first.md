@@ -26,6 +26,7 @@ The promises are the five of the [guarantees](../docs/guarantees.md), with their
 | The same | 139a2c3a, 7802 | The same | **Failed** with 0.076. |
 | Simulated; one log, 150 ms, 135 rounds of 4 s | 8a9e603e, 7810 | Sequencers killed in rounds 66 and 75; 4 nodes cut off in 82 to 87; a power cut of 5 in 108 | Passed. From round 40 on, no holder exceeded the threshold, not even an exempt one. |
 | Real; that scenario, on unsaturated cores | 25dd2e95, 7820 | The same | Passed, with 94% of the gap, 119 update jobs, 7 handovers, 3 late rounds of 2,138 and no exception. No holder exceeded the threshold after round 29. |
+| Real; the first row's scenario, after 01c087d9 | 3d6ae3c0, 7301 | The first row's | Passed, with 104% of the gap, a disagreement of 0 at both bounds, and 3% late rounds. In 10 probed rounds from 58 to 97, up to four holders were 0.07 to 0.14 from the rest although they had 5 to 19 rounds of contact. `agreement` exempted them; which exemption applied was not examined. |
 
 ## Recorded requests under random faults
 
@@ -35,7 +36,7 @@ The history has 44,888 predictions and 1,243 feedback requests. Every sample's h
 - 25 predictions of a node that had served got 503. The two cases that were examined followed a relabelling or deletion: in one the trainer was paused, and in the other the server was killed during a reload. [Serving](../docs/serving.md#which-model-answers) allows both.
 - One prediction got 503 between two ready statuses of one round, around a kill of all nodes. That check already failed at 48160976.
 
-Up to 19% of a node's rounds were late. That history was not recorded at 139a2c3a for comparison.
+Up to 19% of a node's rounds were late. A second history of 200 s (3d6ae3c0, seed 7702; 43,658 predictions) failed only the first check, with 17 refusals of one node during a reload after a relabelling. That node had committed nothing for 8 rounds before, and had 21% late rounds. Neither history was recorded at 139a2c3a for comparison.
 
 ## Group commit of feedback
 
@@ -118,4 +119,4 @@ Most replacements are as strict as before, or went with their mechanism. These a
 
 - `python -m audit`, which needs 8 idle cores. Its list of promises has no check of declarations or of the activation delay.
 - A cohort that is smaller than its fleet, which needs over 200 holders; a CPU quota; and an upgrade to `format_version = 6`.
-- Commits after 3d6ae3c0, whose tests were not read. Repeat the check after the last fixes.
+- The last fixes: no run has code after 3d6ae3c0, and tests were read up to eaca279e. Repeat the check on the release.

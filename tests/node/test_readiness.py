@@ -154,6 +154,7 @@ def test_wiped_node_does_not_wait_for_a_holder_behind_a_one_way_link():
     simulation.run_until(20)
     simulation.blocked_links = {(1, 0)}
     simulation.run_until(30)
+    simulation.hosts[1].restart_process()  # Otherwise its cache would restore the whole log.
     (host,) = wipe_hosts(simulation, [2])
     wait_until_ready(simulation, [host], TIMEOUT_ROUNDS + 1.2)
     assert not any(served.is_in_sync for served in list_served_models(simulation, host, 55))

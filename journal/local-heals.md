@@ -33,8 +33,10 @@ Rounds until all leaves of a star agree, before the cohort's protocol:
 Four parts that we had deleted had to return, each as one rule, before the tests passed: a snapshot for a congested hub, an empty entry for that snapshot, its return to the anchor, and a lower size limit while a hub's leaves catch up.
 Entries now regain their initial size as soon as the congestion ends, and not by 8% an entry.
 
-A hub in a larger fleet is at the edge of its test: `test_leaves_that_send_sums_catch_up_while_heads_wait_for_the_budget` passed at 81101627, and at 31e65493 its leaves lag for 11 rounds, where it allows 10.
-The last change of the polls is not the cause. In the engine's trace, the lower size limit comes only about 8 rounds after the overload. Applying it from half a budget of backlog on did not help, and failed two other hub tests.
+**Unused reservations starved entries.** A hub's leaves lagged for 11 rounds, where their test allows 10. The first guess was that the lower size limit comes too late, but applying it earlier did not help, and failed two other hub tests.
+The budget's window showed the cause. A backlog kept its 40% for two rounds after its last wait, so new entries waited with up to 45% of the budget unused, and became backlog in turn.
+In a star of three, a sum's offer also reserved twice its size, and the hub sent no entry for two rounds with 3% of its budget in use.
+Now only the least share of 14% outlasts a wait by more than 0.7 round (0.3 passes too), and an offer's headroom is not reserved. The heals below were measured before that.
 
 ## The result
 

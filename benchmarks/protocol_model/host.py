@@ -132,8 +132,10 @@ class EngineHost:
         if self._simulation.time >= self._silence_end_time and peer_id in self._peers:
             self._outbox.enqueue_item(Item(peer_id, ((FrameType.SYNC, payload),), expiry_time), priority)
 
-    def get_send_time(self, priority, payload_bytes):
-        return self._outbox.get_send_time(priority, payload_bytes, self._simulation.time, is_log_traffic=True)
+    def get_send_time(self, priority, payload_bytes, spare_bytes=0):
+        return self._outbox.get_send_time(
+            priority, payload_bytes, self._simulation.time, is_log_traffic=True, spare_bytes=spare_bytes
+        )
 
     def get_free_bytes(self, priority):
         return self._outbox.get_free_bytes(priority, self._simulation.time)

@@ -117,3 +117,26 @@ def test_entries_and_backlog_do_not_starve_a_sum():
                 sum_count += priority is Priority.UPDATE
                 outbox.take_datagrams(now, seal_frames)
     assert sum_count >= 2
+
+
+def create_full_outbox(priority):
+    outbox = Outbox(32_000, 10.0, 1000.0)
+    outbox.window.charge_bytes(30_000, priority)
+    return outbox
+
+
+def test_backlog_that_no_longer_waits_keeps_only_its_least_share():
+    outbox = create_full_outbox(Priority.BULK)
+    outbox.get_send_time(Priority.BULK, 1000, 0.0, is_log_traffic=True)
+    outbox.get_send_time(Priority.BULK, 1000, 9.0, is_log_traffic=True)
+
+    assert outbox.get_free_bytes(Priority.ENTRY, 11.0) < 0.6 * 32_000
+    assert 0.8 * 32_000 < outbox.get_free_bytes(Priority.ENTRY, 17.0) < 0.9 * 32_000
+
+
+def test_spare_bytes_delay_a_sum_but_are_not_reserved():
+    outbox = create_full_outbox(Priority.ENTRY)
+    assert outbox.get_send_time(Priority.UPDATE, 1000, 0.0) <= 0.0
+    assert outbox.get_send_time(Priority.UPDATE, 1000, 0.0, spare_bytes=20_000) > 10.0
+
+    assert outbox.get_free_bytes(Priority.ENTRY, 11.0) > 0.8 * 32_000

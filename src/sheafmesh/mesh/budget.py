@@ -29,6 +29,8 @@ _WINDOW_SHARES = (0.999, 0.98, 0.99, 0.94, 0.99)
 _WINDOW_ROUNDS = 1.001
 # A reservation outlasts the next round's entries, which would otherwise take the bytes that the window releases.
 _RESERVATION_ROUNDS = 2.0
+# A large reservation that nobody waits for would delay entries, which then become backlog themselves.
+_BRIEF_RESERVATION_ROUNDS = 0.7
 # The reservations that each class leaves free. Backlog ignores that of entries, whose next one may be rounds away.
 _BINDING_RESERVATIONS = {
     Priority.CONTROL: (),
@@ -51,6 +53,7 @@ class BudgetWindow:
         self._class_bytes = [0] * len(Priority)
         self.used_bytes = 0
         self._reservations: dict[Priority, tuple[float, int]] = {}
+        self._lasting_reservations: dict[Priority, tuple[float, int]] = {}  # Without their brief parts.
         self._reservation_end = inf  # No reservation ends earlier.
 
     def advance_time(self, now: float) -> None:
@@ -64,13 +67,19 @@ class BudgetWindow:
             self._class_bytes[priority] -= byte_count
             self.used_bytes -= byte_count
         if now >= self._reservation_end:
-            self._reservations = {key: item for key, item in self._reservations.items() if item[0] > now}
+            items = (*self._lasting_reservations.items(), *self._reservations.items())
+            self._reservations = {key: item for key, item in items if item[0] > now}
             self._reservation_end = min((end for end, _ in self._reservations.values()), default=inf)
 
-    def reserve_bytes(self, priority: Priority, byte_count: int, now: float) -> None:
-        """Keep `byte_count` bytes of the window for `priority`, including those that it has already used."""
-        self._reservations[priority] = (now + self._reservation_seconds, byte_count)
-        self._reservation_end = min(self._reservation_end, now + self._reservation_seconds)
+    def reserve_bytes(self, priority: Priority, byte_count: int, now: float, brief_bytes: int = 0) -> None:
+        """Keep `byte_count` bytes of the window for `priority`, including those that it has already used.
+
+        A further `brief_bytes` stay reserved only while the caller keeps waiting, and so repeats this call.
+        """
+        lasting = now + self._reservation_seconds, byte_count
+        brief = now + _BRIEF_RESERVATION_ROUNDS * self._window_seconds, byte_count + brief_bytes
+        self._lasting_reservations[priority], self._reservations[priority] = lasting, brief if brief_bytes else lasting
+        self._reservation_end = min(self._reservation_end, self._reservations[priority][0])
 
     def get_used_bytes(self, priority: Priority) -> int:
         """Return how much of the window `priority` has."""

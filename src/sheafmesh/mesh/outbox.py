@@ -86,20 +86,23 @@ class Outbox:
         if priority is Priority.SHEAF:
             self._has_new_projections = True
 
-    def get_send_time(self, priority: Priority, payload_bytes: int, now: float, is_log_traffic: bool = False) -> float:
+    def get_send_time(
+        self, priority: Priority, payload_bytes: int, now: float, is_log_traffic: bool = False, spare_bytes: int = 0
+    ) -> float:
         """Return when the budget and the uplink let a further payload leave, behind the more urgent frames.
 
         Chunks are queued only when they can leave, so this call reserves bytes for one that has to wait. Sums may fill
-        the window further than entries, and would otherwise take each byte that it releases.
+        the window further than entries, and would otherwise take each byte that it releases. The time also
+        allows for `spare_bytes`, which are not reserved.
         """
         self.window.advance_time(now)
         queued_bytes = sum(self._queued_bytes[: priority + 1])
         uplink_ready_at = max(self._uplink_ready_at, now - self._max_backlog_seconds)
         needed_bytes = self._overhead_bytes + queued_bytes + payload_bytes
-        release_time = self.window.get_release_time(priority, needed_bytes)
+        release_time = self.window.get_release_time(priority, needed_bytes + spare_bytes)
         if priority is Priority.BULK and release_time > now:
-            share_bytes = is_log_traffic * self.window.get_used_bytes(priority) + self._bulk_share_bytes
-            self.window.reserve_bytes(priority, min(share_bytes, self._max_catch_up_bytes), now)
+            used_bytes = min(self.window.get_used_bytes(priority), self._max_catch_up_bytes - self._bulk_share_bytes)
+            self.window.reserve_bytes(priority, self._bulk_share_bytes, now, is_log_traffic * max(0, used_bytes))
         elif priority is Priority.ENTRY and release_time > now and payload_bytes <= wire.MAX_PAYLOAD_BYTES:
             self.window.reserve_bytes(priority, self.window.get_used_bytes(priority) + needed_bytes, now)
         elif priority is Priority.UPDATE and release_time > now:

@@ -49,9 +49,10 @@ class Exchange:
         """Queue a message of `SnapshotSearch`."""
         self._transport.send_frame(peer_id, (FrameType.SNAPSHOT, payload), priority, expiry_time, self.now)
 
-    def get_send_time(self, priority: Priority, payload_bytes: int) -> float:
+    def get_send_time(self, priority: Priority, payload_bytes: int, spare_bytes: int = 0) -> float:
         outbox = self._transport.outbox
-        return self._clock.get_time(outbox.get_send_time(priority, payload_bytes, self.now, is_log_traffic=True))
+        seconds = outbox.get_send_time(priority, payload_bytes, self.now, is_log_traffic=True, spare_bytes=spare_bytes)
+        return self._clock.get_time(seconds)
 
     def get_free_bytes(self, priority: Priority) -> int:
         return self._transport.outbox.get_free_bytes(priority, self.now)

@@ -29,8 +29,11 @@ class SyncPort(Protocol):
     def send_payload(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float) -> None:
         """Queue at most `MAX_PAYLOAD_BYTES` for one unreliable delivery; drop it if still queued at `expiry_time`."""
 
-    def get_send_time(self, priority: Priority, payload_bytes: int) -> float:
-        """Return when the budget and the uplink let a further payload leave. It is infinite if that is not known."""
+    def get_send_time(self, priority: Priority, payload_bytes: int, spare_bytes: int = 0) -> float:
+        """Return when the budget and the uplink let a further payload leave. It is infinite if that is not known.
+
+        A payload that has to wait reserves its bytes. `spare_bytes` must be free too, but are not reserved.
+        """
 
     def get_free_bytes(self, priority: Priority) -> int:
         """Return how much of the budget `priority` can use now, after what is already queued ahead of it."""

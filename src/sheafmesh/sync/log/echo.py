@@ -357,8 +357,9 @@ class Echo:
                 self._basis_entry = self._accumulator.choose_basis_entry(head)
             offer = Offer(self._modality, 0, self._basis_entry.hash, *size, 0, not has_route, router.reported_links)
             # The other logs' sums may take the budget first.
-            byte_count = SUMS.small_sum_headroom * self._estimate_message_bytes(size)
-            queue_rounds = self._channel.port.get_send_time(Priority.UPDATE, byte_count) - time
+            byte_count = self._estimate_message_bytes(size)
+            spare_bytes = (SUMS.small_sum_headroom - 1) * byte_count
+            queue_rounds = self._channel.port.get_send_time(Priority.UPDATE, byte_count, spare_bytes) - time
             self._sender.send_offer(target_id, offer, queue_rounds, time)
         return self._retry_time
 

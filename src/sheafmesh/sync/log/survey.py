@@ -68,8 +68,8 @@ class SurveyBuffer:
 
         The counts are those of the latest survey that is nearly the fullest, among those that have grown since the last
         call. That is the head's in a shallow mesh, also just after a partition, and an earlier entry's in a deep one.
-        Late parts arrive irregularly, so in a deep mesh a survey also serves for one further entry. The requests of
-        the holders and relays are those of all new parts.
+        Late parts arrive irregularly, so while there are any, a survey also serves for one further entry. The requests
+        of the holders and relays are those of all new parts.
         """
         new_parts, self._new_parts = self._new_parts, {}
         latest = SubtreeStatistics()
@@ -81,9 +81,9 @@ class SurveyBuffer:
             return SubtreeStatistics()
         min_holder_count = SUMS.min_survey_fraction * max(self._surveys[key].holder_count for key in keys)
         key = max(key for key in keys if self._surveys[key].holder_count >= min_holder_count)
-        is_deep = key[0] < self._head.index or self._head.fields.is_slow
-        self._kept_key = key if key in new_parts and is_deep else None
         chosen = self._surveys[key]
+        has_late_parts = key[0] < self._head.index or chosen.holder_count < self.holder_count
+        self._kept_key = key if key in new_parts and (has_late_parts or self._head.fields.is_slow) else None
         return replace(
             latest,
             holder_count=chosen.holder_count,

@@ -43,6 +43,28 @@ repairs and 0.3 s of waiting for other late sums. The rest is the sequencer's wa
 - **Less slack is slower.** At 1.0 times the delay, sums no longer meet, and steps took 1.5 to 1.7 rounds.
 - **The expected weight was a third of the real one** in the first steps, since values rise faster than surveys return. The quorum was then met at once.
 
+### At full size
+
+This is the target's city with the engine alone, at b75dfd8e: 30 rounds without faults, seed 101, and about 1.5 core-hours.
+
+    python -m benchmarks.log_protocol scenarios/city-12000-streams-large.toml --engine-only --privacy --rounds 30 --seed 101 --list-entries
+
+| log | steps by round 30 | seconds a step, from round 3 | contributors: median; least | slot, s | until 50 and 90% have an entry, s | depth |
+| --- | --- | --- | --- | --- | --- | --- |
+| camera | 15 | 20.8 | 110; 1 | 16.9 | 4.8, 7.2 | 40 |
+| lidar | 14 | 22.7 | 126; 6 | 18.5 | 5.6, 8.2 | 47 |
+| position | 17 | 17.9 | 157; 23 | 15.2 | 4.4, 6.9 | 38 |
+| radar | 13 | 25.0 | 107; 27 | 17.9 | 5.3, 8.6 | 39 |
+
+No log stops, all factors have 4,900 bytes, and the fleet had 5 elections after round 3. The mean node sends 27 kB of its 160, and the 99th percentile 93.
+
+**The limit is now the number of steps: 13 to 17, where the packet model had 16 to 20.** [In lockstep](cohort-rule.md), 12 steps close about 79% of the gap, and 20 steps 88%.
+
+- **The slot is four fifths of a step.** It is 7 s down, the job, and 1.3 times the path delay up. Handovers shortened it by only 1 to 3 s.
+- **Two steps were empty or nearly so:** camera's tenth entry had one contributor, and radar's 13th followed an election. Neither is traced.
+- **The cohort overshoots once,** to 530 to 810 members in three logs' fourth or fifth step. A holder lifts its bound two entries after its report, and the survey then had only 40 to 65% of the holders.
+- **Later steps have 100 to 150 contributors** for 200 members, and 55 to 100% of the expected weight.
+
 ### Routes
 
 | `district`, rounds 1 to 15 | route queries for each node and round | holders in a step | lag of 90% |
@@ -117,7 +139,10 @@ crashes. It finds each of three planted bugs. The fault search checks the weight
 ## Open
 
 - **Slices** (sending a sum's chunks before all inputs are complete) are not built. Transfers are a quarter of a step.
-- **Smaller factors at 5M** shorten a step in proportion. Whether 26 steps of 2,400 bytes beat 18 of 4,900 needs a lockstep run.
+- **Overlapping steps** are the first thing to try. The earlier study rejected them for steps of one round, since a delay of one step needs 1.3 times the steps, and a delay of two 1.6 times.
+  Steps take two rounds here, so an entry in every round would be worth about 20 steps, not 15. It doubles the bytes, which the mean node has and the busiest may not, and it
+  spends privacy budgets faster. Longer local steps failed under a delay in that study. Sums that miss their entry already count in the next.
+- Smaller factors are no way to more steps: at 5M, 2,000 bytes cost 14% of the gap against 4,900.
 - A log that starts in an outer area takes three or four poor steps before a survey shows the centre.
 - A node whose job takes over half a round has no time for an update job, so its sum is often one entry late.
 - An update job takes steps for all of a node's encoders, although it needs only one delta.

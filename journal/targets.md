@@ -10,7 +10,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | 12,000 nodes, 0.1M, arriving labels: 90% at round 30 | 87 and 89% with 20 steps, and 78 and 80% with 12, in lockstep, seeds 2 and 3; 81 and 84% with 20 steps and without the [encoder section](encoder-section.md). The groups were not judged ([cohort](cohort-rule.md)) | Missed. |
 | That without label-rich nodes, or with them in one area and with one task: 80% | 75%; 67% before the longer steps. Lockstep, one seed, and position's encoder hardly trains | Missed. |
 | `label-stream` by round 30; `district` and the real datasets no lower | In lockstep, `label-stream` and `district` gain 1.6 to 2 points. The recordings change by -0.7 to +3.0 points of top-1, on two or three seeds each. Rounds to the target were not measured | Not judged. |
-| A step counts most of its cohort at 5M | 83 to 87% of the weight, in steps of 1.5 rounds; 1,850 holders, no training, one seed ([quorum](quorum-steps.md)) | Met in that model. |
+| At 12,000 nodes and 5M, about 20 steps by round 30 count most of their cohort | 13 to 17 steps, with a median of 107 to 157 contributors; the engine without training, one seed ([quorum](quorum-steps.md#at-full-size)) | Missed: a step takes 18 to 25 s. |
 | No contribution counts twice | A model-based test of the real sender and receiver passes, and finds three planted bugs ([quorum](quorum-steps.md#evidence-that-no-contribution-counts-twice)) | Met. |
 | One rule for every fleet size | The horizon and the rotation are deleted. `is_fleet_large` still decides a new log's first election and entry sizes | Open. |
 | The testbed holds 100 nodes of 5M on 8 cores and 32 GiB | Its scorers take 0.16 core and 0.75 GB, and are exact. The nodes take 20 GB, and 6 to 9 busy cores; real processes, 32 rounds, one seed ([density](testbed-density.md)) | Met for the testbed and the memory. Missed for the nodes' CPU: use 75 nodes a host. |

@@ -40,7 +40,7 @@ def test_member_from_local_is_reported_as_retained():
 def test_member_is_retained_after_a_lost_fork_only_if_it_was_taken_on_the_lost_branch(first_round, expected):
     heal_round = first_round + 16
     event = {"kind": "partition", "round_range": [first_round, heal_round], "targets": ["small"]}
-    simulation = create_pair(70, event=[event])  # Under 64 positions would train no log, and the node would serve LOCAL.
+    simulation = create_pair(70, event=[event])  # With under 64 positions, the node would serve LOCAL.
     host = simulation.hosts[0]
     run_round(simulation, heal_round)
     assert host.node.served.sources == (Source.SHARED,) and get_members(simulation)

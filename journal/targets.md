@@ -30,6 +30,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | Nightfall is followed as in 0.5.0, plus the delay | At most 10 rounds later; one seed | Met. |
 | At 12,000 nodes, the majority keeps 90% of its steps and entry bytes through a partition | The worst log keeps 93% and 90%, at 1,500 nodes with 0.1M and at 1,000 with 5M; no training, one seed ([local heals](local-heals.md)) | Met at those sizes; not run at 12,000. |
 | 99% of the district agree within 12 rounds; 45 with 5M | 10; 6, at those sizes. In a district of the full size with 0.1M, 86% after 13 | Missed with 0.1M; not run at full size with 5M. |
+| No regression behind failing links | [Entries no longer shrink](bug-entries-too-large-for-failing-links.md) in `valley`; one seed | Missed. |
 | Heals meet their bound across failing links in series | 8 of 180 are late, from 11 ([the bug](bug-heal-across-failing-links.md#two-crossings)) | Missed. |
 
 ## Right answers, leaks and CI

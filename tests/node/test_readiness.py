@@ -160,6 +160,18 @@ def test_wiped_node_does_not_wait_for_a_holder_behind_a_one_way_link():
     assert not any(served.is_in_sync for served in list_served_models(simulation, host, 55))
 
 
+def test_wiped_node_does_not_wait_for_verified_holders_that_its_relay_only_hears():
+    simulation = create_line(["radar", "radar", "camera", "radar"])
+    simulation.run_until(10)
+    simulation.hosts[2].restart_process()  # Its cache then lacks the log's first entries.
+    simulation.run_until(20)
+    simulation.blocked_links = {(2, 1)}
+    simulation.run_until(30)
+    (host,) = wipe_hosts(simulation, [3])
+    wait_until_ready(simulation, [host], TIMEOUT_ROUNDS + 2.2)
+    assert not any(served.is_in_sync for served in list_served_models(simulation, host, 48))
+
+
 def test_wiped_node_follows_a_holder_that_hears_a_greater_branch_over_a_one_way_link():
     simulation = create_line(["position"] * 4)
     simulation.run_until(2)

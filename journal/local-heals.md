@@ -36,7 +36,7 @@ Entries now regain their initial size as soon as the congestion ends, and not by
 **Unused reservations starved entries.** A hub's leaves lagged for 11 rounds, where their test allows 10. The first guess was that the lower size limit comes too late, but applying it earlier did not help, and failed two other hub tests.
 The budget's window showed the cause. A backlog kept its 40% for two rounds after its last wait, so new entries waited with up to 45% of the budget unused, and became backlog in turn.
 In a star of three, a sum's offer also reserved twice its size, and the hub sent no entry for two rounds with 3% of its budget in use.
-Now only the least share of 14% outlasts a wait by more than 0.7 round (0.3 passes too), and an offer's headroom is not reserved. The heals below were measured before that.
+Now only the least share of 14% outlasts a wait by more than 0.3 round, and an offer's headroom is not reserved. The hub tests have little margin: 0.5, 0.7 and 1.2 each fail one heal at the least budget (0.7 by one round), and from 1.0 on the leaves lag again. The heals below were measured before that.
 
 ## The result
 

@@ -30,7 +30,7 @@ _WINDOW_ROUNDS = 1.001
 # A reservation outlasts the next round's entries, which would otherwise take the bytes that the window releases.
 _RESERVATION_ROUNDS = 2.0
 # A large reservation that nobody waits for would delay entries, which then become backlog themselves.
-_BRIEF_RESERVATION_ROUNDS = 0.7
+_BRIEF_RESERVATION_ROUNDS = 0.3
 # The reservations that each class leaves free. Backlog ignores that of entries, whose next one may be rounds away.
 _BINDING_RESERVATIONS = {
     Priority.CONTROL: (),

@@ -65,6 +65,19 @@ No log stops, all factors have 4,900 bytes, and the fleet had 5 elections after 
 - **The cohort overshoots once,** to 530 to 810 members in three logs' fourth or fifth step. A holder lifts its bound two entries after its report, and the survey then had only 40 to 65% of the holders.
 - **Later steps have 100 to 150 contributors** for 200 members, and 55 to 100% of the expected weight.
 
+### With training
+
+`sheafmesh simulate scenarios/city-2000-streams.toml --seed 1` ran once, near ef64abd6. That build has the encoder section, but not the longer local steps, and its budget could [starve a saturated relay's sums](local-heals.md).
+
+**It closes 72% of the gap at round 30:** 77.3 points, between 55.1 and 86.0. The groups close 58 to 77%, and no checker reports a violation. The lidar copies disagree by 0.29 in that round, where the scenario expects 0.05.
+The old protocol has no run of this scenario. Lockstep closes 85 to 92% with 20 steps at 12,000 nodes, so the network probably costs much, although three logs took 24 or 25 steps:
+
+- From round 10 on, **55 to 58% of a step's weight was one entry late,** and it had about 72% of the expected weight. The slots were 0.4 to 0.9 round, so the sequencer did not wait. They may ignore the time that sums wait for a budget.
+- The chosen surveys had from a tenth to all of the holders, so the cohort's thresholds varied from step to step.
+- Position's log took 18 steps, none before round 10, with a median of 12 contributors.
+
+Repeat this run first. The longer local steps were chosen without late sums, and failed under a delay in the earlier study.
+
 ### Routes
 
 | `district`, rounds 1 to 15 | route queries for each node and round | holders in a step | lag of 90% |

@@ -7,6 +7,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | target | measured | verdict |
 | --- | --- | --- |
 | 12,000 nodes, 5M, arriving labels: 90% of the gap at round 30, on real processes | 25% at 139a2c3a ([the baseline](full-size.md)) | Not run with the cohort. |
+| The daily city of 2,000 nodes: 90% at round 30, and 70% in every group | 72%, and 58 to 77%; one seed, before the longer local steps and the repairs of the budget's reservations ([quorum](quorum-steps.md#with-training)) | Missed: over half of the weight is one entry late. |
 | 12,000 nodes, 0.1M, arriving labels: 90% at round 30 | 87 and 89% with 20 steps, and 78 and 80% with 12, in lockstep, seeds 2 and 3; 81 and 84% with 20 steps and without the [encoder section](encoder-section.md). The groups were not judged ([cohort](cohort-rule.md)) | Missed. |
 | That without label-rich nodes, or with them in one area and with one task: 80% | 75%; 67% before the longer steps. Lockstep, one seed, and position's encoder hardly trains | Missed. |
 | `label-stream` by round 30; `district` and the real datasets no lower | In lockstep, `label-stream` and `district` gain 1.6 to 2 points. The recordings change by -0.7 to +3.0 points of top-1, on two or three seeds each. Rounds to the target were not measured | Not judged. |
@@ -37,6 +38,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 
 | target | measured | verdict |
 | --- | --- | --- |
+| CI passes on any CPU, in 10 minutes | 12.3 minutes without the installation, beside other work ([duration](test-duration.md)). The tests that failed without AVX-512 are fixed; only half of the suite ran that way, at earlier commits ([kernels](test-kernels.md)) | Missed for the time; not shown for other CPUs. |
 | A late or incomplete job never replaces a better model | A fall of 0 points on a real node, from 56; under 2 in the tests ([late jobs](late-jobs.md)) | Met. |
 | State that training changes is handled or refused | 98 points at entry 25 on a real node, from 47 ([module state](module-state.md)) | Met, but a shared mean that is tens of deviations from 0 never arrives. |
 | Single values may be missing | 93.8 without the weakest beam on a real node, from 11; 96.3 with it ([missing values](missing-values.md)) | Met. |

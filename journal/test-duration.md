@@ -66,8 +66,9 @@ A few others fail with it, and are not listed.
 ## Result
 
 The tests that CI runs sum to about 265 core-minutes: 99 in `tests/node`, 41 in `tests/sync`, 36 in `tests/simulator`, 18 in `tests/model` and 16 in `tests/tasks`.
-That sum combines partial runs at several commits, and undercounts the tests that wait for real processes. With the installation and the collection, it implies
-10 to 11 minutes on 32 cores. It misses the aim of 230, and the whole of `.ci/run` has not been timed.
+At 1c4a97b3, `.ci/run` took 12.3 minutes and 252 core-minutes on 32 cores, of which other work took about 5. That excludes the installation, which took 2.7 minutes on the busy machine. It misses the aim of 10.
+
+`make release-check` has not run on protocol version 6.
 
 ## Next steps
 

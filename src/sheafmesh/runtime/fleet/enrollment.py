@@ -91,6 +91,9 @@ class EnrolledCells(msgspec.Struct, kw_only=True):
     uplink_kbps: float | None = None
     http_address: str | None = None
     group: str | None = None
+    latitude: float | None = None
+    longitude: float | None = None
+    area: str | None = None
     public_key: str | None = None  # For a registry that is restored from before its issue.
     earlier_http_addresses: list[str] | None = None  # Replaced defaults, at which the node may still listen.
 

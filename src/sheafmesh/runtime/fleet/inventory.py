@@ -1,6 +1,7 @@
-"""The inventory CSV that `sheafmesh enroll` reads."""
+"""The inventory CSV that `sheafmesh plan` and `sheafmesh enroll` read."""
 
 import re
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -9,18 +10,24 @@ from typing import Annotated, Any
 import msgspec
 
 from sheafmesh.config import FleetDefinition, InputError, Name, Peer, convert_table, is_loopback_host, parse_address
-from sheafmesh.runtime.samples.csv_tables import read_csv_table
+from sheafmesh.runtime.fleet.coordinates import parse_coordinate
+from sheafmesh.runtime.samples.csv_tables import CsvTable, read_csv_table
 
 DEFAULT_PORT = 7400
 _WILDCARD_HOSTS = ("0.0.0.0", "::")  # Nodes with candidates need no address of their own.
 REQUIRED_COLUMNS = ("id", "address", "sensors", "tasks", "neighbours")
 OPTIONAL_COLUMNS = ("candidates", "beam_count", "uplink_kbps", "http_address", "group")
+SITE_COLUMNS = ("latitude", "longitude", "area", "range_m")
+_ALL_COLUMNS = (*REQUIRED_COLUMNS, *OPTIONAL_COLUMNS, *SITE_COLUMNS)
 # By heading in lower case, without spaces and punctuation.
 _COLUMNS_BY_HEADING = {
-    **{column.replace("_", ""): column for column in (*REQUIRED_COLUMNS, *OPTIONAL_COLUMNS)},
+    **{column.replace("_", ""): column for column in _ALL_COLUMNS},
     "nodeid": "id",
     "neighbors": "neighbours",
     "peers": "neighbours",
+    **dict.fromkeys(("lat", "latitudedeg", "latitudedegrees"), "latitude"),
+    **dict.fromkeys(("lon", "lng", "long", "longitudedeg", "longitudedegrees"), "longitude"),
+    **dict.fromkeys(("rangemeters", "rangemetres"), "range_m"),
 }
 
 
@@ -38,6 +45,10 @@ class InventoryNode(msgspec.Struct, kw_only=True):
     uplink_kbps: Annotated[float, msgspec.Meta(gt=0)] | None = None
     http_address: str | None = None
     group: str | None = None
+    latitude: float | None = None
+    longitude: float | None = None
+    area: str | None = None
+    range_m: Annotated[float, msgspec.Meta(ge=0)] | None = None
 
     @property
     def is_ipv6(self) -> bool:
@@ -55,10 +66,17 @@ class InventoryNode(msgspec.Struct, kw_only=True):
 
 @dataclass(frozen=True)
 class Inventory:
-    """The nodes by id, and the headings of the columns that were not read."""
+    """The nodes by id in the order of their rows, the file's table, and the column that each heading names, if any."""
 
     nodes: dict[str, InventoryNode]
-    ignored_columns: list[str]
+    table: CsvTable
+    columns: list[str | None]
+
+    @property
+    def ignored_columns(self) -> list[str]:
+        """The headings of the columns that were not read."""
+        pairs = zip(self.table.headings, self.columns, strict=True)
+        return [heading for heading, column in pairs if heading and not column]
 
     @cached_property
     def candidate_ids(self) -> set[str]:
@@ -87,15 +105,20 @@ class Inventory:
         return [(node.id, i) for node in ipv6_nodes for i in node.neighbours if not self.nodes[i].is_ipv6]
 
 
-def read_inventory(path: Path, fleet: FleetDefinition) -> Inventory:
-    """Parse an inventory, or raise an `InputError` that names the line, the column and the value."""
+def read_inventory(
+    path: Path, fleet: FleetDefinition | None, required_columns: Sequence[str] = REQUIRED_COLUMNS
+) -> Inventory:
+    """Parse an inventory, or raise an `InputError` that names the line, the column and the value.
+
+    Without a `fleet`, all names of sensors and tasks are valid, and are converted to lower case.
+    """
     try:
-        headings, rows, *_ = read_csv_table(path, _is_header, ", ".join(REQUIRED_COLUMNS))
-        columns = [_find_column(heading) for heading in headings]
-        for column in (*REQUIRED_COLUMNS, *OPTIONAL_COLUMNS):
-            if not (column in REQUIRED_COLUMNS) <= columns.count(column) <= 1:
+        table = read_csv_table(path, _is_header, ", ".join(required_columns))
+        columns = [_find_column(heading) for heading in table.headings]
+        for column in _ALL_COLUMNS:
+            if not (column in required_columns) <= columns.count(column) <= 1:
                 raise InputError(f"the header has {columns.count(column)} columns for {column!r}, expected 1")
-        nodes = [_parse_row(line_number, columns, cells, fleet) for line_number, cells in rows]
+        nodes = [_parse_row(line_number, columns, cells, fleet) for line_number, cells in table.rows]
         if not nodes:
             raise InputError("there are no nodes below the header")
         _link_nodes(nodes)
@@ -103,8 +126,7 @@ def read_inventory(path: Path, fleet: FleetDefinition) -> Inventory:
         raise InputError(f"{path}: {error.strerror}") from error
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
-    ignored_columns = [heading for heading, column in zip(headings, columns, strict=True) if heading and not column]
-    return Inventory({node.id: node for node in nodes}, ignored_columns)
+    return Inventory({node.id: node for node in nodes}, table, columns)
 
 
 def _find_column(heading: str) -> str | None:
@@ -115,7 +137,9 @@ def _is_header(cells: list[str]) -> bool:
     return {"id", "address"} <= set(map(_find_column, cells))
 
 
-def _parse_row(line_number: int, columns: list[str | None], cells: list[str], fleet: FleetDefinition) -> InventoryNode:
+def _parse_row(
+    line_number: int, columns: list[str | None], cells: list[str], fleet: FleetDefinition | None
+) -> InventoryNode:
     source = f"line {line_number}"
     if any(cells[len(columns) :]):
         raise InputError(f"{source}: more cells than headings at {cells[len(columns) :]}; join a list's items with +")
@@ -124,15 +148,22 @@ def _parse_row(line_number: int, columns: list[str | None], cells: list[str], fl
     for column in ("id", "address", "sensors", "tasks"):
         if not table[column]:
             raise InputError(f"{source}: {column} is empty in the row {' '.join(cells).strip()!r:.80}")
-    for column in ("beam_count", "uplink_kbps"):
+    for column in ("beam_count", "uplink_kbps", "range_m"):
         if column in table:
             table[column] = _parse_number(f"{source}: {column}", table[column])
+    for column, other_column in (("latitude", "longitude"), ("longitude", "latitude")):
+        if column in table and other_column not in table:
+            raise InputError(f"{source}: {column} = {table[column]!r:.80} needs a {other_column}")
+        if column in table:
+            table[column] = parse_coordinate(source, column, table[column])
     if ":" not in table["address"]:
         table["address"] += f":{DEFAULT_PORT}"
     parse_address(table["address"], f"{source}: address")
-    table["sensors"] = _match_names(f"{source}: sensors", _split_list(table["sensors"]), list(fleet.encoders))
-    table["tasks"] = _match_names(f"{source}: tasks", _split_list(table["tasks"]), list(fleet.tasks))
-    for column in {"neighbours", "candidates"} & set(columns):
+    table["sensors"] = _match_names(
+        f"{source}: sensors", _split_list(table["sensors"]), fleet.encoders if fleet else None
+    )
+    table["tasks"] = _match_names(f"{source}: tasks", _split_list(table["tasks"]), fleet.tasks if fleet else None)
+    for column in {"neighbours"} | ({"candidates"} & set(columns)):
         table[column] = _split_list(table.get(column, ""))
     return convert_table({**table, "line_number": line_number}, InventoryNode, source, strict=False)
 
@@ -150,8 +181,10 @@ def _split_list(cell: str) -> list[str]:
     return [item for item in re.split(r"[\s+,;|/]+", cell) if item not in ("", "-")]
 
 
-def _match_names(source: str, names: list[str], known_names: list[str]) -> list[str]:
-    """Return the `known_names` that `names` holds in any letter case, in their own order."""
+def _match_names(source: str, names: list[str], known_names: Collection[str] | None) -> list[str]:
+    """Return the `known_names` that `names` holds in any letter case, in their own order. None accepts every name."""
+    if known_names is None:
+        return sorted({name.lower() for name in names})
     for name in names:
         if name.lower() not in map(str.lower, known_names):
             raise InputError(f"{source}: {name!r:.80} is not one of {', '.join(known_names)}")

@@ -121,8 +121,8 @@ def test_other_nodes_directory_is_refused(directories):
 def test_newer_format_is_refused(directories):
     with (directories[0] / "node.sqlite").open("r+b") as file:
         file.seek(60)  # user_version in the SQLite header
-        file.write((6).to_bytes(4))
-    with pytest.raises(StorageError, match="format version 6; this release reads 1 to 5"):
+        file.write((7).to_bytes(4))
+    with pytest.raises(StorageError, match="format version 7; this release reads 1 to 6"):
         open_store(directories[0])
 
 

@@ -18,7 +18,7 @@ from sheafmesh.storage.sample_encoding import StoredSample
 from sheafmesh.storage.types import ClassList
 
 DATABASE_FILENAME = "node.sqlite"
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 APPLICATION_ID = 0x53484D31
 # Each transaction rewrites a few partly changed pages; this size writes 15% less than 4096 (journal/storage.md).
 PAGE_BYTES = 2048

@@ -11,28 +11,25 @@ A LOCAL that had served is lost with the disk. It then trains anew, with several
 """
 
 import zlib
-from collections.abc import Callable, Collection, Mapping
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 from math import inf
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
-from sheafmesh.model.encoders import get_encoder_layout, get_prototype
+from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.model.parameters import LIMITS
-from sheafmesh.model.state import EncoderUpdate, TrainingPlan, TrainingResult
+from sheafmesh.model.state import TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
 from sheafmesh.node.checkpoint import LocalEncoder, LocalState
+from sheafmesh.node.private_logs import PrivateLogs
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.sync.log.entry_size import compute_max_factor_bytes, compute_modality_budget_bytes
-from sheafmesh.sync.lossless import LosslessLog
-from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.privacy import compute_budget
 from sheafmesh.tasks.stalk import Matrix
 
@@ -108,55 +105,12 @@ class SharedRound(NamedTuple):
     is_user_code_slow: bool = False  # An idle LOCAL, whose work no clock limits, then does not train.
 
 
-class _OuterOptimizer:
-    """Gives untrained encoders that replace all the logs a private log each, as those of a node without peers have.
-
-    A log's first entries would erase trained weights. So other encoders, also restored ones, add their updates as is.
-    """
-
-    def __init__(self, config: NodeConfig) -> None:
-        self._config = config
-        self._logs: dict[str, LosslessLog] = {}
-
-    def create_plan(
-        self, weights: Mapping[str, FloatArray], replaced_sensors: Collection[str], is_frozen: bool = False
-    ) -> TrainingPlan:
-        """Return the plan for an update of the served `weights`."""
-        fleet = self._config.fleet
-        if any(weights.get(sensor) is not log.replica.served_weights for sensor, log in self._logs.items()):
-            self._logs = {}
-        if not (self._logs or is_frozen) and set(replaced_sensors) >= set(self._config.sensors):
-            initial_weights = checkpoint.get_initial_weights(self._config)
-            if all(np.array_equal(weights[sensor], values) for sensor, values in initial_weights.items()):
-                entry_bytes = compute_max_factor_bytes(compute_modality_budget_bytes(fleet))
-                self._logs = {
-                    sensor: LosslessLog(get_encoder_layout(fleet, sensor), values, entry_bytes)
-                    for sensor, values in weights.items()
-                }
-        if not self._logs or is_frozen:
-            return TrainingPlan(is_frozen=is_frozen)
-        step_count = max(compute_step_plan(log.progress).local_step_count for log in self._logs.values())
-        start_weights = {sensor: log.replica.weights for sensor, log in self._logs.items()}
-        return TrainingPlan(start_weights, step_count, has_outer_optimizer=True, has_peers=False)
-
-    def apply_updates(
-        self, weights: Mapping[str, FloatArray], updates: Mapping[str, EncoderUpdate], row_count: int
-    ) -> dict[str, FloatArray]:
-        """Return the served weights after `updates`. All `row_count` rows count as labels, since none is released."""
-        weights = dict(weights)
-        for sensor in weights.keys() & updates.keys():
-            if log := self._logs.get(sensor):
-                log.append_entry({0: replace(updates[sensor], label_count=row_count)})
-            weights[sensor] = log.replica.served_weights if log else weights[sensor] + updates[sensor].delta
-        return weights
-
-
 @dataclass
 class _Successor:
     """Encoders that have never trained on the first `withdrawn_count` withdrawn samples."""
 
     trainer: Trainer
-    optimizer: _OuterOptimizer
+    optimizer: PrivateLogs
     weights: dict[str, FloatArray]
     private: Mapping[str, FloatArray]
     due_update_count: int
@@ -185,7 +139,7 @@ class LocalModel:
         self._trainer: Trainer | None = None
         self._withdrawn_count = state.withdrawn_count
         self._successor: _Successor | None = None
-        self._optimizer = _OuterOptimizer(config)
+        self._optimizer = PrivateLogs(config)
         self._row_stop: int | None = None
         self._missing_update_count = inf
         self.lost_row_count = self.update_count = self._round_count = 0
@@ -302,7 +256,7 @@ class LocalModel:
         if successor is None and len(buffer.samples) and self._has_many_withdrawals(buffer):
             successor = self._successor = _Successor(
                 Trainer(self._config, 0, buffer=buffer),
-                _OuterOptimizer(self._config),
+                PrivateLogs(self._config),
                 checkpoint.get_initial_weights(self._config),
                 {},
                 count_earned_updates(len(buffer.samples)),

@@ -3,10 +3,11 @@
 import numpy as np
 import pytest
 
-from sheafmesh.model import steps
+from sheafmesh.model import stepped, steps
 from sheafmesh.model.encoders import create_initial_weights
+from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.parameters import STEPS
-from sheafmesh.model.state import TrainingPlan, UpdateVerdict
+from sheafmesh.model.state import TrainingPlan, UpdatePlan, UpdateVerdict
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import parse_scenario
@@ -25,7 +26,7 @@ def create_trainer(row_count):
 def test_only_the_sensors_of_full_cohorts_take_longer_steps(monkeypatch):
     (trainer, weights), visited, compute_gradients = create_trainer(40), [], steps.compute_gradients
     monkeypatch.setattr(
-        steps, "compute_gradients", lambda *items: visited.append(items[0]) or compute_gradients(*items)
+        steps, "compute_gradients", lambda *items, **keys: visited.append(items[0]) or compute_gradients(*items, **keys)
     )
     plan = TrainingPlan(step_count=2, full_cohort_sensors=frozenset(["radar"]))
 
@@ -35,6 +36,51 @@ def test_only_the_sensors_of_full_cohorts_take_longer_steps(monkeypatch):
     expected = {"camera": STEPS.step_norm, "radar": STEPS.step_norm * STEPS.cohort_step_factor}
     assert norms == pytest.approx(expected, rel=1e-3)
     assert np.linalg.norm(updates["radar"].delta) <= 2 * STEPS.step_norm * STEPS.delta_scale
+
+
+@pytest.mark.parametrize("unneeded_sensors", [("camera",), SENSORS])
+def test_unneeded_sensors_report_their_labels_without_a_delta_and_the_fusion_still_learns(
+    monkeypatch, unneeded_sensors
+):
+    monkeypatch.setattr(stepped, "MAX_PARAMETER_COUNT", 0)
+    trainer, weights = create_trainer(40)
+    plan = TrainingPlan(good_weights=dict.fromkeys(SENSORS), unneeded_sensors=frozenset(unneeded_sensors))
+
+    result = trainer.train_round(weights, {}, None, plan)
+
+    for sensor in SENSORS:
+        assert len(result.updates[sensor].delta) == (0 if sensor in unneeded_sensors else len(weights[sensor]))
+        assert result.updates[sensor].label_count == 40
+    assert result.model.private[FUSION_KEY].any()
+
+
+def test_stepped_weights_get_their_steps_although_no_log_needs_them():
+    results = []
+    for unneeded_sensors in ((), SENSORS):
+        trainer, weights = create_trainer(40)
+        results.append(
+            trainer.train_round(weights, {}, None, TrainingPlan(unneeded_sensors=frozenset(unneeded_sensors)))
+        )
+
+    assert stepped.has_stepped_weights(results[0].model.private)
+    np.testing.assert_equal(*(dict(result.model.private) for result in results))
+
+
+def test_update_job_moves_only_the_encoders_that_need_a_delta(monkeypatch):
+    (trainer, weights), stepped_sensors, compute_gradients = create_trainer(40), set(), steps.compute_gradients
+    last_updates = {"radar": trainer.train_round(weights, {}, None).updates["radar"]}
+
+    def record_sensors(*arguments, **keywords):
+        gradients = compute_gradients(*arguments, **keywords)
+        stepped_sensors.update(gradients.encoders)
+        return gradients
+
+    monkeypatch.setattr(steps, "compute_gradients", record_sensors)
+
+    updates = trainer.train_updates(UpdatePlan(weights, 10, last_updates, {}))
+
+    assert stepped_sensors == updates.keys() == {"radar"}
+    assert updates["radar"].delta.any()
 
 
 @pytest.mark.parametrize("row_count", [26, 150])

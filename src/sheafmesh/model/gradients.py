@@ -1,6 +1,6 @@
 """The gradient of the training objective, on one node's batch or on several nodes' at once."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -40,10 +40,12 @@ def compute_gradients(
     batches: Sequence[Batch],
     fusions: Sequence[FloatArray],
     map_sensors: Callable[[Callable[[str], Any], Iterable[str]], Iterable[Any]] = map,
+    fixed_sensors: Collection[str] = (),
 ) -> Gradients:
     """Run one forward and backward pass. Each batch has its own heads, and its node's fusion parameters.
 
     An encoder may raise any exception, and the result may hold NaN. `map_sensors` may run the encoders in parallel.
+    The encoders of `fixed_sensors` get no backward pass and no gradient.
     """
     row_count, embedding_size = sum(len(batch.is_present) for batch in batches), fusions[0].shape[1] - 1
     masks = [batch.is_present.numpy().T for batch in batches]
@@ -74,8 +76,9 @@ def compute_gradients(
         gradient = np.concatenate([losses[index].output_gradient[rows] for index, rows in positions[sensor]])
         return passes[sensor].run_backward_pass(gradient / np.float32(row_count))
 
+    moving_sensors = [sensor for sensor in sensors if sensor not in fixed_sensors]
     return Gradients(
-        dict(zip(sensors, map_sensors(run_backward_pass, sensors), strict=True)),
+        dict(zip(moving_sensors, map_sensors(run_backward_pass, moving_sensors), strict=True)),
         fusion_gradients,
         {sensor: item.buffer_changes for sensor, item in passes.items() if item.buffer_changes is not None},
         sum(loss.value for loss in losses) / row_count,

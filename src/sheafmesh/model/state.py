@@ -103,6 +103,7 @@ class EncoderUpdate:
     `trained_fraction` of the samples are behind `delta`; see `TrainingSet.compute_trained_fraction`.
     `withdrawn_count` samples with a reading of this sensor have been deleted or relabelled since the store was created.
     `readings` identifies the samples for the privacy budget, and is None if they are unknown.
+    `delta` is empty if the log has no use for one (`TrainingPlan.unneeded_sensors`). Its survey needs the other fields.
     The labels are unlearned if encoders that trained on them alone have a significantly lower error than the shared.
     """
 
@@ -202,6 +203,8 @@ class TrainingPlan:
     newest_weights: Mapping[str, FloatArray] = field(default_factory=dict)
     keeps_tuning: bool = False  # The kernels' hyperparameters then continue even if the stepped weights start anew.
     full_cohort_sensors: frozenset[str] = frozenset()  # Those whose logs have more candidates than members.
+    # Those whose logs would discard this round's delta. They take no steps, unless the stepped weights need them.
+    unneeded_sensors: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True)

@@ -42,6 +42,12 @@ def has_stepped_weights(private: Mapping[str, FloatArray]) -> bool:
     return any(key.startswith(STEPPED_KEY_PREFIX) for key in private)
 
 
+def needs_steps(private: Mapping[str, FloatArray], encoders: Mapping[str, FloatArray]) -> bool:
+    """Return whether the round after that of `private` averages its steps. Linear heads and large encoders do not."""
+    is_linear = PROGRESS_KEY in private and not has_kernel_head(private)
+    return not is_linear and sum(map(len, encoders.values())) <= MAX_PARAMETER_COUNT
+
+
 def are_steps_settling(private: Mapping[str, FloatArray]) -> bool:
     """Return whether `private` has stepped weights that started anew under `AVERAGED_ROUND_COUNT` rounds ago."""
     is_recent = PROGRESS_KEY in private and int(private[PROGRESS_KEY][0]) < AVERAGED_ROUND_COUNT
@@ -104,8 +110,7 @@ def average_steps(
     trains, so their weights are not averaged, and their movement is not measured. The deltas of `rejected_sensors`
     have failed verification: their stored weights remain, or become `start_weights` if the average starts anew.
     """
-    is_linear = PROGRESS_KEY in private and not has_kernel_head(private)
-    if is_linear or sum(map(len, served.values())) > MAX_PARAMETER_COUNT:
+    if not needs_steps(private, served):
         return {}
     keys = {sensor: STEPPED_KEY_PREFIX + sensor for sensor in served}
     is_stored = all(np.shape(private.get(key, ())) == served[sensor].shape for sensor, key in keys.items())

@@ -50,6 +50,7 @@ class LocalOptimizer:
         self.max_delta_norm, self._failed_step_count = 0.0, 0
         self._step_scales: Mapping[str, float] = {}
         self._cohort_factors: Mapping[str, float] = {}
+        self._fixed_sensors: Collection[str] = ()
         self._rng, self._reservoir = rng, reservoir
         self._lock = threading.Lock()
         self._samples: TrainingSet
@@ -75,10 +76,12 @@ class LocalOptimizer:
         samples: TrainingSet,
         step_count: int,
         step_scales: Mapping[str, float] | None = None,
+        fixed_sensors: Collection[str] = (),
     ) -> None:
         """Continue the series of steps from `weights`, or start one of `step_count` steps if there is none.
 
-        `step_scales` are factors on the norm of some sensors' steps in a new series.
+        `step_scales` are factors on the norm of some sensors' steps in a new series. That series does not move the
+        encoders of `fixed_sensors`, whose embeddings still enter the loss.
         """
         weights = {sensor: upload_vector(values, samples.sensors[sensor].device) for sensor, values in weights.items()}
         with self._lock:
@@ -93,6 +96,7 @@ class LocalOptimizer:
             max_step_count = max(STEPS.step_count, int(samples.count_timely_rows(samples.get_cost()) / self._row_count))
             if not self._remaining_step_count:
                 self._remaining_step_count, self._step_scales = min(step_count, max_step_count), step_scales or {}
+                self._fixed_sensors = fixed_sensors
                 self._cohort_factors = _choose_cohort_factors(samples)
                 path_length = self._remaining_step_count * STEPS.step_norm
                 self.max_delta_norm = max(self.max_delta_norm, STEPS.delta_scale * path_length)
@@ -104,10 +108,9 @@ class LocalOptimizer:
                 return None
             samples, weights, fusion = self._samples, self._weights, self.fusion
         indices = samples.draw_indices(self._row_count, self._rng)
-        flops = sum(
-            rows.count_flops(indices) + BACKWARD_COST_RATIO * len(indices) * rows.cost.flops
-            for rows in samples.sensors.values()
-        )
+        moving_rows = (rows for sensor, rows in samples.sensors.items() if sensor not in self._fixed_sensors)
+        flops = sum(rows.count_flops(indices) for rows in samples.sensors.values())
+        flops += BACKWARD_COST_RATIO * len(indices) * sum(rows.cost.flops for rows in moving_rows)
         try:
             if batch := self._load_batch(samples, indices):
                 labelled_count, batch = len(batch.is_present), self._reservoir.extend_batch(batch, self._rng)
@@ -160,7 +163,7 @@ class LocalOptimizer:
         self, batch: Batch, weights: Mapping[str, Vector], fusion: FloatArray
     ) -> tuple[dict[str, Vector], FloatArray | None]:
         """Return each encoder's step and the gradient of `fusion`. Raise `EncoderError` if a step is not finite."""
-        gradients, steps = compute_gradients(weights, [batch], [fusion]), {}
+        gradients, steps = compute_gradients(weights, [batch], [fusion], fixed_sensors=self._fixed_sensors), {}
         for sensor, gradient in gradients.encoders.items():
             norm, buffer_change = float(compute_norm(gradient)), gradients.buffer_changes.get(sensor)
             if not np.isfinite(norm) or not (buffer_change is None or np.isfinite(compute_norm(buffer_change))):

@@ -1,6 +1,6 @@
 """One round of local training: propose a change to each encoder, and refit the heads on the served encoders."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Set
 from dataclasses import replace
 from functools import partial
 from operator import attrgetter
@@ -59,6 +59,7 @@ from sheafmesh.model.stepped import (
     has_stepped_weights,
     measure_movement,
     measure_statistics,
+    needs_steps,
 )
 from sheafmesh.model.steps import LocalOptimizer, scale_step_count
 from sheafmesh.model.verification import MAX_UNVERIFIED_RATE, UpdateVerifier
@@ -68,6 +69,7 @@ from sheafmesh.tasks.features import TaskFeatures
 
 # In `ModelState.private`. The stepped weights start anew if labels were withdrawn, also while the node was stopped.
 WITHDRAWALS_KEY = "rows/withdrawals"
+_NO_DELTA = np.zeros(0, np.float32)
 
 
 def has_new_withdrawals(private: Mapping[str, FloatArray], buffer: SampleBuffer) -> bool:
@@ -175,15 +177,12 @@ class Trainer:
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
         if self._unfitted_fusion is not None and self._last_fit and private is self._last_fit.private:
             fusion = self._unfitted_fusion
+        fixed_sensors = frozenset() if needs_steps(private, encoders) else plan.unneeded_sensors
         if not (plan.is_frozen or is_idle):
             step_count = (
                 scale_step_count(plan.step_count, len(indices)) if plan.has_outer_optimizer else plan.step_count
             )
-            step_count = self._scheduler.limit_step_count(step_count)
-            step_scales = self._verifier.get_step_scales()
-            self._optimizer.start_round(start_weights, fusion, training_set, step_count, step_scales)
-            self._scheduler.run_steps(self._optimizer.take_step)
-            fusion = self._optimizer.fusion
+            fusion = self._take_steps(start_weights, fusion, training_set, step_count, fixed_sensors)
         self._fusion = fusion
         urgency = self._choose_urgency(private, plan) if may_defer_fit and is_serving else PassUrgency.REQUIRED
         self._pending_fit = self._pending_fit if urgency is PassUrgency.DEFERRABLE else None
@@ -240,9 +239,12 @@ class Trainer:
                 self._last_fit = FittedHeads(private, fitted, rows, recorder, fit.encoders)
                 self._pending_fit = self._unfitted_fusion = None
         novelty = self._novelty + fitted.novelty
-        self._novelty = 0.0 if deltas else novelty
+        self._novelty = 0.0 if deltas or fixed_sensors else novelty
         if is_idle:  # The logs' surveys still need the labels.
             deltas = {sensor: np.zeros(len(encoders[sensor]), np.float32) for sensor in self._stepped_sensors}
+        deltas |= {
+            name: _NO_DELTA for name in sorted(fixed_sensors - deltas.keys()) if buffer.count_distinct_samples(name)
+        }
         self._stepped_sensors = list(deltas) or self._stepped_sensors
         unmoved = {name: np.zeros_like(encoders[name]) for name in self._list_unreported_sensors(deltas, plan)}
         deltas |= {sensor: delta for sensor, delta in unmoved.items() if buffer.count_distinct_samples(sensor)}
@@ -257,7 +259,7 @@ class Trainer:
                 buffer.get_reading_set(sensor),
                 novelty=novelty,
                 verdict=verdicts.get(sensor, UpdateVerdict.ACCEPTED),
-                is_descending=self._verifier.take_descent(sensor),
+                is_descending=len(delta) > 0 and self._verifier.take_descent(sensor),
             )
             for sensor, delta in deltas.items()
         }
@@ -279,6 +281,22 @@ class Trainer:
             reliability=fitted.reliability,
             failed_step_count=self._optimizer.take_failed_step_count(),
         )
+
+    def _take_steps(
+        self,
+        weights: Mapping[str, FloatArray],
+        fusion: FloatArray,
+        samples: TrainingSet,
+        step_count: int,
+        fixed_sensors: Set[str],
+    ) -> FloatArray:
+        """Take the steps that fit before the deadline, and return the fusion after them. One sensor has no fusion."""
+        if len(weights) == 1 and fixed_sensors and not self._optimizer.has_remaining_steps:
+            return fusion
+        step_count, step_scales = self._scheduler.limit_step_count(step_count), self._verifier.get_step_scales()
+        self._optimizer.start_round(weights, fusion, samples, step_count, step_scales, fixed_sensors)
+        self._scheduler.run_steps(self._optimizer.take_step)
+        return self._optimizer.fusion
 
     def _choose_urgency(self, private: Mapping[str, FloatArray], plan: TrainingPlan) -> PassUrgency:
         """A fit can wait if `private` is this trainer's last one, and may go on serving."""
@@ -339,10 +357,9 @@ class Trainer:
             return {}
         torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
         self._scheduler.start_job()
-        step_count = self._scheduler.limit_step_count(scale_step_count(plan.step_count, len(samples.indices)))
-        step_scales = self._verifier.get_step_scales()
-        self._optimizer.start_round(plan.encoders, self._fusion, samples, step_count, step_scales)
-        self._scheduler.run_steps(self._optimizer.take_step)
+        step_count = scale_step_count(plan.step_count, len(samples.indices))
+        fixed_sensors = plan.encoders.keys() - plan.last_updates.keys()
+        self._take_steps(plan.encoders, self._fusion, samples, step_count, fixed_sensors)
         verified_plan = TrainingPlan(good_weights=dict.fromkeys(plan.last_updates))
         deltas, verdicts = self._take_deltas(samples, plan.encoders, verified_plan)
         return {

@@ -161,6 +161,8 @@ class Contributor:
 
     def add_update(self, base: Entry, update: EncoderUpdate | None, position: FloodPosition) -> None:
         """Contribute the update that was trained from `base`, an entry on the chain of `position.head`."""
+        if update is not None and not len(update.delta) and not self.has_contributed(base):
+            self.feedback = ErrorFeedback(self._store.codec)  # As for any holder that is no member.
         if update is not None and (self.is_idle(base) or not update.delta.any()):
             update = None
         if base is GENESIS:

@@ -63,6 +63,7 @@ class LogEngine:
         self._deletion_records: dict[str, bytes | None] = {}
         self._weights: dict[str, Replay] = {}
         self._served: dict[str, ServedState] = {}
+        self._unneeded_sensors: frozenset[str] = frozenset()
         self._forecast = JobForecast()
         self._time = time
         self._training_start_time = time
@@ -154,6 +155,7 @@ class LogEngine:
         self._advance_time(time)
         self._training_start_time, self._had_peers = time, self._channel.port.has_peers()
         serving_round = -inf if is_resumed else self._forecast.choose_serving_round(time)
+        self._unneeded_sensors = frozenset(name for name, holder in self._holders.items() if not holder.needs_update())
         functions = {sensor: holder.start_replay(serving_round) for sensor, holder in self._holders.items()}
 
         def replay_chains() -> dict[str, FloatArray]:
@@ -203,6 +205,7 @@ class LogEngine:
             newest_weights={name: self._weights[name].replica.served_weights for name in evidence},
             retired_logs=dict(self._retired_logs),
             has_peers=self._had_peers,
+            unneeded_sensors=self._unneeded_sensors,
             full_cohort_sensors=frozenset(
                 sensor for sensor, item in self._weights.items() if item.chain.tip.fields.cohort.is_cohort_full
             ),

@@ -8,6 +8,7 @@ from math import inf
 from statistics import median_low
 
 from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
+from sheafmesh.sync import cohort
 from sheafmesh.sync.bound import compute_least_transfer_rounds
 from sheafmesh.sync.engine import EncoderStatus, Fault, SyncContext
 from sheafmesh.sync.exposure import ExposureLedger, ExposureTotal
@@ -160,6 +161,17 @@ class Holder(Participant):
     @property
     def head(self) -> Entry:
         return self._state.position.head
+
+    def needs_update(self) -> bool:
+        """Return whether a delta from the head may be contributed.
+
+        It always may if all holders are members, since the job may give this one its first labels or budget.
+        """
+        position, membership = self._state.position, self._contributor.membership
+        is_cohort_sampled = position.head.fields.cohort.holder_count > cohort.PARAMETERS.member_count
+        if not (self.last_update and (is_cohort_sampled or 0 < membership.compute_probability(position) < 1)):
+            return True
+        return self.is_contribution_pending() and membership.is_member(position)
 
     def get_update_deadline(self) -> float | None:
         """Return when this member's sum is due, if it lacks an update and the sequencer may wait for one."""

@@ -54,7 +54,9 @@ class Voter:
             self._votes = VoteTally.create(tip.index, update.error_ratio, update.label_count, freshness)
 
     def record_update(self, update: EncoderUpdate, time: float) -> None:
-        """Take the size of an update and the verdict on it."""
+        """Take the size of an update and the verdict on it. One without a delta leaves those of the last."""
+        if not len(update.delta):
+            return
         size = compute_update_size(update.delta, self._relay.store.codec.layout)
         self._size_level = encode_size(size) if size else None
         self._relay.inspector.is_own_update_descending = update.is_descending

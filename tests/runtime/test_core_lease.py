@@ -37,7 +37,7 @@ def clock(monkeypatch):
 
 def test_each_core_has_one_lease_and_further_ones_take_ever_longer_waits(clock):
     with ExitStack() as leases:
-        waits = [leases.enter_context(lease_core(TIMEOUT_SECONDS, NAMESPACE)) for _ in range(4 * CORE_COUNT)]
+        waits = [leases.enter_context(lease_core(TIMEOUT_SECONDS, lambda: NAMESPACE)) for _ in range(4 * CORE_COUNT)]
 
     assert waits[:CORE_COUNT] == [0] * CORE_COUNT
     for count, wait_seconds in enumerate(waits[CORE_COUNT:], CORE_COUNT + 1):
@@ -47,15 +47,26 @@ def test_each_core_has_one_lease_and_further_ones_take_ever_longer_waits(clock):
 def test_waiter_gets_a_released_lease(clock):
     with ExitStack() as leases:
         for _ in range(CORE_COUNT):
-            leases.enter_context(lease_core(TIMEOUT_SECONDS, NAMESPACE))
+            leases.enter_context(lease_core(TIMEOUT_SECONDS, lambda: NAMESPACE))
         clock.on_sleep = leases.close
 
-        with lease_core(TIMEOUT_SECONDS, NAMESPACE) as wait_seconds:
+        with lease_core(TIMEOUT_SECONDS, lambda: NAMESPACE) as wait_seconds:
             assert 0 < wait_seconds < 0.07 * TIMEOUT_SECONDS
 
 
 def test_waiter_without_a_lease_times_out(clock, monkeypatch):
     monkeypatch.setattr(core_lease, "_bind_any_name", lambda *_: False)
 
-    with lease_core(TIMEOUT_SECONDS, NAMESPACE) as wait_seconds:
+    with lease_core(TIMEOUT_SECONDS, lambda: NAMESPACE) as wait_seconds:
         assert wait_seconds == pytest.approx(TIMEOUT_SECONDS, abs=0.01)
+
+
+def test_waiter_that_changes_its_namespace_passes_the_others(clock):
+    namespaces = [NAMESPACE]
+    with ExitStack() as leases:
+        for _ in range(CORE_COUNT):
+            leases.enter_context(lease_core(TIMEOUT_SECONDS, lambda: NAMESPACE))
+        clock.on_sleep = lambda: namespaces.append(f"{NAMESPACE}/awaited")
+
+        with lease_core(TIMEOUT_SECONDS, lambda: namespaces[-1]) as wait_seconds:
+            assert 0 < wait_seconds < 0.07 * TIMEOUT_SECONDS

@@ -12,7 +12,7 @@ import random
 import select
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 # Of the time that is left, so that the node which has waited longest tries most often.
@@ -21,12 +21,16 @@ _MIN_PAUSE_SECONDS = 0.005
 
 
 @contextmanager
-def lease_core(timeout_seconds: float, namespace: str) -> Iterator[float]:
-    """Wait for a lease among the processes that have the same cores, or for `timeout_seconds`. Yield the wait."""
+def lease_core(timeout_seconds: float, get_namespace: Callable[[], str]) -> Iterator[float]:
+    """Wait for a lease among the processes that have the same cores, or for `timeout_seconds`. Yield the wait.
+
+    Each namespace has its own leases. It is read before each attempt, so a waiting job can change to a shorter queue.
+    """
     start_time, cores = time.monotonic(), frozenset(os.sched_getaffinity(0))
     with socket.socket(socket.AF_UNIX) as lease:
         while (left_seconds := start_time + timeout_seconds - time.monotonic()) > _MIN_PAUSE_SECONDS:
-            if _bind_any_name(lease, f"\0{namespace}/{hash(cores)}", int(len(cores) * timeout_seconds / left_seconds)):
+            lease_count = int(len(cores) * timeout_seconds / left_seconds)
+            if _bind_any_name(lease, f"\0{get_namespace()}/{hash(cores)}", lease_count):
                 break
             # `time.sleep` fails with EINVAL under libfaketime.
             select.select([], [], [], _MIN_PAUSE_SECONDS + random.uniform(0, _MAX_PAUSE_FRACTION * left_seconds))

@@ -109,7 +109,7 @@ class NodeDriver:
         self._training_executor = ThreadPoolExecutor(1, "training", lower_thread_priority)
         self._scheduler = ThreadScheduler(config.fleet.round_seconds)
         self.core_wait_rounds = 0.0  # Of the latest job.
-        self._is_job_awaited = False
+        self._is_job_awaited = True  # False while a round's job runs that no log's step waits for.
         # By sensor, of the samples behind the latest commit. Any thread may read them.
         self.reading_sketches: Mapping[str, Matrix] = {}
         self._fitted_sketches: Mapping[str, Matrix] = {}
@@ -594,6 +594,8 @@ class NodeDriver:
         while is_running and (datagrams := self.node.datagrams_to_send(read_node_seconds())):
             for data, address in datagrams:
                 self.udp_socket.send_datagram(data, address)
+        # A member's entry may arrive while its job waits for a core. The update job cannot start before that one ends.
+        self._is_job_awaited = self._is_job_awaited or self._is_update_awaited()
         if is_running and (job := self.node.take_job(read_node_seconds())) is not None:
             if self._job_task:  # The first job is the slowest, and a restarted node's model is old already.
                 self._job_deadline = read_node_seconds() + self.config.fleet.round_seconds
@@ -619,25 +621,31 @@ class NodeDriver:
             self._timer = self._loop.call_later(max(delay_seconds, 0), self.update_node, self._handle_timer)
 
     async def _run_job(self, job: Callable[[], JobResult], withdrawn_count: int) -> None:
-        self._is_job_awaited = bool(self.node.log_engine and self.node.log_engine.is_update_awaited())
+        self._is_job_awaited = self._is_update_awaited()
         result = await self._loop.run_in_executor(self._training_executor, self._train_on_leased_core, job)
+        self._is_job_awaited = True
         self._fitted_withdrawn_count = withdrawn_count
         self._fitted_sketches = dict(zip(self.config.sensors, result.reading_sketches, strict=False))
         self.node.finish_job(result, read_node_seconds())
         self._drain_node()
 
     async def _run_update_job(self, job: Callable[[], UpdateResult]) -> None:
-        self._is_job_awaited = True
         result = await self._loop.run_in_executor(self._training_executor, self._train_on_leased_core, job)
         self.node.finish_update_job(result, read_node_seconds())
         self._drain_node()
 
-    def _train_on_leased_core(self, job: Callable[[], ResultT]) -> ResultT:
+    def _is_update_awaited(self) -> bool:
+        return bool(self.node.log_engine and self.node.log_engine.is_update_awaited())
+
+    def _get_lease_namespace(self) -> str:
         """A node that serves no model waits only for others of its kind, as does one that a log's step waits for."""
-        serving_namespace = "sheafmesh/awaited" if self._is_job_awaited else "sheafmesh/serving"
-        namespace = serving_namespace if self.node.served else "sheafmesh/starting"
+        if not self.node.served:
+            return "sheafmesh/starting"
+        return "sheafmesh/awaited" if self._is_job_awaited else "sheafmesh/serving"
+
+    def _train_on_leased_core(self, job: Callable[[], ResultT]) -> ResultT:
         round_seconds = self.config.fleet.round_seconds
-        with lease_core(LEASE_TIMEOUT_ROUNDS * round_seconds, namespace) as wait_seconds:
+        with lease_core(LEASE_TIMEOUT_ROUNDS * round_seconds, self._get_lease_namespace) as wait_seconds:
             self._scheduler.core_wait_seconds, self.core_wait_rounds = wait_seconds, wait_seconds / round_seconds
             return job()
 

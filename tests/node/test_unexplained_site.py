@@ -84,6 +84,14 @@ def test_trial_neither_delays_a_node_with_an_explained_site_nor_repeats_after_a_
     assert local_models[-1].update_count == 0
 
 
+def test_node_with_too_few_samples_to_select_local_runs_no_trial(local_models):
+    simulation, host = start_new_node(neighbor_row_count=3000, row_count=140, latent_index=0)
+    run_round(simulation, READY_ROUND + 2)
+
+    assert host.node.served.is_in_sync
+    assert local_models[-1].update_count == 0
+
+
 def test_trial_waits_for_a_job_that_has_not_exceeded_its_round(local_models, monkeypatch):
     simulation, host = start_new_node(neighbor_row_count=3000, row_count=200, latent_index=0)
     with monkeypatch.context() as patch:

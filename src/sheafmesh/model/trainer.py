@@ -177,7 +177,7 @@ class Trainer:
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
         if self._unfitted_fusion is not None and self._last_fit and private is self._last_fit.private:
             fusion = self._unfitted_fusion
-        fixed_sensors = frozenset() if needs_steps(private, encoders) else plan.unneeded_sensors
+        fixed_sensors = frozenset() if plan.is_frozen or needs_steps(private, encoders) else plan.unneeded_sensors
         if not (plan.is_frozen or is_idle):
             step_count = (
                 scale_step_count(plan.step_count, len(indices)) if plan.has_outer_optimizer else plan.step_count

@@ -17,6 +17,9 @@ from sheafmesh.tasks import SCORE_METRIC
 
 MIN_UPDATE_COUNT = 16  # A trial also awaits this many entries, since LOCAL would outrun a younger log.
 MAX_UPDATE_COUNT = 48
+# With up to 195 samples, no trial selected LOCAL, even at a site that the log ignored. With 300 one gained 35 points
+# (journal/node-cpu.md).
+MIN_SAMPLE_COUNT = 150
 ROW_GROWTH_FACTOR = 2
 LARGE_LOSS_POINTS = 10.0
 
@@ -43,6 +46,7 @@ class LocalTrial:
         self.is_early = (self.is_early or is_log_new) and not has_doubled
         is_comparable = (
             plan.has_peers
+            and row_count >= MIN_SAMPLE_COUNT
             and any(len(rows.numbers) >= MIN_OWN_ROW_COUNT * rows.lag for rows in result.scored_rows.values())
             and entry_count >= MIN_UPDATE_COUNT
             and all(

@@ -41,7 +41,9 @@ class PrivateLogs:
                     for sensor, values in weights.items()
                 }
         if not self._logs or is_frozen:
-            return TrainingPlan(is_frozen=is_frozen)
+            return TrainingPlan(
+                is_frozen=is_frozen, unneeded_sensors=frozenset(self._config.sensors).difference(weights)
+            )
         step_count = max(compute_step_plan(log.progress).local_step_count for log in self._logs.values())
         start_weights = {sensor: log.replica.weights for sensor, log in self._logs.items()}
         return TrainingPlan(start_weights, step_count, has_outer_optimizer=True, has_peers=False)

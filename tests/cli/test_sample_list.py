@@ -9,7 +9,7 @@ from typer.testing import CliRunner
 from sheafmesh.cli import app, samples
 from tests.runtime.support import NodeProcess, build_config
 from tests.storage.test_repeated_ingest import build_class_config
-from tests.storage.test_restored_classes import add_labels
+from tests.storage.test_unchanged_labels import add_labels
 
 NAMES = list("abcdefghij")
 
@@ -17,7 +17,7 @@ NAMES = list("abcdefghij")
 @pytest.mark.parametrize("is_running", [False, True])
 @pytest.mark.parametrize(
     ("names", "expected_labels"),
-    [(["new", *NAMES], ["argmax:1", "argmax:2"]), (NAMES[1:], ["argmax:0/10", "argmax:0"])],
+    [(["new", *NAMES], ["argmax:1", "argmax:2"]), (NAMES[1:], ["unlisted:a", "argmax:0"])],
     ids=["inserted", "removed"],
 )
 def test_list_converts_a_label_of_an_earlier_size(tmp_path, monkeypatch, is_running, names, expected_labels):

@@ -46,8 +46,8 @@ def test_arrays_may_have_the_names_of_numpy_parameters():
 
 
 def stream_export(store, file):
-    with store.open_samples(SampleSelection(), FULL_BATCH.array_names) as (manifest, read_samples):
-        return write_export(file, CONFIG, read_samples, manifest.class_lists)
+    with store.open_samples(SampleSelection(), FULL_BATCH.array_names) as read_samples:
+        return write_export(file, CONFIG, read_samples)
 
 
 def create_clouds(lengths, scale):
@@ -101,15 +101,14 @@ def test_downloaded_export_of_earlier_sizes_equals_the_local_one(tmp_path, selec
     with DiskStore(config := build_classes("bus", "car")) as store:
         add_sample(store, "bus", kind=np.float32([[1, 0]]))
         add_sample(store, "shape", 5, kind=np.float32([[1, 0]]))
-        class_lists, files = store.manifest.class_lists, (io.BytesIO(), io.BytesIO())
-        with store.open_samples(SampleSelection(ids=selected_ids), ("position", "kind", "beam")) as (_, read_samples):
-            write_export(files[0], config, read_samples, class_lists)
+        files = io.BytesIO(), io.BytesIO()
+        with store.open_samples(SampleSelection(ids=selected_ids), ("position", "kind", "beam")) as read_samples:
+            write_export(files[0], config, read_samples)
         pages = [
-            batches.encode_export(config, *store.export_samples(SampleSelection(ids=[key])), class_lists)
-            for key in selected_ids
+            batches.encode_export(config, *store.export_samples(SampleSelection(ids=[key]))) for key in selected_ids
         ]
-    with open_downloaded_samples(config, pages) as (read_samples, page_lists):
-        write_export(files[1], config, read_samples, page_lists)
+    with open_downloaded_samples(config, pages) as read_samples:
+        write_export(files[1], config, read_samples)
 
     np.testing.assert_equal(*map(read_npz, files))
     assert len({zipfile.ZipFile(file).comment for file in files}) == 1

@@ -9,7 +9,7 @@ from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage import schema
 from sheafmesh.storage.fingerprints import hash_bytes
 from sheafmesh.storage.ragged import remove_padding
-from sheafmesh.storage.sample_encoding import encode_samples
+from sheafmesh.storage.sample_encoding import ClassLabel, decode_sample, encode_samples
 from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import Commit, SampleBatch
 
@@ -41,9 +41,22 @@ def validate_repeated_samples(config, arrays):
     return validate_samples(config, arrays, None if "id" in arrays else SKIPPING_SOURCE)
 
 
+def convert_labels_to_vectors(store):
+    """Store each label that names its classes as the vector of the open store's classes, as up to version 5."""
+    for sample_id, old_value in store._connection.execute("SELECT id, value FROM samples").fetchall():
+        sample = decode_sample(old_value)
+        for task, label in sample.labels.items():
+            if isinstance(label, ClassLabel):
+                sample.labels[task] = store._label_codec.columns[task].expand_label(label)
+        value = msgspec.msgpack.encode(sample)
+        row = schema.compute_checksum(sample_id, value), value, sample_id
+        store._connection.execute("UPDATE samples SET checksum = ?, value = ? WHERE id = ?", row)
+
+
 def downgrade_database(store, version, tombstone_ids=(), array_names=None):
     """Convert the open store, which can then only be closed. `tombstone_ids` were deleted or relabelled."""
     connection, manifest = store._connection, msgspec.structs.asdict(store.load_manifest())
+    convert_labels_to_vectors(store)
     connection.executescript(
         f"""
         DROP TABLE histories; DROP TABLE readings; DROP TABLE sources;
@@ -62,8 +75,7 @@ def downgrade_database(store, version, tombstone_ids=(), array_names=None):
     hashes = [(hash_bytes(sample_id.encode()),) for sample_id in tombstone_ids]
     connection.executemany("INSERT INTO tombstones VALUES (?, 0, NULL)", hashes)
     layouts = [(array_names, False)] if array_names else []
-    manifest |= {"class_lists": {}, "sensor_sets": [], "last_sequence": 0, "sample_layouts": layouts}
-    del manifest["class_key_id"]
+    manifest |= {"sensor_sets": [], "last_sequence": 0, "sample_layouts": layouts}
     value = msgspec.msgpack.encode(manifest | {"has_rounded_ids": manifest["has_rounded_readings"]})
     connection.execute("UPDATE manifest SET checksum = ?, value = ?", (schema.compute_checksum("", value), value))
     connection.commit()

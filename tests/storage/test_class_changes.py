@@ -1,32 +1,24 @@
-"""A label keeps its class through edits of the task's classes."""
-
-import io
-import itertools
+"""Clients, exports and earlier releases mean the same class as the node. `control/test_class_ids.py` has the store."""
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.config import InputError, TaskDefinition
+from sheafmesh.config import InputError, TaskDefinition, validate_fleet
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.migrations.database import open_store, open_store_reader
 from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.runtime.samples.batches import decode_samples, encode_export, validate_samples
 from sheafmesh.runtime.samples.class_order import check_class_order, encode_class_order
-from sheafmesh.runtime.samples.export import write_export
-from sheafmesh.storage import sample_writer
 from sheafmesh.storage.disk import DiskStore
-from sheafmesh.storage.errors import StorageError
-from sheafmesh.storage.reader import open_reader
-from sheafmesh.storage.types import Commit, SampleSelection
 from tests.runtime.support import NodeProcess, build_config
 from tests.storage.old_formats import (
     convert_to_version_3,
     validate_old_samples,
     validate_repeated_samples,
 )
-from tests.storage.test_repeated_ingest import build_class_config, delete_rows
+from tests.storage.test_repeated_ingest import build_class_config
 
 CLASSES, REORDERED_CLASSES = ["car", "bus", "van"], ["van", "car", "bus"]
 ARRAYS = {"position": np.arange(6).reshape(3, 2), "kind": np.arange(3)}
@@ -35,29 +27,6 @@ ARRAYS = {"position": np.arange(6).reshape(3, 2), "kind": np.arange(3)}
 def ingest_rows(config):
     with DiskStore(config) as store:
         return store.add_samples(*validate_samples(config, ARRAYS | {"id": np.arange(3)}))
-
-
-def test_edit_that_keeps_the_indices_restores_nothing(tmp_path):
-    config = build_class_config(tmp_path, CLASSES)
-    tasks = {"kind": TaskDefinition(factory="classification", arguments={"class_count": 3})}
-    ingest_rows(config := replace(config, fleet=replace(config.fleet, tasks=tasks)))
-    with DiskStore(config) as store:
-        delete_rows(store, slice(2))
-    for classes in (CLASSES, ["car", "coach", "van", "truck"]):
-        assert ingest_rows(build_class_config(tmp_path, classes)).previously_deleted_count == 2
-
-
-def test_reader_follows_classes_that_the_store_has_not_adopted(tmp_path):
-    ingest_rows(build_class_config(tmp_path, CLASSES))
-    with open_reader(tmp_path, build_class_config(tmp_path, REORDERED_CLASSES)) as reader:
-        assert [REORDERED_CLASSES[index] for index in reader.load_samples().labels["kind"].argmax(axis=1)] == CLASSES
-
-
-def test_removed_class_does_not_become_an_added_one(tmp_path):
-    ingest_rows(build_class_config(tmp_path, CLASSES))
-    DiskStore(build_class_config(tmp_path, [*CLASSES, "truck"])).close()
-    with DiskStore(build_class_config(tmp_path, ["car", "van", "truck"])) as store:
-        np.testing.assert_array_equal(store.load_samples().labels["kind"], np.eye(3, 4))
 
 
 def test_running_node_refuses_indices_of_another_class_order(tmp_path):
@@ -70,16 +39,6 @@ def test_running_node_refuses_indices_of_another_class_order(tmp_path):
         with pytest.raises(NodeRequestError, match="the node runs with the classes"):
             client.relabel_samples(["0"], {"kind": [1]})
         assert client.relabel_samples(["0"], {"kind": ["bus"]}) == 1
-
-
-@pytest.mark.parametrize("last_classes", [["car", "bus", "truck"], ["truck", "car", "bus"]])
-def test_class_that_is_added_after_a_removal_inherits_no_label(tmp_path, last_classes):
-    ingest_rows(build_class_config(tmp_path, CLASSES))
-    DiskStore(build_class_config(tmp_path, CLASSES[:2])).close()
-    with DiskStore(build_class_config(tmp_path, last_classes)) as store:
-        np.testing.assert_array_equal(store.load_samples().labels["kind"], np.eye(3, 4))
-    with DiskStore(build_class_config(tmp_path, ["truck", *CLASSES])) as store:
-        np.testing.assert_array_equal(store.load_samples().labels["kind"], np.eye(3, 4, 1))
 
 
 def test_indices_of_a_client_are_accepted_only_if_its_classes_start_those_of_the_node(tmp_path):
@@ -100,7 +59,7 @@ def test_export_keeps_its_classes_after_a_reordering(tmp_path, classes):
     config = build_class_config(tmp_path, classes)
     for batch in (read_sample_files(config, [path])[0].batch, decode_samples(config, path.read_bytes())[1]):
         assert [classes[index] for index in batch.labels["kind"].argmax(axis=1)] == CLASSES
-    with pytest.raises(InputError, match="kind: row 2: class 2 of the export"):
+    with pytest.raises(InputError, match="kind: row 2: column 2 of the export"):
         read_sample_files(build_class_config(tmp_path, ["car", "bus", "truck"]), [path])
 
 
@@ -119,27 +78,6 @@ def test_tombstone_of_an_earlier_release_holds_after_a_reordering(tmp_path, ids,
             assert store.add_samples(*samples).sample_count == 2
 
 
-def test_interrupted_reordering_is_not_read_and_ends_at_the_next_start(tmp_path, monkeypatch):
-    def permute_or_fail(sample, permutations, permute_labels=sample_writer.permute_labels):
-        if sample.labels["kind"].decode_values()[2]:
-            raise StorageError("interrupted")
-        return permute_labels(sample, permutations)
-
-    ingest_rows(config := build_class_config(tmp_path, CLASSES))
-    with monkeypatch.context() as patch:
-        patch.setattr(sample_writer, "DELETION_STEP_ROW_COUNT", 1)
-        patch.setattr(sample_writer, "permute_labels", permute_or_fail)
-        with (
-            DiskStore(build_class_config(tmp_path, REORDERED_CLASSES)) as store,
-            pytest.raises(StorageError, match="interrupted"),
-        ):
-            store.write_commit(Commit(1, {}, ()))
-    with open_reader(tmp_path, config) as reader, pytest.raises(StorageError, match="start the node"):
-        reader.load_samples()
-    with DiskStore(config) as store:
-        np.testing.assert_array_equal(store.load_samples().labels["kind"], np.eye(3))
-
-
 def test_labels_of_an_earlier_release_have_the_classes_of_its_last_model(tmp_path):
     ingest_rows(config := build_class_config(tmp_path, CLASSES))
     with DiskStore(config) as store:
@@ -148,29 +86,6 @@ def test_labels_of_an_earlier_release_have_the_classes_of_its_last_model(tmp_pat
     for open_database in (open_store_reader, open_store):
         with open_database(config) as store:
             assert [REORDERED_CLASSES[index] for index in store.load_samples().labels["kind"].argmax(axis=1)] == CLASSES
-
-
-@pytest.mark.parametrize("classes", [[*CLASSES, "truck"], ["truck", *REORDERED_CLASSES]])
-def test_ingest_after_an_added_class_converts_corrected_labels_too(tmp_path, classes):
-    arrays = ARRAYS | {"id": np.arange(3), "kind": np.array(["car", "car", ""])}
-    with DiskStore(config := build_class_config(tmp_path, CLASSES)) as store:
-        store.add_samples(*validate_samples(config, arrays))
-        store.relabel_samples(["1", "2"], {"kind": np.eye(3, dtype="f4")[1:]})
-    with DiskStore(config := build_class_config(tmp_path, classes)) as store:
-        assert [store.add_samples(*validate_samples(config, arrays)).extended_count for _ in range(2)] == [3, 0]
-        assert [classes[index] for index in store.load_samples().labels["kind"].argmax(axis=1)] == CLASSES
-
-
-def test_export_has_the_new_name_of_a_class_that_was_renamed_after_another_was_added(tmp_path):
-    ingest_rows(build_class_config(tmp_path, CLASSES))
-    for classes in ([*CLASSES, "tram"], ["car", "coach", "van", "tram"]):
-        DiskStore(config := build_class_config(tmp_path, classes)).close()
-    with (
-        open_reader(tmp_path, config) as reader,
-        reader.open_samples(SampleSelection(), ["position", "kind"]) as (manifest, read_samples),
-    ):
-        write_export(file := io.BytesIO(), config, read_samples, manifest.class_lists)
-    assert decode_samples(config, file.getvalue())[1].labels["kind"].tolist() == np.eye(3, 4).tolist()
 
 
 def test_export_records_the_classes_of_labels_from_before_an_added_one(tmp_path):
@@ -182,40 +97,54 @@ def test_export_records_the_classes_of_labels_from_before_an_added_one(tmp_path)
     assert [classes[index] for index in batch.labels["kind"].argmax(axis=1)] == CLASSES
 
 
-@pytest.mark.parametrize("commit_count", range(6))
-@pytest.mark.parametrize("classes", [CLASSES, REORDERED_CLASSES], ids=["reverted", "reordered"])
-def test_labels_train_in_the_configured_order_while_a_reordering_fails(tmp_path, monkeypatch, commit_count, classes):
-    def commit_or_fail(store, manifest, commit=DiskStore._commit_write):
-        if next(commit_indices) >= commit_count:
-            raise StorageError("the disk fails")
-        commit(store, manifest)
-
-    def load_names(store):
-        return [classes[index] for index in load_training_samples(config, store).labels["kind"].argmax(axis=1)]
-
-    ingest_rows(build_class_config(tmp_path, CLASSES))
-    commit_indices = itertools.count()
-    monkeypatch.setattr(sample_writer, "DELETION_STEP_ROW_COUNT", 1)
-    monkeypatch.setattr(DiskStore, "_commit_write", commit_or_fail)
-    DiskStore(build_class_config(tmp_path, REORDERED_CLASSES)).close()
-    with DiskStore(config := build_class_config(tmp_path, classes)) as store:
-        assert load_names(store) == CLASSES
-        monkeypatch.undo()
-        store.write_commit(Commit(1, {}, ()))
-        assert load_names(store) == CLASSES
+def test_start_with_other_classes_writes_nothing(tmp_path):
+    """A reordering once rewrote every label, which a full or failing disk refused."""
+    ingest_rows(config := build_class_config(tmp_path, CLASSES))
     with DiskStore(config) as store:
-        assert load_names(store) == CLASSES
+        initial_count = store.manifest.transaction_count
+    with DiskStore(config := build_class_config(tmp_path, REORDERED_CLASSES)) as store:
+        assert load_training_samples(config, store).labels["kind"].argmax(axis=1).tolist() == [1, 2, 0]
+        assert store.manifest.transaction_count == initial_count
 
 
-@pytest.mark.parametrize("is_adopted", [False, True])
-def test_export_has_one_label_size_after_an_added_class(tmp_path, is_adopted):
-    ingest_rows(build_class_config(tmp_path, CLASSES))
-    with DiskStore(config := build_class_config(tmp_path, classes := ["truck", *CLASSES])) as store:
-        store.add_samples(*validate_samples(config, {"id": np.r_[9], "position": np.full((1, 2), 9), "kind": np.r_[0]}))
-    config = build_class_config(tmp_path, classes := classes if is_adopted else classes[::-1])
-    with open_reader(tmp_path, config) as reader:
-        with reader.open_samples(SampleSelection(), ["position", "kind"]) as (manifest, read_samples):
-            write_export(file := io.BytesIO(), config, read_samples, manifest.class_lists)
-        page = reader.export_samples(SampleSelection())[1]
-    for batch in (page, decode_samples(config, file.getvalue())[1]):
-        assert [classes[index] for index in batch.labels["kind"].argmax(axis=1)] == [*CLASSES, "truck"]
+def test_probabilities_train_only_while_all_their_classes_are_listed(tmp_path, caplog):
+    arrays = ARRAYS | {"id": np.arange(3), "kind": np.array([[0.25, 0.75, 0], [0.5, 0.25, 0.25], [0, 0, 1]])}
+    with DiskStore(config := build_class_config(tmp_path, CLASSES)) as store:
+        store.add_samples(*validate_samples(config, arrays))
+    for config, expected in (
+        (build_class_config(tmp_path, ["bus", "car"]), [[0.75, 0.25]]),
+        (build_class_config(tmp_path, ["big", "car"], big=["bus", "van"]), [[0.75, 0.25], [0.5, 0.5], [1, 0]]),
+    ):
+        with DiskStore(config) as store:
+            assert load_training_samples(config, store).labels["kind"].tolist() == expected
+    assert [record.getMessage()[:72] for record in caplog.records] == [
+        '2 stored samples have labels of task kind with the class id "van", which'
+    ]
+
+
+def test_labels_of_another_kind_of_task_are_no_classes(tmp_path):
+    classification = build_class_config(tmp_path, CLASSES)
+    tasks = {"kind": TaskDefinition(factory="regression", arguments={"output_size": 3})}
+    regression = replace(classification, fleet=replace(classification.fleet, tasks=tasks))
+    ingest_rows(classification)
+    with DiskStore(regression) as store:
+        store.add_samples(*validate_samples(regression, ARRAYS | {"id": np.r_[3:6], "kind": np.eye(3)}))
+    for config, expected_sequences in ((classification, [1, 2, 3]), (regression, [4, 5, 6])):
+        with DiskStore(config) as store:
+            assert load_training_samples(config, store).sequences.tolist() == expected_sequences
+
+
+@pytest.mark.parametrize(
+    ("class_ids", "message"),
+    [
+        ({"coach": "bus"}, "'coach' is not one of the classes"),
+        ({"van": "Bus"}, "the classes 'bus' and 'van' both have the id \"bus\""),
+        ({"van": "a", "VAN": "b"}, "'VAN' occurs twice"),
+        ({"van": []}, "class_ids"),
+        ({"van": -1}, "class_ids"),
+        ({"van": ""}, "class_ids"),
+    ],
+)
+def test_invalid_class_ids_are_refused(tmp_path, class_ids, message):
+    with pytest.raises(InputError, match=message):
+        validate_fleet(build_class_config(tmp_path, CLASSES, **class_ids).fleet)

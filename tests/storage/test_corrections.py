@@ -18,7 +18,6 @@ from typer.testing import CliRunner
 from sheafmesh.cli import app
 from sheafmesh.cli import ingest as ingest_command
 from sheafmesh.cli import samples as samples_commands
-from sheafmesh.config import TaskDefinition
 from sheafmesh.runtime.backup import write_backup
 from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.ingestion import open_node
@@ -275,34 +274,6 @@ def test_source_of_release_0_5_0_keeps_its_id_over_a_wipe(tmp_path):
     assert load_beams(config) == expected
 
 
-@pytest.mark.parametrize(
-    ("lose_store", "class_lists"),
-    [
-        (wipe_store, [["bicycle", "tram", "car", "bus", "van"]]),
-        (restore_backup, [["car", "bus", "van"], ["car", "coach", "van"], ["car", "coach", "van", "bicycle"]]),
-    ],
-)
-def test_relabelling_outlasts_changes_of_the_classes(tmp_path, lose_store, class_lists):
-    def add_car(config):
-        arrays = {"id": np.arange(1), "position": np.ones((1, 2)), "kind": np.array(["car"])}
-        with open_node(config) as node:
-            node.add_samples(*validate_samples(config, arrays))
-
-    add_car(config := build_class_config(tmp_path / "data", ["car", "bus", "van"]))
-    write_backup(config, tmp_path / "backup")
-    configs = [build_class_config(tmp_path / "data", names) for names in class_lists]
-    with open_node(configs[0]) as node:
-        node.relabel_samples(["0"], {"kind": np.array(["bus"])})
-    for config in configs:
-        with open_node(config):
-            pass
-    lose_store(configs[-1])
-    add_car(configs[-1])
-    expected = np.eye(len(class_lists[-1]))[class_lists[0].index("bus")]
-    with open_reader(tmp_path / "data") as reader:
-        assert reader.load_samples().labels["kind"].tolist() == [expected.tolist()]
-
-
 def test_restored_sample_is_not_deleted_again(config):
     with open_node(config) as node:
         node.delete_samples(SampleSelection())
@@ -349,20 +320,6 @@ def test_interrupted_import_is_repeated(config, monkeypatch):
         patch.setattr(disk.DiskStore, "_update_manifest", Mock(side_effect=KeyboardInterrupt))
         load_beams(config)
     assert load_beams(config) == expected
-
-
-def test_relabelling_keeps_its_class_over_a_restore_and_a_reordering(tmp_path):
-    config = build_class_config(tmp_path / "data", ["car", "bus", "van"])
-    with open_node(config) as node:
-        node.add_samples(*validate_samples(config, {"id": np.arange(1), "position": np.ones((1, 2)), "kind": np.r_[0]}))
-        write_backup(config, tmp_path / "backup")
-        node.relabel_samples(["0"], {"kind": np.r_[2]})
-    restore_backup(config)
-    with (
-        open_node(build_class_config(tmp_path / "data", ["van", "car", "bus"])),
-        open_reader(tmp_path / "data") as reader,
-    ):
-        assert reader.load_samples().labels["kind"].tolist() == [[1, 0, 0]]
 
 
 @pytest.mark.parametrize("sensor", ["position", "radar"])
@@ -457,30 +414,6 @@ def test_new_log_grows_past_the_corrected_rows_of_its_name_after_a_wipe(tmp_path
     assert list(load_beams(config).values()) == labels.tolist()
 
 
-@pytest.mark.parametrize("is_wiped_first", [False, True])
-def test_relabelling_from_before_the_classes_had_names_keeps_its_class_over_a_wipe(tmp_path, is_wiped_first):
-    def add_row(config, label):
-        with open_node(config) as node:
-            node.add_samples(
-                *validate_samples(config, {"id": np.arange(1), "position": np.ones((1, 2)), "kind": label})
-            )
-
-    named = build_class_config(tmp_path / "data", ["car", "bus", "van"])
-    task = TaskDefinition(factory="classification", arguments={"class_count": 3})
-    add_row(unnamed := structs.replace(named, fleet=structs.replace(named.fleet, tasks={"kind": task})), np.r_[1])
-    with open_node(unnamed) as node:
-        node.relabel_samples(["0"], {"kind": np.r_[0]})
-    if is_wiped_first:
-        wipe_store(unnamed)
-    for config in (named, build_class_config(tmp_path / "data", ["van", "bus", "car"])):
-        with open_node(config):
-            pass
-    wipe_store(config)
-    add_row(config, np.array(["bus"]))
-    with open_reader(tmp_path / "data") as reader:
-        assert reader.load_samples().labels["kind"].tolist() == [[0, 0, 1]]
-
-
 @pytest.mark.parametrize("has_earlier_backup", [False, True])
 def test_backup_of_a_replaced_machine_gets_the_corrections_of_the_new_one(config, tmp_path, has_earlier_backup):
     correct_samples(config, [0])
@@ -500,30 +433,6 @@ def test_backup_of_a_replaced_machine_gets_the_corrections_of_the_new_one(config
     wipe_store(config)
     add_rows(config, SAMPLE_IDS[:10], slice(10))
     assert list(load_beams(config).values()) == expected
-
-
-@pytest.mark.parametrize("has_task", [False, True])
-def test_relabelling_outlasts_a_restore_from_before_its_classes(tmp_path, has_task):
-    def add_row(config, number, label):
-        with open_node(config) as node:
-            arrays = {"id": np.r_[number], "position": np.full((1, 2), number), **label}
-            node.add_samples(*validate_samples(config, arrays))
-
-    def build_classes(*names):
-        return build_class_config(tmp_path / "data", list(names))
-
-    config = build_classes("car", "bus") if has_task else build_config(tmp_path)
-    add_row(config, 0, {"kind" if has_task else "beam": np.r_[0]})
-    write_backup(config, tmp_path / "backup")
-    add_row(config := build_classes("car", "bus", "van", "tram"), 1, {"kind": np.array(["van"])})
-    with open_node(config) as node:
-        node.relabel_samples(["1"], {"kind": np.array(["bus"])})
-    with open_node(config := build_classes("bus", "car", "tram", "van")):
-        pass
-    restore_backup(config)
-    add_row(config, 1, {"kind": np.array(["van"])})
-    with open_reader(tmp_path / "data") as reader:
-        assert reader.list_samples(SampleSelection())[-1].labels["kind"].tolist() == [1, 0, 0, 0]
 
 
 def test_commands_that_read_a_restored_store_show_no_deleted_sample(config, monkeypatch, tmp_path):
@@ -577,7 +486,7 @@ def test_backup_gets_the_corrections_of_a_store_that_began_after_a_reordering(tm
             )
 
     def list_samples():
-        with open_node(config), open_reader(tmp_path / "data") as reader:
+        with open_node(config), open_reader(tmp_path / "data", config) as reader:
             return {item.id: item.labels["kind"].tolist() for item in reader.list_samples(SampleSelection())}
 
     add_file(build_class_config(tmp_path / "data", ["car", "bus", "van"]), 3)
@@ -838,7 +747,7 @@ def open_with_release_0_5_0(config):
             if history.correction_version > initial.correction_version:
                 fields = structs.astuple(history)[: SampleHistory.__struct_fields__.index("is_restored")]
                 table.save_history(SampleHistory(*fields))
-        fields = {"lineage_versions": {}, "correction_version": 0, "unsaved_corrections": [], "class_key_id": 0}
+        fields = {"lineage_versions": {}, "correction_version": 0, "unsaved_corrections": []}
         write_manifest(store._connection, structs.replace(store.manifest, has_absent_corrections=False, **fields))
         store._connection.execute("DELETE FROM sources")
         store._connection.executemany("REPLACE INTO sources VALUES (?, ?, ?, ?)", source_rows)

@@ -28,19 +28,11 @@ def test_late_labels_take_a_new_size_only_if_their_classes_are_known(tmp_path, i
         convert_to_version_3(store, configs[not is_order_known])
     with open_store(configs[1]) as store:
         store.add_samples(*validate_samples(configs[1], arrays | {"kind": np.array([""] * 3)}))
-        labels = [sample.labels["kind"] for sample in store.list_samples(SampleSelection())]
-    np.testing.assert_array_equal(labels, np.eye(3, 4, 1) if is_order_known else np.eye(3))
-
-
-def test_corrected_label_of_unknown_classes_is_not_converted(tmp_path):
-    configs = [build_class_config(tmp_path, classes) for classes in (CLASSES, ["car", "truck", "bus", "van"])]
-    arrays = ARRAYS | {"id": np.arange(3), "kind": np.array(["car"] * 3)}
-    with DiskStore(configs[0]) as store:
-        store.add_samples(*validate_samples(configs[0], arrays | ARRAYS))
-        convert_to_version_3(store, configs[1], ["1", "2"])
-    with open_store(configs[1]) as store:
-        store.add_samples(*validate_samples(configs[1], arrays))
-        assert store.list_samples(SampleSelection(ids=["2"]))[0].labels["kind"].tolist() == [0, 0, 1]
+        summaries = store.list_samples(SampleSelection())
+    if is_order_known:
+        np.testing.assert_array_equal([sample.labels["kind"] for sample in summaries], np.eye(3, 4, 1))
+    else:
+        assert [sample.unlisted_labels["kind"] for sample in summaries] == [{f"#{index}/3": 1} for index in range(3)]
 
 
 def test_rounded_sample_that_was_extended_and_deleted_stays_deleted(tmp_path):

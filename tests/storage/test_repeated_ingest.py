@@ -31,8 +31,9 @@ def delete_rows(store, rows):
     return store.delete_samples(SampleSelection(ids=store.load_sample_ids()[rows]))
 
 
-def build_class_config(directory, classes):
-    tasks = {"kind": TaskDefinition(factory="classification", arguments={"classes": classes})}
+def build_class_config(directory, classes, **class_ids):
+    arguments = {"classes": classes} | ({"class_ids": class_ids} if class_ids else {})
+    tasks = {"kind": TaskDefinition(factory="classification", arguments=arguments)}
     return replace(CONFIG, fleet=replace(CONFIG.fleet, tasks=tasks), tasks=("kind",), data_directory=str(directory))
 
 
@@ -105,7 +106,7 @@ def test_labels_follow_classes_that_are_reordered_or_renamed(tmp_path, classes, 
         delete_rows(store, slice(3))
     names = ["bus", car_name, "van"]
     for _ in range(2):
-        with DiskStore(config := build_class_config(tmp_path, classes)) as store:
+        with DiskStore(config := build_class_config(tmp_path, classes, **{car_name: "car"})) as store:
             assert [classes[index] for index in store.load_samples().labels["kind"].argmax(axis=1)] == names
             receipt = store.add_samples(*validate_samples(config, arrays | {"kind": np.array(names * 2)}))
             assert (receipt.duplicate_count, receipt.previously_deleted_count) == (3, 3)

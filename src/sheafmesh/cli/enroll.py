@@ -8,6 +8,7 @@ from typing import Annotated
 
 import typer
 
+from sheafmesh.cli.parameters import ReplaceClassesOption
 from sheafmesh.config import NodeConfig, load_fleet_definition
 
 
@@ -25,6 +26,7 @@ def run_enroll_command(
     ] = None,
     is_tls_enabled: Annotated[bool, typer.Option("--tls", help="Serve each node's HTTP API over TLS.")] = False,
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Say what would change, and write nothing.")] = False,
+    replaces_classes: ReplaceClassesOption = False,
 ) -> None:
     """Write each node's configuration and key, or revoke a key.
 
@@ -35,7 +37,9 @@ def run_enroll_command(
     from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME
 
     inventory = read_inventory(inventory_path, load_fleet_definition(directory / FLEET_FILENAME))
-    result = enroll_nodes(directory, inventory, revoked_ids or (), reissued_ids or (), is_tls_enabled, is_dry_run)
+    result = enroll_nodes(
+        directory, inventory, revoked_ids or (), reissued_ids or (), is_tls_enabled, is_dry_run, replaces_classes
+    )
     for heading in inventory.ignored_columns:
         print(f"note: column {heading!r} is not used", file=sys.stderr)
     for node_id in result.revoked_ids:

@@ -57,3 +57,12 @@ IdColumnOption = Annotated[
 def merge_column_options(columns: list[str] | None, id_column: str | None) -> list[str]:
     """Return the values of `--columns`, with the one for which `--id-column` stands."""
     return [*(columns or ()), *([] if id_column is None else [f"id={id_column}"])]
+
+
+ReplaceClassesOption = Annotated[
+    bool,
+    typer.Option(
+        "--replace-classes",
+        help="Confirm that a task's new classes replace its removed ones. To rename a class, declare class_ids.",
+    ),
+]

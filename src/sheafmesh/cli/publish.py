@@ -8,7 +8,7 @@ import typer
 
 from sheafmesh.cli.exits import report_errors
 from sheafmesh.cli.mesh_status import format_rollout
-from sheafmesh.cli.parameters import UrlOption
+from sheafmesh.cli.parameters import ReplaceClassesOption, UrlOption
 from sheafmesh.config import load_fleet_definition
 
 if TYPE_CHECKING:
@@ -37,6 +37,7 @@ def run_publish_command(
     allows_split: Annotated[
         bool, typer.Option("--allow-split", help="Publish links that separate nodes which are connected now.")
     ] = False,
+    replaces_classes: ReplaceClassesOption = False,
 ) -> None:
     """Sign fleet.toml and the nodes' keys, and hand them to one node for the whole fleet."""
     from sheafmesh.runtime.fleet.http_addresses import restore_http_addresses
@@ -44,7 +45,7 @@ def run_publish_command(
 
     with report_errors():
         restore_http_addresses(directory)
-        signed = publish_fleet(directory, _connect_node(config_path, url), groups or (), allows_split)
+        signed = publish_fleet(directory, _connect_node(config_path, url), groups or (), allows_split, replaces_classes)
     manifest = signed.decode_content()
     scope = f" for {len(manifest.canary_ids):,} nodes of {', '.join(manifest.canary_groups)}" if manifest.canary else ""
     print(f"Published manifest {signed.header.version}{scope}: {len(signed.encode_document()):,} bytes.")

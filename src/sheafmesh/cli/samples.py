@@ -60,7 +60,6 @@ def list_samples(
     """Print the id, the time of arrival, the sensors and the labels of samples, oldest first."""
     from sheafmesh.runtime.node_location import find_remote_node
     from sheafmesh.runtime.samples.batches import describe_samples
-    from sheafmesh.storage.fingerprints import get_class_names
 
     config, selection = load_node_config(config_path), _build_selection(ids, since, until)
     with report_errors():
@@ -68,23 +67,22 @@ def list_samples(
             samples = client.list_samples(selection)
         else:
             with _open_reader(config) as reader:
-                samples = describe_samples(reader.list_samples(selection, config=config))
+                samples = describe_samples(reader.list_samples(selection))
     if as_json:
         print(json.dumps({"samples": samples}))
         return
     print("id\tarrival_time\tsensors\tlabels")
-    class_counts = {task: len(names) for task, names in get_class_names(config).items()}
     for sample in samples:
-        items = sample["labels"].items()
-        labels = " ".join(f"{task}={_format_label(values, class_counts.get(task, 0))}" for task, values in items)
-        print(sample["id"], sample["arrival_time"] or "unknown", "+".join(sample["sensors"]), labels, sep="\t")
+        labels = [f"{task}={_format_label(values)}" for task, values in sample["labels"].items()]
+        labels += [f"{task}=unlisted:{'+'.join(ids)}" for task, ids in sample.get("unlisted_labels", {}).items()]
+        arrival_time = sample["arrival_time"] or "unknown"
+        print(sample["id"], arrival_time, "+".join(sample["sensors"]), " ".join(labels), sep="\t")
 
 
-def _format_label(values: list[float | None], class_count: int) -> str:
-    """Return a short label's values, or the index of a long one's greatest, with its size if that is an earlier one."""
+def _format_label(values: list[float | None]) -> str:
+    """Return a short label's values, or the index of a long one's greatest."""
     if len(values) > MAX_PRINTED_LABEL_VALUES:
-        suffix = "" if class_count in (0, len(values)) else f"/{len(values)}"
-        return f"argmax:{values.index(max(value for value in values if value is not None))}{suffix}"
+        return f"argmax:{values.index(max(value for value in values if value is not None))}"
     return ",".join("nan" if value is None else f"{value:.4g}" for value in values)
 
 
@@ -111,13 +109,12 @@ def export_samples(
     with report_errors(), ExitStack() as resources:
         if client := find_remote_node(config, url, is_installed):
             pages = client.iterate_export_pages(selection)
-            read_samples, class_lists = resources.enter_context(open_downloaded_samples(config, pages))
+            read_samples = resources.enter_context(open_downloaded_samples(config, pages))
         else:
             reader, names = resources.enter_context(_open_reader(config)), (*config.sensors, *config.tasks)
-            manifest, read_samples = resources.enter_context(reader.open_samples(selection, names))
-            class_lists = manifest.class_lists
+            read_samples = resources.enter_context(reader.open_samples(selection, names))
         file = resources.enter_context(open_output_file(output_path))
-        row_count = write_export(file, config, read_samples, class_lists)
+        row_count = write_export(file, config, read_samples)
     print(f"Wrote {row_count} samples of node {config.id} to {output_path}.")
 
 

@@ -13,7 +13,6 @@ from sheafmesh.config.schema import (
     DEFAULT_IDENTITY_FILE,
     FLEET_FORMAT_VERSION,
     MIN_FLEET_FORMAT_VERSION,
-    ClassHistory,
     EncoderDefinition,
     FleetDefinition,
     NodeConfig,
@@ -26,11 +25,6 @@ from sheafmesh.config.validation import validate_fleet, validate_node_config
 
 # The definitions that `enroll` or a rollout has replaced. The field is the time of the replacement.
 EARLIER_FLEET_FILENAME = "fleet.earlier-{}.toml"
-# The published `class_histories`: beside `node.toml` for a node that has not applied a manifest, and beside the
-# overlay those of the last trial.
-CLASS_HISTORIES_FILENAME = "class-histories.toml"
-# Beside `node.toml`: the published `class_histories`, followed by the unpublished lists that `enroll` has written.
-CLASS_DRAFTS_FILENAME = "class-drafts.toml"
 
 
 def load_fleet_definition(path: Path) -> FleetDefinition:
@@ -84,10 +78,7 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
         earlier_fleets = [convert_deployed_fleet(item, fleet_path) for item in overlay.earlier_fleets]
         table["replaced_settings"] = table.get("settings") if "settings" in overlay.node else None
         table = _add_default_values(table, overlay.default_keys)
-        table |= overlay.node | {
-            "encoder_histories": overlay.encoder_histories,
-            "class_histories": overlay.class_histories,
-        }
+        table |= overlay.node | {"encoder_histories": overlay.encoder_histories}
         table = {key: value for key, value in table.items() if value is not None}
     if fleet_table is not None:
         table["fleet"] = convert_deployed_fleet(fleet_table, fleet_path)
@@ -104,7 +95,6 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
         config,
         fleet=add_relayed_logs(config.fleet, config.sensors, directory),
         tls=tls,
-        class_histories=_load_class_histories(config, directory),
         earlier_fleets=(*earlier_fleets, *map(load_fleet_definition, earlier_paths)),
         published_fleet_count=len(earlier_fleets),
         served_digests=read_served_digests(directory / config.identity_file),
@@ -113,31 +103,6 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
         token_file=None if config.token_file is None else str(directory / config.token_file),
         validation_file=None if config.validation_file is None else str(directory / config.validation_file),
     )
-
-
-def read_class_histories(path: Path) -> dict[str, ClassHistory]:
-    """Return the histories in `path` by task, or none if it does not exist."""
-    return convert_table(read_toml(path), dict[str, ClassHistory], path) if path.exists() else {}
-
-
-def _load_class_histories(config: NodeConfig, directory: Path) -> dict[str, ClassHistory] | None:
-    """A trial gives the store its classes at once, so its histories outlast its revert and the overlay's loss."""
-    histories = dict(config.class_histories or read_class_histories(directory / CLASS_HISTORIES_FILENAME))
-    tried_path = get_overlay_path(directory / config.identity_file).with_name(CLASS_HISTORIES_FILENAME)
-    for task, tried in read_class_histories(tried_path).items():
-        known = histories.get(task, ())
-        if task not in config.fleet.tasks or tried[: len(known)] != known or tried == known:
-            continue
-        definition = config.fleet.tasks[task]
-        if definition.arguments.get("classes"):
-            histories[task] = tried
-        elif version := definition.find_index_order(known) or definition.find_index_order(tried[::-1]):
-            histories[task] = (*tried, version)  # The indices have their order from before the trial.
-    for task, drafted in read_class_histories(directory / CLASS_DRAFTS_FILENAME).items():
-        has_names = task in config.fleet.tasks and config.fleet.tasks[task].arguments.get("classes")
-        if has_names and (known := histories.get(task, ())) and drafted[: len(known)] == known:
-            histories[task] = drafted
-    return histories or None
 
 
 def _add_default_values(table: dict[str, Any], defaults: dict[str, Any]) -> dict[str, Any]:

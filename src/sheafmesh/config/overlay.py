@@ -7,7 +7,6 @@ from typing import Any
 import msgspec
 
 from sheafmesh.config.encoder_history import EncoderHistory
-from sheafmesh.config.schema import ClassHistory
 from sheafmesh.config.tables import InputError
 
 
@@ -28,7 +27,6 @@ class Overlay(msgspec.Struct, frozen=True, kw_only=True):
     node_id: str | None = None
     promoted_sensors: tuple[str, ...] | None = None
     encoder_histories: dict[str, EncoderHistory] | None = None
-    class_histories: dict[str, ClassHistory] | None = None
     earlier_fleets: tuple[dict[str, Any], ...] = ()
     awaited_file_ids: tuple[str, ...] = ()
     default_keys: dict[str, Any] = {}

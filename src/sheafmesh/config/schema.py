@@ -26,21 +26,6 @@ Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{16}\Z")]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,47}\Z")]
 
 
-class ClassVersion(Struct, frozen=True, array_like=True):
-    """A task's published list of case-folded class names. A class has the same key in all versions."""
-
-    names: tuple[str, ...]
-    keys: tuple[int, ...]
-    is_canary: bool
-
-    def index_keys(self) -> dict[str, int]:
-        """Return the keys by name."""
-        return dict(zip(self.names, self.keys, strict=True))
-
-
-ClassHistory = tuple[ClassVersion, ...]  # Oldest first.
-
-
 class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """An immutable configuration table that refuses unknown keys."""
 
@@ -131,11 +116,6 @@ class TaskDefinition(Section, frozen=True, kw_only=True):
 
     factory: str | None = None
     arguments: dict[str, Any] = {}
-
-    def find_index_order(self, history: ClassHistory) -> ClassVersion | None:
-        """Return the last stable list of `history` that has the task's `class_count`."""
-        class_count = self.arguments.get("class_count")
-        return next((item for item in history[::-1] if not item.is_canary and len(item.names) == class_count), None)
 
 
 class RelayedLog(Section, frozen=True, kw_only=True):
@@ -275,9 +255,8 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     published_fleet_count: int = 0
     # Not a key of `node.toml`: the encoders that the node has served and then replaced, from `identity.key.served`.
     served_digests: tuple[str, ...] = ()
-    # Not a key of `node.toml`: what the applied manifest says about each of the node's sensors, and each task.
+    # Not a key of `node.toml`: what the applied manifest says about each of the node's sensors.
     encoder_histories: dict[str, EncoderHistory] | None = None
-    class_histories: dict[str, ClassHistory] | None = None
     # Not a key of `node.toml`: the `settings` of the node's own file, if a manifest replaces them.
     replaced_settings: dict[str, Any] | None = None
 

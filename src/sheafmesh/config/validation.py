@@ -7,6 +7,7 @@ import time
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
+from sheafmesh.config.classes import list_class_ids
 from sheafmesh.config.schema import (
     VARIABLE_LENGTH,
     EncoderDefinition,
@@ -126,6 +127,7 @@ def validate_fleet(fleet: FleetDefinition) -> None:
     for task in fleet.tasks:
         if task in RESERVED_TASK_NAMES:
             raise InputError(f"tasks: the name {task!r} is reserved")
+    list_class_ids(fleet.tasks)
     for sensor, encoder in fleet.encoders.items():
         if sensor == "id" or sensor in fleet.tasks:
             raise InputError(f"encoders: the sensor name {sensor!r} is reserved for sample ids and labels")

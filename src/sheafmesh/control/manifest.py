@@ -18,7 +18,7 @@ import msgspec
 
 from sheafmesh.config import InputError
 from sheafmesh.config.encoder_history import EncoderHistory
-from sheafmesh.config.schema import ClassHistory, RelayedLog
+from sheafmesh.config.schema import RelayedLog
 from sheafmesh.config.site_changes import SiteChange
 from sheafmesh.control.notices import NOTICE_KEY_BYTES
 from sheafmesh.mesh.blobs import HASH_BYTES, BlobInfo, encode_blocks
@@ -118,7 +118,7 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     `histories` and `canary_histories` are by sensor, and end with the encoders of their revisions. A rollout to
     `promoted_digests` ends whatever it scores, except for a node's `expired_promotions`. `aborted_digests` are those of
     aborted canaries. A manifest without `histories` is from an earlier release, which reads only `is_promoted`.
-    `class_histories` are by task, and cover both revisions. `replaced` has the latest earlier stable revisions with
+    `replaced` has the latest earlier stable revisions with
     other encoders, oldest first, which a node with an empty disk needs while other nodes still serve one.
     """
 
@@ -133,7 +133,6 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     stable_keys: dict[str, dict[str, Any]] = {}
     histories: dict[str, EncoderHistory] = {}
     canary_histories: dict[str, EncoderHistory] = {}
-    class_histories: dict[str, ClassHistory] = {}
     promoted_digests: tuple[str, ...] = ()
     expired_promotions: dict[str, tuple[str, ...]] = {}
     replaced: tuple[FleetRevision, ...] = ()

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
+from sheafmesh.config.classes import collect_ids, format_declared_id, list_class_ids
 from sheafmesh.data import retention
 from sheafmesh.data.buffer import MAX_BUFFERED_ROWS
 from sheafmesh.data.duplicates import rank_rows
@@ -21,10 +22,8 @@ from sheafmesh.data.readings import matches_input_shape
 from sheafmesh.data.scenes import Indices, find_scenes
 from sheafmesh.data.sketches import compute_label_sketches
 from sheafmesh.data.subsampling import select_spread_indices
-from sheafmesh.storage.class_changes import unify_label_sizes
-from sheafmesh.storage.fingerprints import get_stored_class_names
 from sheafmesh.storage.reader import StoreReader
-from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, stack_samples
+from sheafmesh.storage.sample_encoding import ClassLabel, StoredSample, stack_samples
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
@@ -62,6 +61,7 @@ def load_samples_in_steps(config: NodeConfig, read_store: StoreAccess) -> Sample
     for (name, shape, expected_shape), count in Counter(loader.mismatches.values()).items():
         message = "%d stored samples have %s of shape %s, not %s: those arrays are kept but not used for training"
         logger.warning(message, count, name, shape, expected_shape)
+    _log_unlisted_labels(config, loader.unlisted_labels)
     batch = stack_samples([samples[sequence] for sequence in sorted(samples)], loader.dense_sensors)
     manifest = read_store(StoreReader.load_manifest)
     return replace(
@@ -80,6 +80,18 @@ def load_extended_samples(config: NodeConfig, store: StoreReader, sequences: lis
     return replace(stack_samples(samples, loader.dense_sensors), sequences=np.array(sequences, np.int64))
 
 
+def _log_unlisted_labels(config: NodeConfig, labels: Mapping[tuple[int, str], ClassLabel]) -> None:
+    listed_ids = {task: collect_ids(ids) for task, ids in list_class_ids(config.fleet.tasks).items()}
+    counts = Counter((task, class_id) for (_, task), label in labels.items() for class_id in label.ids)
+    for (task, class_id), count in sorted(counts.items()):
+        if class_id not in listed_ids.get(task, ()):
+            message = (
+                "%d stored samples have labels of task %s with the class id %s, which no class has: they are kept but "
+                "not used for training; if the class was renamed, declare that id in tasks.%s.arguments.class_ids"
+            )
+            logger.warning(message, count, task, format_declared_id(class_id), task)
+
+
 def _compute_probe_stride(row_count: int, fitting_count: int) -> int:
     return -(-row_count // min(4 * fitting_count, MAX_BUFFERED_ROWS))
 
@@ -91,11 +103,9 @@ class _Loader:
         self._config, self._read_store = config, read_store
         self._input_shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
         self._label_shapes = {name: (task.label_size,) for name, task in get_tasks(config).items()}
-        has_names = any(get_stored_class_names(config).values())
-        class_lists = read_store(lambda store: store.load_named_lists(config)) if has_names else {}
-        self._class_lists = {task: lists for task, lists in class_lists.items() if task in self._label_shapes}
         self.dense_sensors = {sensor for sensor, shape in self._input_shapes.items() if shape[0] != VARIABLE_LENGTH}
         self.mismatches: dict[tuple[int, str], tuple[str, tuple[int, ...], tuple[int, ...]]] = {}
+        self.unlisted_labels: dict[tuple[int, str], ClassLabel] = {}  # By sequence and task.
 
     def list_sequences(self, name: str) -> Indices:
         """Return those of the samples that may have the task or sensor `name`."""
@@ -186,23 +196,23 @@ class _Loader:
                 yield {chunk[row]: samples[row] for row in rows[labelled].tolist()}, batch.select_rows(labelled)
 
     def select_matching_arrays(self, sequence: int, sample: StoredSample) -> StoredSample:
-        """Return `sample` without the arrays that do not fit the configuration. A label of a named class is resized."""
-
-        def select_arrays(
-            arrays: Mapping[str, StoredArray], shapes: Mapping[str, tuple[int, ...]]
-        ) -> dict[str, StoredArray]:
-            selected = {}
-            for name in arrays.keys() & shapes.keys():
-                if arrays[name].shape == shapes[name] or matches_input_shape(arrays[name].shape, shapes[name]):
-                    selected[name] = arrays[name]
-                else:
-                    self.mismatches[sequence, name] = name, arrays[name].shape, shapes[name]
-            return selected
-
-        sizes = {task: self._label_shapes[task][0] for task in self._class_lists}
-        sample = unify_label_sizes(sample, sizes, self._class_lists) if sizes else sample
-        inputs = select_arrays(sample.inputs, self._input_shapes)
-        return StoredSample(inputs, select_arrays(sample.labels, self._label_shapes) if inputs else {})
+        """Return `sample` without the arrays that do not fit the configuration."""
+        matching = StoredSample({}, {})
+        for sensor in sample.inputs.keys() & self._input_shapes.keys():
+            reading, shape = sample.inputs[sensor], self._input_shapes[sensor]
+            if reading.shape == shape or matches_input_shape(reading.shape, shape):
+                matching.inputs[sensor] = reading
+            else:
+                self.mismatches[sequence, sensor] = sensor, reading.shape, shape
+        for task in sample.labels.keys() & self._label_shapes.keys() if matching.inputs else ():
+            label, shape = sample.labels[task], self._label_shapes[task]
+            if isinstance(label, ClassLabel):
+                self.unlisted_labels[sequence, task] = label
+            elif label.shape == shape:
+                matching.labels[task] = label
+            else:
+                self.mismatches[sequence, task] = task, label.shape, shape
+        return matching
 
 
 class _Capacity:

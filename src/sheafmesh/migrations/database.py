@@ -13,6 +13,7 @@ import msgspec
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import matches_input_shape
+from sheafmesh.migrations.class_ids import record_class_ids
 from sheafmesh.migrations.early_databases import convert_early_database
 from sheafmesh.storage import schema
 from sheafmesh.storage.disk import DiskStore
@@ -23,14 +24,9 @@ from sheafmesh.storage.types import Readings
 _MAX_READING_COUNT, _MAX_READING_BYTES = 8192, 2**24
 
 
-def open_store(
-    config: NodeConfig, lock_descriptor: int | None = None, corrections_path: Path | None = None
-) -> DiskStore:
-    """Open the node's store for writing, and migrate its database if an earlier release wrote it.
-
-    With `corrections_path`, raise `InputError` for an ambiguous change of classes that this file does not explain.
-    """
-    return DiskStore(config, partial(migrate_database, config), lock_descriptor, corrections_path)
+def open_store(config: NodeConfig, lock_descriptor: int | None = None) -> DiskStore:
+    """Open the node's store for writing, and migrate its database if an earlier release wrote it."""
+    return DiskStore(config, partial(migrate_database, config), lock_descriptor)
 
 
 def open_store_reader(config: NodeConfig) -> StoreReader:
@@ -77,6 +73,7 @@ def migrate_database(
     Until that commits, the table `manifest` has the earlier version's row, with the fields that `manifest` lacks.
     """
     (version,) = connection.execute("PRAGMA user_version").fetchone()
+    record_class_ids(config, connection, manifest, version)
     if version < 5:
         convert_early_database(config, connection, manifest, version, may_move_samples)
     connection.execute(f"PRAGMA user_version = {schema.FORMAT_VERSION}")

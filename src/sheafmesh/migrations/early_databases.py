@@ -20,18 +20,15 @@ from pathlib import Path
 
 import msgspec
 
-from sheafmesh.config import NodeConfig, TaskDefinition
+from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import update_class_lists
 from sheafmesh.storage.errors import CorruptStorageError
 from sheafmesh.storage.fingerprints import (
     MISSING_LABEL,
     LabelHash,
     Layout,
-    get_class_names,
     hash_bytes,
     hash_values,
-    list_class_names,
 )
 from sheafmesh.storage.sample_encoding import StoredSample, decode_sample
 from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
@@ -66,10 +63,6 @@ class _OldHistory(msgspec.Struct, array_like=True):
     eviction_index: int | None
     is_legacy: bool = False
     alias_hash: int | None = None
-
-
-class _StoredDefinition(msgspec.Struct):
-    tasks: dict[str, TaskDefinition]
 
 
 def convert_early_database(
@@ -135,7 +128,7 @@ class _SampleMigration:
         if moves_samples:
             self._move_samples()
         if self._version < 4:
-            self._create_histories(self._record_classes())
+            self._create_histories()
         self._convert_tombstones()
         self._manifest.indexed_sequence = self._manifest.last_sequence
         if self._version < 4:
@@ -170,20 +163,6 @@ class _SampleMigration:
         history.id_hash, history.eviction_index = id_hash, eviction_index
         self._histories.save_history(history)
 
-    def _record_classes(self) -> dict[str, tuple[str, ...]]:
-        """Record the classes of the last commit's model, and return the keys of those that have changed since."""
-        class_lists, class_names = self._manifest.class_lists, get_class_names(self._config)
-        class_keys: dict[str, tuple[str, ...]] = dict.fromkeys(class_names, ())
-        for row in self._execute("SELECT key, checksum, value FROM records WHERE key = 'definition'"):
-            definition = msgspec.msgpack.decode(schema.verify_row("records", *row), type=_StoredDefinition)
-            for task, names in list_class_names(definition.tasks).items():
-                if names:
-                    update_class_lists(class_lists.setdefault(task, []), names)
-                    if len(class_names.get(task, ())) not in (0, len(names)):
-                        update_class_lists(changed_lists := list(class_lists[task]), class_names[task])
-                        class_keys[task] = changed_lists[-1].keys
-        return class_keys
-
     def _move_samples(self) -> None:
         """Move one row at a time, so that the new table reuses the pages of the old one."""
         time_column = "arrival_time" if self._version > 1 else "0.0"
@@ -195,23 +174,19 @@ class _SampleMigration:
             names = schema.encode_array_names(sample)
             self._execute(schema.INSERT_SAMPLE, (sequence, sample_id, arrival_time, names, checksum, value))
 
-    def _create_histories(self, class_keys: dict[str, tuple[str, ...]]) -> None:
+    def _create_histories(self) -> None:
         query = "SELECT rowid, arrival_time, id, checksum, value FROM samples ORDER BY rowid"
         for sequence, arrival_time, sample_id, checksum, value in self._execute(query):
             self._id_formats.add(_find_id_format(sample_id))
             history = SampleHistory(sequence, arrival_time, has_unknown_id=bool(_DERIVED_ID.fullmatch(sample_id)))
             self._manifest.has_unknown_ids |= history.has_unknown_id
             sample = decode_sample(schema.verify_row("samples", sample_id, checksum, value))
-            self._create_history(history, sample, class_keys)
+            self._create_history(history, sample)
 
-    def _create_history(
-        self, history: SampleHistory, sample: StoredSample, class_keys: dict[str, tuple[str, ...]]
-    ) -> None:
-        """Hash a label by its indices, unless it has the size of its task's `class_keys`."""
+    def _create_history(self, history: SampleHistory, sample: StoredSample) -> None:
         sizes = {task: label.shape[0] for task, label in sample.labels.items()}
-        keys = {task: keys if len(keys) == sizes.get(task) else () for task, keys in class_keys.items()}
         history.is_rounded = self._manifest.has_rounded_readings and not history.arrival_time
-        history.add_row(Layout(sample.inputs, sizes, keys).compute_fingerprint(sample, history.is_rounded))
+        history.add_row(Layout(sample.inputs, sizes).compute_fingerprint(sample, history.is_rounded))
         self._histories.save_history(history)
         self._histories.index_readings(history, self._manifest.sensor_sets)
         self._manifest.last_sequence = history.sequence

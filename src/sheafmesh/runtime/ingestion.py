@@ -209,7 +209,7 @@ def open_node(
         if not may_create and not (path := Path(config.data_directory, DATABASE_FILENAME)).exists():
             raise StorageError(f"{path} does not exist, and no node answers at {config.http_address}")
         try:
-            store = open_store(config, corrections_path=corrections_path)
+            store = open_store(config)
         except DirectoryLockedError as lock_error:
             try:
                 client = connect_verified(config)

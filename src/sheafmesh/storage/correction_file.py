@@ -14,6 +14,7 @@ import sqlite3
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -22,10 +23,9 @@ from sheafmesh.storage.errors import CorruptStorageError
 from sheafmesh.storage.files import create_missing_file, disable_copy_on_write
 from sheafmesh.storage.reader import connect_database
 from sheafmesh.storage.reference_rows import ReferenceReading
-from sheafmesh.storage.sample_encoding import StoredArray
+from sheafmesh.storage.sample_encoding import StoredLabel
 from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.scrubbing import scrub_table
-from sheafmesh.storage.types import ClassList
 
 logger = logging.getLogger(__name__)
 
@@ -40,8 +40,6 @@ _REPLACE_RECORD = "REPLACE INTO corrections VALUES (?, ?, ?, ?, ?)"
 _SELECT_RECORD = "SELECT rowid, checksum, value FROM corrections WHERE rowid = ?"
 # The fields of the manifest without which an empty store cannot compare rows with the records' hashes.
 HASH_PARAMETERS = (
-    "class_lists",
-    "class_key_id",
     "digest_layouts",
     "digest_label_sizes",
     "id_formats",
@@ -50,22 +48,21 @@ HASH_PARAMETERS = (
 
 
 class Correction(msgspec.Struct, array_like=True):
-    """A deleted sample, or a relabelled or restored one with its `labels` and their `classes`.
+    """A deleted sample, or a relabelled or restored one with its `labels`.
 
     `name_hash` is the name of the sample's source, if that was the latest source of its name. With
     `has_unique_readings`, it is a row without a given id, and its store had no other sample with its readings.
-    One record of each source has its `reference_readings`. `write_corrections` sets `class_key_id`.
+    One record of each source has its `reference_readings`.
     """
 
     id_hash: int
     history: SampleHistory
     name_hash: int | None = None
     has_unique_readings: bool = False
-    labels: dict[str, StoredArray] = {}
-    classes: dict[str, ClassList] = {}
+    labels: dict[str, StoredLabel] = {}
+    classes: dict[str, Any] = {}  # Only in a record of format version 5.
     reference_readings: list[ReferenceReading] = []
     removed_sensors: list[str] = []  # The sample was restored without their readings.
-    class_key_id: int = 0
 
     def list_id_hashes(self) -> list[int]:
         """Return the hashes of all keys of the sample, that of its id first."""
@@ -155,7 +152,6 @@ class CorrectionFile:
                 connection.execute(statement)
             connection.executemany(_REPLACE_RECORD, self._kept_rows.values())
             for item in corrections:
-                item.class_key_id = manifest.class_key_id
                 if not item.history.lineage:
                     item.history.lineage, item.history.correction_version = manifest.get_latest_lineage(), version
                     item.history.has_assigned_lineage = True

@@ -9,18 +9,17 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from functools import cached_property
 from itertools import islice
 
-import numpy as np
 from msgspec.structs import replace
 
 from sheafmesh.storage import schema
 from sheafmesh.storage.correction_file import Correction
-from sheafmesh.storage.fingerprints import ClassNames, Fingerprint, hash_bytes, hash_values
+from sheafmesh.storage.fingerprints import Fingerprint, hash_bytes, hash_values
+from sheafmesh.storage.label_codec import LabelCodec
 from sheafmesh.storage.reference_rows import list_reference_readings, save_reference_readings
-from sheafmesh.storage.sample_encoding import StoredArray, decode_sample
+from sheafmesh.storage.sample_encoding import decode_sample
 from sheafmesh.storage.sample_history import SampleHistory, hash_timestamp
 from sheafmesh.storage.sample_ids import NO_SOURCE, is_digest_id
 from sheafmesh.storage.sample_writer import SampleWriter
-from sheafmesh.storage.types import ClassList
 
 # Bounds the cost of a record. A sample whose readings recur more often has `is_ambiguous`, whatever its labels.
 MAX_EQUAL_SAMPLE_COUNT = 32
@@ -29,7 +28,7 @@ MAX_EQUAL_SAMPLE_COUNT = 32
 class CorrectionWriter(SampleWriter):
     """Applying a record twice has the effect of applying it once."""
 
-    def iterate_corrections(self, first_sequence: int, last_sequence: int) -> Iterator[Correction]:
+    def iterate_corrections(self, first_sequence: int, last_sequence: int, codec: LabelCodec) -> Iterator[Correction]:
         """Yield a record for each sample in the range that is deleted, or is stored and has been corrected."""
         histories = [
             history
@@ -60,20 +59,10 @@ class CorrectionWriter(SampleWriter):
                 )
             elif not self._is_pending(history):  # Its removal writes its record.
                 sample_id, value = schema.load_sample_row(self._connection, history.sequence)
-                inputs, labels = decode_sample(value)
+                inputs, labels = codec.decode_sample(value)
                 removed_sensors = [name for name, item in history.inputs.items() if item and name not in inputs]
-                classes = {
-                    task: item
-                    for task, label in labels.items()
-                    for item in self._manifest.class_lists.get(task, ())
-                    if label.shape == (len(item.names),)
-                }
-                for task in (
-                    (history.labels.keys() & self._manifest.class_lists.keys()) - classes.keys() - labels.keys()
-                ):
-                    classes[task] = self._manifest.class_lists[task][-1]  # For the hashes of a removed label.
                 id_hash, readings = hash_bytes(sample_id.encode()), references.pop(history.source_id, [])
-                yield Correction(id_hash, history, name_hash, is_unique, labels, classes, readings, removed_sensors)
+                yield Correction(id_hash, history, name_hash, is_unique, labels, {}, readings, removed_sensors)
 
     def save_lineages(self, records: Iterable[SampleHistory]) -> None:
         """Give the histories the lineage and the version that `write_corrections` has assigned to their `records`."""
@@ -95,7 +84,7 @@ class CorrectionWriter(SampleWriter):
         self,
         corrections: Iterable[Correction],
         sequences: Mapping[int, int],
-        class_names: ClassNames,
+        codec: LabelCodec,
         incomparable_tasks: Collection[str],
         file_versions: Mapping[int, int],
         imports_absent: bool,
@@ -116,7 +105,7 @@ class CorrectionWriter(SampleWriter):
             manifest.has_rounded_readings |= item.history.is_rounded
             history = self._find_sample(item, sequences, incomparable_tasks)
             if history and not history.eviction_index and not self._is_superseded(item.history, history):
-                self._correct_sample(history, item, class_names, _is_later(history, item.history, file_versions))
+                self._correct_sample(history, item, codec, _is_later(history, item.history, file_versions))
             if imports_absent:
                 self._import_if_absent(history, item)
         manifest.correction_version, manifest.unsaved_corrections = unsaved
@@ -134,7 +123,7 @@ class CorrectionWriter(SampleWriter):
         source_id, readings = correction.history.source_id, correction.reference_readings
         save_reference_readings(self._histories, source_id, readings, self._manifest.last_sequence)
 
-    def correct_added_sample(self, history: SampleHistory, correction: Correction, class_names: ClassNames) -> bool:
+    def correct_added_sample(self, history: SampleHistory, correction: Correction, codec: LabelCodec) -> bool:
         """Give a sample that had `is_missing` the labels of its record, and return whether any has changed.
 
         A label that replaces the one of the sample's earlier row is the user's own correction, and stays.
@@ -146,7 +135,7 @@ class CorrectionWriter(SampleWriter):
             or not any(label.size for label in correction.history.labels.get(task, ()))
             or correction.history.has_label(task, history.list_labels(task)[-1])
         ]
-        return self._replace_labels(history, correction, tasks, class_names, is_withdrawal=False)
+        return self._replace_labels(history, correction, tasks, codec, is_withdrawal=False)
 
     def _is_pending(self, history: SampleHistory) -> bool:
         return bool(self._execute("SELECT 1 FROM pending_deletions WHERE rowid = ?", (history.sequence,)).fetchone())
@@ -251,7 +240,7 @@ class CorrectionWriter(SampleWriter):
         return history.corrections != record.corrections or state > (record.is_restored, record.is_deleted)
 
     def _correct_sample(
-        self, history: SampleHistory, correction: Correction, class_names: ClassNames, is_later: bool
+        self, history: SampleHistory, correction: Correction, codec: LabelCodec, is_later: bool
     ) -> None:
         """The sample keeps a deletion that no restoration has followed, and its own corrections if it `is_later`."""
         record = correction.history
@@ -279,7 +268,7 @@ class CorrectionWriter(SampleWriter):
             self._remove_readings(history, correction.removed_sensors)
             tasks = [*correction.labels, *filter(record.list_labels, {*history.labels, *history.corrections})]
             tasks = [task for task in tasks if task not in own_tasks]
-            self._replace_labels(history, correction, tasks, class_names, is_withdrawal=True)
+            self._replace_labels(history, correction, tasks, codec, is_withdrawal=True)
             history = self._histories.load_history(history.sequence)
             for task in set(tasks) - correction.labels.keys() - record.corrections.keys():
                 history.corrections.pop(task, None)  # It was restored without that label, which a row may add again.
@@ -302,48 +291,14 @@ class CorrectionWriter(SampleWriter):
         history: SampleHistory,
         correction: Correction,
         tasks: Iterable[str],
-        class_names: ClassNames,
+        codec: LabelCodec,
         is_withdrawal: bool,
     ) -> bool:
-        labels = {task: self._convert_label(correction, task) for task in tasks}
-        class_names = dict(class_names)
-        for task in labels.keys() & correction.labels.keys() & correction.classes.keys():
-            if labels[task] is None and (converted := self._convert_to_earlier_list(correction, task)):
-                labels[task], class_names[task] = converted
+        labels = {task: correction.labels.get(task) for task in tasks}
         _merge_labels(history, correction.history, labels.keys() & correction.history.corrections.keys())
         self._histories.save_history(history)
         sample_id = schema.load_sample_row(self._connection, history.sequence)[0]
-        return self.relabel_sample(sample_id, labels, class_names, is_withdrawal)
-
-    def _convert_label(self, correction: Correction, task: str) -> StoredArray | None:
-        """Return the record's label in the present order of the classes, or None if its meaning is unknown."""
-        label, old = correction.labels.get(task), correction.classes.get(task)
-        if label is None or not self._manifest.class_lists.get(task):
-            return label
-        current = self._manifest.class_lists[task][-1]
-        if old is None:  # The record is older than the names, so its order is that of the first list of its size.
-            if label.shape != (len(current.keys),):
-                return label
-            old = ClassList(("",) * len(current.keys), current.first_keys, current.first_keys)
-        values = np.zeros(len(current.names), "<f4")
-        for name, key, value in zip(old.names, old.keys, label.decode_values(), strict=True):
-            if name in current.names:
-                values[current.names.index(name)] = value
-            elif key in current.keys and current.names[current.keys.index(key)] not in old.names:  # It is renamed.
-                values[current.keys.index(key)] = value
-            elif value:
-                return None
-        return StoredArray(values.shape, values.tobytes())
-
-    def _convert_to_earlier_list(self, correction: Correction, task: str) -> tuple[StoredArray, tuple[str, ...]] | None:
-        """Return a label of a removed class in the latest stored list that has its classes, and that list's keys."""
-        old, class_lists = correction.classes[task], self._manifest.class_lists[task]
-        current_keys = dict(zip(class_lists[-1].names, class_lists[-1].keys, strict=True))
-        entries = zip(old.names, old.keys, correction.labels[task].decode_values(), strict=True)
-        values = {current_keys.get(name, key): value for name, key, value in entries if value}
-        for keys in (item.keys for item in reversed(class_lists) if values.keys() <= set(item.keys)):
-            return StoredArray((len(keys),), np.array([values.get(key, 0) for key in keys], "<f4").tobytes()), keys
-        return None
+        return self.relabel_sample(sample_id, labels, codec, is_withdrawal)
 
     def _import_history(self, correction: Correction) -> None:
         """Remember a sample that the store lacks, with its other keys and the name of its source."""

@@ -8,7 +8,6 @@ Only opening the database, the commits of a node that does not serve yet, and de
 needs it.
 
 If the disk refuses the writes that opening needs, the store is read-only, and each write first tries to open it again.
-The same holds for the rewriting of labels whose classes have been reordered.
 
 SQLite overwrites deleted rows with zeros, but keeps copies in the write-ahead log until that is emptied, and now and
 then in the unused middle of a page that a row has left (`scrubbing.py`). A deletion ends only once both are erased.
@@ -27,10 +26,8 @@ from functools import partial
 from itertools import islice
 from pathlib import Path
 
-from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import align_new_keys, is_ambiguous_change, list_class_keys
-from sheafmesh.storage.correction_classes import ClassTranslator, list_class_replacements
 from sheafmesh.storage.correction_file import HASH_PARAMETERS, Correction, CorrectionFile
 from sheafmesh.storage.correction_writer import CorrectionWriter
 from sheafmesh.storage.errors import (
@@ -47,7 +44,6 @@ from sheafmesh.storage.files import (
     lock_data_directory,
     sync_path,
 )
-from sheafmesh.storage.fingerprints import get_class_names, get_stored_class_names
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import (
     BUSY_TIMEOUT_SECONDS,
@@ -61,7 +57,7 @@ from sheafmesh.storage.reserve import STEP_BYTES, Reserve, ResultT
 from sheafmesh.storage.sample_history import HistoryTable
 from sheafmesh.storage.scrubbing import scrub_table
 from sheafmesh.storage.store import Store
-from sheafmesh.storage.types import ClassList, Commit, SampleSelection
+from sheafmesh.storage.types import Commit, SampleSelection
 from sheafmesh.storage.watermark import WATERMARK_FILENAME, read_watermark, write_watermark
 from sheafmesh.storage.write_ahead_log import INDEX_BYTES, WriteAheadLog
 
@@ -93,12 +89,10 @@ class DiskStore(Store):
         config: NodeConfig,
         migrate: schema.Migration = refuse_migration,
         lock_descriptor: int | None = None,
-        corrections_path: Path | None = None,
     ) -> None:
         self._path = Path(config.data_directory).resolve() / schema.DATABASE_FILENAME
         self._config, self._lineage = config, secrets.randbits(63)
         self._corrections: CorrectionFile | None = None
-        self._unadopted_config: NodeConfig | None = None
         self._has_committed = self._has_failed_commit = self._uses_reserve = self._is_writable = False
         with ExitStack() as cleanup:
             with schema.translate_errors(str(self._path)):
@@ -118,7 +112,7 @@ class DiskStore(Store):
             except StorageError as error:
                 self._open_read_only()
                 logger.warning("the database is read-only until the disk accepts a write: %s", error)
-            super().__init__(self._connection, str(self._path), dict.fromkeys(get_class_names(config), ()))
+            super().__init__(self._connection, str(self._path))
             with schema.translate_errors(self._location):
                 self._check_structure(reads_values=self._stored_version != schema.FORMAT_VERSION)
             self.check_manifest(watermark, config)
@@ -130,15 +124,7 @@ class DiskStore(Store):
             with self._begin_transaction() as manifest:
                 self._check_totals()
                 self._check_sample_count(manifest)
-            if corrections_path:
-                self._verify_class_changes(corrections_path)
-            self._unadopted_config, self._initial_class_lists = config, self.manifest.class_lists
-            try:
-                self._adopt_classes()
-            except CorruptStorageError:
-                raise
-            except StorageError as error:
-                logger.warning("the stored labels keep their order until the disk accepts a write: %s", error)
+            self.set_classes(config)
             if self.manifest.needs_vacuum:
                 self._vacuum_database()
             self._cleanup = cleanup.pop_all()
@@ -158,47 +144,15 @@ class DiskStore(Store):
         self._has_committed = True
         self._reserve.cover_commit(commit_bytes)
 
-    def _verify_class_changes(self, corrections_path: Path) -> None:
-        """Raise `InputError` if the store may have missed changes of classes that no history or header records."""
-        for task, names in get_class_names(self._config).items():
-            class_lists = self.manifest.class_lists.get(task)
-            if not (names and class_lists and self.manifest.sample_count and is_ambiguous_change(class_lists, names)):
-                continue
-            file = CorrectionFile(corrections_path, self.manifest.owner, self._path)
-            has_header = file.version and file.parameters.class_key_id == self.manifest.class_key_id
-            if not (has_header or task in (self._config.class_histories or {})):
-                raise InputError(
-                    f"tasks.{task}.arguments.classes: the labels in {self._path.parent} have the classes "
-                    f"{list(class_lists[-1].names)}, and {list(names)} may rename or replace them; start the node once "
-                    "with each list in between, and rename a class only at its index"
-                )
-
-    def _adopt_classes(self) -> None:
-        """Give the labels the configured order. While that fails, reads convert them and every write is refused."""
-        if (config := self._unadopted_config) is None:
-            return
-        self._unadopted_config, uses_reserve = None, self._uses_reserve
-        try:
-            class_names = get_stored_class_names(config)
-            self._write_with_reserve(partial(self._apply_class_names, class_names, config.class_histories))
-        except StorageError:
-            self._unadopted_config = config
-            self.set_class_order(config, self.manifest)
-            raise
-        finally:
-            self._uses_reserve = uses_reserve
-        self._permutations, self._class_lists = {}, {}
-
     def _prepare_comparison(self) -> None:
-        """The hashes of labels depend on the adopted classes, and a row may be a sample of a postponed record."""
-        self._adopt_classes()
+        """A row may be a sample of a postponed record."""
         if (versions := self.manifest.postponed_lineage_versions) is None:
             return
         if self._corrections and self._corrections.version and not self._corrections.is_deleted:
             for step in self._iterate_steps(self._corrections, versions):
                 with self._begin_write() as manifest:
                     writer = CorrectionWriter(self._connection, manifest)
-                    writer.import_absent_samples(step, writer.map_id_hashes(), self._class_names.keys())
+                    writer.import_absent_samples(step, writer.map_id_hashes(), self._label_codec.columns.keys())
         self._update_manifest(postponed_lineage_versions=None)
 
     def _resize_log(self, round_bytes: int) -> None:
@@ -271,15 +225,9 @@ class DiskStore(Store):
             self._import_corrections(file)
         self._corrections = file
         is_file_old = not (file.parameters.has_corrections_of(initial) or self.manifest.unsaved_corrections)
-        # Without a task's first list of classes, a wiped store would give the records' class indices another meaning.
-        is_file_old |= bool(file.version and self.manifest.class_lists.keys() - file.parameters.class_lists.keys())
         if is_file_old or (initial.withdrawn_sample_count and not (file.version and initial.correction_version)):
             with suppress(StorageError):  # The next start tries again.
                 self._invalidate_records()
-        elif list_class_keys(self.manifest.class_lists) - list_class_keys(file.parameters.class_lists):
-            # A store that follows a wipe must number the classes as this one's backups do.
-            with suppress(StorageError), self._begin_write() as manifest:
-                manifest.record_correction(0, 0)  # No sample has that sequence, so only the header is written.
 
     def _recover_lineage(self, file: CorrectionFile) -> None:
         """Release 0.5.0 drops `lineage_versions`, and corrects without the file. Its store then replaces the file."""
@@ -298,26 +246,10 @@ class DiskStore(Store):
         self._write_with_reserve(partial(self._update_manifest, has_absent_corrections=bool(absent), **fields))
 
     def _import_corrections(self, file: CorrectionFile) -> None:
-        initial, class_lists = self.manifest, file.parameters.class_lists
-        has_own_corrections = not file.parameters.has_corrections_of(initial)
+        initial = self.manifest
         if not initial.last_sequence:
             parameters = {name: getattr(file.parameters, name) for name in HASH_PARAMETERS}
             self._write_with_reserve(partial(self._update_manifest, **parameters))
-        elif class_lists:
-            self._write_with_reserve(partial(self._take_class_keys, class_lists))
-            if has_own_corrections:  # Each store may have given a key to another new class.
-                self._write_with_reserve(partial(self._update_manifest, class_key_id=self._lineage))
-            elif initial.class_key_id == file.parameters.class_key_id:
-                self._take_class_lists(class_lists)
-            else:  # Labels without a list have the first order that the node has recorded since.
-                self._take_class_lists(
-                    {task: lists for task, lists in class_lists.items() if not self._initial_class_lists.get(task)}
-                )
-        self._unadopted_config = self._config
-        self._adopt_classes()
-        keys, file_keys = (list_class_keys(item.class_lists) for item in (self.manifest, file.parameters))
-        named_classes = {(task, name) for task, name, _ in keys}
-        other_tasks = {task for task, name, _ in file_keys - keys if (task, name) in named_classes}
         with self._begin_transaction() as manifest:
             sequences = CorrectionWriter(self._connection, manifest).map_id_hashes()
         is_disk_full, file_versions = False, file.parameters.lineage_versions
@@ -325,7 +257,7 @@ class DiskStore(Store):
         def apply_records(records: Sequence[Correction]) -> None:
             with self._begin_write() as manifest:
                 CorrectionWriter(self._connection, manifest).apply_corrections(
-                    records, sequences, self._class_names, other_tasks, file_versions, imports_absent=not is_disk_full
+                    records, sequences, self._label_codec, (), file_versions, imports_absent=not is_disk_full
                 )
 
         def finish_import() -> None:
@@ -336,8 +268,7 @@ class DiskStore(Store):
                     manifest.postponed_lineage_versions = initial.lineage_versions
                 if counts := file.parameters.withdrawal_offsets:  # Else an earlier release wrote the file.
                     manifest.continue_withdrawals(counts)
-                # A deleted sample's record has the keys of the file's header, which the next write replaces.
-                if is_file_incomplete or (class_lists and manifest.class_key_id != file.parameters.class_key_id):
+                if is_file_incomplete:
                     manifest.record_correction(1, manifest.last_sequence)
 
         small_row_count = math.ceil(MIN_STEP_FRACTION * CORRECTION_STEP_ROW_COUNT)
@@ -353,39 +284,10 @@ class DiskStore(Store):
         self._write_with_reserve(finish_import)
 
     def _iterate_steps(self, file: CorrectionFile, lineage_versions: Mapping[int, int]) -> Iterator[list[Correction]]:
-        """Yield the records above `lineage_versions` in the store's classes, as many at a time as one step writes."""
-        translator = ClassTranslator(self.manifest, self._config.class_histories or {}, file.parameters.class_lists)
-        corrections = map(translator.convert_record, file.iterate_corrections(lineage_versions))
+        """Yield the records above `lineage_versions`, as many at a time as one step writes."""
+        corrections = file.iterate_corrections(lineage_versions)
         while step := list(islice(corrections, CORRECTION_STEP_ROW_COUNT)):
             yield step
-
-    def _take_class_lists(self, class_lists: Mapping[str, list[ClassList]]) -> None:
-        """Follow the changes of classes that the store's successor has seen, in place of the inferred ones."""
-
-        def replace_lists(task: str, lists: list[ClassList], permutation: list[int]) -> None:
-            with self._begin_write() as manifest:
-                manifest.class_lists[task] = lists
-                manifest.pending_permutations = {task: permutation} if permutation else {}
-
-        for task, later_lists in class_lists.items():
-            initial_lists, own_lists = self._initial_class_lists.get(task, ()), self.manifest.class_lists.get(task, ())
-            for replacement in list_class_replacements(initial_lists, own_lists, later_lists):
-                self._write_with_reserve(partial(replace_lists, task, *replacement))
-                self._finish_permutations()
-
-    def _take_class_keys(self, class_lists: Mapping[str, list[ClassList]]) -> None:
-        """Give the classes that no stored hash depends on the keys of `class_lists`, which the records' hashes use."""
-        with self._begin_write() as manifest:
-            columns = self._connection.execute("SELECT DISTINCT array_names FROM samples").fetchall()
-            try:
-                stored_names = {name for (column,) in columns for name in schema.decode_array_names(column)}
-            except CorruptStorageError:  # A migrated row may have any array.
-                stored_names = set(class_lists)
-            for task, lists in class_lists.items():
-                if initial_lists := self._initial_class_lists.get(task):
-                    manifest.class_lists[task] = align_new_keys(manifest.class_lists[task], initial_lists, lists)
-                elif task not in stored_names:
-                    manifest.class_lists[task] = list(lists)
 
     def _correct_added_samples(self, manifest: schema.Manifest, sequences: Sequence[int]) -> bool:
         if self._corrections is None or not sequences:
@@ -393,9 +295,8 @@ class DiskStore(Store):
         writer, table = CorrectionWriter(self._connection, manifest), HistoryTable(self._connection)
         stored = {item.get_record_id(): item for item in map(table.load_history, sequences) if item.id_hash is None}
         records = self._corrections.load_corrections(stored)
-        translator = ClassTranslator(manifest, self._config.class_histories or {}, {})
-        corrections = ((key, translator.convert_record(item)) for key, item in records.items())
-        return sum(writer.correct_added_sample(stored[key], item, self._class_names) for key, item in corrections) > 0
+        corrections = records.items()
+        return sum(writer.correct_added_sample(stored[key], item, self._label_codec) for key, item in corrections) > 0
 
     def save_corrections(self) -> bool:
         """Copy some corrections to their file. Return False if none is left, or if a full disk postpones them."""
@@ -407,7 +308,9 @@ class DiskStore(Store):
         (first, last), *ranges = self.manifest.unsaved_corrections
         stop = min(first + CORRECTION_STEP_ROW_COUNT, last + 1)
         with self._begin_transaction() as manifest:
-            corrections = list(CorrectionWriter(self._connection, manifest).iterate_corrections(first, stop - 1))
+            corrections = list(
+                CorrectionWriter(self._connection, manifest).iterate_corrections(first, stop - 1, self._label_codec)
+            )
         unversioned = [item.history for item in corrections if not item.history.lineage]
         write = partial(self._corrections.write_corrections, corrections, manifest)
         try:  # The file keeps the space that it takes, and a start needs the reserve.
@@ -439,7 +342,9 @@ class DiskStore(Store):
                 item
                 for first, last in manifest.unsaved_corrections
                 for start in range(first, last + 1, CORRECTION_STEP_ROW_COUNT)
-                for item in writer.iterate_corrections(start, min(start + CORRECTION_STEP_ROW_COUNT - 1, last))
+                for item in writer.iterate_corrections(
+                    start, min(start + CORRECTION_STEP_ROW_COUNT - 1, last), self._label_codec
+                )
             )
             outdated = []
             while step := {item.history.get_record_id(): item for item in islice(unsaved, CORRECTION_STEP_ROW_COUNT)}:
@@ -665,7 +570,6 @@ class DiskStore(Store):
             initial_versions, manifest.writer_lineage = manifest.lineage_versions, self._lineage
             manifest.writer_unix_microseconds = time.time_ns() // 1000
             yield manifest
-            manifest.class_key_id = manifest.class_key_id or self._lineage
             if manifest.correction_version > max(manifest.lineage_versions.values(), default=0):
                 manifest.add_lineage_versions({self._lineage: manifest.correction_version})
             if manifest.lineage_versions != initial_versions:
@@ -677,7 +581,6 @@ class DiskStore(Store):
         self._discard_failed_commit()  # No read may return a state that a restart would contradict.
         if mode == "IMMEDIATE":
             self._ensure_writable()
-            self._adopt_classes()
         try:
             with super()._begin_transaction(mode) as manifest:
                 yield manifest

@@ -8,12 +8,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from sheafmesh.config import NodeConfig, TaskDefinition
-from sheafmesh.storage.sample_encoding import StoredArray, StoredSample
-from sheafmesh.storage.types import Readings
-
-# For each task whose label has one value per class, the names of the classes, or none if they only have indices.
-ClassNames = Mapping[str, tuple[str, ...]]
+from sheafmesh.storage.sample_encoding import ClassLabel, StoredArray, StoredLabel, StoredSample
 
 
 class LabelHash(NamedTuple):
@@ -37,29 +32,6 @@ class Fingerprint(NamedTuple):
     labels: dict[str, LabelHash]
 
 
-def get_class_names(config: NodeConfig) -> ClassNames:
-    """Return the `ClassNames` of the fleet's tasks."""
-    return list_class_names(config.fleet.tasks)
-
-
-def get_stored_class_names(config: NodeConfig) -> ClassNames:
-    """Return the `ClassNames` in whose order labels are stored. A task without names has those last published."""
-    class_names = dict(get_class_names(config))
-    for task, history in (config.class_histories or {}).items():
-        if class_names.get(task) == () and (version := config.fleet.tasks[task].find_index_order(history)):
-            class_names[task] = version.names
-    return class_names
-
-
-def list_class_names(tasks: Mapping[str, TaskDefinition]) -> ClassNames:
-    """Return the `ClassNames` of `tasks`."""
-    return {
-        name: tuple(str(item).casefold() for item in task.arguments.get("classes", ()))
-        for name, task in tasks.items()
-        if (task.factory or name).lower() in ("beam", "classification")
-    }
-
-
 def hash_bytes(data: bytes) -> int:
     """Return a hash that fits an SQLite integer."""
     return int.from_bytes(hashlib.blake2b(data, digest_size=8).digest(), signed=True)
@@ -81,26 +53,16 @@ def _hash_in_float32(name: str, array: StoredArray) -> int:
 
 
 @lru_cache(256)
-def hash_label(label: StoredArray | None, classes: tuple[str, ...] | None) -> LabelHash:
-    """Return the hashes of `label`. `classes` are the keys of `class_changes.py`, or empty if they are the indices."""
+def hash_label(label: StoredLabel | None, has_indices: bool) -> LabelHash:
+    """Return the hashes of `label`. With `has_indices`, a vector has one value for each beam."""
     if label is None:
         return MISSING_LABEL
-    size = label.shape[0]
-    if classes is None:
-        return LabelHash(size, hash_bytes(label.data), NO_CLASSES)
-    data = order_by_class_keys(label, classes).tobytes()
-    class_hash = hash_bytes(data.rstrip(b"\0"))  # Independent of the order and the number of the classes.
-    return LabelHash(size, class_hash, class_hash)
-
-
-def order_by_class_keys(label: StoredArray, class_keys: tuple[str, ...]) -> Readings:
-    """Return the values of `label`, each at the index that is its class's key."""
-    if len(class_keys) < label.shape[0]:
-        return label.decode_values()
-    keys = list(map(int, class_keys[: label.shape[0]]))
-    values = np.zeros(max(keys) + 1, "<f4")
-    values[keys] = label.decode_values()
-    return values
+    if isinstance(label, ClassLabel):
+        return LabelHash(1, hash_values(label), hash_values(label))
+    if not has_indices:
+        return LabelHash(label.shape[0], hash_bytes(label.data), NO_CLASSES)
+    class_hash = hash_bytes(label.data.rstrip(b"\0"))  # Independent of the number of the beams.
+    return LabelHash(label.shape[0], class_hash, class_hash)
 
 
 def contains_label(labels: Sequence[LabelHash], label: LabelHash) -> bool:
@@ -115,10 +77,9 @@ def contains_label(labels: Sequence[LabelHash], label: LabelHash) -> bool:
 class Layout:
     """The arrays of a batch: its sensors, and the size of each task's labels."""
 
-    def __init__(self, sensors: Iterable[str], label_sizes: Mapping[str, int], class_names: ClassNames) -> None:
+    def __init__(self, sensors: Iterable[str], label_sizes: Mapping[str, int]) -> None:
         self.sensors = sorted(sensors)
         self.label_sizes = dict(sorted(label_sizes.items()))
-        self.class_names = class_names
         self.hash = hash_values(self.sensors, self.label_sizes)
 
     def compute_fingerprint(self, sample: StoredSample, is_rounded: bool = False) -> Fingerprint:
@@ -126,5 +87,5 @@ class Layout:
         inputs = dict.fromkeys(self.sensors, MISSING_READING)
         for name, array in sample.inputs.items():
             inputs[name] = _hash_in_float32(name, array) if is_rounded else hash_values(name, array)
-        labels = {name: hash_label(sample.labels.get(name), self.class_names.get(name)) for name in self.label_sizes}
+        labels = {name: hash_label(sample.labels.get(name), name == "beam") for name in self.label_sizes}
         return Fingerprint(inputs, labels)

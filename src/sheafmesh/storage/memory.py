@@ -13,7 +13,7 @@ class MemoryStore(Store):
     """An empty store, or a copy of another if `image` is the result of its `copy_image`."""
 
     def __init__(self, image: bytes | None = None) -> None:
-        super().__init__(connect_database(":memory:"), "in-memory database", {"beam": ()})
+        super().__init__(connect_database(":memory:"), "in-memory database")
         if image is None:
             self._create_tables()
             return

@@ -4,7 +4,7 @@ import math
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
-from copy import deepcopy
+from dataclasses import replace
 from functools import cache
 from pathlib import Path
 from typing import Self
@@ -12,22 +12,24 @@ from typing import Self
 import msgspec
 
 from sheafmesh.config import NodeConfig, Peer
+from sheafmesh.config.classes import list_class_ids
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import (
-    Permutations,
-    find_common_size,
-    permute_labels,
-    unify_label_sizes,
-    update_class_lists,
-)
 from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, StorageError, UnknownSampleError
 from sheafmesh.storage.files import ensure_temporary_directory
-from sheafmesh.storage.fingerprints import Layout, get_stored_class_names
+from sheafmesh.storage.fingerprints import Layout
+from sheafmesh.storage.label_codec import LabelCodec, collect_unlisted_ids
 from sheafmesh.storage.ragged import pad_readings
-from sheafmesh.storage.sample_encoding import StackedSize, StoredSample, decode_sample, encode_samples, stack_samples
+from sheafmesh.storage.sample_encoding import (
+    ClassLabel,
+    StackedSize,
+    StoredSample,
+    decode_sample,
+    encode_samples,
+    stack_samples,
+)
 from sheafmesh.storage.sample_history import HistoryTable
 from sheafmesh.storage.sources import SampleKeys, Source
-from sheafmesh.storage.types import AppliedUpdate, Checkpoint, ClassList, SampleBatch, SampleSelection, SampleSummary
+from sheafmesh.storage.types import AppliedUpdate, Checkpoint, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.storage.unlocked_reads import WriteDetector
 from sheafmesh.storage.watermark import read_watermark
 
@@ -65,8 +67,7 @@ class StoreReader:
     """Read access to a store. Each method sees one consistent, durable state and verifies what it returns."""
 
     def __init__(self, connection: sqlite3.Connection, location: str, read_guard: ReadGuard = nullcontext) -> None:
-        self._permutations: Permutations = {}
-        self._class_lists: dict[str, list[ClassList]] = {}  # Those of the labels after `_permutations`, if it is set.
+        self._label_codec = LabelCodec()
         self._read_guard = read_guard
         self._connection = connection
         self._location = location
@@ -112,16 +113,9 @@ class StoreReader:
             for row in self._select_samples("id, checksum, value", ALL_SAMPLES):
                 schema.verify_row("samples", *row)
 
-    def set_class_order(self, config: NodeConfig, manifest: schema.Manifest | None = None) -> None:
-        """Read labels in the order of the configured classes, which the store of `manifest` has yet to adopt."""
-        manifest, histories = manifest or self.load_manifest(), config.class_histories or {}
-        self._class_lists = deepcopy(manifest.class_lists)
-        self._permutations = {
-            task: update_class_lists(
-                self._class_lists.get(task, []), names, manifest.select_class_history(task, histories.get(task, ()))
-            )
-            for task, names in get_stored_class_names(config).items()
-        }
+    def set_classes(self, config: NodeConfig) -> None:
+        """Read and write the labels of classification tasks as vectors of the classes of `config`."""
+        self._label_codec = LabelCodec(list_class_ids(config.fleet.tasks), self.load_manifest().migrated_class_ids)
 
     def load_checkpoint(self) -> Checkpoint | None:
         """Return the state after the latest commit, or None before the first."""
@@ -209,7 +203,7 @@ class StoreReader:
         """Count the rows that have the id of a stored sample, or without ids the readings of one that was stored."""
         if not isinstance(keys, Source):
             return sum(map(set(self.load_sample_ids()).__contains__, keys))
-        layout, row_count = Layout(batch.inputs, {}, {}), 0
+        layout, row_count = Layout(batch.inputs, {}), 0
         with (
             self._begin_transaction() as manifest,
             closing(connect_database("", schema.CREATE_SAMPLE_TABLES)) as scratch,
@@ -244,25 +238,21 @@ class StoreReader:
         samples, size = [], StackedSize()
         with self._begin_transaction() as manifest:
             self._check_sample_count(manifest)
-            self._check_label_order(manifest)
             for sample_id, checksum, value in self._select_samples("id, checksum, value", selection, offset, limit):
                 sample = self._decode_row(sample_id, checksum, value)
                 samples.append(sample if array_names is None else sample.select_arrays(array_names))
                 if size.add_sample(sample_id, samples[-1]) > max_bytes and sample_ids:
                     raise SelectionSizeError(len(sample_ids))
                 sample_ids.append(sample_id)
-        class_lists = self._class_lists or manifest.class_lists
-        sizes = {
-            task: find_common_size({item.labels[task].shape[0] for item in samples if task in item.labels}, lists)
-            for task, lists in class_lists.items()
-        }
-        return sample_ids, stack_samples([unify_label_sizes(sample, sizes, class_lists) for sample in samples])
+        codec = self._label_codec.add_unlisted_ids(collect_unlisted_ids(samples))
+        batch = stack_samples([codec.widen_labels(sample) for sample in samples])
+        return sample_ids, replace(batch, class_ids=codec.list_column_ids())
 
     @contextmanager
     def open_samples(
         self, selection: SampleSelection, array_names: Sequence[str]
-    ) -> Iterator[tuple[schema.Manifest, Callable[[], Iterator[tuple[str, StoredSample]]]]]:
-        """Yield the manifest and a function that reads the selected ids and samples, all from one transaction."""
+    ) -> Iterator[Callable[[], Iterator[tuple[str, StoredSample]]]]:
+        """Yield a function that reads the selected ids and samples, all from one transaction."""
 
         def read_samples() -> Iterator[tuple[str, StoredSample]]:
             query = f"SELECT id, checksum, value FROM samples WHERE {condition} ORDER BY rowid"
@@ -272,29 +262,29 @@ class StoreReader:
         output_error = None
         with self._begin_transaction() as manifest:
             self._check_sample_count(manifest)
-            self._check_label_order(manifest)
             condition, parameters = self._build_condition(selection)
             try:
-                manifest.class_lists = self._class_lists or manifest.class_lists
-                yield manifest, read_samples
+                yield read_samples
             except OSError as error:  # The transaction would report it as a fault of the database.
                 output_error = error
         if output_error:
             raise output_error
 
-    def list_samples(
-        self, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT, config: NodeConfig | None = None
-    ) -> list[SampleSummary]:
-        """Describe a page of the selected samples. A label gets the size of `config`, if that names its classes."""
-        summaries, class_lists = [], self.load_named_lists(config) if config else {}
-        sizes = {task: len(lists[-1].names) for task, lists in class_lists.items()}
-        with self._begin_transaction() as manifest:
-            self._check_label_order(manifest)
+    def list_samples(self, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT) -> list[SampleSummary]:
+        """Describe a page of the selected samples."""
+        summaries = []
+        with self._begin_transaction():
             rows = self._select_samples("rowid, arrival_time, id, checksum, value", selection, offset, limit)
             for sequence, arrival_time, sample_id, checksum, value in rows:
-                inputs, labels = unify_label_sizes(self._decode_row(sample_id, checksum, value), sizes, class_lists)
-                label_values = {name: array.decode_values() for name, array in labels.items()}
-                summaries.append(SampleSummary(sample_id, arrival_time, tuple(inputs), label_values, sequence))
+                sample = self._decode_row(sample_id, checksum, value)
+                vectors, unlisted_labels = {}, {}
+                for task, label in sample.labels.items():
+                    if isinstance(label, ClassLabel):
+                        unlisted_labels[task] = dict(zip(label.ids, label.decode_values().tolist(), strict=True))
+                    else:
+                        vectors[task] = label.decode_values()
+                sensors = tuple(sample.inputs)
+                summaries.append(SampleSummary(sample_id, arrival_time, sensors, vectors, sequence, unlisted_labels))
         return summaries
 
     def list_labelled_sequences(self, task: str) -> list[int]:
@@ -314,26 +304,11 @@ class StoreReader:
             return [row[0] for row in self._connection.execute(query) if has_task(*row)]
 
     def load_stored_samples(self, sequences: Iterable[int]) -> list[StoredSample]:
-        """Return the samples of `sequences`, which must be stored, in that order."""
-        samples = []
-        with self._begin_transaction() as manifest:
-            for sequence in sequences:
-                sample = decode_sample(schema.load_sample_row(self._connection, sequence)[1])
-                if manifest.pending_permutations and sequence > manifest.permuted_sequence:
-                    sample = permute_labels(sample, manifest.pending_permutations)
-                samples.append(permute_labels(sample, self._permutations) if self._permutations else sample)
-        return samples
-
-    def load_class_lists(self) -> dict[str, list[ClassList]]:
-        """Return, by task, the lists of the labels that `load_stored_samples` returns."""
-        return self._class_lists or self.load_manifest().class_lists
-
-    def load_named_lists(self, config: NodeConfig) -> dict[str, list[ClassList]]:
-        """Return `load_class_lists` for the tasks whose last list has the names of `config`."""
-        class_names, class_lists = get_stored_class_names(config), self.load_class_lists()
-        return {
-            task: lists for task, lists in class_lists.items() if lists and lists[-1].names == class_names.get(task)
-        }
+        """Return the samples of `sequences`, which must be stored, in that order, after `LabelCodec.expand_labels`."""
+        codec = self._label_codec
+        with self._begin_transaction():
+            values = [schema.load_sample_row(self._connection, sequence)[1] for sequence in sequences]
+        return [codec.expand_labels(codec.decode_sample(value)) for value in values]
 
     def load_peers(self, configured_peers: tuple[Peer, ...]) -> tuple[Peer, ...]:
         """Return the peers of the last `save_peers`, unless the configured peers have changed since that call."""
@@ -343,14 +318,9 @@ class StoreReader:
         replaced_peers, peers = msgspec.msgpack.decode(override, type=tuple[tuple[Peer, ...], tuple[Peer, ...]])
         return peers if replaced_peers == configured_peers else configured_peers
 
-    def _check_label_order(self, manifest: schema.Manifest) -> None:
-        if manifest.pending_permutations:
-            raise StorageError(f"{self._location}: a reordering of classes is unfinished; start the node to finish it")
-
     def _decode_row(self, sample_id: str, checksum: int, value: bytes) -> StoredSample:
-        return permute_labels(
-            decode_sample(schema.verify_row("samples", sample_id, checksum, value)), self._permutations
-        )
+        sample = self._label_codec.decode_sample(schema.verify_row("samples", sample_id, checksum, value))
+        return self._label_codec.expand_labels(sample)
 
     def _select_samples(
         self, columns: str, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT
@@ -483,7 +453,7 @@ def open_reader(
         reader = StoreReader(connection, str(path), read_guard)
         reader.check_manifest(watermark, config)
         if config is not None:
-            reader.set_class_order(config)
+            reader.set_classes(config)
         cleanup.pop_all()
     return reader
 

@@ -29,28 +29,55 @@ class StoredArray(NamedTuple):
         return np.frombuffer(self.data, STORED_DTYPES[self.dtype_index]).reshape(self.shape)
 
 
+class ClassLabel(msgspec.Struct, frozen=True):
+    """The classes of a label, sorted by id, and in `data` the float32 probability of each, which is not 0."""
+
+    ids: tuple[str, ...]
+    data: bytes
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return (len(self.ids),)
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return STORED_DTYPES[FLOAT32_INDEX]
+
+    def decode_values(self) -> Readings:
+        """Return a read-only view of the probabilities, in the order of `ids`."""
+        return np.frombuffer(self.data, self.dtype)
+
+
+StoredLabel = StoredArray | ClassLabel
+
+
 class StoredSample(NamedTuple):
     """One sample, without its missing readings and labels, and without padding."""
 
     inputs: dict[str, StoredArray]
-    labels: dict[str, StoredArray]
+    labels: dict[str, StoredLabel]
 
     def select_arrays(self, names: Sequence[str]) -> "StoredSample":
         """Return the sample with only the arrays in `names`, in that order."""
-        return StoredSample(*({name: arrays[name] for name in names if name in arrays} for arrays in self))
+        inputs = {name: self.inputs[name] for name in names if name in self.inputs}
+        return StoredSample(inputs, {name: self.labels[name] for name in names if name in self.labels})
 
     def merge_arrays(self, other: "StoredSample") -> "StoredSample":
         """Return the sample with the arrays of `other`, which replace those of the same name."""
-        return StoredSample(*(dict(sorted((old | new).items())) for old, new in zip(self, other, strict=True)))
+        inputs, labels = self.inputs | other.inputs, self.labels | other.labels
+        return StoredSample(dict(sorted(inputs.items())), dict(sorted(labels.items())))
 
 
 decode_sample = msgspec.msgpack.Decoder(StoredSample).decode
 
 
-def encode_samples(batch: SampleBatch) -> Iterator[bytes]:
-    """Yield the value of each row. A reading keeps its NaN, so one of variable length must have no padding."""
+def encode_samples(batch: SampleBatch, label_rows: Mapping[str, Iterator[StoredLabel | None]] = {}) -> Iterator[bytes]:
+    """Yield the value of each row. A reading keeps its NaN, so one of variable length must have no padding.
+
+    `label_rows` has, by task, the labels that are not stored as the vectors of `batch`.
+    """
     inputs = {name: _encode_readings(batch.inputs[name]) for name in sorted(batch.inputs)}
-    labels = {name: encode_labels(batch.labels[name]) for name in sorted(batch.labels)}
+    labels = {name: label_rows.get(name) or encode_labels(batch.labels[name]) for name in sorted(batch.labels)}
     for _ in range(len(batch)):
         yield msgspec.msgpack.encode(
             [{name: row for name, rows in columns.items() if (row := next(rows))} for columns in (inputs, labels)]
@@ -133,7 +160,7 @@ def verify_shapes(name: str, shapes: Collection[tuple[int, ...]], is_label: bool
         raise StorageError(f"{name} has labels of {first[0]} to {last[0]} values; select the samples of one size")
 
 
-def _stack_columns(samples: Sequence[Mapping[str, StoredArray]], is_label: bool) -> dict[str, Readings]:
+def _stack_columns(samples: Sequence[Mapping[str, StoredLabel]], is_label: bool) -> dict[str, Readings]:
     columns = {}
     for name in sorted({name for arrays in samples for name in arrays}):
         shapes = sorted({arrays[name].shape for arrays in samples if name in arrays})

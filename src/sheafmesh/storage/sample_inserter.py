@@ -12,25 +12,24 @@ from typing import NamedTuple
 import numpy as np
 
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import resize_label
 from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
 from sheafmesh.storage.exported_copies import find_exported_copy
 from sheafmesh.storage.fingerprints import (
     MISSING_LABEL,
     NO_CLASSES,
-    ClassNames,
     Fingerprint,
     Layout,
     hash_bytes,
     hash_rounded_readings,
     hash_values,
 )
+from sheafmesh.storage.label_codec import LabelCodec
 from sheafmesh.storage.rounded_copies import RowHashes, find_rounded_copy
 from sheafmesh.storage.row_digests import find_digested_samples, is_digest_of
-from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample, encode_samples
+from sheafmesh.storage.sample_encoding import StoredLabel, StoredSample, decode_sample, encode_samples
 from sheafmesh.storage.sample_history import SampleHistory, hash_timestamp
 from sheafmesh.storage.sample_ids import is_digest_id, parse_source_id
-from sheafmesh.storage.sample_writer import SampleWriter
+from sheafmesh.storage.sample_writer import SampleWriter, resize_beam_index, select_changed_labels
 from sheafmesh.storage.types import SampleBatch
 
 _OTHER_RECORDING_REMEDY = (
@@ -107,13 +106,14 @@ class SampleInserter(SampleWriter):
         connection: sqlite3.Connection,
         manifest: schema.Manifest,
         batch: SampleBatch,
-        class_names: ClassNames,
+        codec: LabelCodec,
         arrival_time: float = 0.0,
         restores_deleted: bool = False,
     ) -> None:
         super().__init__(connection, manifest)
         self._batch = batch
-        self._layout = Layout(batch.inputs, {task: rows.shape[1] for task, rows in batch.labels.items()}, class_names)
+        self._layout = Layout(batch.inputs, {task: rows.shape[1] for task, rows in batch.labels.items()})
+        self._codec = codec
         self._arrival_time = arrival_time
         self._restores_deleted = restores_deleted
         # By a row's content, the equal samples that no row with that content has visited yet.
@@ -125,7 +125,7 @@ class SampleInserter(SampleWriter):
     def iterate_rows(self) -> Iterator[Row]:
         """Yield the rows of the batch."""
         flags = sorted({False, self._manifest.has_rounded_readings})
-        for index, value in enumerate(encode_samples(self._batch)):
+        for index, value in enumerate(self._codec.encode_samples(self._batch)):
             sample = decode_sample(value)
             yield Row(index, value, sample, {flag: self._layout.compute_fingerprint(sample, flag) for flag in flags})
 
@@ -219,7 +219,7 @@ class SampleInserter(SampleWriter):
     def _pair_with_unknown_id(self, sample_id: str, row: Row) -> list[SampleHistory]:
         """Return a new alias of the first equal sample that has `has_unknown_id`, if there is one."""
         if self._manifest.has_unknown_ids and sample_id.removeprefix("-").isdecimal():
-            sequences = find_digested_samples(self._histories, self._manifest, row.sample, self._layout.class_names)
+            sequences = find_digested_samples(self._histories, self._manifest, row.sample, self._codec)
             for sequence in self._unpaired_samples.setdefault(hash_bytes(row.value), sequences):
                 if (history := self._histories.load_history(sequence)).has_unknown_id and row.is_repeat_of(history):
                     history.has_unknown_id = False
@@ -322,21 +322,27 @@ class SampleInserter(SampleWriter):
     def _extend_sample(self, history: SampleHistory, sample: StoredSample, row: Fingerprint) -> Outcome | None:
         """Add the arrays of `sample` that the stored one never had. Return None if it is another sample."""
         sample_id, stored_value = schema.load_sample_row(self._connection, history.sequence)
-        stored = decode_sample(stored_value)
-        if not history.matches_readings(row) or not stored.labels.keys().isdisjoint(history.list_changed_tasks(row)):
+        stored = self._codec.decode_sample(stored_value)
+        changed_tasks = select_changed_labels(stored, sample.labels, self._codec).keys() & history.list_changed_tasks(
+            row
+        )
+        if not history.matches_readings(row) or not stored.labels.keys().isdisjoint(changed_tasks):
             return None
         sensors = {name for name, reading_hash in history.inputs.items() if reading_hash}
         if not history.source_id and sensors and sample.inputs and sensors.isdisjoint(sample.inputs):
             return None  # One equal label does not show that an id is not reused. All labels of a source do.
         inputs = {name: array for name, array in sample.inputs.items() if name not in stored.inputs}
-        other_labels = {task: label for task, label in sample.labels.items() if label != stored.labels.get(task)}
+        other_labels = select_changed_labels(stored, sample.labels, self._codec)
         labels = {
             task: label
-            for task, label in other_labels.items()
-            if row.labels[task].size and not history.is_replaced(task, row.labels[task])
+            for task, label in sample.labels.items()
+            if task in other_labels and row.labels[task].size and not history.is_replaced(task, row.labels[task])
         }
         self._remember_row(history, row)
-        resized_labels = self._resize_stored_labels(stored, sample)
+        old_beam, new_beam = stored.labels.get("beam"), sample.labels.get("beam")
+        is_resized = old_beam and new_beam and old_beam.shape != new_beam.shape
+        resized = resize_beam_index(stored.labels["beam"], sample.labels["beam"].shape[0]) if is_resized else None
+        resized_labels: dict[str, StoredLabel] = {"beam": resized} if resized else {}
         if not inputs and not labels and not resized_labels:
             return Outcome.DELETED_BEFORE if other_labels else Outcome.DUPLICATE
         for task in labels.keys() & history.corrections.keys():
@@ -351,16 +357,6 @@ class SampleInserter(SampleWriter):
             stored.merge_arrays(StoredSample(inputs, resized_labels | labels)),
         )
         return Outcome.EXTENDED
-
-    def _resize_stored_labels(self, stored: StoredSample, sample: StoredSample) -> dict[str, StoredArray]:
-        """Return those from before a change of the number of classes in the new size, which a file may not repeat."""
-        labels = {}
-        for task in stored.labels.keys() & self._layout.class_names.keys():
-            label, size = stored.labels[task], self._layout.label_sizes.get(task)
-            # Without names, only a row that repeats its label shows that the indices have kept their meaning.
-            if size and label.shape != (size,) and (task in self._manifest.class_lists or task in sample.labels):
-                labels[task] = resize_label(label, size, self._manifest.class_lists.get(task, []))
-        return {task: label for task, label in labels.items() if label}
 
     def _restore_sample(self, history: SampleHistory, sample_id: str, value: bytes, row: Fingerprint) -> Outcome:
         """Store a deleted sample with the content of its row, whose labels replace all others that it had."""

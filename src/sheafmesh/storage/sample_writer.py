@@ -14,18 +14,17 @@ import numpy as np
 
 from sheafmesh.config import StorageSettings
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import permute_labels, resize_label
 from sheafmesh.storage.errors import CorruptStorageError, StorageFullError, UnknownSampleError
-from sheafmesh.storage.fingerprints import ClassNames, hash_label
-from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample
+from sheafmesh.storage.fingerprints import hash_label
+from sheafmesh.storage.label_codec import LabelCodec
+from sheafmesh.storage.sample_encoding import StoredArray, StoredLabel, StoredSample, decode_sample
 from sheafmesh.storage.sample_history import HistoryTable, SampleHistory, decode_history_row
 from sheafmesh.storage.statements import MAX_ROW_COUNT, delete_rows, insert_rows
-from sheafmesh.storage.types import ClassList
 
 # Only the histories of the newest evicted samples are kept. Those of deleted samples are kept for ever.
 MAX_EVICTION_TOMBSTONES = 2**20
 EXPIRY_DELAY_SECONDS = 3600.0
-# One transaction of a deletion or a reordering of classes ends at either limit, after about 0.1 s.
+# One transaction of a deletion ends at either limit, after about 0.1 s.
 DELETION_STEP_ROW_COUNT = 4096
 DELETION_STEP_BYTES = 4 * 2**20
 _SELECT_OLDEST_SAMPLES = """
@@ -35,31 +34,38 @@ WHERE samples.rowid >= ? AND samples.rowid NOT IN (SELECT rowid FROM pending_del
 """
 
 
-def replace_labels(sample: StoredSample, labels: Mapping[str, StoredArray | None]) -> StoredSample:
+def replace_labels(sample: StoredSample, labels: Mapping[str, StoredLabel | None]) -> StoredSample:
     """Return `sample` with `labels`, where None removes a task's label."""
     return sample._replace(labels={name: array for name, array in sorted({**sample.labels, **labels}.items()) if array})
 
 
 def select_changed_labels(
-    sample: StoredSample, labels: Mapping[str, StoredArray | None], class_lists: Mapping[str, Sequence[ClassList]]
-) -> dict[str, StoredArray | None]:
-    """Return those of `labels` that `sample` does not train with. A label of `class_lists` trains in any size."""
+    sample: StoredSample, labels: Mapping[str, StoredLabel | None], codec: LabelCodec
+) -> dict[str, StoredLabel | None]:
+    """Return those of `labels` that `sample` does not train with."""
     return {
         task: label
         for task, label in labels.items()
-        if label != sample.labels.get(task)
-        if not (class_lists.get(task) and _is_resized(sample.labels.get(task), label, class_lists[task]))
+        if not codec.are_labels_equal(task, label, sample.labels.get(task))
     }
 
 
-def _is_resized(old: StoredArray | None, new: StoredArray | None, class_lists: Sequence[ClassList]) -> bool:
-    """Return whether `new` is `old` for another number of classes."""
-    return bool(old and new and old.shape != new.shape and resize_label(old, new.shape[0], class_lists) == new)
+def resize_beam_index(label: StoredLabel, size: int) -> StoredArray | None:
+    """Return a label that is one beam's index for `size` beams, or None for any other label."""
+    if not isinstance(label, StoredArray) or np.count_nonzero(values := label.decode_values()) != 1:
+        return None
+    if values[size:].any():
+        return None
+    return StoredArray((size,), np.pad(values, (0, size))[:size].tobytes())
 
 
-def _is_completed(old: StoredArray, new: StoredArray | None) -> bool:
+def _is_resized(old: StoredLabel, new: StoredLabel | None) -> bool:
+    return bool(new and old.shape != new.shape and resize_beam_index(old, new.shape[0]) == new)
+
+
+def _is_completed(old: StoredLabel, new: StoredLabel | None) -> bool:
     """Return whether `new` differs from `old` only where that is NaN, as for a missing horizon."""
-    if new is None or new.shape != old.shape:
+    if not (isinstance(old, StoredArray) and isinstance(new, StoredArray)) or new.shape != old.shape:
         return False
     old_values = old.decode_values()
     return bool(np.all(np.isnan(old_values) | (old_values == new.decode_values())))
@@ -94,29 +100,25 @@ class SampleWriter:
     def relabel_sample(
         self,
         sample_id: str,
-        labels: Mapping[str, StoredArray | None],
-        class_names: ClassNames,
+        labels: Mapping[str, StoredLabel | None],
+        codec: LabelCodec,
         is_withdrawal: bool = True,
-        class_lists: Mapping[str, Sequence[ClassList]] | None = None,
     ) -> bool:
-        """Replace the labels of the tasks in `labels`, where None removes one, and return whether any changed.
-
-        `class_lists` are those of the tasks whose classes have names in the configuration.
-        """
+        """Replace the labels of the tasks in `labels`, where None removes one, and return whether any changed."""
         sample_id = self._histories.resolve_id(sample_id)
         history = self._histories.find_stored(sample_id)
         if history is None or self._remove_if_pending(history):
             raise UnknownSampleError(sample_id)
         old_value = schema.load_sample_row(self._connection, history.sequence)[1]
-        sample = decode_sample(old_value)
-        if not (labels := select_changed_labels(sample, labels, class_lists or {})):
+        sample = codec.decode_sample(old_value)
+        if not (labels := select_changed_labels(sample, labels, codec)):
             return False
         for task, label in labels.items():
-            history.corrections.setdefault(task, []).append(hash_label(label, class_names.get(task)))
+            history.corrections.setdefault(task, []).append(hash_label(label, task == "beam"))
         self._record_correction(history)
         self._replace_row(history.sequence, sample_id, old_value, replace_labels(sample, labels))
         is_replaced = any(
-            task not in class_names or not _is_resized(old, labels[task], self._manifest.class_lists.get(task, ()))
+            task != "beam" or not _is_resized(old, labels[task])
             for task, old in sample.labels.items()
             if task in labels and not _is_completed(old, labels[task])
         )
@@ -124,23 +126,6 @@ class SampleWriter:
             self._manifest.count_withdrawals(1, history.sequence)
             self._manifest.attribute_withdrawals(1, sample.inputs)
         return True
-
-    def permute_stored_labels(self, step_fraction: float) -> None:
-        """Apply the manifest's `pending_permutations`, up to `step_fraction` of the limits of one transaction."""
-        manifest, size_bytes = self._manifest, 0
-        query = f"SELECT rowid FROM samples WHERE rowid > ? AND {schema.IS_STORED} ORDER BY rowid LIMIT ?"
-        rows = self._execute(
-            query, (manifest.permuted_sequence, math.ceil(step_fraction * DELETION_STEP_ROW_COUNT))
-        ).fetchall()
-        for (sequence,) in rows:
-            sample_id, value = schema.load_sample_row(self._connection, sequence)
-            if (permuted := permute_labels(sample := decode_sample(value), manifest.pending_permutations)) != sample:
-                self._replace_row(sequence, sample_id, value, permuted)
-            manifest.permuted_sequence, size_bytes = sequence, size_bytes + len(value)
-            if size_bytes > step_fraction * DELETION_STEP_BYTES:
-                break
-        if not rows:
-            manifest.pending_permutations, manifest.permuted_sequence = {}, 0
 
     def enforce_limit(self, settings: StorageSettings, min_sample_count: int) -> int:
         """Evict samples down to `min_sample_count` or raise, as `settings` says, and return the number evicted."""

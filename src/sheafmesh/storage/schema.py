@@ -12,10 +12,8 @@ from pathlib import Path
 
 import msgspec
 
-from sheafmesh.config.schema import ClassHistory
 from sheafmesh.storage.errors import CorruptStorageError, StorageError, StorageFullError, select_error_type
 from sheafmesh.storage.sample_encoding import StoredSample
-from sheafmesh.storage.types import ClassList
 
 DATABASE_FILENAME = "node.sqlite"
 FORMAT_VERSION = 6
@@ -94,9 +92,7 @@ class Manifest(msgspec.Struct):
     pin_refitted_round: int | None = 0
     pin_sequence: int | None = None
     fitted_withdrawn_count: int = 0  # The withdrawals that the latest fitted model reflects.
-    class_lists: dict[str, list[ClassList]] = {}  # For each task, those of its stored labels, one for each size.
-    pending_permutations: dict[str, list[int]] = {}  # Of the labels of the samples after `permuted_sequence`.
-    permuted_sequence: int = 0
+    migrated_class_ids: dict[str, dict[int, tuple[str, ...]]] = {}  # For `label_codec.py`.
     last_sequence: int = 0
     # The table `readings` covers the samples up to here. Its keys are random, so each one costs a page of writes.
     # Only rows without ids need it, so only they extend it.
@@ -120,9 +116,6 @@ class Manifest(msgspec.Struct):
     writer_unix_microseconds: int = 0  # The time of this transaction.
     # While a full disk postpones the records of samples that the store lacks, its `lineage_versions` before the import.
     postponed_lineage_versions: dict[int, int] | None = None
-    class_key_id: int = 0  # Random. The keys in `class_lists` are comparable only between stores that share it.
-    # For a task whose classes had no names in this store, how many lists had been published before that.
-    unrelated_class_version_counts: dict[str, int] = {}
 
     @property
     def needs_erasure(self) -> bool:
@@ -155,10 +148,6 @@ class Manifest(msgspec.Struct):
             (Counter(self.lineage_versions) | Counter(versions)).most_common(MAX_LINEAGE_COUNT)
         )
         self.correction_version = max(self.lineage_versions.values(), default=0)
-
-    def select_class_history(self, task: str, history: ClassHistory) -> ClassHistory:
-        """Return the published lists of `history` that can apply to the stored labels of `task`."""
-        return history if self.class_lists.get(task) else history[self.unrelated_class_version_counts.get(task, 0) :]
 
     def record_correction(self, first_sequence: int, last_sequence: int) -> None:
         """Note that samples in this range were removed by a deletion, relabelled or restored."""

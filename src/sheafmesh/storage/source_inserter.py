@@ -283,7 +283,7 @@ class SourceInserter(SampleAppender):
 
     def _find_digested_samples(self, row: Row, source_id: int) -> Iterator[int]:
         if self._manifest.digest_layouts:
-            sequences = find_digested_samples(self._histories, self._manifest, row.sample, self._layout.class_names)
+            sequences = find_digested_samples(self._histories, self._manifest, row.sample, self._codec)
             yield from (item for item in sequences if self._histories.load_history(item).source_id != source_id)
 
     def _has_equal_sample(self, row: Row, source_id: int) -> bool:

@@ -16,20 +16,17 @@ import msgspec
 import numpy as np
 
 from sheafmesh.config import Peer, StorageSettings
-from sheafmesh.config.schema import ClassHistory
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import update_class_lists
 from sheafmesh.storage.errors import CorruptStorageError, StorageError
-from sheafmesh.storage.fingerprints import ClassNames
 from sheafmesh.storage.reader import StoreReader, write_manifest
 from sheafmesh.storage.reserve import ResultT
-from sheafmesh.storage.sample_encoding import StoredArray, decode_sample, encode_labels
+from sheafmesh.storage.sample_encoding import StoredLabel
 from sheafmesh.storage.sample_history import HistoryTable
 from sheafmesh.storage.sample_inserter import Outcome
 from sheafmesh.storage.sample_writer import SampleWriter, replace_labels, select_changed_labels
 from sheafmesh.storage.source_inserter import SourceInserter
 from sheafmesh.storage.sources import RowComparison, SampleKeys, Source, resolve_source
-from sheafmesh.storage.types import ClassList, Commit, FloatArray, SampleBatch, SampleSelection
+from sheafmesh.storage.types import Commit, FloatArray, SampleBatch, SampleSelection
 
 RETAINED_COMMIT_COUNT = 1024
 INDEX_STEP_ROW_COUNT = 8192
@@ -64,10 +61,8 @@ class Store(StoreReader):
 
     manifest: schema.Manifest
 
-    def __init__(self, connection: sqlite3.Connection, location: str, class_names: ClassNames) -> None:
+    def __init__(self, connection: sqlite3.Connection, location: str) -> None:
         super().__init__(connection, location)
-        self._class_names = class_names
-        self._named_lists: Mapping[str, list[ClassList]] = {}  # Of the tasks whose classes have configured names.
         self._is_stopping = False
 
     def abort_additions(self) -> None:
@@ -127,7 +122,7 @@ class Store(StoreReader):
         self._prepare_comparison()
         with self._begin_write() as manifest:
             inserter = SourceInserter(
-                self._connection, manifest, batch, self._class_names, arrival_time, restores_deleted
+                self._connection, manifest, batch, self._label_codec, arrival_time, restores_deleted
             )
             initial_version = manifest.correction_version
             if isinstance(keys, Source):
@@ -214,7 +209,7 @@ class Store(StoreReader):
         while self.extend_reading_index():
             pass
         with self._begin_transaction() as manifest:
-            return SourceInserter(self._connection, manifest, batch, self._class_names).compare_rows(source)
+            return SourceInserter(self._connection, manifest, batch, self._label_codec).compare_rows(source)
 
     def resolve_source(self, source: Source, batch: SampleBatch) -> Source:
         """Return the source of the whole file `batch` with its `source_id`, or raise `AmbiguousSampleError`."""
@@ -261,9 +256,10 @@ class Store(StoreReader):
         added_bytes = 0
         with self._begin_transaction():
             resolved_ids = map(HistoryTable(self._connection).resolve_id, sample_ids)
-            for sample_id, row in zip(resolved_ids, _iterate_label_rows(labels), strict=True):
+            for sample_id, row in zip(resolved_ids, self._iterate_label_rows(labels), strict=True):
                 value = schema.load_sample_row(self._connection, self._find_rowid(sample_id))[1]
-                changed_labels = select_changed_labels(sample := decode_sample(value), row, self._named_lists)
+                sample = self._label_codec.decode_sample(value)
+                changed_labels = select_changed_labels(sample, row, self._label_codec)
                 added_bytes += len(msgspec.msgpack.encode(replace_labels(sample, changed_labels))) - len(value)
         return added_bytes
 
@@ -274,8 +270,8 @@ class Store(StoreReader):
         with self._begin_write() as manifest:
             writer, initial_bytes = SampleWriter(self._connection, manifest), manifest.sample_bytes
             changed_count = sum(
-                writer.relabel_sample(sample_id, row, self._class_names, class_lists=self._named_lists)
-                for sample_id, row in zip(sample_ids, _iterate_label_rows(labels), strict=True)
+                writer.relabel_sample(sample_id, row, self._label_codec)
+                for sample_id, row in zip(sample_ids, self._iterate_label_rows(labels), strict=True)
             )
             if manifest.sample_bytes > initial_bytes:
                 writer.enforce_limit(settings or StorageSettings(), min_sample_count=1)
@@ -286,36 +282,9 @@ class Store(StoreReader):
         with self._begin_write() as manifest:
             manifest.peer_override = msgspec.msgpack.encode((configured_peers, peers))
 
-    def _apply_class_names(self, class_names: ClassNames, histories: Mapping[str, ClassHistory] | None = None) -> None:
-        """Record the configured classes, convert the stored labels to their order, and hash labels by their keys."""
-        self._finish_permutations()
-        stored_names = {task: class_lists[-1].names for task, class_lists in self.manifest.class_lists.items()}
-        histories = histories or {}
-        counts = {task: len(history) for task, history in histories.items() if class_names.get(task) == ()}
-        if counts.items() - self.manifest.unrelated_class_version_counts.items():
-            with self._begin_write() as manifest:
-                manifest.unrelated_class_version_counts |= counts
-        if changes := {task: names for task, names in class_names.items() if names and names != stored_names.get(task)}:
-            with self._begin_write() as manifest:
-                permutations = {}
-                for task, names in changes.items():
-                    history = manifest.select_class_history(task, histories.get(task, ()))
-                    permutations[task] = update_class_lists(manifest.class_lists.setdefault(task, []), names, history)
-                manifest.pending_permutations = {task: indices for task, indices in permutations.items() if indices}
-            self._finish_permutations()
-        class_keys = {task: class_lists[-1].keys for task, class_lists in self.manifest.class_lists.items()}
-        self._class_names = {task: class_keys.get(task, ()) for task in class_names}
-        self._named_lists = {task: self.manifest.class_lists[task] for task, names in class_names.items() if names}
-
-    def _finish_permutations(self) -> None:
-        """Rewrite the labels in steps, since the log of a full disk has no room for all samples."""
-
-        def permute_labels(step_fraction: float) -> None:
-            with self._begin_write() as manifest:
-                SampleWriter(self._connection, manifest).permute_stored_labels(step_fraction)
-
-        while self.manifest.pending_permutations:
-            self._write_step(permute_labels, 1.0)
+    def _iterate_label_rows(self, labels: Mapping[str, FloatArray]) -> Iterator[dict[str, StoredLabel | None]]:
+        columns = [self._label_codec.encode_labels(task, rows) for task, rows in labels.items()]
+        return (dict(zip(labels, row, strict=True)) for row in zip(*columns, strict=True))
 
     def _write_step(self, write: Callable[[float], ResultT], step_fraction: float) -> ResultT:
         """Call `write`, which is one transaction, with a fraction of a step's limits of at most `step_fraction`."""
@@ -360,7 +329,3 @@ class Store(StoreReader):
                 execute("UPDATE records SET value = x'' WHERE rowid = ?", (rowid,))
             execute("UPDATE records SET checksum = ?, value = ? WHERE rowid = ?", (checksum, value, rowid))
         return checksum - int(previous_checksum)
-
-
-def _iterate_label_rows(labels: Mapping[str, FloatArray]) -> Iterator[dict[str, StoredArray | None]]:
-    return (dict(zip(labels, row, strict=True)) for row in zip(*map(encode_labels, labels.values()), strict=True))

@@ -21,6 +21,8 @@ class SampleBatch:
     `withdrawn_count` is the store's `withdrawn_sample_count`. Of those, `unrelated_withdrawal_counts[sensor]`
     had no reading of that sensor.
 
+    An export's `class_ids[task]` has the id of each column of a classification task's labels.
+
     `sequences` are the rows' arrival numbers, if they come from a store. They ascend, and none is ever reused.
     That store has evicted all samples before `first_stored_sequence`.
     """
@@ -32,6 +34,7 @@ class SampleBatch:
     sequences: NDArray[np.int64] | None = None
     first_stored_sequence: int = 0
     unrelated_withdrawal_counts: Mapping[str, int] = field(default_factory=dict)
+    class_ids: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
 
     def __len__(self) -> int:
         return max((len(array) for array in self.inputs.values()), default=0)
@@ -55,14 +58,6 @@ class SampleBatch:
         )
 
 
-class ClassList(NamedTuple):
-    """A task's classes, as `class_changes.py` describes them. `first_keys` is their order in derived ids."""
-
-    names: tuple[str, ...]
-    keys: tuple[str, ...]
-    first_keys: tuple[str, ...]
-
-
 @dataclass(frozen=True, kw_only=True)
 class SampleSelection:
     """The stored samples that meet every given condition. Arrival times are Unix seconds, `since` <= time < `until`."""
@@ -81,6 +76,8 @@ class SampleSummary(NamedTuple):
     sensors: tuple[str, ...]
     labels: Mapping[str, FloatArray]
     sequence: int  # Orders the samples, and does not change when others are removed.
+    # By task, the probability of each id of a label that does not train, because the task does not list all its ids.
+    unlisted_labels: Mapping[str, Mapping[str, float]] = {}
 
 
 class AppliedUpdate(NamedTuple):

@@ -2,13 +2,14 @@
 
 import unicodedata
 from collections.abc import Container
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import check_unique
+from sheafmesh.config.classes import DeclaredIds
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import SCORE_METRIC, Calibration, Metrics, Task
 from sheafmesh.tasks.labels import (
@@ -29,10 +30,14 @@ PROBABILITY_SUM_TOLERANCE = 0.01
 
 @dataclass(frozen=True, kw_only=True)
 class ClassificationTask(Task):
-    """Labels are class probabilities, usually one-hot. Give either `class_count` or the class names, `classes`."""
+    """Labels are class probabilities, usually one-hot. Give either `class_count` or the class names, `classes`.
+
+    `class_ids` has, by name, the ids of the stored labels of a class that was renamed or that merges several.
+    """
 
     class_count: int = 0
     classes: tuple[str, ...] = ()
+    class_ids: dict[str, DeclaredIds] = field(default_factory=dict, hash=False)
     output_name = "probabilities"
 
     def __post_init__(self) -> None:

@@ -27,12 +27,10 @@ from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
 from sheafmesh.runtime.daemon.priority import lower_thread_priority
-from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.daemon.start_record import record_start
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.http.server import TrainerApi, serve_http
 from sheafmesh.runtime.server.channels import Channels
-from sheafmesh.storage.correction_file import CORRECTIONS_EXTENSION
 
 logger = logging.getLogger(__name__)
 
@@ -88,8 +86,7 @@ class NodeLifecycle:
         torch.set_num_threads(min(config.settings.compute.thread_count, count_usable_cores()))
         verify_encoders(config)
         with ExitStack() as resources:
-            corrections_path = get_external_path(config, CORRECTIONS_EXTENSION)
-            store = resources.enter_context(open_store(config, self._lock_descriptor, corrections_path))
+            store = resources.enter_context(open_store(config, self._lock_descriptor))
             link_timeout_seconds = LINK_TIMEOUT_ROUNDS * config.fleet.round_seconds
             udp_socket = resources.enter_context(closing(DatagramSocket(config.listen_address, link_timeout_seconds)))
             driver = NodeDriver(config, self._identity, store, udp_socket, self._driver.node if self._driver else None)

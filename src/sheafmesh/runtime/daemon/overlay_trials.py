@@ -25,7 +25,6 @@ from sheafmesh.node.limits import verify_budget, verify_peers
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.daemon.replaced_definition import is_earlier_fleet_known, keep_definition
 from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS, build_overlay
-from sheafmesh.storage.fingerprints import get_stored_class_names
 from sheafmesh.tasks import get_tasks
 
 logger = logging.getLogger(__name__)
@@ -96,8 +95,6 @@ class OverlayTrials:
         rejection = self.state.rejection
         if rejection and rejection.manifest_id == overlay.manifest_id:
             peer_ids = peer_ids if addresses.keys() >= set(rejection.readdressed_peer_ids) else ()
-        if overlay.class_histories:
-            self.files.write_class_histories(overlay.class_histories)
         trial = Trial(previous=self.state.applied, had_links=had_links, readdressed_peer_ids=peer_ids)
         self._store_state(replace(self.state, applied=overlay, trial=trial))
 
@@ -192,7 +189,6 @@ def _describe_behaviour(config: NodeConfig) -> object:
         published_fleet_count=0,
         served_digests=(),
         encoder_histories=None,
-        class_histories=None,
         replaced_settings=None,
     )
-    return plain_config, compute_log_digests(fleet), withdrawn, get_stored_class_names(config)
+    return plain_config, compute_log_digests(fleet), withdrawn

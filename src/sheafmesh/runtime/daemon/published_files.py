@@ -3,13 +3,11 @@
 import errno
 import logging
 import shutil
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from pathlib import Path
 
-from sheafmesh.config import InputError, NodeConfig, format_toml
-from sheafmesh.config.loading import CLASS_HISTORIES_FILENAME
+from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.config.overlay import OverlayState, encode_overlay_state, get_overlay_path, read_overlay_state
-from sheafmesh.config.schema import ClassHistory
 from sheafmesh.control.manifest import MAX_CONTENT_BYTES, SignedManifest, verify_document
 from sheafmesh.mesh.blobs import BLOCK_BYTES, Blob, BlobInfo, encode_blocks, store_content
 from sheafmesh.runtime.daemon.blob_directory import BlobDirectory
@@ -68,9 +66,6 @@ class PublishedFiles(BlobDirectory):
 
     def write_state(self, state: OverlayState) -> None:
         self._write_durably(get_overlay_path(self._identity_path), encode_overlay_state(state))
-
-    def write_class_histories(self, histories: Mapping[str, ClassHistory]) -> None:
-        self._write_durably(self._directory / CLASS_HISTORIES_FILENAME, format_toml(histories).encode())
 
     def read_confirmed_links(self) -> set[str]:
         """Return the names of `write_confirmed_links`. Without them, the node checks its links again."""

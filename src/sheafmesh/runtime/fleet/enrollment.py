@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from sheafmesh import config as configuration
 from sheafmesh.config import FleetDefinition, InputError, NodeConfig, TlsFiles, convert_table, format_toml, read_toml
+from sheafmesh.config.classes import check_class_replacement
 from sheafmesh.config.loading import add_fleet_settings
 from sheafmesh.config.relayed_logs import RELAYED_LOGS_FILENAME, hash_definition
 from sheafmesh.config.schema import (
@@ -41,7 +42,6 @@ from sheafmesh.runtime.fleet.baselines import (
 )
 from sheafmesh.runtime.fleet.certificates import CertificateAuthority
 from sheafmesh.runtime.fleet.changes import describe_changes
-from sheafmesh.runtime.fleet.class_histories import check_renamings, write_class_drafts, write_class_histories
 from sheafmesh.runtime.fleet.earlier_fleets import keep_earlier_fleets
 from sheafmesh.runtime.fleet.inventory import Inventory
 from sheafmesh.runtime.fleet.merging import is_equal, merge_node_key
@@ -49,7 +49,6 @@ from sheafmesh.runtime.fleet.revisions import LINK_KEYS
 from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME, decode_revocations, encode_revocations
 from sheafmesh.runtime.keys import load_identity, read_private_file, write_private_file
 from sheafmesh.storage.files import lock_directory, replace_file, sync_path
-from sheafmesh.storage.fingerprints import list_class_names
 
 FLEET_FILENAME = "fleet.toml"
 AUTHORITY_FILENAME = "authority.key"
@@ -131,6 +130,7 @@ def enroll_nodes(
     reissued_ids: Sequence[str] = (),
     is_tls_enabled: bool = False,
     is_dry_run: bool = False,
+    replaces_classes: bool = False,
 ) -> EnrollmentResult:
     """Write `directory/nodes/ID/` for each node of `inventory` whose key is not revoked, or is in `reissued_ids`.
 
@@ -140,7 +140,9 @@ def enroll_nodes(
     if (descriptor := lock_directory(directory)) is None:
         raise InputError(f"{directory} is in use by another enroll")
     try:
-        return _enroll_nodes(directory, inventory, revoked_ids, reissued_ids, is_tls_enabled, is_dry_run)
+        return _enroll_nodes(
+            directory, inventory, revoked_ids, reissued_ids, is_tls_enabled, is_dry_run, replaces_classes
+        )
     finally:
         os.close(descriptor)
 
@@ -158,11 +160,8 @@ def lock_fleet_directory(directory: Path) -> Iterator[None]:
 
 
 def _check_classes(earlier_paths: Sequence[Path], fleet: FleetDefinition) -> None:
-    for path in {path.read_bytes(): path for path in earlier_paths if path.exists()}.values():
-        earlier = list_class_names(configuration.load_fleet_definition(path).tasks)
-        for task, names in list_class_names(fleet.tasks).items():
-            with configuration.prefix_input_errors(f"tasks.{task}.arguments.classes"):
-                check_renamings([earlier[task]] if names and earlier.get(task) else [], names, ())
+    distinct_paths = {path.read_bytes(): path for path in earlier_paths if path.exists()}.values()
+    check_class_replacement([configuration.load_fleet_definition(path).tasks for path in distinct_paths], fleet.tasks)
 
 
 def _enroll_nodes(
@@ -172,6 +171,7 @@ def _enroll_nodes(
     reissued_ids: Sequence[str],
     is_tls_enabled: bool,
     is_dry_run: bool,
+    replaces_classes: bool,
 ) -> EnrollmentResult:
     fleet = configuration.load_fleet_definition(directory / FLEET_FILENAME)
     authority = load_authority(directory, fleet)
@@ -219,13 +219,11 @@ def _enroll_nodes(
     registry.removed_ids = removed_ids
     result = EnrollmentResult(configs, issued_ids, sorted(excluded_ids & inventory.nodes.keys()), changes)
     logs = _describe_logs(fleet) if configs else {}
-    class_histories, draft_names = {}, list_class_names(fleet.tasks)
     if (manifest_path := directory / MANIFEST_FILENAME).exists():
         with configuration.prefix_input_errors(str(manifest_path)):
             manifest = verify_document(manifest_path.read_bytes(), fleet.authority_key).decode_content()
         manifest.check_not_aborted(logs)
-        class_histories, draft_names = manifest.class_histories, {} if manifest.canary else draft_names
-    else:  # Otherwise `publish` compares the classes with those that the nodes run.
+    elif not replaces_classes:  # Otherwise `publish` compares the classes with those that the nodes run.
         _check_classes([directory / "nodes" / node_id / FLEET_FILENAME for node_id in node_ids], fleet)
     if is_dry_run:
         return result
@@ -250,9 +248,6 @@ def _enroll_nodes(
         if config.id not in registry.issued_keys or config.id in reissued_ids:
             registry.issued_keys[config.id] = _issue_key(node_directory, config, authority)
     _write_toml(directory / REGISTRY_FILENAME, registry)
-    node_directories = [directory / "nodes" / node_id for node_id in node_ids]
-    write_class_histories(node_directories, class_histories)
-    write_class_drafts(directory, node_directories, class_histories, draft_names)
     _issue_certificates(directory, CertificateAuthority(fleet.name, authority.seed), inventory, configs, issued_ids)
     for node_id, table in tables_by_id.items():
         node = inventory.nodes[node_id]

@@ -27,7 +27,6 @@ from sheafmesh.model.encoders import verify_declarations
 from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.control_client import ControlClient
 from sheafmesh.runtime.fleet import enrollment, transitions
-from sheafmesh.runtime.fleet.class_histories import write_class_histories
 from sheafmesh.runtime.fleet.link_removals import limit_link_removals, list_link_removals
 from sheafmesh.runtime.fleet.merging import list_undone_keys
 from sheafmesh.runtime.fleet.node_keys import (
@@ -48,7 +47,11 @@ BASE_FILENAME = "base.manifest"
 
 
 def publish_fleet(
-    directory: Path, client: ControlClient, groups: Sequence[str] = (), allows_split: bool = False
+    directory: Path,
+    client: ControlClient,
+    groups: Sequence[str] = (),
+    allows_split: bool = False,
+    replaces_classes: bool = False,
 ) -> SignedManifest:
     """Publish the directory's `fleet.toml` and its nodes' keys. With `groups`, only they get that `fleet.toml`."""
     with _open_publication(directory, client) as publication:
@@ -68,6 +71,8 @@ def publish_fleet(
                 f"this would undo; use the current directory, or delete {enrollment.MANIFEST_FILENAME} to publish "
                 "this one"
             )
+        if not replaces_classes:
+            transitions.check_classes(previous, revision)
         if groups:
             manifest = transitions.start_canary(previous, revision, *_resolve_groups(directory, groups))
         else:
@@ -95,7 +100,6 @@ def publish_fleet(
             nodes.write_restored_adapters(node_id)
         (directory / BASE_FILENAME).unlink(missing_ok=True)
         signed = publication.send_manifest(manifest, previous)
-        write_class_histories((directory / "nodes" / node_id for node_id in nodes.tables), manifest.class_histories)
     for encoder in fleet.encoders.values():
         if encoder.pretrained_weights is not None:
             client.put_file(Path(encoder.pretrained_weights).read_bytes())

@@ -107,7 +107,6 @@ def build_overlay(
         node=node,
         is_promoted=bool(promoted_sensors),
         node_id=base.id,
-        class_histories=manifest.class_histories or None,
         promoted_sensors=promoted_sensors,
         earlier_fleets=earlier_fleets,
         awaited_file_ids=tuple(awaited_file_ids),

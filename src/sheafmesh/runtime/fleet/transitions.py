@@ -4,12 +4,10 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from sheafmesh.config import InputError, TaskDefinition, convert_table, prefix_input_errors
+from sheafmesh.config import InputError, TaskDefinition, convert_table
+from sheafmesh.config.classes import check_class_replacement
 from sheafmesh.config.encoder_history import EncoderHistory
-from sheafmesh.config.schema import ClassHistory
 from sheafmesh.control.manifest import FleetManifest, FleetRevision
-from sheafmesh.runtime.fleet.class_histories import add_class_version, check_renamings, promote_class_version
-from sheafmesh.storage.fingerprints import list_class_names
 
 Histories = dict[str, EncoderHistory]
 
@@ -23,7 +21,6 @@ def replace_stable(previous: FleetManifest, revision: FleetRevision) -> FleetMan
         raise InputError(f"a rollout is open: publish with {options}, or end it with `sheafmesh rollout promote|abort`")
     previous.check_not_aborted(revision.logs)
     previous = _add_histories(previous)
-    _check_classes(previous, revision)
     is_promoted = previous.is_promoted and revision.logs == previous.stable.logs
     histories = _add_revision(previous.histories, revision)
     return _end_promotions(
@@ -33,7 +30,6 @@ def replace_stable(previous: FleetManifest, revision: FleetRevision) -> FleetMan
             replaced=_list_replaced_revisions(previous, revision),
             is_promoted=is_promoted,
             histories=histories,
-            class_histories=_add_classes(previous.class_histories, revision, previous=previous),
         )
     )
 
@@ -49,7 +45,6 @@ def start_canary(
     if revision == previous.stable:
         raise InputError("--group: fleet.toml is what the fleet already runs")
     previous = _add_histories(previous)
-    _check_classes(previous, revision)
     digests = {log.digest for log in revision.logs.values()}
     return replace(
         previous,
@@ -59,23 +54,17 @@ def start_canary(
         aborted_digests=tuple(digest for digest in previous.aborted_digests if digest not in digests),
         histories=_withdraw_revision(previous.histories, revision),
         canary_histories=_add_revision(_omit_replaced_canaries(previous, revision), revision),
-        class_histories=_add_classes(previous.class_histories, revision, True, previous),
     )
 
 
 def promote_canary(previous: FleetManifest) -> FleetManifest:
     """Make the open canary's revision the stable one."""
     previous, digests = _add_histories(previous), _list_canary_digests(previous)
-    class_histories = {
-        task: promote_class_version(previous.class_histories[task], names)
-        for task, names in _list_classes(previous.canary or previous.stable).items()
-    }
     manifest = replace(
         _close_canary(previous),
         stable=previous.canary,
         replaced=_list_replaced_revisions(previous, previous.canary or previous.stable),
         histories=previous.canary_histories,
-        class_histories=previous.class_histories | class_histories,
         is_promoted=True,
         promoted_digests=tuple(dict.fromkeys([*previous.promoted_digests, *digests])),
         expired_promotions={
@@ -96,7 +85,6 @@ def abort_canary(previous: FleetManifest) -> FleetManifest:
         nodes=previous.nodes | nodes,
         aborted_digests=aborted_digests,
         is_promoted=False,
-        class_histories=_add_classes(previous.class_histories, previous.stable),
     )
 
 
@@ -166,10 +154,8 @@ def _add_histories(manifest: FleetManifest) -> FleetManifest:
         return manifest
     histories = _add_revision({}, manifest.stable)
     histories = {sensor: item.withdraw_digests(manifest.aborted_digests) for sensor, item in histories.items()}
-    class_histories = _add_classes({}, manifest.stable)
     return replace(
         manifest,
-        class_histories=_add_classes(class_histories, manifest.canary, True) if manifest.canary else class_histories,
         histories=_withdraw_revision(histories, manifest.canary) if manifest.canary else histories,
         canary_histories=_add_revision(histories, manifest.canary) if manifest.canary else {},
         promoted_digests=manifest.list_promoted_digests(),
@@ -183,36 +169,14 @@ def _add_revision(histories: Mapping[str, EncoderHistory], revision: FleetRevisi
     }
 
 
-def _check_classes(previous: FleetManifest, revision: FleetRevision) -> None:
-    earlier = [_list_classes(item) for item in (previous.stable, previous.canary) if item]
-    for task, names in _list_classes(revision).items():
-        with prefix_input_errors(f"tasks.{task}.arguments.classes"):
-            check_renamings(
-                [item[task] for item in earlier if task in item], names, previous.class_histories.get(task, ())
-            )
-
-
-def _add_classes(
-    histories: Mapping[str, ClassHistory],
-    revision: FleetRevision,
-    is_canary: bool = False,
-    previous: FleetManifest | None = None,
-) -> dict[str, ClassHistory]:
-    histories, open_classes = dict(histories), _list_classes(previous.canary) if previous and previous.canary else {}
-    stable_arguments = {task: item.arguments for task, item in _list_tasks(previous.stable).items()} if previous else {}
-    for task, names in _list_classes(revision).items():
-        with prefix_input_errors(f"tasks.{task}.arguments.classes"):
-            history, index_count = histories.get(task, ()), stable_arguments.get(task, {}).get("class_count", 0)
-            histories[task] = add_class_version(history, names, is_canary, open_classes.get(task, ()), index_count)
-    return histories
+def check_classes(previous: FleetManifest, revision: FleetRevision) -> None:
+    """Raise `InputError` if `revision` replaces a class of a revision that nodes run, unless it has those of one."""
+    earlier_tasks = [_list_tasks(item) for item in previous.list_revisions()]
+    check_class_replacement(earlier_tasks, _list_tasks(revision))
 
 
 def _list_tasks(revision: FleetRevision) -> dict[str, TaskDefinition]:
     return convert_table(revision.table["tasks"], dict[str, TaskDefinition], "manifest")
-
-
-def _list_classes(revision: FleetRevision) -> dict[str, tuple[str, ...]]:
-    return {task: names for task, names in list_class_names(_list_tasks(revision)).items() if names}
 
 
 def _withdraw_revision(histories: Mapping[str, EncoderHistory], revision: FleetRevision) -> Histories:

@@ -168,9 +168,7 @@ class SampleRoutes:
     async def list_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)
         page = query.build_selection(), query.offset, query.limit or batches.MAX_SAMPLE_ROWS
-        summaries = await self._read_store(
-            lambda store: batches.describe_samples(store.list_samples(*page, self._config))
-        )
+        summaries = await self._read_store(lambda store: batches.describe_samples(store.list_samples(*page)))
         return build_json_response({"samples": summaries})
 
     async def compare_rows(self, request: web.Request) -> web.Response:
@@ -192,7 +190,7 @@ class SampleRoutes:
             sample_ids, batch = store.export_samples(*page, array_names=(*self._config.sensors, *self._config.tasks))
             last_samples = store.list_samples(SampleSelection(ids=sample_ids[-1:]))
             headers = {batches.LAST_SEQUENCE_HEADER: str(last_samples[0].sequence)} if last_samples else {}
-            return batches.encode_export(self._config, sample_ids, batch, store.manifest.class_lists), headers
+            return batches.encode_export(self._config, sample_ids, batch), headers
 
         body, headers = await self._read_store(export_page)
         return web.Response(body=body, content_type="application/octet-stream", headers=headers)

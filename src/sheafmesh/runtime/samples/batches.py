@@ -14,11 +14,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH, InputError, NodeConfig, check_unique
+from sheafmesh.config.classes import list_class_ids
 from sheafmesh.data.readings import find_trainable_rows, has_variable_length
 from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.runtime.samples.archives import VALUES_SUFFIX, read_npz, unpack_arrays, write_npz
 from sheafmesh.runtime.samples.arrays import convert_readings, pad_missing_rows
-from sheafmesh.runtime.samples.class_order import apply_class_order, encode_class_comment, pad_probabilities
+from sheafmesh.runtime.samples.class_order import pad_probabilities
+from sheafmesh.runtime.samples.exported_classes import apply_class_order, encode_class_comment
 from sheafmesh.runtime.samples.normalized_powers import (
     NORMALIZED_SUFFIX,
     convert_beam_labels,
@@ -26,12 +28,12 @@ from sheafmesh.runtime.samples.normalized_powers import (
     mark_normalized_labels,
 )
 from sheafmesh.storage.dtypes import narrow_readings
-from sheafmesh.storage.fingerprints import get_class_names
+from sheafmesh.storage.label_codec import LabelCodec
 from sheafmesh.storage.ragged import get_lengths, is_ragged, remove_padding
 from sheafmesh.storage.sample_inserter import Outcome
 from sheafmesh.storage.sources import SampleKeys, Source
 from sheafmesh.storage.store import SampleReceipt
-from sheafmesh.storage.types import ClassList, FloatArray, SampleBatch, SampleSelection, SampleSummary
+from sheafmesh.storage.types import FloatArray, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.tasks import Task, get_tasks
 from sheafmesh.tasks.beam.task import BeamTask, find_flat_rows
 from sheafmesh.tasks.classification import ClassificationTask
@@ -66,21 +68,16 @@ def encode_samples(sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
     return buffer.getvalue()
 
 
-def encode_export(
-    config: NodeConfig,
-    sample_ids: Sequence[str],
-    batch: SampleBatch,
-    class_lists: Mapping[str, Sequence[ClassList]] | None = None,
-) -> bytes:
+def encode_export(config: NodeConfig, sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
     """Return an export that the node reads again. It needs a sensor and a task, even if no sample has one."""
     row_count, (name, task) = len(sample_ids), next(iter(get_tasks(config).items()))
     inputs = batch.inputs or {config.sensors[0]: np.full(row_count, np.nan, np.float32)}
     labels = batch.labels or {name: np.full((row_count, task.label_size), np.nan, np.float32)}
     arrays = {**inputs, **mark_normalized_labels(config, labels, only_decibels=True)}
     write_npz(buffer := io.BytesIO(), {"id": np.array(sample_ids, dtype=str), **arrays})
-    label_sizes = {name: rows.shape[1] for name, rows in labels.items()}
+    column_ids = batch.class_ids or LabelCodec(list_class_ids(config.fleet.tasks)).list_column_ids()
     with zipfile.ZipFile(buffer, "a") as archive:
-        archive.comment = encode_class_comment(config, label_sizes, class_lists or {})
+        archive.comment = encode_class_comment(column_ids)
     return buffer.getvalue()
 
 
@@ -112,7 +109,7 @@ def _decode_body(config: NodeConfig, body: bytes, class_counts: Mapping[str, int
             and np.frombuffer(array.tobytes(), f"{array.dtype.byteorder}u4").max(initial=0) > sys.maxunicode
         ):
             raise InputError(f"{name:.80}: not valid text: it has a code point above {sys.maxunicode:#x}")
-    arrays = apply_class_order(io.BytesIO(body), unpack_arrays(members), get_class_names(config))
+    arrays = apply_class_order(io.BytesIO(body), unpack_arrays(members), list_class_ids(config.fleet.tasks))
     for name, array in arrays.items():
         # In memory, a missing row of fixed shape is as large as a present one.
         row_shape = config.get_input_shape(name) if name in config.sensors else ()
@@ -168,8 +165,9 @@ def describe_samples(summaries: Sequence[SampleSummary]) -> list[dict[str, Any]]
             "sequence": sequence,
             "sensors": sensors,
             "labels": {task: [None if v != v else v for v in values.tolist()] for task, values in labels.items()},
+            **({"unlisted_labels": unlisted_labels} if unlisted_labels else {}),
         }
-        for sample_id, seconds, sensors, labels, sequence in summaries
+        for sample_id, seconds, sensors, labels, sequence, unlisted_labels in summaries
     ]
 
 

@@ -3,7 +3,7 @@
 import math
 import zipfile
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import repeat
 from typing import IO, Any
@@ -12,12 +12,12 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.config.classes import list_class_ids
 from sheafmesh.runtime.samples.archives import LENGTHS_SUFFIX, MAX_PADDING_BYTES, VALUES_SUFFIX
-from sheafmesh.runtime.samples.class_order import encode_class_comment
+from sheafmesh.runtime.samples.exported_classes import encode_class_comment
 from sheafmesh.runtime.samples.normalized_powers import mark_normalized_labels
-from sheafmesh.storage.class_changes import find_common_size, unify_label_sizes
-from sheafmesh.storage.sample_encoding import StoredSample, verify_shapes
-from sheafmesh.storage.types import ClassList
+from sheafmesh.storage.label_codec import LabelCodec
+from sheafmesh.storage.sample_encoding import ClassLabel, StoredSample, verify_shapes
 from sheafmesh.tasks import get_tasks
 
 # Each call yields the same ids and samples.
@@ -34,30 +34,34 @@ class _Column:
     dtypes: set[np.dtype[Any]] = field(default_factory=set)
 
 
-def write_export(
-    file: IO[bytes], config: NodeConfig, read_samples: SamplePass, class_lists: Mapping[str, Sequence[ClassList]]
-) -> int:
-    """Write the samples as an `.npz` archive, and return their number. Raise `InputError` if there are none."""
+def write_export(file: IO[bytes], config: NodeConfig, read_samples: SamplePass) -> int:
+    """Write the samples as an `.npz` archive, and return their number. Raise `InputError` if there are none.
+
+    The samples are results of `LabelCodec.expand_labels`. Each unlisted class id gets a column after the task's own.
+    """
+    return _write_samples(file, config, read_samples, LabelCodec(list_class_ids(config.fleet.tasks)))
+
+
+def _write_samples(file: IO[bytes], config: NodeConfig, read_samples: SamplePass, codec: LabelCodec) -> int:
     columns, row_count, id_length = dict[str, _Column](), 0, 1
+    unlisted_ids: dict[str, set[str]] = {}
     for sample_id, sample in read_samples():
         row_count, id_length = row_count + 1, max(id_length, len(sample_id))
         for name, array in (sample.inputs | sample.labels).items():
             column = columns.get(name) or columns.setdefault(name, _Column(name in sample.labels))
             column.shape_counts[array.shape] += 1
             column.dtypes.add(array.dtype)
+            if isinstance(array, ClassLabel):
+                unlisted_ids.setdefault(name, set()).update(array.ids)
     if not row_count:
         raise InputError("no stored sample is selected")
-    sizes = {
-        task: find_common_size({shape[0] for shape in column.shape_counts}, class_lists.get(task, ()))
-        for task, column in columns.items()
-        if column.is_label
-    }
-    if any(sizes.values()):  # Classes have been added or removed between the samples.
+    if unlisted_ids:
+        wider_codec = codec.add_unlisted_ids(unlisted_ids)
 
-        def read_resized_samples() -> Iterator[tuple[str, StoredSample]]:
-            return ((key, unify_label_sizes(sample, sizes, class_lists)) for key, sample in read_samples())
+        def read_widened_samples() -> Iterator[tuple[str, StoredSample]]:
+            return ((sample_id, wider_codec.widen_labels(sample)) for sample_id, sample in read_samples())
 
-        return write_export(file, config, read_resized_samples, class_lists)
+        return _write_samples(file, config, read_widened_samples, wider_codec)
     members: list[_Member] = [("id", f"<U{id_length}", (row_count,), (key for key, _ in read_samples()))]
     for name, column in sorted(columns.items(), key=lambda item: (item[1].is_label, item[0])):
         verify_shapes(name, column.shape_counts, column.is_label)
@@ -72,7 +76,7 @@ def write_export(
     marked = mark_normalized_labels(config, dict.fromkeys(label_sizes, np.empty(0, np.float32)), only_decibels=True)
     members += [(name, np.bool_, (row_count,), repeat(True, row_count)) for name in marked if name not in label_sizes]
     with zipfile.ZipFile(file, "w") as archive:
-        archive.comment = encode_class_comment(config, label_sizes, class_lists)
+        archive.comment = encode_class_comment(codec.list_column_ids())
         for member in members:
             _write_member(archive, *member)
     return row_count

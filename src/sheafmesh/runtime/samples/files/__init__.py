@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, check_unique, prefix_input_errors
 from sheafmesh.runtime.samples.archives import read_npz, unpack_arrays
-from sheafmesh.runtime.samples.class_order import apply_class_order
+from sheafmesh.runtime.samples.exported_classes import apply_class_order
 from sheafmesh.runtime.samples.files.columns import ArraySpecification, log_ignored_headings
 from sheafmesh.runtime.samples.files.csv_file import read_csv_arrays
 from sheafmesh.runtime.samples.files.matlab import read_matlab_arrays
@@ -51,9 +51,9 @@ def read_array_files(paths: Sequence[Path], specification: ArraySpecification) -
 
 
 def _read_npz_arrays(path: Path, specification: ArraySpecification) -> Arrays:
-    class_names = {name: column_type.classes for name, column_type in specification.types.items()}
     with path.open("rb") as file:
-        return _rename_arrays(apply_class_order(file, unpack_arrays(read_npz(file)), class_names), specification)
+        arrays = apply_class_order(file, unpack_arrays(read_npz(file)), specification.class_ids)
+    return _rename_arrays(arrays, specification)
 
 
 def _read_npy_arrays(paths: Sequence[Path], specification: ArraySpecification) -> Arrays:

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH, InputError, NodeConfig, check_unique
+from sheafmesh.config.classes import ClassIds, list_class_ids
 from sheafmesh.runtime.samples.arrays import COMPLEX_PART_COUNT, pad_missing_rows
 from sheafmesh.runtime.samples.files.headings import (
     Suffix,
@@ -67,6 +68,7 @@ class ArraySpecification:
     columns: Mapping[str, Sequence[str]] = field(default_factory=dict)
     is_growing: bool = False
     other_names: frozenset[str] = frozenset()
+    class_ids: Mapping[str, ClassIds] = field(default_factory=dict)
 
     @classmethod
     def from_config(
@@ -82,7 +84,8 @@ class ArraySpecification:
             if name not in types or not separator or name in columns:
                 raise InputError(f"--columns {option!r}: expected NAME=COLUMN,... once for a NAME of {list(types)}")
             columns[name] = [pattern.strip() for pattern in patterns.split(",") if patterns]
-        return cls(types, columns, is_growing, frozenset({*config.fleet.encoders, *config.fleet.tasks} - types.keys()))
+        other_names = frozenset({*config.fleet.encoders, *config.fleet.tasks} - types.keys())
+        return cls(types, columns, is_growing, other_names, list_class_ids(config.fleet.tasks))
 
     def is_known_heading(self, heading: str) -> bool:
         """Return whether `heading` belongs to one of the arrays."""

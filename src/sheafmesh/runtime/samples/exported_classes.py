@@ -1,0 +1,80 @@
+"""Records in an export which class each column of its labels stands for, so that it outlasts a change of `classes`.
+
+The record has a hash of each column's class id. It is the archive's ZIP comment, so that every member is still an array
+with one row per sample.
+"""
+
+import zipfile
+import zlib
+from collections.abc import Mapping, Sequence
+from typing import IO, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sheafmesh.config import InputError
+from sheafmesh.config.classes import ClassIds, format_index_id
+
+_COMMENT_PREFIX = "sheafmesh classes of "
+_HASH_PREFIX = "\0"  # Of a class id of which only the hash is known.
+
+
+def encode_class_comment(column_ids: Mapping[str, Sequence[str]]) -> bytes:
+    """Return the comment of an `.npz` archive whose labels have `column_ids`, by task."""
+    lines = [f"{_COMMENT_PREFIX}{task}:{','.join(map(_hash_id, ids))}" for task, ids in column_ids.items()]
+    return "\n".join(lines).encode()
+
+
+def read_column_ids(archive_file: IO[bytes], class_ids: Mapping[str, ClassIds]) -> dict[str, tuple[str, ...]]:
+    """Return the ids of `encode_class_comment`. One that `class_ids` lacks remains a hash, which is written again."""
+    with zipfile.ZipFile(archive_file) as archive:
+        lines = archive.comment.decode(errors="replace").splitlines()
+    column_ids = {}
+    for line in lines:
+        if line.startswith(_COMMENT_PREFIX):
+            task, _, hashes = line.removeprefix(_COMMENT_PREFIX).partition(":")
+            known_ids = {_hash_id(class_id): class_id for ids in class_ids.get(task, ()) for class_id in ids}
+            column_ids[task] = tuple(known_ids.get(item, _HASH_PREFIX + item) for item in hashes.split(","))
+    return column_ids
+
+
+def apply_class_order(
+    archive_file: IO[bytes], arrays: Mapping[str, NDArray[Any]], class_ids: Mapping[str, ClassIds]
+) -> dict[str, NDArray[Any]]:
+    """Return the `arrays` of an archive, with the labels of `encode_class_comment` in the order of `class_ids`."""
+    arrays = dict(arrays)
+    for task, column_ids in read_column_ids(archive_file, class_ids).items():
+        labels = arrays.get(task)
+        if labels is None or not class_ids.get(task) or labels.dtype.kind != "f":
+            continue
+        if labels.shape[1:] == (len(column_ids),) and not _is_positional(column_ids, class_ids[task]):
+            arrays[task] = _convert_columns(task, labels, column_ids, class_ids[task])
+    return arrays
+
+
+def _is_positional(column_ids: Sequence[str], class_ids: ClassIds) -> bool:
+    """Return whether only one of the export and the task has names, and no declared id relates the two."""
+    index_hashes = [_hash_id(format_index_id(index)) for index in range(len(column_ids))]
+    has_indices = index_hashes in (list(map(_hash_id, column_ids)), [_hash_id(ids[0]) for ids in class_ids])
+    return has_indices and all(class_id.startswith(_HASH_PREFIX) for class_id in column_ids)
+
+
+def _convert_columns(task: str, labels: NDArray[Any], column_ids: Sequence[str], class_ids: ClassIds) -> NDArray[Any]:
+    indices = {class_id: index for index, ids in enumerate(class_ids) for class_id in ids}
+    converted = np.zeros((len(labels), len(class_ids)), labels.dtype)
+    for column, class_id in enumerate(column_ids):
+        if class_id in indices:
+            converted[:, indices[class_id]] += np.nan_to_num(labels[:, column], posinf=np.inf, neginf=-np.inf)
+        elif len(rows := np.flatnonzero(labels[:, column] > 0)):
+            raise InputError(
+                f"{task}: row {rows[0]}: column {column} of the export is a class whose id the task does not list; if "
+                f"it was renamed, declare its earlier name in tasks.{task}.arguments.class_ids"
+            )
+    converted[np.isnan(labels).all(axis=1)] = np.nan
+    return converted
+
+
+def _hash_id(class_id: str) -> str:
+    if class_id.startswith(_HASH_PREFIX):
+        return class_id.removeprefix(_HASH_PREFIX)
+    return f"{zlib.crc32(class_id.encode()):x}"

@@ -1,0 +1,163 @@
+"""Converts between a task's label vectors and their stored form.
+
+Invariant: a stored label of a classification task names its classes by id (`config/classes.py`), so it has the same
+meaning in every store, backup and corrections file, and no change of configuration rewrites it. Only reads depend on
+the configured classes. A label with an id that they do not list stays stored, and does not train.
+
+Format versions before 6 stored a vector. Such a row is not rewritten: the migration records the ids of its positions.
+"""
+
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from functools import lru_cache
+
+import numpy as np
+
+from sheafmesh.config.classes import ClassIds, collect_ids, format_index_id
+from sheafmesh.storage import sample_encoding
+from sheafmesh.storage.sample_encoding import ClassLabel, StoredArray, StoredLabel, StoredSample
+from sheafmesh.storage.types import FloatArray, SampleBatch
+
+# By task and by the size of a label from before format version 6, the id of each of its values.
+MigratedClassIds = Mapping[str, Mapping[int, tuple[str, ...]]]
+# Most labels are one class, so a small cache converts nearly all of them.
+_CACHED_LABEL_COUNT = 1024
+
+
+def name_classes(label: StoredArray, ids: Sequence[str]) -> ClassLabel:
+    """Return the vector `label`, whose values have `ids`, without its zeros."""
+    values = label.decode_values()
+    indices = sorted(np.flatnonzero(values).tolist(), key=ids.__getitem__)
+    return ClassLabel(tuple(ids[index] for index in indices), values[indices].astype("<f4").tobytes())
+
+
+class ClassColumns:
+    """The columns of a task's label vectors. Each holds the sum of the probabilities of its `class_ids`."""
+
+    def __init__(self, class_ids: ClassIds) -> None:
+        self.class_ids = class_ids
+        self.first_ids = tuple(ids[0] for ids in class_ids)
+        self._indices = {class_id: index for index, ids in enumerate(class_ids) for class_id in ids}
+        self.expand_label = lru_cache(_CACHED_LABEL_COUNT)(self._expand_label)
+
+    def _expand_label(self, label: ClassLabel) -> StoredArray | None:
+        """Return the vector of `label`, or None if one of its ids has no column."""
+        if not label.ids or not all(class_id in self._indices for class_id in label.ids):
+            return None
+        values = np.zeros(len(self.class_ids), "<f4")
+        np.add.at(values, [self._indices[class_id] for class_id in label.ids], label.decode_values())
+        return StoredArray(values.shape, values.tobytes())
+
+
+class LabelCodec:
+    """`class_ids` are those of the configured classification tasks. Labels of other tasks are stored as they are."""
+
+    def __init__(
+        self, class_ids: Mapping[str, ClassIds] = {}, migrated_class_ids: MigratedClassIds | None = None
+    ) -> None:
+        self.columns = {task: ClassColumns(ids) for task, ids in class_ids.items()}
+        self._migrated_class_ids = {task: ids for task, ids in (migrated_class_ids or {}).items() if task in class_ids}
+        self._name_classes = lru_cache(_CACHED_LABEL_COUNT)(name_classes)
+
+    def encode_labels(self, task: str, labels: FloatArray) -> Iterator[StoredLabel | None]:
+        """Yield the stored form of each row of `labels`, or None if it has no value."""
+        rows = sample_encoding.encode_labels(labels)
+        if task not in self.columns:
+            return rows
+        ids = self.columns[task].first_ids
+        if labels.shape[1] != len(ids):
+            raise ValueError(f"labels of task {task} have {labels.shape[1]} values, expected {len(ids)}")
+        return (row and self._name_classes(row, ids) for row in rows)
+
+    def encode_samples(self, batch: SampleBatch) -> Iterator[bytes]:
+        """Yield the database value of each row of `batch`."""
+        labels = {task: self.encode_labels(task, rows) for task, rows in batch.labels.items()}
+        return sample_encoding.encode_samples(batch, labels)
+
+    def decode_sample(self, value: bytes) -> StoredSample:
+        """Return the sample of a database value. A label from before format version 6 gets its recorded ids."""
+        sample = sample_encoding.decode_sample(value)
+        for task, ids_by_size in self._migrated_class_ids.items():
+            label = sample.labels.get(task)
+            if isinstance(label, StoredArray) and (ids := ids_by_size.get(label.shape[0])):
+                sample.labels[task] = self._name_classes(label, ids)
+        return sample
+
+    def are_labels_equal(self, task: str, first: StoredLabel | None, second: StoredLabel | None) -> bool:
+        """Return whether two labels of decoded samples train alike. The ids of one class count as equal."""
+        if first == second:
+            return True
+        if task not in self.columns or not (isinstance(first, ClassLabel) and isinstance(second, ClassLabel)):
+            return False
+        vector = self.columns[task].expand_label(first)
+        return vector is not None and vector == self.columns[task].expand_label(second)
+
+    def expand_labels(self, sample: StoredSample) -> StoredSample:
+        """Return a decoded `sample` with each label as a vector of the configured classes.
+
+        A label with an unlisted id remains a `ClassLabel`. So does any other vector of a classification task, such as
+        one from when the task was a regression: its positions get ids that include its size.
+        """
+        for task in self.columns.keys() & sample.labels.keys():
+            label = sample.labels[task]
+            if isinstance(label, StoredArray):
+                label = self._name_classes(label, _list_unknown_ids(label.shape[0]))
+            sample = sample._replace(labels=sample.labels | {task: self.columns[task].expand_label(label) or label})
+        return sample
+
+    def add_unlisted_ids(self, unlisted_ids: Mapping[str, Collection[str]]) -> "LabelCodec":
+        """Return the codec of an export: each task has a further column for each of `unlisted_ids` that lacks one."""
+        class_ids = {task: columns.class_ids for task, columns in self.columns.items()}
+        for task, ids in unlisted_ids.items():
+            listed = class_ids.get(task, ())
+            class_ids[task] = (*listed, *((class_id,) for class_id in sorted(set(ids) - collect_ids(listed))))
+        return LabelCodec(class_ids)
+
+    def widen_labels(self, sample: StoredSample) -> StoredSample:
+        """Return a result of `expand_labels` with the further columns of this result of `add_unlisted_ids`."""
+        labels = dict(sample.labels)
+        for task in self.columns.keys() & labels.keys():
+            label, column_count = labels[task], len(self.columns[task].class_ids)
+            if isinstance(label, ClassLabel):
+                labels[task] = self.columns[task].expand_label(label) or _pad_vector(label, column_count)
+            elif label.shape[0] < column_count:
+                labels[task] = _pad_vector(label, column_count)
+        return StoredSample(sample.inputs, labels)
+
+    def list_column_ids(self) -> dict[str, tuple[str, ...]]:
+        """Return the id of each column, by task."""
+        return {task: columns.first_ids for task, columns in self.columns.items()}
+
+    def list_dense_forms(self, task: str, label: StoredLabel, sizes: Collection[int]) -> set[StoredArray]:
+        """Return the vectors that an earlier release may have stored for `label`, in its own size and in `sizes`.
+
+        A class may have had any index then.
+        """
+        vector = self.columns[task].expand_label(label) if isinstance(label, ClassLabel) else label
+        if vector is None:
+            return set()
+        values, forms = vector.decode_values(), {vector}
+        for size in {len(values), *sizes}:
+            rows = [np.pad(values, (0, size))[:size]]
+            if isinstance(label, ClassLabel) and label.ids[0] != format_index_id(int(values.argmax())):
+                rows += list(np.eye(size, dtype="<f4"))
+            forms.update(StoredArray((size,), row.tobytes()) for row in rows)
+        return forms
+
+
+def collect_unlisted_ids(samples: Iterable[StoredSample]) -> dict[str, set[str]]:
+    """Return, by task, the ids of the labels that `LabelCodec.expand_labels` has not made vectors."""
+    ids: dict[str, set[str]] = {}
+    for sample in samples:
+        for task, label in sample.labels.items():
+            if isinstance(label, ClassLabel):
+                ids.setdefault(task, set()).update(label.ids)
+    return ids
+
+
+def _pad_vector(label: StoredLabel, size: int) -> StoredArray:
+    return StoredArray((size,), label.data.ljust(size * label.dtype.itemsize, b"\0"))
+
+
+@lru_cache(16)
+def _list_unknown_ids(size: int) -> tuple[str, ...]:
+    return tuple(f"{format_index_id(index)}/{size}" for index in range(size))

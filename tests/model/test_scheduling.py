@@ -8,6 +8,7 @@ from sheafmesh.model.encoders import build_mlp_encoder, get_prototype
 from sheafmesh.model.parameters import LIMITS, STEPS
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.scheduling import ThreadScheduler
+from sheafmesh.model.trainer import Trainer
 from sheafmesh.testbed.scoring import score_model
 from tests.model.support import (
     build_position_config,
@@ -123,6 +124,16 @@ def test_job_that_waited_long_for_a_core_takes_no_longer_series_than_usual():
     scheduler.core_wait_seconds = 5
 
     assert list(map(scheduler.limit_step_count, counts)) == [counts[0], STEPS.step_count]
+
+
+def test_optional_fits_are_late_once_a_step_waits_for_the_job():
+    scheduler = ThreadScheduler(round_seconds=10**6)
+    trainer = Trainer(build_position_config(ObservedEncoder), 0, scheduler)
+    assert not trainer.is_late()
+
+    scheduler.has_awaited_update = True
+
+    assert trainer.is_late()
 
 
 def test_machine_counts_as_busy_for_some_jobs_after_a_wait_for_a_core():

@@ -243,6 +243,19 @@ def test_late_jobs_postpone_an_idle_local_model_by_at_most_16_rounds(is_late, ex
     assert [number for number in range(66) if local.train_round(shared, False, True)] == expected_rounds
 
 
+@pytest.mark.parametrize(("row_count", "expected_rounds"), [(140, []), (160, [31])])
+def test_small_node_beside_a_full_cohort_trains_no_idle_local_model(row_count, expected_rounds):
+    config = build_config(("position",), ("beam",))
+    trainer = create_trainer(config, render_samples(config, row_count))
+    result = trainer.train_round(get_initial_weights(config), {}, None)
+    local = LocalModel(config, compute_encoder_digests(config.fleet), {})
+    evidence = {"position": LogEvidence(10**5, np.inf)}
+    plan = TrainingPlan(evidence=evidence, full_cohort_sensors=frozenset(evidence))
+    shared = SharedRound(0, result, {}, plan, trainer.buffer, LabelCoupler({}), b"")
+
+    assert [number for number in range(40) if local.train_round(shared, False, True)] == expected_rounds
+
+
 def score_on_noisy_classes(peer_ids, seed):
     """Return the first node's top-1 on 8 Gaussian classes, whose 400 rows count as too few scenes for a budget."""
     rng, authority = np.random.default_rng(seed), Authority(bytes(32))

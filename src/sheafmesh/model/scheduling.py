@@ -45,6 +45,9 @@ class Scheduler(Protocol):
     def is_machine_busy(self) -> bool:
         """Return whether other nodes' jobs compete for this machine's cores."""
 
+    def is_job_awaited(self) -> bool:
+        """Return whether a log's step waits for an update that cannot leave before the job has ended."""
+
 
 class NominalScheduler:
     """Runs the steps in the caller's thread, and derives time from their FLOPs. It is deterministic."""
@@ -78,6 +81,9 @@ class NominalScheduler:
     def is_machine_busy(self) -> bool:
         return False
 
+    def is_job_awaited(self) -> bool:
+        return False
+
     def _advance_steps(self, deadline: float) -> None:
         while self._take_step and self._step_time < deadline and (flops := self._take_step()) is not None:
             self._step_time += flops / self._round_flops
@@ -93,6 +99,7 @@ class ThreadScheduler:
         self._start_seconds = time.monotonic()
         self._is_stopped = False
         self.core_wait_seconds = 0.0  # Before the current job.
+        self.has_awaited_update = False  # The event loop may set it during a job.
         self._recent_wait_seconds: deque[float] = deque(maxlen=BUSY_MACHINE_JOB_COUNT)
 
     def start_job(self) -> None:
@@ -137,6 +144,9 @@ class ThreadScheduler:
 
     def is_machine_busy(self) -> bool:
         return max(self._recent_wait_seconds, default=0.0) > MIN_BUSY_WAIT_ROUNDS * self._round_seconds
+
+    def is_job_awaited(self) -> bool:
+        return self.has_awaited_update
 
     def stop_steps(self) -> None:
         """Start no further step. Any thread may call this."""

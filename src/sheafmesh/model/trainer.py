@@ -128,8 +128,8 @@ class Trainer:
         return self._scene_counter.count_slice(self.buffer.get_rows(), task, self._head_rows[task], rows)
 
     def is_late(self) -> bool:
-        """Return whether the job has passed `optional_fit_deadline_rounds`."""
-        return self._scheduler.get_time() > LIMITS.optional_fit_deadline_rounds
+        """Return whether the job has passed `optional_fit_deadline_rounds`, or keeps a log's step waiting."""
+        return self._scheduler.get_time() > LIMITS.optional_fit_deadline_rounds or self._scheduler.is_job_awaited()
 
     def is_user_code_slow(self) -> bool:
         """Return `EmbeddingCache.is_user_code_slow`, which the encoders' counted cost may not show."""

@@ -50,6 +50,9 @@ class LocalParameters:
     log's evidence, since the mesh then has little to add,"""
     max_forward_round_fraction: float = 2.5e-5
     """and never if one row's forward pass takes more than this fraction of a round at the nominal speed."""
+    min_sample_count: int = 150
+    """With fewer, a node runs no trial, and no idle LOCAL beside a full cohort. With up to 195 samples, no trial
+    selected it, even at a site that the log ignored; with 300 it gained 35 points (journal/node-cpu.md)."""
     max_postponed_round_count: int = 16
     """Late jobs postpone the fit of an idle LOCAL by at most this many rounds."""
     max_recovery_update_count: int = 16
@@ -172,6 +175,8 @@ class LocalModel:
         While the node serves nothing, only a late job limits the updates of a recovery.
         """
         self._round_count += 1
+        if shared.plan.full_cohort_sensors and len(shared.buffer.samples) < LOCAL.min_sample_count:
+            self._wait_round_count = max(self._wait_round_count, LOCAL.interval_round_range[0])
         is_awaited = self.is_recovering and not shared.is_serving
         for _ in range(count_earned_updates(self.lost_row_count) if is_awaited else LOCAL.max_recovery_update_count):
             self._wait_round_count = -LOCAL.max_postponed_round_count if is_urgent else self._wait_round_count

@@ -11,15 +11,12 @@ one, LOCAL keeps its updates for the comparisons of an idle one. Otherwise the t
 from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.selection import MIN_OWN_ROW_COUNT, Selection
 from sheafmesh.model.state import TrainingResult
-from sheafmesh.node.local_model import SharedRound, compute_sufficient_evidence
+from sheafmesh.node.local_model import LOCAL, SharedRound, compute_sufficient_evidence
 from sheafmesh.sync.plan import PARAMETERS as PLAN
 from sheafmesh.tasks import SCORE_METRIC
 
 MIN_UPDATE_COUNT = 16  # A trial also awaits this many entries, since LOCAL would outrun a younger log.
 MAX_UPDATE_COUNT = 48
-# With up to 195 samples, no trial selected LOCAL, even at a site that the log ignored. With 300 one gained 35 points
-# (journal/node-cpu.md).
-MIN_SAMPLE_COUNT = 150
 ROW_GROWTH_FACTOR = 2
 LARGE_LOSS_POINTS = 10.0
 
@@ -46,7 +43,7 @@ class LocalTrial:
         self.is_early = (self.is_early or is_log_new) and not has_doubled
         is_comparable = (
             plan.has_peers
-            and row_count >= MIN_SAMPLE_COUNT
+            and row_count >= LOCAL.min_sample_count
             and any(len(rows.numbers) >= MIN_OWN_ROW_COUNT * rows.lag for rows in result.scored_rows.values())
             and entry_count >= MIN_UPDATE_COUNT
             and all(

@@ -109,7 +109,6 @@ class NodeDriver:
         self._training_executor = ThreadPoolExecutor(1, "training", lower_thread_priority)
         self._scheduler = ThreadScheduler(config.fleet.round_seconds)
         self.core_wait_rounds = 0.0  # Of the latest job.
-        self._is_job_awaited = True  # False while a round's job runs that no log's step waits for.
         # By sensor, of the samples behind the latest commit. Any thread may read them.
         self.reading_sketches: Mapping[str, Matrix] = {}
         self._fitted_sketches: Mapping[str, Matrix] = {}
@@ -595,7 +594,8 @@ class NodeDriver:
             for data, address in datagrams:
                 self.udp_socket.send_datagram(data, address)
         # A member's entry may arrive while its job waits for a core. The update job cannot start before that one ends.
-        self._is_job_awaited = self._is_job_awaited or self._is_update_awaited()
+        if self._job_task and not (self._job_task.done() or self._scheduler.has_awaited_update):
+            self._scheduler.has_awaited_update = self._is_update_awaited()
         if is_running and (job := self.node.take_job(read_node_seconds())) is not None:
             if self._job_task:  # The first job is the slowest, and a restarted node's model is old already.
                 self._job_deadline = read_node_seconds() + self.config.fleet.round_seconds
@@ -621,15 +621,15 @@ class NodeDriver:
             self._timer = self._loop.call_later(max(delay_seconds, 0), self.update_node, self._handle_timer)
 
     async def _run_job(self, job: Callable[[], JobResult], withdrawn_count: int) -> None:
-        self._is_job_awaited = self._is_update_awaited()
+        self._scheduler.has_awaited_update = self._is_update_awaited()
         result = await self._loop.run_in_executor(self._training_executor, self._train_on_leased_core, job)
-        self._is_job_awaited = True
         self._fitted_withdrawn_count = withdrawn_count
         self._fitted_sketches = dict(zip(self.config.sensors, result.reading_sketches, strict=False))
         self.node.finish_job(result, read_node_seconds())
         self._drain_node()
 
     async def _run_update_job(self, job: Callable[[], UpdateResult]) -> None:
+        self._scheduler.has_awaited_update = True
         result = await self._loop.run_in_executor(self._training_executor, self._train_on_leased_core, job)
         self.node.finish_update_job(result, read_node_seconds())
         self._drain_node()
@@ -641,7 +641,7 @@ class NodeDriver:
         """A node that serves no model waits only for others of its kind, as does one that a log's step waits for."""
         if not self.node.served:
             return "sheafmesh/starting"
-        return "sheafmesh/awaited" if self._is_job_awaited else "sheafmesh/serving"
+        return "sheafmesh/awaited" if self._scheduler.has_awaited_update else "sheafmesh/serving"
 
     def _train_on_leased_core(self, job: Callable[[], ResultT]) -> ResultT:
         round_seconds = self.config.fleet.round_seconds

@@ -115,9 +115,9 @@ class Report:
     def add_round(self, round_number):
         paths = self._directory.glob(f"{round_number}-*.json")
         records = [msgspec.json.decode(path.read_bytes(), type=RoundRecord) for path in paths]
-        sensors = {
-            sensor for group in self._scenario.groups for text in group.sensor_sets for sensor in text.split("+")
-        }
+        sensor_sets = [text for group in self._scenario.groups for text in group.sensor_sets or ()]
+        sensor_sets += [node.sensors for node in self._scenario.nodes if node.sensors]
+        sensors = {sensor for text in sensor_sets for sensor in text.split("+")}
         for sensor in sorted(sensors.union(*(record.logs for record in records))):
             self.logs[sensor].add_round([record.logs[sensor] for record in records if sensor in record.logs])
         self._counts.append(sum((Counter(record.counts) for record in records), Counter()))

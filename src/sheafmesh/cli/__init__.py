@@ -17,6 +17,7 @@ from sheafmesh.cli import (
     init,
     models,
     node,
+    plan,
     publish,
     references,
     report,
@@ -51,6 +52,7 @@ app.command("demo")(demo.run_demo_command)
 app.command("cluster")(cluster.run_cluster_command)
 app.command("simulate")(simulate.run_simulate_command)
 app.command("init")(init.run_init_command)
+app.command("plan")(plan.run_plan_command)
 app.command("enroll")(enroll.run_enroll_command)
 app.command("upgrade")(upgrade.run_upgrade_command)
 app.command("publish")(publish.run_publish_command)

@@ -23,6 +23,7 @@ from sheafmesh.testbed.scenario import (
     TASKS,
     Event,
     Group,
+    ListedNode,
     Scenario,
     parse_name_set,
 )
@@ -68,7 +69,8 @@ class City:
         self.scenario = scenario
         self._members = _list_members(scenario)
         self._positions: Positions = np.zeros((scenario.node_count, 2))
-        self.edges = self._build_areas() + self._build_bridges()
+        self._listed_nodes = _index_listed_nodes(scenario, self._members)
+        self.edges = self._place_listed_nodes() if scenario.nodes else self._build_areas() + self._build_bridges()
         """The links between fixed nodes."""
         self.bus_stops = self._build_bus_stops()
         """Each bus's stops in time order."""
@@ -78,6 +80,9 @@ class City:
         for group in scenario.groups:
             with prefix_input_errors(f"group {group.name!r}"):
                 self.nodes += self._build_nodes(group)
+        for index, listed_node in self._listed_nodes.items():
+            with prefix_input_errors(f"node {listed_node.id!r}"):
+                self.nodes[index] = _apply_listed_values(self.nodes[index], listed_node)
         self._allocate_rows()
         self.index_by_id = {node.id: node.index for node in self.nodes}
         self._link_intervals = self._build_link_intervals()
@@ -128,6 +133,16 @@ class City:
         """Return the numbers of new samples of node `index` in rounds 1 to `round_count` - 1."""
         rng = derive_rng(self.scenario.seed, "arrivals", index)
         return rng.poisson(group.sample_rate_per_round, self.scenario.round_count - 1)
+
+    def _place_listed_nodes(self) -> list[Edge]:
+        """Set the positions of the listed nodes, and return the links that either end names."""
+        rng = derive_rng(self.scenario.seed, "listed positions")
+        indices = {node.id: index for index, node in self._listed_nodes.items()}
+        edges: set[Edge] = set()
+        for index, node in self._listed_nodes.items():
+            self._positions[index] = node.position or rng.random(2)
+            edges.update((min(index, indices[name]), max(index, indices[name])) for name in node.neighbours)
+        return sorted(edges)
 
     def _build_areas(self) -> list[Edge]:
         edges = []
@@ -276,6 +291,23 @@ def _list_members(scenario: Scenario) -> dict[str, list[int]]:
             members[group.areas[0]] += members[group.name]
         first_index += group.node_count
     return members
+
+
+def _index_listed_nodes(scenario: Scenario, members: dict[str, list[int]]) -> dict[int, ListedNode]:
+    """Return the listed nodes by index. Those of a group keep their order."""
+    unused_indices = {group.name: iter(members[group.name]) for group in scenario.groups}
+    return {next(unused_indices[node.group]): node for node in scenario.nodes}
+
+
+def _apply_listed_values(node: CityNode, listed_node: ListedNode) -> CityNode:
+    site = node.recording.config if node.recording else None
+    sensors, tasks = node.sensors, node.tasks
+    if listed_node.sensors is not None:
+        sensors = parse_name_set("sensors", listed_node.sensors, site.sensors if site else SENSORS)
+    if listed_node.tasks is not None:
+        tasks = tuple(sorted(parse_name_set("tasks", listed_node.tasks, site.tasks if site else TASKS)))
+    uplink_kbps = listed_node.uplink_kbps or node.uplink_kbps
+    return replace(node, id=listed_node.id, sensors=sensors, tasks=tasks, uplink_kbps=uplink_kbps)
 
 
 def _cluster_cameras(

@@ -47,6 +47,10 @@ class Deployment:
         self.node_ids = [node.id for node in self.city.nodes]
         self._authority = Authority(derive_bytes(scenario.seed, "authority"))
         self._identities: dict[int, Identity] = {}
+        encoders = build_encoder_definitions(scenario.parameter_count)
+        if scenario.nodes:  # As in the fleet that they describe, no budget is reserved for a sensor without holders.
+            held_sensors = {sensor for node in self.city.nodes for sensor in node.sensors}
+            encoders = {sensor: encoder for sensor, encoder in encoders.items() if sensor in held_sensors}
         self.fleet = FleetDefinition(
             name="testbed",
             authority_key=self._authority.public_key,
@@ -57,7 +61,7 @@ class Deployment:
             max_stale_rounds=scenario.max_stale_rounds,
             seed=scenario.seed,
             embedding_size=choose_embedding_size(scenario.parameter_count),
-            encoders=build_encoder_definitions(scenario.parameter_count),
+            encoders=encoders,
         )
         if self.city.dataset is not None:
             self._use_dataset_model(self.city.dataset)

@@ -2,6 +2,7 @@
 
 import math
 import os
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -9,7 +10,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, field
 
-from sheafmesh.config import InputError, Section, convert_table, read_toml
+from sheafmesh.config import InputError, Name, Section, convert_table, read_toml
 from sheafmesh.config.schema import MIN_FILE_BUDGET_BYTES
 from sheafmesh.testbed.sizing import INPUT_SHAPES, MIN_PARAMETER_COUNT
 
@@ -19,6 +20,7 @@ DEFAULT_SENSOR_SETS = ("camera+position", "radar", "lidar+radar")
 DEFAULT_SAMPLE_COUNT_RANGE = (20, 200)
 SYNTHETIC_CITY_KEYS = ("parameter_count", "yaw_noise_rad", "codebook_count")
 MAX_NODE_COUNT = 100_000
+MAX_PARAMETER_COUNT = 100_000_000
 MAX_SEED = 2**32 - 1
 
 Label = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z")]
@@ -92,6 +94,18 @@ class Group(Section, frozen=True, kw_only=True):
         return len(self.areas) > 1
 
 
+class ListedNode(Section, frozen=True, kw_only=True):
+    """One fixed node, in place of a drawn one. A value that is None is drawn as for the rest of its group."""
+
+    id: Name
+    group: Label
+    position: tuple[Fraction, Fraction] | None = None
+    sensors: str | None = None
+    tasks: str | None = None
+    uplink_kbps: Positive | None = None
+    neighbours: tuple[str, ...] = ()
+
+
 class Event(Section, frozen=True, kw_only=True):
     """A fault or a change. It is active from `start_time` until `end_time`, in rounds."""
 
@@ -162,7 +176,7 @@ class Scenario(Section, frozen=True, kw_only=True):
     dataset: str | None = None
     round_count: Annotated[int, Meta(gt=0, le=1_000_000)] = 100
     round_seconds: Positive = 10.0
-    parameter_count: Annotated[int, Meta(ge=MIN_PARAMETER_COUNT, le=100_000_000)] = 100_000
+    parameter_count: Annotated[int, Meta(ge=MIN_PARAMETER_COUNT, le=MAX_PARAMETER_COUNT)] = 100_000
     budget_bytes: Count = 32_000
     file_budget_bytes: Annotated[int, Meta(ge=MIN_FILE_BUDGET_BYTES)] | None = None
     max_stale_rounds: Count = 4
@@ -174,6 +188,7 @@ class Scenario(Section, frozen=True, kw_only=True):
     yaw_noise_rad: Annotated[float, Meta(ge=0, le=math.pi)] = 0.03
     codebook_count: Annotated[int, Meta(gt=0, le=1000)] = 1
     groups: Annotated[tuple[Group, ...], Meta(min_length=1)] = field(name="group")
+    nodes: tuple[ListedNode, ...] = field(default=(), name="node")
     events: tuple[Event, ...] = field(default=(), name="event")
     expect: Expectations = field(default_factory=Expectations)
 
@@ -184,6 +199,8 @@ class Scenario(Section, frozen=True, kw_only=True):
             _validate_range("job_seconds_range", self.job_seconds_range)
         _validate_names(self)
         _validate_links(self)
+        if self.nodes:
+            _validate_listed_nodes(self)
         _validate_samples(self)
         _validate_rounds(self)
 
@@ -295,6 +312,30 @@ def _validate_links(scenario: Scenario) -> None:
         link_counts[pair] = link_counts.get(pair, 0) + link_count
         if link_counts[pair] > sizes[first] * sizes[second]:
             raise ValueError(f"{description}, but only {sizes[first] * sizes[second]} node pairs exist")
+
+
+def _validate_listed_nodes(scenario: Scenario) -> None:
+    for key, value in (("bridges", scenario.bridges), ("topologies", scenario.topologies)):
+        if value:
+            raise ValueError(f"{key} = {value!r:.80} draws links, but the node tables list them")
+    fixed_groups = {group.name: group for group in scenario.groups if not group.is_bus}
+    listed_ids = {node.id for node in scenario.nodes}
+    used_ids = {f"{group.name}-{rank}" for group in scenario.groups if group.is_bus for rank in range(group.node_count)}
+    for index, node in enumerate(scenario.nodes):
+        if node.id in used_ids:
+            raise ValueError(f"node[{index}].id = {node.id!r} is already the id of another node")
+        used_ids.add(node.id)
+        if node.group not in fixed_groups:
+            raise ValueError(f"node[{index}].group = {node.group!r}; the groups with one area are {list(fixed_groups)}")
+        for name in node.neighbours:
+            if name == node.id or name not in listed_ids:
+                raise ValueError(f"node[{index}].neighbours contains {name!r}, which is not the id of another node")
+    listed_counts = Counter(node.group for node in scenario.nodes)
+    for name, group in fixed_groups.items():
+        if listed_counts[name] != group.node_count:
+            raise ValueError(
+                f"group {name!r} has node_count = {group.node_count}, but {listed_counts[name]} node tables name it"
+            )
 
 
 def _validate_rounds(scenario: Scenario) -> None:

@@ -15,8 +15,8 @@ from scipy.optimize import linear_sum_assignment
 from scipy.spatial.distance import cdist
 
 from sheafmesh.testbed.checkers.run import Run
+from sheafmesh.testbed.city import City
 from sheafmesh.testbed.report.scores import SYSTEMS, ScoreSet
-from sheafmesh.testbed.scenario import Scenario
 
 MAX_SCORED_FRAME_COUNT = 60
 AREA_PITCH = 1.18
@@ -38,7 +38,7 @@ def build_city_map(run: Run, score_sets: Mapping[int, ScoreSet]) -> dict[str, An
     A frame shows the end of its round, and each event has one for its last round. A frame between two scored
     rounds shows the scores of the earlier one.
     """
-    city, corners = run.deployment.city, _arrange_areas(run.scenario)
+    city, corners = run.deployment.city, _arrange_areas(run.deployment.city)
     rounds = run.schedule.scored_rounds
     event_rounds = [min(event.round_range[1], run.scenario.round_count) for event in run.scenario.events]
     frame_rounds = sorted({*rounds[:: -math.ceil(len(rounds) / MAX_SCORED_FRAME_COUNT)], *event_rounds})
@@ -69,10 +69,12 @@ def build_city_map(run: Run, score_sets: Mapping[int, ScoreSet]) -> dict[str, An
     }
 
 
-def _arrange_areas(scenario: Scenario) -> dict[str, tuple[float, float]]:
+def _arrange_areas(city: City) -> dict[str, tuple[float, float]]:
     """Return each area's corner on a grid, with areas that bridges or buses join close together."""
+    scenario = city.scenario
     graph = nx.empty_graph(scenario.area_sizes)
-    graph.add_edges_from((first, second) for first, second, _ in scenario.bridges)
+    area_pairs = ((city.nodes[first].area, city.nodes[second].area) for first, second in city.edges)
+    graph.add_edges_from((first, second) for first, second in area_pairs if first != second)
     graph.add_edges_from(pair for group in scenario.groups for pair in pairwise(group.areas))
     row_count = max(round(math.sqrt(len(graph) / MAP_ASPECT_RATIO)), 1)
     cells = np.array([(column, row) for row in range(row_count) for column in range(math.ceil(len(graph) / row_count))])

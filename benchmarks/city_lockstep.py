@@ -136,6 +136,7 @@ class City:
             TrainingSet(config, sensors, samples.labels, rows),
             has_section=self.options.sheaf_mode == "procrustes",
             full_cohort_sensors=frozenset(sensor for sensor, log in logs.items() if log.rule.is_cohort_full),
+            group_counts={sensor: log.progress.group_count for sensor, log in logs.items()},
         )
         step_count = max(compute_step_plan(log.progress).local_step_count for log in logs.values())
         optimizer = LocalOptimizer(self.rng, RequestReservoir(config))

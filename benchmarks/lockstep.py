@@ -71,7 +71,6 @@ class EncoderLog:
         self.replica = outer.Replica.create(create_initial_weights(deployment.fleet, sensor))
         self.pretrained_fraction = outer.compute_pretrained_fraction(self.replica.weights)
         self.entry_bytes = options.entry_bytes or UNCOMPRESSED_BYTES
-        self.basis = self.codec.derive_basis(b"", 0, self.entry_bytes)
         self.rng = np.random.default_rng([options.seed, len(sensor)])
         holders = [node.index for node in deployment.city.nodes if sensor in node.sensors]
         self.feedback: dict[int, ErrorFeedback] = {}
@@ -98,6 +97,15 @@ class EncoderLog:
         self.late_sum: PartialSum | None = None
         self.snapshot = b""
         self.progress, self.labels = Progress(), LabelSummary()
+        self.derive_basis(b"", 0, Progress())
+
+    def derive_basis(self, encoded_factor: bytes, index: int, parent_progress: Progress) -> None:
+        """Choose the folding and the basis that follow entry `index`."""
+        if not self.options.no_folding:
+            self.progress = outer.plan_folding(
+                self.codec, parent_progress, self.progress, self.entry_bytes, self.pretrained_fraction
+            )
+        self.basis = self.codec.derive_basis(encoded_factor, index, self.entry_bytes, self.progress.group_count)
 
     def survey_holder(self, index: int, update: EncoderUpdate) -> float:
         """Add the holder to the survey, and return the SNR of its contribution, or 0 if it is not in the cohort."""
@@ -153,6 +161,7 @@ class EncoderLog:
         total = total.add(self.late_sum) if total else self.late_sum
         self.late_sum = self.sum_along_tree(late)
         codec, basis, index, encoded = self.codec, self.basis, self.basis.index + 1, b""
+        parent_progress = self.progress
         self.progress = self.labels.advance_progress(self.progress, total.weight if total else 0)
         self.labels = LabelSummary()
         self.choose_rule()
@@ -163,7 +172,7 @@ class EncoderLog:
         if index % self.options.snapshot_interval == 0:
             self.snapshot = encode_snapshot(self.replica, codec.layout, self.snapshot)
             self.replica = decode_snapshot(self.snapshot, codec.layout)
-        self.basis = codec.derive_basis(encoded, index, self.entry_bytes)
+        self.derive_basis(encoded, index, parent_progress)
         if self.late_sum:
             self.late_sum.factor = codec.reproject(self.late_sum.factor, basis, self.basis)
 
@@ -221,7 +230,8 @@ class Fleet:
             evidence = {name: LogEvidence(self.logs[name].progress.evidence, math.inf) for name in config.sensors}
             plan = TrainingPlan(trained, step_count, has_outer_optimizer=True, evidence=evidence)
             full_sensors = frozenset(name for name in config.sensors if self.logs[name].rule.is_cohort_full)
-            plan = replace(plan, full_cohort_sensors=full_sensors)
+            group_counts = {name: self.logs[name].progress.group_count for name in config.sensors}
+            plan = replace(plan, full_cohort_sensors=full_sensors, group_counts=group_counts)
             sheaf = self.sheaves[index]
             sheaf.start_round(round_number, dict.fromkeys(self.neighbors[index], b""), inboxes[str(index)])
             result = trainer.train_round(served, self.models[index].private, sheaf, plan)
@@ -260,6 +270,7 @@ def build_parser(description: str) -> argparse.ArgumentParser:
     parser.add_argument("--scored-sample-count", type=int, default=500)
     parser.add_argument("--sheaf-mode", choices=list(STALKS), default="procrustes")
     parser.add_argument("--no-privacy", action="store_true", help="as with encoder.privacy=off")
+    parser.add_argument("--no-folding", action="store_true", help="never fold the updates of wide layers")
     parser.add_argument("--constant", "-c", action="append", default=[], metavar="MODULE.NAME=VALUE")
     return parser
 

@@ -46,7 +46,8 @@ def encode_snapshot(replica, layout, *_):
 def encode_sum(codec, factor, basis, contributor_count=1, free_bytes=inf):
     ratio = min(1 + lowrank._SUM_GROWTH_PER_DOUBLING * log2(max(1, contributor_count)), lowrank._MAX_SUM_BYTES_RATIO)
     max_bytes = max(basis.max_bytes, min(ratio * basis.max_bytes, free_bytes))
-    return pad_bytes(bytes([basis.shape.level]), int(FILL_FRACTION * max_bytes))
+    header = lowrank.encode_header(basis.shape.folding.group_count, basis.shape.level)
+    return pad_bytes(header, int(FILL_FRACTION * max_bytes))
 
 
 def replace_numerics(stack):
@@ -72,7 +73,7 @@ def replace_numerics(stack):
         (FactorCodec, "reproject", lambda *_: ONE),
         (FactorCodec, "encode_sum", encode_sum),
         (FactorCodec, "decode_sum", lambda *_: ONE),
-        (FactorCodec, "_decode", lambda codec, data: (ONE, codec._shapes[data[0]])),
+        (FactorCodec, "_decode", lambda codec, data: (ONE, codec.decode_shape(data))),
         (FactorCodec, "split_factor", lambda codec, *_: [()] * len(codec.layout)),
         (ErrorFeedback, "add_residual", lambda feedback, update, *_: update),
         (NoiseFilter, "filter_factor", lambda noise_filter, factor, *_: factor),

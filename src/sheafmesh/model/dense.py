@@ -6,8 +6,9 @@ from typing import Any
 import numpy as np
 from torch import nn
 
+from sheafmesh.model.folding import create_folding
 from sheafmesh.model.layout import WeightMap
-from sheafmesh.model.state import EncoderLayout, split_matrices
+from sheafmesh.model.state import EncoderLayout, count_parameters, split_matrices
 from sheafmesh.storage.types import FloatArray
 
 # Maps the gradient of a pass's outputs to that of the flat vector.
@@ -28,8 +29,10 @@ def is_plain_mlp(module: nn.Module, weight_map: WeightMap) -> bool:
 
 
 @np.errstate(all="ignore")  # The callers check the results.
-def run_mlp_pass(layout: EncoderLayout, weights: FloatArray, inputs: FloatArray) -> tuple[FloatArray, BackwardPass]:
-    """Return the outputs for `inputs`, and their backward pass."""
+def run_mlp_pass(
+    layout: EncoderLayout, weights: FloatArray, inputs: FloatArray, group_count: int = 0
+) -> tuple[FloatArray, BackwardPass]:
+    """Return the outputs for `inputs`, and their backward pass, whose result is folded into `group_count` groups."""
     matrices, activations = split_matrices(weights, layout), [inputs.reshape(len(inputs), -1)]
     for matrix in matrices:
         values = activations[-1] @ matrix[:, :-1].T
@@ -38,10 +41,13 @@ def run_mlp_pass(layout: EncoderLayout, weights: FloatArray, inputs: FloatArray)
 
     @np.errstate(all="ignore")
     def run_backward_pass(gradient: FloatArray) -> FloatArray:
-        flat = np.empty_like(weights)
-        for index, target in reversed(list(enumerate(split_matrices(flat, layout)))):
-            np.matmul(gradient.T, activations[index], out=target[:, :-1])
-            target[:, -1] = gradient.sum(axis=0)
+        folding = create_folding(layout, group_count)
+        flat = np.empty(count_parameters(folding.folded_layout), weights.dtype)
+        for index, target in reversed(list(enumerate(split_matrices(flat, folding.folded_layout)))):
+            folded_gradient = folding.axes[index][0].fold_columns(gradient)
+            layer_inputs = folding.axes[index - 1][0].fold_columns(activations[index]) if index else activations[0]
+            np.matmul(folded_gradient.T, layer_inputs, out=target[:, :-1])
+            target[:, -1] = folded_gradient.sum(axis=0)
             if index:
                 gradient = gradient @ matrices[index][:, :-1]
                 gradient *= activations[index] > 0

@@ -41,11 +41,13 @@ def compute_gradients(
     fusions: Sequence[FloatArray],
     map_sensors: Callable[[Callable[[str], Any], Iterable[str]], Iterable[Any]] = map,
     fixed_sensors: Collection[str] = (),
+    group_counts: Mapping[str, int] = {},
 ) -> Gradients:
     """Run one forward and backward pass. Each batch has its own heads, and its node's fusion parameters.
 
     An encoder may raise any exception, and the result may hold NaN. `map_sensors` may run the encoders in parallel.
-    The encoders of `fixed_sensors` get no backward pass and no gradient.
+    The encoders of `fixed_sensors` get no backward pass and no gradient. The gradients of the plain MLPs in
+    `group_counts` are folded (`folding.py`).
     """
     row_count, embedding_size = sum(len(batch.is_present) for batch in batches), fusions[0].shape[1] - 1
     masks = [batch.is_present.numpy().T for batch in batches]
@@ -58,7 +60,8 @@ def compute_gradients(
     sensors = [sensor for sensor, parts in positions.items() if parts]
 
     def run_forward_pass(sensor: str) -> TrainingPass:
-        return run_training_pass(weights[sensor], [batches[index].sensors[sensor] for index, _ in positions[sensor]])
+        parts = [batches[index].sensors[sensor] for index, _ in positions[sensor]]
+        return run_training_pass(weights[sensor], parts, group_counts.get(sensor, 0))
 
     passes: dict[str, TrainingPass] = dict(zip(sensors, map_sensors(run_forward_pass, sensors), strict=True))
     for sensor, item in passes.items():
@@ -85,8 +88,8 @@ def compute_gradients(
     )
 
 
-def run_training_pass(weights: Vector, parts: Sequence[SensorBatch]) -> TrainingPass:
-    """Run the encoder in training mode on one sensor's `parts`."""
+def run_training_pass(weights: Vector, parts: Sequence[SensorBatch], group_count: int = 0) -> TrainingPass:
+    """Run the encoder in training mode on one sensor's `parts`. Only a plain MLP takes a `group_count`."""
     encoder = parts[0].source.get_encoder()
     parts = [
         part._replace(features=add_pixel_noise(part.features)) if part.source.has_pixel_noise else part
@@ -94,7 +97,8 @@ def run_training_pass(weights: Vector, parts: Sequence[SensorBatch]) -> Training
     ]
     if encoder.is_plain_mlp:
         inputs = parts[0].features if len(parts) == 1 else torch.cat([part.features for part in parts])
-        return TrainingPass(*run_mlp_pass(encoder.prototype.weight_map.layout, weights, inputs.numpy()), None)
+        layout = encoder.prototype.weight_map.layout
+        return TrainingPass(*run_mlp_pass(layout, weights, inputs.numpy(), group_count), None)
     encoder.bind(weights, is_training=True)
     chunk_rows = min(part.source.cost.get_chunk_rows() for part in parts)
     if len(parts) == 1 or len({part.features.shape[1:] for part in parts}) > 1:

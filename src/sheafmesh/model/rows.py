@@ -200,7 +200,8 @@ class TrainingSet:
     surplus: Mapping[str, NDArray[np.bool_]] = field(default_factory=dict)
     row_weights: NDArray[np.float64] | None = None
     has_section: bool = False
-    full_cohort_sensors: frozenset[str] = frozenset()  # See `TrainingPlan`.
+    full_cohort_sensors: frozenset[str] = frozenset()  # See `TrainingPlan`, also for the next field.
+    group_counts: Mapping[str, int] = field(default_factory=dict)
 
     def find_trainable_rows(self, sensor: str) -> NDArray[np.bool_]:
         """Return whether each sample has a reading of `sensor` that may train."""

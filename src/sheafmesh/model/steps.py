@@ -21,12 +21,13 @@ from sheafmesh.model.dense import is_plain_mlp
 from sheafmesh.model.device import Vector, compute_norm, download_vector, upload_vector
 from sheafmesh.model.encoders import get_encoder, get_prototype
 from sheafmesh.model.failures import EncoderError, isolate_failures
+from sheafmesh.model.folding import Folding, create_folding
 from sheafmesh.model.gradients import compute_gradients, run_training_pass
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.preconditioner import Preconditioner
 from sheafmesh.model.reservoir import RequestReservoir
 from sheafmesh.model.rows import Batch, SensorBatch, SensorRows, TrainingSet
-from sheafmesh.model.state import RowIndices
+from sheafmesh.model.state import EncoderLayout, RowIndices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.isolation import USER_ERRORS
 
@@ -50,6 +51,7 @@ class LocalOptimizer:
         self.max_delta_norm, self._failed_step_count = 0.0, 0
         self._step_scales: Mapping[str, float] = {}
         self._cohort_factors: Mapping[str, float] = {}
+        self._foldings: Mapping[str, Folding] = {}
         self._fixed_sensors: Collection[str] = ()
         self._rng, self._reservoir = rng, reservoir
         self._lock = threading.Lock()
@@ -97,7 +99,7 @@ class LocalOptimizer:
             if not self._remaining_step_count:
                 self._remaining_step_count, self._step_scales = min(step_count, max_step_count), step_scales or {}
                 self._fixed_sensors = fixed_sensors
-                self._cohort_factors = _choose_cohort_factors(samples)
+                self._cohort_factors, self._foldings = _choose_cohort_factors(samples), _choose_foldings(samples)
                 path_length = self._remaining_step_count * STEPS.step_norm
                 self.max_delta_norm = max(self.max_delta_norm, STEPS.delta_scale * path_length)
 
@@ -163,7 +165,10 @@ class LocalOptimizer:
         self, batch: Batch, weights: Mapping[str, Vector], fusion: FloatArray
     ) -> tuple[dict[str, Vector], FloatArray | None]:
         """Return each encoder's step and the gradient of `fusion`. Raise `EncoderError` if a step is not finite."""
-        gradients, steps = compute_gradients(weights, [batch], [fusion], fixed_sensors=self._fixed_sensors), {}
+        group_counts, steps = {sensor: folding.group_count for sensor, folding in self._foldings.items()}, {}
+        gradients = compute_gradients(
+            weights, [batch], [fusion], fixed_sensors=self._fixed_sensors, group_counts=group_counts
+        )
         for sensor, gradient in gradients.encoders.items():
             norm, buffer_change = float(compute_norm(gradient)), gradients.buffer_changes.get(sensor)
             if not np.isfinite(norm) or not (buffer_change is None or np.isfinite(compute_norm(buffer_change))):
@@ -173,7 +178,8 @@ class LocalOptimizer:
                 self._precondition_gradient(sensor, gradient)
                 scale = self._step_scales.get(sensor, 1.0) * self._cohort_factors.get(sensor, 1.0)
                 gradient *= float(-STEPS.step_norm * scale / compute_norm(gradient))
-                steps[sensor] = gradient if buffer_change is None else gradient + buffer_change
+                step = self._foldings[sensor].unfold_vector(gradient) if sensor in self._foldings else gradient
+                steps[sensor] = step if buffer_change is None else step + buffer_change
         return steps, gradients.fusions[0]
 
     def _precondition_gradient(self, sensor: str, gradient: Vector) -> None:
@@ -235,9 +241,23 @@ class LocalOptimizer:
 
 def _choose_cohort_factors(samples: TrainingSet) -> dict[str, float]:
     """Return the factor on the norm of the steps, for the sensors that take longer ones."""
-    prototypes = {sensor: get_prototype(samples.config.fleet, sensor) for sensor in samples.full_cohort_sensors}
-    sensors = [sensor for sensor, item in prototypes.items() if is_plain_mlp(item.module, item.weight_map)]
-    return dict.fromkeys(sensors, STEPS.cohort_step_factor)
+    return dict.fromkeys(_find_plain_mlps(samples, samples.full_cohort_sensors), STEPS.cohort_step_factor)
+
+
+def _choose_foldings(samples: TrainingSet) -> dict[str, Folding]:
+    """Return the subspaces to which the steps keep. Steps outside the entry's would fit what it cannot carry."""
+    layouts = _find_plain_mlps(samples, [sensor for sensor, count in samples.group_counts.items() if count])
+    return {sensor: create_folding(layout, samples.group_counts[sensor]) for sensor, layout in layouts.items()}
+
+
+def _find_plain_mlps(samples: TrainingSet, sensors: Collection[str]) -> dict[str, EncoderLayout]:
+    """Return the layouts of those encoders of `sensors` that are plain MLPs."""
+    prototypes = {sensor: get_prototype(samples.config.fleet, sensor) for sensor in sensors}
+    return {
+        sensor: item.weight_map.layout
+        for sensor, item in prototypes.items()
+        if is_plain_mlp(item.module, item.weight_map)
+    }
 
 
 def _verify_rows(rows: SensorRows, weights: Vector, indices: RowIndices) -> None:

@@ -417,7 +417,9 @@ class Trainer:
         weights, unthinned_sensors = self._head_trainer.novelty.compute_row_weights(), []
         has_section = plan.has_outer_optimizer and plan.has_peers and self._config.settings.sheaf.mode == "procrustes"
         training_set = TrainingSet(self._config, self._sensors, samples.labels, indices, {}, weights, has_section)
-        training_set = replace(training_set, full_cohort_sensors=plan.full_cohort_sensors)
+        training_set = replace(
+            training_set, full_cohort_sensors=plan.full_cohort_sensors, group_counts=plan.group_counts
+        )
         if plan.has_outer_optimizer and self._config.settings.encoder.privacy != "off":
             for sensor in self._sensors:
                 if sensor not in self._surplus:

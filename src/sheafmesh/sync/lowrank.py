@@ -4,6 +4,9 @@ A basis holds orthonormal rows `P` (rank x rows) and `Q` (rank x columns) for ea
 of `D` is the pair `A = Q D^T`, `B = P D`, which is linear in `D`, so factors on one basis add. The next basis
 orthonormalises an entry's factor, `P' = orth(A)` and `Q' = orth(B)`: two interleaved PowerSGD iterations (Vogels et
 al., 2019), which keep every entry the same size. A matrix that is smaller than its factor is sent whole.
+
+The first entries of a wide MLP's log fold each `D` first (`model/folding.py`), and everything above is then of the
+folded matrices.
 """
 
 import functools
@@ -16,6 +19,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from sheafmesh.model.folding import Folding, count_foldable_units, create_folding
 from sheafmesh.model.state import EncoderLayout, count_parameters, split_matrices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.quantization import (
@@ -39,8 +43,13 @@ _MAX_RANK = 128
 # A matrix's rank is proportional to cost^-exponent, where the cost of one rank is rows + columns values.
 _RANK_COST_EXPONENT = 0.6
 _LEVEL_GROWTH = 1.03
-# An encoded factor starts with its shape's level and a tag.
-_HEADER_BYTES = 2
+# An encoded factor starts with its shape's level and a tag. A folded one has the base-2 logarithm of its group count
+# plus `_FOLDED_MARK` in place of the level, which follows the tag.
+_FOLDED_MARK = 224
+# Layers of this size have ranks enough, and fewer groups learn less.
+MIN_GROUP_COUNT = 128
+# A log's first group count is that of this step, since a change of the count is not worth it for a few steps.
+_MIN_FOLDED_STEP_COUNT = 12
 # Projection on both sides and the noise of 100 requantisations can each raise a sum's norm.
 _NORM_TOLERANCE = 8.0
 _BASIS_GRID = 2.0**12
@@ -56,16 +65,22 @@ class Subspace(NamedTuple):
 
 @dataclass(frozen=True)
 class FactorShape:
-    """The ranks of one `level`, and the quantiser's blocks: `A`, `B`, or a whole matrix.
+    """The ranks of one `level` of a `folding`, and the quantiser's blocks: `A`, `B`, or a whole matrix.
 
     A whole matrix has rank 0. `required_bytes` is the least target size for which this shape is chosen.
     """
 
+    folding: Folding
     level: int
     ranks: tuple[int, ...]
     block_sizes: NDArray[np.int64]
     value_count: int
     required_bytes: int
+
+    @property
+    def layout(self) -> EncoderLayout:
+        """The sizes of the matrices that the factor describes."""
+        return self.folding.folded_layout
 
 
 @dataclass(frozen=True, eq=False)
@@ -75,8 +90,12 @@ class Basis:
     index: int
     max_bytes: int
     shape: FactorShape
-    layout: EncoderLayout
     parts: Sequence[tuple[FloatArray, ...]]
+
+    @property
+    def layout(self) -> EncoderLayout:
+        """The sizes of the matrices that the subspaces are of."""
+        return self.shape.layout
 
     @functools.cached_property
     def subspaces(self) -> tuple[Subspace | None, ...]:
@@ -100,22 +119,43 @@ class FactorCodec:
         self.layout = layout
         self.parameter_count = count_parameters(layout)
         self.max_sum_norm = _NORM_TOLERANCE * MAX_DELTA_RMS * math.sqrt(self.parameter_count)  # Per unit of weight.
-        self._shapes = _list_factor_shapes(layout)
-        self.minimum_bytes = self._shapes[0].required_bytes
+        self.minimum_bytes = _list_factor_shapes(layout, 0)[0].required_bytes
 
-    def derive_basis(self, encoded_factor: bytes, index: int, target_bytes: int) -> Basis:
-        """Return the basis that follows entry `index`, whose factor is `encoded_factor` (empty if it has none)."""
+    def derive_basis(self, encoded_factor: bytes, index: int, target_bytes: int, group_count: int = 0) -> Basis:
+        """Return the basis that follows entry `index`, whose factor is `encoded_factor` (empty if it has none).
+
+        `group_count` is 0 or a result of `choose_group_count`. Raise `ValueError` for any other.
+        """
         max_bytes = max(target_bytes, self.minimum_bytes)
-        shape = self._shapes[bisect_right(self._shapes, max_bytes, key=lambda shape: shape.required_bytes) - 1]
+        shapes = _list_factor_shapes(self.layout, group_count)
+        shape = shapes[max(0, bisect_right(shapes, max_bytes, key=lambda shape: shape.required_bytes) - 1)]
         parts: list[tuple[FloatArray, ...]] = [()] * len(self.layout)
         if encoded_factor:
-            parts = self.split_factor(*self._decode(encoded_factor))
-        return Basis(index, max_bytes, shape, self.layout, parts)
+            factor, previous_shape = self._decode(encoded_factor)
+            parts = self.split_factor(factor, previous_shape)
+            parts = _refold_parts(parts, previous_shape.folding, shape.folding)
+        return Basis(index, max_bytes, shape, parts)
+
+    def choose_group_count(self, min_group_count: int, step_count: int, target_bytes: float) -> int:
+        """Return the group count for the step after `step_count` steps of `target_bytes`, or 0 for no folding.
+
+        It is the greatest power of two for which those steps have had a value for each parameter of the folded
+        encoder, and at least `min_group_count`.
+        """
+        value_count = max(step_count, _MIN_FOLDED_STEP_COUNT) * target_bytes * 8 / _BITS_PER_VALUE
+        group_count, unit_count = min_group_count, count_foldable_units(self.layout)
+        while group_count < unit_count:
+            larger = create_folding(self.layout, 2 * group_count if 2 * group_count < unit_count else 0)
+            if count_parameters(larger.folded_layout) > value_count:
+                return group_count
+            group_count *= 2
+        return 0
 
     def project(self, delta: FloatArray, basis: Basis) -> Factor:
         """Return the factor of the flat `delta`."""
         pieces: list[FloatArray] = []
-        for matrix, subspace in zip(split_matrices(delta, self.layout), basis.subspaces, strict=True):
+        matrices = split_matrices(basis.shape.folding.fold_vector(delta), basis.layout)
+        for matrix, subspace in zip(matrices, basis.subspaces, strict=True):
             pieces += [matrix] if subspace is None else [subspace.right @ matrix.T, subspace.left @ matrix]
         return join_arrays(pieces)
 
@@ -124,7 +164,10 @@ class FactorCodec:
 
         It is scaled by `LATE_DISCOUNT` for each entry between the bases. A late sum lies in the directions that its
         own round's entry has already stepped along, so a majority of such sums at full weight would stall training.
+        It is 0 if the bases differ in their folding.
         """
+        if source_basis.layout != target_basis.layout:
+            return np.zeros(target_basis.shape.value_count, np.float32)
         pieces: list[FloatArray] = []
         parts = self.split_factor(factor, source_basis.shape)
         for part, source, target in zip(parts, source_basis.subspaces, target_basis.subspaces, strict=True):
@@ -139,14 +182,15 @@ class FactorCodec:
         return join_arrays(pieces) * np.float32(LATE_DISCOUNT ** abs(target_basis.index - source_basis.index))
 
     def compute_residual(self, delta: FloatArray, basis: Basis) -> FloatArray:
-        """Return the part of the flat `delta` that is orthogonal to all that its factor on `basis` captures."""
-        residual = np.zeros_like(delta)
-        matrices = split_matrices(delta, self.layout), split_matrices(residual, self.layout)
+        """Return the part of the flat `delta` within the folding of `basis` that its factor does not capture."""
+        folded = basis.shape.folding.fold_vector(delta)
+        residual = np.zeros_like(folded)
+        matrices = split_matrices(folded, basis.layout), split_matrices(residual, basis.layout)
         for matrix, output, subspace in zip(*matrices, basis.subspaces, strict=True):
             if subspace is not None:
                 left, right = _factorize_captured_part(subspace.right @ matrix.T, subspace.left @ matrix, subspace)
                 np.subtract(matrix, left.T @ right, out=output)
-        return residual
+        return basis.shape.folding.unfold_vector(residual)
 
     def encode_sum(
         self, factor: Factor, basis: Basis, contributor_count: int = 1, free_bytes: float = math.inf
@@ -154,14 +198,14 @@ class FactorCodec:
         """Return `factor` with an error of zero mean. It exceeds `basis.max_bytes` only within `free_bytes`."""
         ratio = min(1 + _SUM_GROWTH_PER_DOUBLING * math.log2(max(1, contributor_count)), _MAX_SUM_BYTES_RATIO)
         max_bytes = max(basis.max_bytes, int(min(ratio * basis.max_bytes, free_bytes)))
-        codes = encode_blocks_within(factor, basis.shape.block_sizes, max_bytes - _HEADER_BYTES)
-        return bytes([basis.shape.level, 0]) + codes
+        header = encode_header(basis.shape.folding.group_count, basis.shape.level)
+        return header + encode_blocks_within(factor, basis.shape.block_sizes, max_bytes - len(header))
 
     def encode_step(self, factor: Factor, basis: Basis, tag: int) -> bytes:
         """Return an entry's `factor` and the byte `tag` in at most `basis.max_bytes`, without dither."""
-        max_bytes = basis.max_bytes - _HEADER_BYTES
-        codes = encode_blocks_within(factor, basis.shape.block_sizes, max_bytes, is_dithered=False)
-        return bytes([basis.shape.level, tag]) + codes
+        header = encode_header(basis.shape.folding.group_count, basis.shape.level, tag)
+        max_bytes = basis.max_bytes - len(header)
+        return header + encode_blocks_within(factor, basis.shape.block_sizes, max_bytes, is_dithered=False)
 
     def decode_sum(self, data: bytes, basis: Basis, weight: int) -> Factor:
         """Invert `encode_sum`. Raise `ValueError` unless contributions of total `weight` can sum to the result."""
@@ -177,24 +221,39 @@ class FactorCodec:
         factor, shape = self._decode(data)
         if shape.level != basis.shape.level:
             raise ValueError(f"factor has rank level {shape.level}, but its basis has level {basis.shape.level}")
+        if (group_count := shape.folding.group_count) != (expected_count := basis.shape.folding.group_count):
+            raise ValueError(f"factor has group_count={group_count}, but its basis has {expected_count}")
         return factor
 
     def split_factor(self, factor: Factor, shape: FactorShape) -> list[tuple[FloatArray, ...]]:
         """Return views of `factor` for each matrix: `(A, B)`, or `(D,)` if it is whole."""
         parts, offset = [], 0
-        for (rows, columns), rank in zip(self.layout, shape.ranks, strict=True):
+        for (rows, columns), rank in zip(shape.layout, shape.ranks, strict=True):
             layout = ((rank, rows), (rank, columns)) if rank else ((rows, columns),)
             size = rank * (rows + columns) if rank else rows * columns
             parts.append(tuple(split_matrices(factor[offset : offset + size], layout)))
             offset += size
         return parts
 
+    def decode_shape(self, data: bytes) -> FactorShape:
+        """Return the shape that the header of an encoded factor names, or raise `ValueError`."""
+        level, group_count = int.from_bytes(data[:1]), 0
+        if level >= _FOLDED_MARK:
+            level, group_count = int.from_bytes(data[2:3]), 2 ** (level - _FOLDED_MARK)
+        shapes = _list_factor_shapes(self.layout, group_count)
+        if level >= len(shapes):
+            raise ValueError(f"factor has rank level {level}, but the layout has only {len(shapes)} levels")
+        return shapes[level]
+
     def _decode(self, data: bytes) -> tuple[Factor, FactorShape]:
-        level = int.from_bytes(data[:1])
-        if level >= len(self._shapes):
-            raise ValueError(f"factor has rank level {level}, but the layout has only {len(self._shapes)} levels")
-        shape = self._shapes[level]
-        return decode_blocks(data[_HEADER_BYTES:], shape.block_sizes), shape
+        shape = self.decode_shape(data)
+        header = encode_header(shape.folding.group_count, shape.level)
+        return decode_blocks(data[len(header) :], shape.block_sizes), shape
+
+
+def encode_header(group_count: int, level: int, tag: int = 0) -> bytes:
+    """Return the start of an encoded factor."""
+    return bytes([_FOLDED_MARK + group_count.bit_length() - 1, tag, level] if group_count else [level, tag])
 
 
 def get_tag(encoded_factor: bytes) -> int:
@@ -215,9 +274,26 @@ def _factorize_captured_part(
     return np.concatenate([left_factor, subspace.left]), np.concatenate([subspace.right, remainder])
 
 
-@functools.lru_cache(maxsize=32)
-def _list_factor_shapes(layout: EncoderLayout) -> tuple[FactorShape, ...]:
-    """Return at most 256 shapes of increasing size, from rank 1 to `_MAX_RANK`, indexed by level."""
+def _refold_parts(
+    parts: list[tuple[FloatArray, ...]], source: Folding, target: Folding
+) -> list[tuple[FloatArray, ...]]:
+    """Return the sides of `parts` in the coordinates of `target`. A whole matrix gives the next basis nothing."""
+    if source.group_count == target.group_count:
+        return parts
+    refolded: list[tuple[FloatArray, ...]] = []
+    for part, source_axes, target_axes in zip(parts, source.axes, target.axes, strict=True):
+        sides = zip(part, source_axes, target_axes, strict=True) if len(part) == 2 else ()
+        refolded.append(tuple(new.fold_columns(old.unfold_columns(side)) for side, old, new in sides))
+    return refolded
+
+
+@functools.lru_cache(maxsize=64)
+def _list_factor_shapes(encoder_layout: EncoderLayout, group_count: int) -> tuple[FactorShape, ...]:
+    """Return under `_FOLDED_MARK` shapes of increasing size, from rank 1 to `_MAX_RANK`, indexed by level."""
+    if group_count and (group_count < MIN_GROUP_COUNT or group_count.bit_count() > 1):
+        raise ValueError(f"group_count={group_count} must be 0, or a power of two of at least {MIN_GROUP_COUNT}")
+    folding, header_bytes = create_folding(encoder_layout, group_count), len(encode_header(group_count, 0))
+    layout = folding.folded_layout
     costs = [rows + columns for rows, columns in layout]
     # Rounding keeps the last bit of the C library's `pow` from changing a rank.
     shares = [round((min(costs) / cost) ** _RANK_COST_EXPONENT, 3) for cost in costs]
@@ -231,12 +307,11 @@ def _list_factor_shapes(layout: EncoderLayout) -> tuple[FactorShape, ...]:
             is_whole = rank * (rows + columns) >= rows * columns
             ranks.append(0 if is_whole else rank)
             sizes += [rows * columns] if is_whole else [rank * rows, rank * columns]
-        required_bytes = (
-            _HEADER_BYTES + compute_overhead_bytes(len(sizes)) + math.ceil(sum(sizes) * _BITS_PER_VALUE / 8)
-        )
+        required_bytes = header_bytes + compute_overhead_bytes(len(sizes)) + math.ceil(sum(sizes) * _BITS_PER_VALUE / 8)
         # A matrix that becomes whole has fewer blocks, so a shape can be cheaper than its predecessors.
         shapes = [shape for shape in shapes if shape.required_bytes < required_bytes]
-        shapes.append(FactorShape(len(shapes), tuple(ranks), np.array(sizes, np.int64), sum(sizes), required_bytes))
+        block_sizes = np.array(sizes, np.int64)
+        shapes.append(FactorShape(folding, len(shapes), tuple(ranks), block_sizes, sum(sizes), required_bytes))
         scale *= _LEVEL_GROWTH
     return tuple(shapes)
 

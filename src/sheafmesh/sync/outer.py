@@ -24,11 +24,13 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
+from msgspec.structs import replace
 
-from sheafmesh.model.state import EncoderLayout, EncoderUpdate, split_matrices
+from sheafmesh.model.state import EncoderLayout, EncoderUpdate, count_parameters, split_matrices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.lowrank import (
     MAX_DELTA_RMS,
+    MIN_GROUP_COUNT,
     Basis,
     Factor,
     FactorCodec,
@@ -57,6 +59,9 @@ _MAX_SIZE_FACTOR = 1.5
 _VECTOR_STEP_SIZE = 0.5
 # One side of a matrix's step has a norm of at most 5.2 before it is quantised.
 _MAX_STEP_NORM = 8.0
+
+# A new MLP's biases may start at zero, like pretrained weights.
+_MAX_FOLDED_ZERO_FRACTION = 0.02
 
 _MOMENTUM = 0.7
 # Anchored weights return to their average at this rate. It would otherwise follow them, and lose 2 points to noise.
@@ -104,20 +109,34 @@ def compute_pretrained_fraction(initial_weights: FloatArray) -> float:
     return float(np.mean(initial_weights == 0))
 
 
+def plan_folding(
+    codec: FactorCodec, parent: Progress, progress: Progress, factor_bytes: float, pretrained_fraction: float
+) -> Progress:
+    """Return an entry's `progress` with the group count of the next step, whose factor has `factor_bytes`.
+
+    The count never falls after the first step, and a pretrained encoder is never folded: one update for a group of
+    units suits them only while they have learned the same.
+    """
+    min_group_count = parent.group_count if parent.step_count else MIN_GROUP_COUNT
+    if pretrained_fraction > _MAX_FOLDED_ZERO_FRACTION or not min_group_count:
+        return replace(progress, group_count=0)
+    return replace(progress, group_count=codec.choose_group_count(min_group_count, progress.step_count, factor_bytes))
+
+
 def build_entry_factor(
     codec: FactorCodec, factor_sum: Factor, weight: int, basis: Basis, plan: StepPlan, pretrained_fraction: float = 0.0
 ) -> bytes:
     """Return an entry's encoded factor, from the sum on `basis` of contributions of total `weight` >= 1."""
     pieces = []
     parts = codec.split_factor(factor_sum / np.float32(weight), basis.shape)
-    size_factors = _compute_size_factors(codec.layout)
-    for shape, size_factor, part, subspace in zip(codec.layout, size_factors, parts, basis.subspaces, strict=True):
+    size_factors = _compute_size_factors(basis.layout)
+    for shape, size_factor, part, subspace in zip(basis.layout, size_factors, parts, basis.subspaces, strict=True):
         if min(shape) == 1:
             pieces.append(part[0] * np.float32(_VECTOR_STEP_SIZE * plan.vector_rate))
         else:
             sides = part if subspace is None else _remove_core(part[0], part[1], subspace)
             pieces += [_flatten_spectrum(side, size_factor * plan.step_size) for side in sides]
-    capacity = compute_entry_capacity(codec, basis) ** (1 + _PRETRAINED_CAPACITY_EXPONENT * pretrained_fraction)
+    capacity = compute_entry_capacity(basis) ** (1 + _PRETRAINED_CAPACITY_EXPONENT * pretrained_fraction)
     tag = bisect_left(_WEIGHT_DECAYS, min(capacity * plan.weight_decay, plan.max_weight_decay))
     return codec.encode_step(join_arrays(pieces), basis, tag)
 
@@ -157,7 +176,7 @@ def apply_entry(
     weights += step
     weights += np.multiply(momentum, np.float32(_MOMENTUM), out=step)
     served_weights = np.subtract(weights, replica.served_weights, out=step)
-    plan = compute_step_plan(progress, entry_capacity=compute_entry_capacity(codec, basis))
+    plan = compute_step_plan(progress, entry_capacity=compute_entry_capacity(basis))
     served_weights *= np.float32(plan.averaging_rate)
     served_weights += replica.served_weights
     return Replica(weights, momentum, served_weights, anchor)
@@ -167,10 +186,10 @@ def expand_factor(codec: FactorCodec, encoded_factor: bytes, basis: Basis) -> Fl
     """Return the flat step `U` of an entry's factor, or raise `ValueError`."""
     parts = codec.split_factor(codec.decode_factor(encoded_factor, basis), basis.shape)
     _validate_step(parts, codec)
-    step = np.empty(codec.parameter_count, np.float32)
-    for matrix, part, subspace in zip(split_matrices(step, codec.layout), parts, basis.subspaces, strict=True):
+    step = np.empty(count_parameters(basis.layout), np.float32)
+    for matrix, part, subspace in zip(split_matrices(step, basis.layout), parts, basis.subspaces, strict=True):
         matrix[:] = part[0] if subspace is None else expand_exactly(part[0], part[1], subspace)
-    return step
+    return basis.shape.folding.unfold_vector(step)
 
 
 def _decay_weights(
@@ -188,9 +207,9 @@ def _decay_weights(
     return weights
 
 
-def compute_entry_capacity(codec: FactorCodec, basis: Basis) -> float:
-    """Return 1, or less if a factor on `basis` is small for the encoder."""
-    return math.sqrt(min(1.0, basis.shape.value_count / codec.parameter_count / _FULL_DECAY_VALUE_SHARE))
+def compute_entry_capacity(basis: Basis) -> float:
+    """Return 1, or less if a factor on `basis` is small for the folded encoder."""
+    return math.sqrt(min(1.0, basis.shape.value_count / count_parameters(basis.layout) / _FULL_DECAY_VALUE_SHARE))
 
 
 def _validate_step(parts: list[tuple[FloatArray, ...]], codec: FactorCodec) -> None:

@@ -98,6 +98,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     erased_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0
     # The holders' mean by weight (`freshness.py`).
     scaled_freshness: Annotated[int, msgspec.Meta(ge=0, le=FRESHNESS_UNITS)] = 0
+    group_count: _Count = 0  # Of the next step's folding (`model/folding.py`), or 0 for none.
 
     @property
     def evidence(self) -> float:

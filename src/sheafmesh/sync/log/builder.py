@@ -23,7 +23,7 @@ from sheafmesh.sync.log.schedule import choose_timing
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Part
 from sheafmesh.sync.log.tally import Revert, advance_checks, record_revert
-from sheafmesh.sync.outer import build_entry_factor
+from sheafmesh.sync.outer import build_entry_factor, plan_folding
 from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.progress import Progress
 
@@ -122,6 +122,7 @@ class EntryBuilder:
         factor_bytes = choose_factor_bytes(
             parent, progress, statistics, punctual_weight, self._max_factor_bytes, self._is_fleet_large
         )
+        progress = plan_folding(self._store.codec, parent.progress, progress, factor_bytes, self._pretrained_fraction)
         fields = EntryFields(
             index=index,
             origin=origin,

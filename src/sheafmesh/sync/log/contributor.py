@@ -101,7 +101,7 @@ class Contributor:
             if not self.ledger.account.exposure:
                 self._contributions.clear_contributions()
         snr = self.compute_snr(update, chain.tip, position)
-        self._entry_capacity = compute_entry_capacity(self._store.codec, self._store.get_basis(chain.tip))
+        self._entry_capacity = compute_entry_capacity(self._store.get_basis(chain.tip))
         self._is_spent = not snr
         # A wiped holder's labels may be those that the log has lost, so only unlearned ones count.
         masked_weight = self._masking.record_update(update.label_count, chain.tip, is_at_head) * update.is_unlearned

@@ -209,6 +209,7 @@ class LogEngine:
             full_cohort_sensors=frozenset(
                 sensor for sensor, item in self._weights.items() if item.chain.tip.fields.cohort.is_cohort_full
             ),
+            group_counts={name: item.chain.tip.fields.progress.group_count for name, item in self._weights.items()},
         )
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:

@@ -19,7 +19,8 @@ _Value = TypeVar("_Value")
 @lru_cache(maxsize=CATCH_UP.basis_capacity)
 def derive_basis(codec: FactorCodec, entry: Entry) -> Basis:
     """Return the basis of the factors that follow `entry`, or raise `ValueError`. A header gives only its shape."""
-    return codec.derive_basis(entry.fields.factor, entry.index, entry.fields.next_factor_bytes)
+    fields = entry.fields
+    return codec.derive_basis(fields.factor, entry.index, fields.next_factor_bytes, fields.progress.group_count)
 
 
 def put_item(items: dict[_Key, _Value], key: _Key, value: _Value, capacity: int) -> _Value:

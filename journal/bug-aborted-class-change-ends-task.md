@@ -1,10 +1,10 @@
 # After an aborted canary with another number of classes, the stored labels do not train
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: `abort_of_added_class_ends_task`, `rejected_manifest_ends_task`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/control/test_class_histories.py::test_labels_train_during_and_after_an_aborted_canary_with_another_number_of_classes`, `tests/control/test_class_histories.py::test_labels_train_after_the_reverted_trials_of_a_removed_and_an_added_class`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[aborted-class-change-ends-task]`
 
 ## How it showed
 

@@ -1,11 +1,11 @@
 # A class that is added after another was removed inherits its samples
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 1
 - Promises: P138
 - Scripts: none
 - Found by: an independent model that tested ingest and the file readers
-- Tests: `tests/storage/test_class_changes.py::test_class_that_is_added_after_a_removal_inherits_no_label`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[added-class-inherits-labels]`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # After an added class and one new label, a node cannot export its samples
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 3
 - Scripts: `added_class_prevents_export`
 - Found by: an independent model that tested the clients
-- Tests: `tests/storage/test_class_changes.py::test_export_has_one_label_size_after_an_added_class`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[added-class-prevents-export]`
 
 ## How it showed
 

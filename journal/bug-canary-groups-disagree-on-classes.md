@@ -1,10 +1,10 @@
 # Nodes disagree on a class that one canary renames and the next moves
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: none
 - Found by: the model that fixed bug-second-canary-swaps-classes.md
-- Tests: `tests/control/test_class_histories.py::test_all_nodes_agree_on_a_renamed_class_that_a_second_canary_moves`, `tests/control/test_class_histories.py::test_class_that_a_replaced_canary_adds_gets_no_labels_outside_the_group`, `tests/control/test_class_histories.py::test_labels_follow_their_classes_through_random_canaries_on_all_nodes`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[canary-groups-disagree-on-classes]`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # A canary that first names the classes gives its group other labels than the rest
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: none
 - Found by: reading the code
-- Tests: `tests/control/test_class_histories.py::test_first_names_cannot_move_before_they_are_stable`, `tests/control/test_class_histories.py::test_other_first_names_than_a_canarys_denote_the_indices_on_all_nodes`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[canary-moves-first-class-names]`
 
 ## How it showed
 

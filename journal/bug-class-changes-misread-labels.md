@@ -1,11 +1,11 @@
 # Some changes of classes restore deleted samples or swap labels
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 1
 - Promises: P84, P89, P138
 - Scripts: none
 - Found by: an independent model that tested the fixes for changed classes
-- Tests: `tests/storage/test_class_changes.py::test_edit_that_keeps_the_indices_restores_nothing`, `tests/storage/test_class_changes.py::test_reader_follows_classes_that_the_store_has_not_adopted`, `tests/storage/test_class_changes.py::test_removed_class_does_not_become_an_added_one`, `tests/storage/test_class_changes.py::test_running_node_refuses_indices_of_another_class_order`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[class-changes-misread-labels]`, `tests/storage/test_class_changes.py::test_running_node_refuses_indices_of_another_class_order`
 
 ## How it showed
 

@@ -1,11 +1,10 @@
 # An upgrade of PyTorch changes frozen weights under the same digest
 
-- State: fixed, except across nodes of release 0.5.0
+- State: fixed; a node of 0.5.0 no longer links to a current one, which ends the case that was open
 - Rank: 2
 - Scripts: `torch_upgrade_changes_frozen_weights`
 - Found by: an independent model that tested other software's effects
 - Tests: `tests/model/test_constants.py::test_stored_model_is_refused_if_its_constants_are_drawn_differently`, `tests/node/test_fleet_constants.py::test_wiped_node_with_other_constants_stops_before_it_serves`, `tests/node/test_fleet_constants.py::test_established_holders_with_other_constants_keep_running_and_are_not_in_sync`, `tests/node/test_fleet_constants.py::test_holders_that_start_together_with_other_constants_stop_training_one_log`
-- Expected to fail: `tests/node/test_fleet_constants.py::test_wiped_node_with_other_constants_serves_nothing_behind_reports_without_fingerprints`
 
 ## How it showed
 

@@ -1,11 +1,11 @@
 # After a class is added, relabelled samples stop training
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Promises: P85, P98, P138
 - Scripts: none
 - Found by: an independent model that tested upgrades
-- Tests: `tests/storage/test_class_changes.py::test_ingest_after_an_added_class_converts_corrected_labels_too`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[corrected-labels-keep-old-size]`
 
 ## How it showed
 

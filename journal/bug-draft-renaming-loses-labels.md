@@ -1,11 +1,10 @@
 # A node that is enrolled with an unpublished renaming loses its labels of that class
 
-- State: fixed, except for the cases under Limit
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: `draft_renaming_loses_labels`
 - Found by: an independent model that tested manifests
-- Tests: `tests/control/test_enrolled_drafts.py`
-- Expected to fail: `tests/storage/test_draft_classes.py`, `tests/control/test_class_histories.py::test_class_that_is_added_in_a_nodes_own_fleet_file_gets_no_labels_of_a_removed_class`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[draft-renaming-loses-labels]`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # An added class takes a removed one's labels if an earlier list had that size
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 1
 - Scripts: `earlier_list_size_renames_removed_class`
 - Found by: an independent model that tested the storage fixes
-- Tests: `tests/storage/test_removed_classes.py::test_added_class_takes_no_labels_of_a_removed_one_if_an_earlier_list_had_its_size`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[earlier-list-size-renames-class]`
 
 ## How it showed
 

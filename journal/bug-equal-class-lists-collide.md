@@ -1,10 +1,10 @@
 # Two published lists with equal names denote different classes
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: none
 - Found by: an independent model that read the code of manifests
-- Tests: `tests/control/test_class_histories.py::test_earlier_list_whose_names_now_denote_other_classes_is_refused`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[equal-class-lists-collide]`
 
 ## How it showed
 

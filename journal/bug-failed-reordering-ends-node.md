@@ -1,10 +1,10 @@
 # A disk fault during a reordering of classes ends the node, and prevents every start
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: `disk_fault_in_class_reordering_ends_node`
 - Found by: an independent model that tested the clients
-- Tests: `tests/storage/test_class_changes.py::test_labels_train_in_the_configured_order_while_a_reordering_fails`
+- Tests: `tests/storage/test_class_changes.py::test_start_with_other_classes_writes_nothing`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # A class that returns to a former name at another index loses its labels
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 3
 - Scripts: none
 - Found by: an independent model that tested the fixes to manifests
-- Tests: `tests/control/test_class_histories.py::test_class_that_returns_to_a_former_name_at_another_index_keeps_its_labels`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[former-class-name-counts-as-new]`
 
 ## How it showed
 

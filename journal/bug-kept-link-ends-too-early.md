@@ -4,7 +4,7 @@
 - Rank: 2
 - Scripts: `repeated_removal_splits_mesh`, `ninth_removal_cuts_off_node`, `ninth_removal_cuts_off_node --variant port`
 - Found by: an independent model that tested the fixes to manifests
-- Tests: `tests/control/test_notices.py::test_repeated_removal_needs_its_replacing_link_to_be_up_again`, `tests/control/test_notices.py::test_only_a_pending_removal_outlasts_the_limit_of_later_ones`, `tests/control/test_notices.py::test_removed_link_has_the_published_ports_of_its_ends`, `tests/control/test_notices.py::test_no_removal_ends_through_a_node_that_reports_no_notices`, `tests/control/test_publish.py::test_node_that_is_cut_off_reports_each_removal_as_pending`
+- Tests: `tests/control/test_notices.py::test_repeated_removal_needs_its_replacing_link_to_be_up_again`, `tests/control/test_notices.py::test_only_a_pending_removal_outlasts_the_limit_of_later_ones`, `tests/control/test_notices.py::test_removed_link_has_the_published_ports_of_its_ends`, `tests/control/test_publish.py::test_node_that_is_cut_off_reports_each_removal_as_pending`
 - Expected to fail: `tests/control/test_notices.py::test_removed_link_stays_although_its_manifest_has_no_room_for_it`
 
 ## How it showed

@@ -1,11 +1,10 @@
 # A store whose class list precedes the manifest's history gives a removed class's labels to an added one
 
-- State: fixed, except for the cases under Limit
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: `list_before_history_takes_other_class`, `missed_removal_takes_added_class`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/storage/test_restored_classes.py::test_labels_follow_the_history_from_a_list_that_it_lacks`
-- Expected to fail: `tests/storage/test_restored_classes.py::test_labels_follow_the_history_from_an_earlier_list_that_it_repeats`, `tests/storage/test_restored_classes.py::test_labels_of_an_installed_draft_follow_the_renaming_of_its_added_class`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[list-before-history-takes-other-class]`
 
 ## How it showed
 

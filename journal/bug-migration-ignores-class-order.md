@@ -5,7 +5,7 @@
 - Promises: P138, P150
 - Scripts: none
 - Found by: an independent model that tested upgrades
-- Tests: `tests/storage/test_class_changes.py::test_labels_of_an_earlier_release_have_the_classes_of_its_last_model`, `tests/storage/test_restored_classes.py::test_earlier_copy_without_a_commit_follows_an_unpublished_reordering`, `tests/storage/test_restored_classes.py::test_backup_without_names_follows_the_reordering_of_a_replaced_machine`
+- Tests: `tests/compatibility/test_class_stores.py`, `tests/storage/test_class_changes.py::test_labels_of_an_earlier_release_have_the_classes_of_its_last_model`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # A store that misses the naming and a reordering of its classes mislabels its samples
 
-- State: fixed for published changes
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: `restore_mislabels_unnamed_classes`
 - Found by: an independent model that tested the fixes of storage
-- Tests: `tests/storage/test_restored_classes.py::test_labels_without_names_follow_a_missed_naming_and_reordering`, `tests/storage/test_restored_classes.py::test_labels_without_names_ignore_the_list_of_an_aborted_canary`, `tests/storage/test_restored_classes.py::test_labels_without_names_ignore_the_lists_that_preceded_them`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[missed-class-names-mislabel-samples]`
 
 ## How it showed
 

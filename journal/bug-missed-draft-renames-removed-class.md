@@ -1,11 +1,11 @@
 # A store that missed a draft gives a removed class's labels to a renamed one
 
-- State: open
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Promises: I62
 - Scripts: none
 - Found by: an independent model that tested the latest repairs
-- Expected to fail: `tests/control/test_withdrawn_draft.py::test_store_that_missed_a_draft_does_not_rename_its_removed_class`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[missed-draft-renames-removed-class]`
 
 ## How it showed
 

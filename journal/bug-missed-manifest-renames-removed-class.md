@@ -1,10 +1,10 @@
 # A node that misses two manifests answers `tram` for every bicycle
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: `missed_manifest_renames_removed_class`
 - Found by: an independent model that tested the operator's commands
-- Tests: `tests/control/test_class_histories.py`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[missed-manifest-renames-removed-class]`
 
 ## How it showed
 

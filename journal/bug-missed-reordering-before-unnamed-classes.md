@@ -1,10 +1,10 @@
 # Nodes disagree on the indices of a task whose class names were removed
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: none
 - Found by: a lead from reading the code
-- Tests: `tests/control/test_class_histories.py::test_labels_follow_a_missed_reordering_that_precedes_the_removal_of_names`, `tests/control/test_class_histories.py::test_store_that_begins_without_names_follows_their_return_in_another_order`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[missed-reordering-before-unnamed-classes]`
 
 ## How it showed
 

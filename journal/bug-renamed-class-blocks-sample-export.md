@@ -1,10 +1,10 @@
 # After an added and a renamed class, a sample export cannot be read
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 3
 - Scripts: `renamed_class_blocks_sample_export`
 - Found by: an independent model that tested the clients
-- Tests: `tests/storage/test_class_changes.py::test_export_has_the_new_name_of_a_class_that_was_renamed_after_another_was_added`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[renamed-class-blocks-sample-export]`
 
 ## How it showed
 

@@ -1,11 +1,11 @@
 # Reordering a task's classes swaps the meaning of the stored labels
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 1
 - Promises: P89, P138
 - Scripts: none
 - Found by: a review of format 4
-- Tests: `tests/storage/test_repeated_ingest.py::test_labels_follow_classes_that_are_reordered_or_renamed`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[reordered-classes-swap-labels]`, `tests/storage/test_repeated_ingest.py::test_labels_follow_classes_that_are_reordered_or_renamed`
 
 ## How it showed
 

@@ -1,11 +1,11 @@
 # A reordering of classes stops a start on a full disk
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 3
 - Promises: P39, P138
 - Scripts: none
 - Found by: a reading of the code
-- Tests: `tests/storage/test_full_disk.py::test_store_commits_on_a_small_file_system`, `tests/storage/test_class_changes.py::test_interrupted_reordering_is_not_read_and_ends_at_the_next_start`
+- Tests: `tests/storage/test_class_changes.py::test_start_with_other_classes_writes_nothing`, `tests/storage/test_full_disk.py::test_store_commits_on_a_small_file_system`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # A corrected mistake in a canary's classes renames the fleet's labels
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 1
 - Scripts: `replaced_canary_renames_class_in_fleet`
 - Found by: an independent model that tested the fixes to manifests
-- Tests: `tests/control/test_class_histories.py::test_replaced_canary_renames_no_class`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[replaced-canary-renames-class]`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # One edit that removes a class and appends another gives the new one its labels
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 1
 - Scripts: `replaced_class_takes_removed_labels`
 - Found by: an independent model that tested the clients
-- Tests: `tests/control/test_class_histories.py::test_edit_that_may_replace_a_class_or_rename_and_move_it_is_refused`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[replaced-class-takes-labels]`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # A backup on a new machine gives a removed class's labels to another
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: `replaced_machine_renames_removed_class`, also with `--variant move`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/control/test_class_histories.py::test_old_disk_on_a_new_machine_follows_the_missed_classes`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[replaced-machine-renames-removed-class]`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # After reordered classes and a wipe, a restore undoes the corrections of rows without ids
 
-- State: fixed, except for the cases under Limit
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: `restore_after_wipe_returns_deleted_class_samples`, `restore_loses_renamed_class`
 - Found by: an independent model that tested the clients
-- Tests: `tests/storage/test_corrections.py::test_backup_gets_the_corrections_of_a_store_that_began_after_a_reordering`, `tests/storage/test_restored_classes.py::test_replaced_machine_keeps_the_relabelling_of_a_row_that_the_backup_lacks`, `tests/storage/test_restored_classes.py::test_replaced_machine_keeps_the_deletion_of_a_row_that_the_backup_lacks`, `tests/storage/test_restored_classes.py::test_backup_without_names_follows_an_unpublished_naming_and_reordering`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_reuse_of_a_class_name`, `tests/storage/test_restored_classes.py::test_relabelling_keeps_its_class_over_an_unpublished_reuse_of_its_name`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_renaming_and_an_inserted_class`, `tests/storage/test_restored_classes.py::test_backup_follows_an_unpublished_replacement_of_a_class`, `tests/storage/test_restored_classes.py::test_backup_of_a_replaced_machine_needs_each_list_of_an_ambiguous_change`; expected to fail: `tests/storage/test_restored_classes.py::test_backup_of_a_replaced_machine_follows_unpublished_renamings_that_swap_two_names`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[restore-after-wipe-returns-class-samples]`, `tests/storage/test_corrections.py::test_backup_gets_the_corrections_of_a_store_that_began_after_a_reordering`
 
 ## How it showed
 

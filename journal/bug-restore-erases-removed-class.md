@@ -1,10 +1,10 @@
 # A restore or a wipe while a class is removed erases the relabellings to that class
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: `restore_in_canary_loses_relabelling`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/storage/test_removed_classes.py`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[restore-erases-removed-class]`
 
 ## How it showed
 

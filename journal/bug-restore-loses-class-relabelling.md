@@ -4,7 +4,7 @@
 - Rank: 2
 - Scripts: `restore_loses_class_relabelling`
 - Found by: an independent model that tested the clients
-- Tests: `tests/storage/test_corrections.py::test_relabelling_outlasts_a_restore_from_before_its_classes`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[restore-from-before-the-class]`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # A new name renames the wrong class if the same edit brings back a removed one
 
-- State: open
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: none
 - Found by: an independent model that read the class changes, as a lead
-- Expected to fail: `tests/control/test_class_histories.py::test_new_name_does_not_rename_the_class_whose_index_a_returning_class_takes`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[returning-class-misdirects-renaming]`
 
 ## How it showed
 

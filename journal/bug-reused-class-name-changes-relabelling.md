@@ -1,10 +1,10 @@
 # After a restore, a relabelled sample gets the class that has taken its class's former name
 
-- State: fixed for published changes
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: `restore_relabels_to_reused_name`
 - Found by: an independent model that tested the fixes of storage
-- Tests: `tests/storage/test_restored_classes.py::test_relabelling_keeps_its_class_whose_former_name_a_new_class_has`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[reused-class-name-changes-relabelling]`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # A reverted trial leaves the labels of a task without class names permuted
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: none
 - Found by: a model that read the code of manifests
-- Tests: `tests/control/test_class_histories.py::test_labels_without_names_keep_their_indices_after_a_reverted_trial_of_reordered_names`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[reverted-trial-permutes-unnamed-labels]`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # A reverted trial swaps the stored labels of two classes
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 1
 - Scripts: `rejected_manifest_swaps_classes`, `reverted_trial_swaps_classes`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/control/test_class_histories.py::test_labels_keep_their_classes_when_a_node_returns_to_an_earlier_configuration`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[reverted-trial-swaps-classes]`
 
 ## How it showed
 

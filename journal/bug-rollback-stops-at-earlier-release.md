@@ -1,10 +1,10 @@
 # Without a manifest, a rollback does not pass a node of release 0.5.0
 
-- State: open
+- State: fixed; a node of 0.5.0 no longer links to a current one, which ends the case that was open
 - Rank: 2
 - Scripts: `rollback_misses_later_node --variant old_relay`
 - Found by: an independent model that tested the selection of models
-- Tests: `tests/node/test_served_draft.py::test_rollback_reaches_a_holder_through_reports_without_that_attestation` (expected to fail)
+- Tests: none
 
 ## How it showed
 

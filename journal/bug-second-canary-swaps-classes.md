@@ -1,10 +1,10 @@
 # A second canary gives the stored labels of its nodes to other classes
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: `replaced_canary_swaps_renamed_classes`, also with `--variant insert`
 - Found by: an independent model that tested the fixes to manifests
-- Tests: `tests/control/test_class_histories.py::test_labels_follow_a_renamed_class_that_a_second_canary_moves`, `tests/control/test_class_histories.py::test_node_that_misses_the_correction_of_a_canary_undoes_the_renaming`, `tests/control/test_class_histories.py::test_node_outside_the_group_replays_no_replaced_canary`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[second-canary-swaps-classes]`
 
 ## How it showed
 

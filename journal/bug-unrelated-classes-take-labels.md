@@ -1,10 +1,10 @@
 # A wholly new list of classes of another size takes the earlier labels
 
-- State: fixed; no release had it
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Scripts: none
 - Found by: an independent model that tested the manifests, by reading
-- Tests: `tests/control/test_class_histories.py::test_list_of_another_size_without_any_earlier_name_is_refused`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[unrelated-classes-take-labels]`
 
 ## How it showed
 

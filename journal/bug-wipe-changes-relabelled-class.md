@@ -4,7 +4,7 @@
 - Rank: 3
 - Scripts: `class_order_changes_relabelled_class`
 - Found by: an independent model that tested the fixes of the corrections file
-- Tests: `tests/storage/test_corrections.py::test_relabelling_from_before_the_classes_had_names_keeps_its_class_over_a_wipe`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[relabelling-from-before-the-names]`
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 - Rank: 2
 - Scripts: `reingest_undoes_relabelling_without_ids`, `upgrade_and_wipe_restore_deleted_rows`, `wipe_restores_deleted_rows_of_resumed_log`, `wipe_undoes_relabelling_of_earlier_source`, `class_change_undoes_relabelling_after_wipe`
 - Found by: an independent model that tested the fixes of storage, and one that tested those of upgrades
-- Tests: `tests/storage/test_corrections.py::test_later_source_of_a_path_keeps_its_corrections`, `tests/storage/test_corrections.py::test_moved_file_with_a_recurring_reading_keeps_its_rows_and_corrections`, `tests/storage/test_corrections.py::test_resumed_log_keeps_its_corrections_over_a_wipe`, `tests/storage/test_corrections.py::test_deletion_of_release_0_3_0_outlasts_a_wipe`, `tests/storage/test_corrections.py::test_source_of_release_0_5_0_keeps_its_id_over_a_wipe`, `tests/storage/test_corrections.py::test_relabelling_outlasts_changes_of_the_classes`, `tests/storage/test_corrections.py::test_second_copy_of_a_corrected_row_in_a_joined_file_is_skipped_after_a_wipe`, `tests/storage/test_corrections.py::test_edited_label_does_not_store_a_deleted_row_with_a_recurring_reading_after_a_wipe`, `tests/storage/test_correction_model.py`, `tests/storage/test_corrections.py::test_joined_file_returns_no_copy_of_equal_rows_that_were_all_corrected`, `tests/storage/test_corrections.py::test_moved_log_keeps_the_equal_rows_that_it_gained_after_a_deletion`, `tests/storage/test_corrections.py::test_correction_reaches_a_backup_between_an_export_and_a_moved_file`, `tests/storage/test_corrections.py::test_second_copy_of_a_deleted_recurring_row_in_a_joined_file_is_skipped_after_a_wipe`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[reused-class-name-changes-relabelling]`, `tests/storage/test_corrections.py::test_later_source_of_a_path_keeps_its_corrections`, `tests/storage/test_corrections.py::test_moved_file_with_a_recurring_reading_keeps_its_rows_and_corrections`, `tests/storage/test_corrections.py::test_resumed_log_keeps_its_corrections_over_a_wipe`, `tests/storage/test_corrections.py::test_deletion_of_release_0_3_0_outlasts_a_wipe`, `tests/storage/test_corrections.py::test_source_of_release_0_5_0_keeps_its_id_over_a_wipe`, `tests/storage/test_corrections.py::test_second_copy_of_a_corrected_row_in_a_joined_file_is_skipped_after_a_wipe`, `tests/storage/test_corrections.py::test_edited_label_does_not_store_a_deleted_row_with_a_recurring_reading_after_a_wipe`, `tests/storage/test_correction_model.py`, `tests/storage/test_corrections.py::test_joined_file_returns_no_copy_of_equal_rows_that_were_all_corrected`, `tests/storage/test_corrections.py::test_moved_log_keeps_the_equal_rows_that_it_gained_after_a_deletion`, `tests/storage/test_corrections.py::test_correction_reaches_a_backup_between_an_export_and_a_moved_file`, `tests/storage/test_corrections.py::test_second_copy_of_a_deleted_recurring_row_in_a_joined_file_is_skipped_after_a_wipe`
 
 ## How it showed
 

@@ -1,11 +1,11 @@
 # Labels of a withdrawn draft class become those of the next draft's class
 
-- State: fixed
+- State: fixed; [class ids](class-ids.md) have replaced the mechanism that the sections below describe
 - Rank: 2
 - Promises: I62
 - Scripts: `withdrawn_draft_class_is_renamed`
 - Found by: an independent model that tested the latest repairs
-- Tests: `tests/control/test_withdrawn_draft.py`
+- Tests: `tests/control/test_class_ids.py::test_labels_keep_their_class_ids[withdrawn-draft-class-is-renamed]`
 
 ## How it showed
 

@@ -5,10 +5,10 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 3 | 35 | 18 |
+| open | 3 | 28 | 18 |
 | given up | 0 | 1 | 2 |
 | closed as a limit | 0 | 3 | 6 |
-| fixed | 154 | 310 | 248 |
+| fixed | 154 | 317 | 248 |
 
 | rank | bug | state |
 | --- | --- | --- |
@@ -27,18 +27,19 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A node does not regain its score after the deletion of a large wrong ingest](bug-deleted-ingest-leaves-lower-score.md) | open |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 2 of 40 fresh fleets, a node with few labels falls 2.3 or 5.0 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits. |
 | 2 | [One new label moves a node's score by 10 points](bug-one-label-flips-score.md) | open |
-| 2 | [A store that missed a draft gives a removed class's labels to a renamed one](bug-missed-draft-renames-removed-class.md) | open |
 | 2 | [A node's score dips while labels keep arriving](bug-score-dips-in-label-stream.md) | open only in a build without kernel heads, whose late nodes dip by up to 3.4 points. [Unmodified nodes](bug-score-dips-in-label-stream.md#unmodified-nodes) dipped by at most 1.6 in 27 runs. The loss after a wipe [has its own file](bug-wipe-loses-stepped-weights.md). |
 | 2 | [A reinstalled node never answers while a rollout to a worse encoder is open](bug-reinstalled-node-never-answers.md) | fixed for published changes and for built-in encoders; open if the change was not published and the replaced encoder has a custom factory or a weights file |
-| 2 | [A node that is enrolled with an unpublished renaming loses its labels of that class](bug-draft-renaming-loses-labels.md) | fixed, except for the cases under Limit; the rest is open |
+| 2 | [Without a manifest, a rollback does not pass a node of release 0.5.0](bug-rollback-stops-at-earlier-release.md) | fixed |
+| 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed |
+| 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bug-restore-after-wipe-returns-class-samples.md) | fixed |
+| 2 | [A store whose class list precedes the manifest's history gives a removed class's labels to an added one](bug-list-before-history-takes-other-class.md) | fixed |
+| 2 | [A new name renames the wrong class if the same edit brings back a removed one](bug-returning-class-misdirects-renaming.md) | fixed |
+| 2 | [A node that is enrolled with an unpublished renaming loses its labels of that class](bug-draft-renaming-loses-labels.md) | fixed |
+| 2 | [A store that missed a draft gives a removed class's labels to a renamed one](bug-missed-draft-renames-removed-class.md) | fixed |
 | 2 | [Labels of a withdrawn draft class become those of the next draft's class](bug-withdrawn-draft-class-is-renamed.md) | fixed |
-| 2 | [A new name renames the wrong class if the same edit brings back a removed one](bug-returning-class-misdirects-renaming.md) | open |
 | 2 | [A removed link ends although its replacement has never been up](bug-kept-link-ends-too-early.md) | fixed; the rest is open |
-| 2 | [A store whose class list precedes the manifest's history gives a removed class's labels to an added one](bug-list-before-history-takes-other-class.md) | fixed, except for the cases under Limit; the rest is open |
 | 2 | [A wiped node with few labels scores less than before](bug-wipe-loses-stepped-weights.md) | fixed, except for snapshots that release 0.5.0 took, whose earlier rounds no node has kept; the rest is open |
-| 2 | [After reordered classes and a wipe, a restore undoes the corrections of rows without ids](bug-restore-after-wipe-returns-class-samples.md) | fixed, except for the cases under Limit; the rest is open |
 | 2 | [An older relabelling in the corrections file undoes a later correction of the same sample](bug-older-relabelling-undoes-later-correction.md) | fixed, except for the case under Limit; the rest is open |
-| 2 | [An upgrade of PyTorch changes frozen weights under the same digest](bug-constants-change-under-one-digest.md) | fixed; the rest is open |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | fixed for delayed entries; open for the others |
 | 2 | [Most positions with an offset are not out of distribution](bug-shifted-positions-are-not-flagged.md) | open: `is_out_of_distribution` flags only 27 to 51% of the positions that are shifted by one standard deviation, at three of four real sites. |
 | 2 | [Neighbours refuse each other's updates after their fast clocks are corrected](bug-corrected-clocks-refuse-updates.md) | fixed; open if the sender has lost its `identity.key.state`, either end runs 0.5.0, or `encoder.sync` is not `log` |
@@ -51,7 +52,6 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [The live score of a slow drive overstates the accuracy elsewhere](bug-live-score-overstates-new-site.md) | open |
 | 2 | [The movement limit delays a label stream, and makes up only part of a long wait](bug-limit-delays-label-streams.md) | fixed |
 | 2 | [The shared encoder does not learn a kind of site that only small holders have](bug-late-small-holders.md) | their updates now get their weight; an encoder that has already trained still learns less from them (open) |
-| 2 | [Without a manifest, a rollback does not pass a node of release 0.5.0](bug-rollback-stops-at-earlier-release.md) | open |
 | 3 | [A busy node needs more CPU than in 0.4.0](bug-busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
 | 3 | [An encoder with dropout in evaluation mode is enrolled, and answers at random](bug-dropout-in-evaluation-mode.md) | fixed for PyTorch's dropout; open for an encoder's own random masks |
 | 3 | [A link that is added, installed and removed by hand stays in force](bug-unseen-edit-stays-in-force.md) | fixed for fleets whose keys and links compress to 16 KiB; open for larger ones, and for any key of a node that release 0.5.0 has enrolled |
@@ -361,7 +361,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [A small node keeps earlier models that had barely trained, or had trained on deleted labels](bug-earlier-models-withhold-gain.md) | fixed |
 | 2 | [A smaller `input_shape` removes the programs](bug-changed-shape-disables-programs.md) | fixed |
 | 2 | [A start migrates copies of the database before the database itself](bug-start-migrates-database-repeatedly.md) | fixed |
-| 2 | [A store that misses the naming and a reordering of its classes mislabels its samples](bug-missed-class-names-mislabel-samples.md) | fixed for published changes |
+| 2 | [A store that misses the naming and a reordering of its classes mislabels its samples](bug-missed-class-names-mislabel-samples.md) | fixed |
 | 2 | [A stored peer list returns after it has ended, or prevents the start](bug-stored-peer-lists.md) | fixed |
 | 2 | [A stream of correct labels makes a healthy fleet revert its log](bug-healthy-stream-reverts-log.md) | fixed |
 | 2 | [A stuck receiver undoes a corrected rotation](bug-stuck-receiver-undoes-rotation.md) | fixed |
@@ -391,7 +391,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [After a neighbour's rotation, two outliers rotate all labels](bug-outliers-after-report-rotate-labels.md) | fixed |
 | 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | fixed |
 | 2 | [After a restore of an earlier backup, a later backup loses its corrections](bug-earlier-backup-undoes-later-corrections.md) | fixed, except for the case under Limit; the rest is open |
-| 2 | [After a restore, a relabelled sample gets the class that has taken its class's former name](bug-reused-class-name-changes-relabelling.md) | fixed for published changes |
+| 2 | [After a restore, a relabelled sample gets the class that has taken its class's former name](bug-reused-class-name-changes-relabelling.md) | fixed |
 | 2 | [After a restore, the exports of a stopped node hold deleted samples](bug-export-after-restore-holds-deleted-samples.md) | fixed |
 | 2 | [After a rotation, older rows outside the head's history train the encoders with their old labels](bug-unrotated-history-trains-encoders.md) | fixed |
 | 2 | [After a second deletion, a backup from before the first brings the deleted labels' branch back](bug-second-deletion-lets-backup-win.md) | fixed |

@@ -104,7 +104,7 @@ class OfflineFleet(RunningFleet):
         """Replace the latest manifest with the one that release 0.5.0 would have signed."""
         signed, directory = self.get_manifest(), Path("fleet")
         content = signed.decode_content()
-        manifest = FleetManifest(stable=content.stable, nodes=content.nodes, is_promoted=content.is_promoted)
+        manifest = FleetManifest(stable=content.stable, nodes=content.nodes, is_promoted=bool(content.promoted_digests))
         authority = load_authority(directory, self.client.config.fleet)
         self.client.document = sign_manifest(manifest, signed.header.version, authority).encode_document()
         (directory / MANIFEST_FILENAME).write_bytes(self.client.document)

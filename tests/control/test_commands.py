@@ -29,8 +29,10 @@ def start_canary(fleet, hidden_size=24, expected_status=0):
 def convert_to_earlier_release(fleet):
     """Keep only the fields that release 0.5.0 wrote at first."""
     signed, definition = fleet.get_manifest(), load_fleet_definition(Path("fleet/fleet.toml"))
-    names = ("stable", "canary", "canary_groups", "canary_ids", "nodes", "is_promoted", "aborted_digests")
-    manifest = FleetManifest(**{name: getattr(signed.decode_content(), name) for name in names})
+    names = ("stable", "canary", "canary_groups", "canary_ids", "nodes", "aborted_digests")
+    content = signed.decode_content()
+    fields = {name: getattr(content, name) for name in names}
+    manifest = FleetManifest(**fields, is_promoted=bool(content.promoted_digests))
     authority = load_authority(Path("fleet"), definition)
     fleet.client.document = sign_manifest(manifest, signed.header.version, authority).encode_document()
     Path("fleet/published.manifest").write_bytes(fleet.client.document)

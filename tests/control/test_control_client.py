@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 from sheafmesh.mesh.blobs import encode_blocks
+from sheafmesh.mesh.identity import MANIFEST_FORMAT
 from sheafmesh.runtime.client import REQUEST_TIMEOUT_SECONDS
 from sheafmesh.runtime.control_client import ControlClient
 
@@ -16,7 +17,7 @@ class RecordingClient:
 
     def request_json(self, method, path, body=None):
         self.bodies += [body] if method == "PUT" else []
-        return {"files": {}}
+        return {"files": {}, "manifest_format": MANIFEST_FORMAT}
 
 
 def test_each_request_of_an_upload_arrives_within_its_timeout():

@@ -8,7 +8,6 @@ import pytest
 from sheafmesh.config import load_node_config
 from sheafmesh.control.manifest import FleetManifest, FleetRevision, LinkRemoval, sign_manifest
 from sheafmesh.control.notices import LIFETIME_ROUNDS, MAX_ORIGIN_COUNT, NoticeTable
-from sheafmesh.runtime.control_client import ControlClient
 from sheafmesh.runtime.daemon.fallback_links import FallbackLinks
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.fleet.link_removals import MAX_REMOVAL_COUNT
@@ -154,19 +153,6 @@ def test_only_a_pending_removal_outlasts_the_limit_of_later_ones(offline_fleet, 
         publish_neighbours(fleet, **{node_id: "a"})
 
     assert get_removals(fleet)[:-MAX_REMOVAL_COUNT] == ((first,) if is_pending else ())
-
-
-def test_no_removal_ends_through_a_node_that_reports_no_notices(offline_fleet):
-    """Release 0.5.0 has no `pending_link_removals`."""
-    fleet, other_ids = offline_fleet, [chr(ord("e") + index) for index in range(MAX_REMOVAL_COUNT)]
-    client = ControlClient(SimpleNamespace(config=fleet.client.config, request_json=lambda *_: {}))
-    fleet.client.pending_removal_keys = client.list_pending_removal_keys()
-    publish_neighbours(fleet, c="a", **dict.fromkeys(other_ids, "a+b"))
-
-    for node_id in other_ids:
-        publish_neighbours(fleet, **{node_id: "a"})
-
-    assert len(get_removals(fleet)) == MAX_REMOVAL_COUNT + 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-kept-link-ends-too-early.md")

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from sheafmesh.config import InputError
 from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.model import encoders
-from sheafmesh.node import definition, reports
+from sheafmesh.node import definition
 from sheafmesh.node.checkpoint import SERVING_RECORD, ServingState
 from sheafmesh.storage.types import Checkpoint
 from sheafmesh.sync.log.builder import EntryBuilder
@@ -74,20 +74,6 @@ def test_wiped_node_with_other_constants_stops_before_it_serves(simulation, monk
     start_with_constants(host, monkeypatch, rounding_error=1e-6)
     simulation.run_until(23.9)
     assert list_sync_flags(simulation) == [True, True]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-constants-change-under-one-digest.md")
-def test_wiped_node_with_other_constants_serves_nothing_behind_reports_without_fingerprints(simulation, monkeypatch):
-    """Release 0.5.0 neither makes nor passes on `Report.fingerprints`."""
-    host, decode_report = simulation.hosts[2], reports._decode_report
-    monkeypatch.setattr(reports, "_decode_report", lambda payload: replace(decode_report(payload), fingerprints={}))
-    host.replace_disk()
-    start_with_constants(host, monkeypatch, skipped_draw_count=1)
-
-    with suppress(InputError):
-        while simulation.time < 20:
-            simulation.run_until(simulation.time + 0.1)
-            assert host.node.served is None
 
 
 def test_established_holders_with_other_constants_keep_running_and_are_not_in_sync(simulation, monkeypatch, caplog):

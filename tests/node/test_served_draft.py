@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from sheafmesh.mixture.acceptance import Comparison
 from sheafmesh.mixture.selection import Selection, Source
-from sheafmesh.node import reports
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
 from sheafmesh.node.withdrawals import list_superseded_log_ids
 from tests.node.lone_node import LONE_CONFIG, fix_comparisons
@@ -100,13 +99,3 @@ def test_only_an_encoder_that_a_rollout_has_replaced_is_superseded(served_digest
     log_ids = list_superseded_log_ids(config, {"radar": "bb" * 16}, selection).get("radar", ())
 
     assert (get_log_ids({"radar": "aa" * 16})["radar"] in log_ids) == is_superseded
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-rollback-stops-at-earlier-release.md")
-def test_rollback_reaches_a_holder_through_reports_without_that_attestation(monkeypatch):
-    """Release 0.5.0 passes on no `Report.rollbacks`."""
-    decode_report = reports._decode_report
-    monkeypatch.setattr(reports, "_decode_report", lambda payload: replace(decode_report(payload), rollbacks={}))
-    fleet = change_to_earlier_file(monkeypatch, restoring_index=0)
-
-    assert fleet.list_served_sources(fleet.hosts[3], 35)[-1] == (Source.SHARED,)

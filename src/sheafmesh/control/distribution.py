@@ -33,7 +33,7 @@ class _Kind(IntEnum):
 
 
 def get_notice_entries(payload: bytes) -> bytes:
-    """Return what follows the version in a VERSION message, which earlier releases skip."""
+    """Return what follows the version in a VERSION message."""
     return payload[1 + _VERSION_BYTES :] if payload[:1] == bytes([_Kind.VERSION]) else b""
 
 

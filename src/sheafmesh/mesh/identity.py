@@ -16,7 +16,10 @@ SIGNATURE_BYTES = 64
 _IDENTITY_PREFIX = b"sheafmesh-identity-1\n"
 _REVOCATION_PREFIX = b"sheafmesh-revocation-1"
 _REVERT_PREFIX = b"sheafmesh-revert-1"
-_MANIFEST_PREFIX = b"sheafmesh-manifest-1"
+# A node skips a manifest's unknown fields. So a release whose manifests an earlier one would misread signs them in a
+# new format, whose signatures that release refuses. Stored manifests of all earlier formats stay valid.
+MANIFEST_FORMAT = 2
+_MANIFEST_PREFIX = b"sheafmesh-manifest-%d"
 _INTRODUCTION_PREFIX = b"sheafmesh-introduction-1"
 
 
@@ -102,7 +105,7 @@ class Authority:
 
     def sign_manifest(self, claim: bytes) -> bytes:
         """Return the signature that makes the fleet's nodes apply the manifest that `claim` names."""
-        return self._signing_key.sign(_MANIFEST_PREFIX + claim).signature
+        return self._signing_key.sign(_MANIFEST_PREFIX % MANIFEST_FORMAT + claim).signature
 
 
 def is_certified(authority_key: str, node_id: str, public_key: bytes, signature: bytes) -> bool:
@@ -127,7 +130,8 @@ def is_revert_signed(authority_key: str, claim: bytes, signature: bytes) -> bool
 
 def is_manifest_signed(authority_key: str, claim: bytes, signature: bytes) -> bool:
     """Return whether the authority signed the manifest that `claim` names."""
-    return _is_signed(authority_key, _MANIFEST_PREFIX + claim, signature)
+    prefixes = (_MANIFEST_PREFIX % number for number in range(MANIFEST_FORMAT, 0, -1))
+    return any(_is_signed(authority_key, prefix + claim, signature) for prefix in prefixes)
 
 
 def is_introduction_signed(public_key: bytes, claim: bytes, signature: bytes) -> bool:

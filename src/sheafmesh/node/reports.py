@@ -50,32 +50,6 @@ _MIN_GAIN_COUNT = 8
 _Count = Annotated[int, msgspec.Meta(ge=0)]
 
 
-_EncodedAttestation = tuple[_Count, _Count] | None
-
-
-class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
-    """`attestations` has a round and a value of each `Claim`, for each log that the sender knows.
-
-    Release 0.5.0 expects four claims there, so `rollbacks` has those of `Claim.ROLLBACK`.
-    """
-
-    radius_hops: _Count
-    attestations: dict[int, tuple[_EncodedAttestation, _EncodedAttestation, _EncodedAttestation, _EncodedAttestation]]
-    gains: dict[int, Gain] = {}
-    search_hops: Annotated[int, msgspec.Meta(ge=0, le=MAX_RADIUS_HOPS)] = 0
-    is_new: bool = False
-    confirmed_peers: tuple[_Count, ...] = ()
-    sender_exposures: dict[int, ExposureTotal] = {}
-    receiver_exposures: dict[int, ExposureTotal] = {}
-    fingerprints: dict[int, tuple[_Count, _Count, tuple[float, float, float]]] = {}  # Each follows its round.
-    rollbacks: dict[int, tuple[_Count, _Count]] = {}
-    lead_end_round: Annotated[int, msgspec.Meta(ge=0, lt=2**48)] = 0  # It is sent only if it is not 0.
-
-
-class _EncodedReport(Report, frozen=True):
-    gains: dict[int, bytes] = {}  # type: ignore[assignment]
-
-
 class Claim(IntEnum):
     """The kind of an attestation, and its index in a report."""
 
@@ -84,6 +58,31 @@ class Claim(IntEnum):
     REPLACEMENT = 2
     RETAINED = 3
     ROLLBACK = 4
+
+
+_EncodedAttestation = tuple[_Count, _Count] | None
+_LogAttestations = Annotated[
+    tuple[_EncodedAttestation, ...], msgspec.Meta(min_length=len(Claim), max_length=len(Claim))
+]
+
+
+class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
+    """`attestations` has a round and a value of each `Claim`, for each log that the sender knows."""
+
+    radius_hops: _Count
+    attestations: dict[int, _LogAttestations]
+    gains: dict[int, Gain] = {}
+    search_hops: Annotated[int, msgspec.Meta(ge=0, le=MAX_RADIUS_HOPS)] = 0
+    is_new: bool = False
+    confirmed_peers: tuple[_Count, ...] = ()
+    sender_exposures: dict[int, ExposureTotal] = {}
+    receiver_exposures: dict[int, ExposureTotal] = {}
+    fingerprints: dict[int, tuple[_Count, _Count, tuple[float, float, float]]] = {}  # Each follows its round.
+    lead_end_round: Annotated[int, msgspec.Meta(ge=0, lt=2**48)] = 0  # It is sent only if it is not 0.
+
+
+class _EncodedReport(Report, frozen=True):
+    gains: dict[int, bytes] = {}  # type: ignore[assignment]
 
 
 class Subject(NamedTuple):
@@ -131,7 +130,7 @@ def _encode_to_fit(report: _EncodedReport, time: float) -> bytes:
     """Remove from `report` what exceeds a datagram: the last gains, and then other logs in each round."""
     omitted_ids = None
     exposures = report.sender_exposures, report.receiver_exposures
-    tables = report.attestations, *exposures, report.fingerprints, report.rollbacks
+    tables = report.attestations, *exposures, report.fingerprints
     fields = astuple(report)[: None if report.lead_end_round else -1]
     while len(payload := msgspec.msgpack.encode(fields)) > MAX_PAYLOAD_BYTES:
         if len(report.gains) > _MIN_GAIN_COUNT:
@@ -168,8 +167,8 @@ class ReportTable:
         is_complete = all(log_id in report.attestations for log_id in self._log_ids.values())
         self._reports[peer_id] = (report if is_complete else replace(report, radius_hops=_DOWN_RADIUS_HOPS), time)
         for subject in self._subjects:
-            items = report.attestations.get(log_id := self._log_ids[subject.sensor])
-            if items is None or (item := (*items, report.rollbacks.get(log_id))[subject.claim]) is None:
+            items = report.attestations.get(self._log_ids[subject.sensor])
+            if items is None or (item := items[subject.claim]) is None:
                 continue
             attestation, known = Attestation(_decode_round(item[0], time), item[1]), self._attestations.get(subject)
             if known is None or attestation.round > known.round:
@@ -264,9 +263,8 @@ class ReportTable:
             for item in map(latest.get, self._subjects)
         ]
         log_ids = [self._log_ids[subject.sensor] for subject in self._subjects[:: len(Claim)]]
-        *columns, rollback_column = (items[claim :: len(Claim)] for claim in Claim)
+        columns = [items[claim :: len(Claim)] for claim in Claim]
         attestations = dict(zip(log_ids, zip(*columns, strict=True), strict=True))
-        rollbacks = {log_id: item for log_id, item in zip(log_ids, rollback_column, strict=True) if item}
         encoded_gains = {key: encode_gain(gain) for key, gain in gains.items()}
         announced = self._fingerprints | {sensor: (floor(time), item) for sensor, item in own_fingerprints.items()}
         fingerprints = {
@@ -275,4 +273,4 @@ class ReportTable:
             if time - round_number < _MAX_AGE_ROUNDS
         }
         report = _EncodedReport(radius_hops, attestations, encoded_gains, search_hops, *joining)
-        return _encode_to_fit(replace(report, fingerprints=fingerprints, rollbacks=rollbacks), time)
+        return _encode_to_fit(replace(report, fingerprints=fingerprints), time)

@@ -9,7 +9,8 @@ import msgspec
 from sheafmesh.config import NodeConfig
 from sheafmesh.control.manifest import FleetRevision
 from sheafmesh.mesh.blobs import encode_blocks
-from sheafmesh.runtime.client import NodeClient
+from sheafmesh.mesh.identity import MANIFEST_FORMAT
+from sheafmesh.runtime.client import NodeClient, NodeRequestError
 
 # 142 kB, which arrive within the timeout of a request down to 40 kbps.
 BLOCKS_PER_REQUEST = 128
@@ -40,23 +41,21 @@ class ControlClient:
 
     def get_document(self) -> bytes | None:
         """Return the node's latest manifest, which is not verified."""
-        document = self._client.request_json("GET", "/v1/manifest")["document"]
+        document = self._get_manifest_state()["document"]
         return base64.b64decode(document) if document else None
 
-    def get_public_key(self) -> str | None:
-        """Return the key with which the node runs. Release 0.5.0 does not report it."""
-        key: str | None = self._client.request_json("GET", "/v1/manifest").get("public_key")
-        return key
+    def get_public_key(self) -> str:
+        """Return the key with which the node runs."""
+        return str(self._get_manifest_state()["public_key"])
 
     def list_incomplete_file_ids(self) -> list[str]:
         """Return the files of the node's manifest of which it lacks blocks."""
-        files = self._client.request_json("GET", "/v1/manifest")["files"]
+        files = self._get_manifest_state()["files"]
         return [file_id for file_id, item in files.items() if item["stored_block_count"] < item["block_count"]]
 
-    def list_pending_removal_keys(self) -> list[bytes] | None:
-        """Return the keys of the link removals that may have a notice, or None for release 0.5.0, which hears none."""
-        keys = self._client.request_json("GET", "/v1/manifest").get("pending_link_removals")
-        return None if keys is None else [bytes.fromhex(key) for key in keys]
+    def list_pending_removal_keys(self) -> list[bytes]:
+        """Return the keys of the link removals that may have a notice."""
+        return [bytes.fromhex(key) for key in self._get_manifest_state()["pending_link_removals"]]
 
     def get_revision(self, has_files: bool) -> FleetRevision:
         """Return the fleet definition that the node runs. For `has_files`, it must have all the weights files."""
@@ -69,7 +68,7 @@ class ControlClient:
     def put_file(self, content: bytes) -> None:
         """Send what the node lacks of a file that its manifest names."""
         info, blocks = encode_blocks(content)
-        progress = self._client.request_json("GET", "/v1/manifest")["files"].get(info.id.hex(), {})
+        progress = self._get_manifest_state()["files"].get(info.id.hex(), {})
         for start in range(progress.get("stored_block_count", 0), len(blocks), BLOCKS_PER_REQUEST):
             path = f"/v1/manifest/files/{info.id.hex()}?first_block={start}"
             self._client.request_json("PUT", path, b"".join(blocks[start : start + BLOCKS_PER_REQUEST]))
@@ -82,3 +81,13 @@ class ControlClient:
                 "another node if it has no link",
                 self._client.url,
             )
+
+    def _get_manifest_state(self) -> Any:
+        """Return the parsed body of `GET /v1/manifest`, from a node that accepts this release's manifests."""
+        state = self._client.request_json("GET", "/v1/manifest")
+        if (node_format := state.get("manifest_format", 1)) != MANIFEST_FORMAT:
+            raise NodeRequestError(
+                f"--via: node {self.config.id} runs a release with manifest format {node_format}, and this command "
+                f"has format {MANIFEST_FORMAT}; use a node that runs this command's release"
+            )
+        return state

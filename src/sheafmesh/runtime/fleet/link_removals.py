@@ -59,11 +59,9 @@ def list_link_removals(
     return [_replace_addresses(removal, moved_addresses) for removal in kept]
 
 
-def limit_link_removals(
-    removals: Sequence[LinkRemoval], pending_keys: Collection[bytes] | None
-) -> tuple[LinkRemoval, ...]:
-    """Return the last `MAX_REMOVAL_COUNT` removals, and those of `pending_keys`, or all if that is None."""
-    pending = (item for item in removals[:-MAX_REMOVAL_COUNT] if pending_keys is None or item.key in pending_keys)
+def limit_link_removals(removals: Sequence[LinkRemoval], pending_keys: Collection[bytes]) -> tuple[LinkRemoval, ...]:
+    """Return the last `MAX_REMOVAL_COUNT` removals, and those of `pending_keys`."""
+    pending = (item for item in removals[:-MAX_REMOVAL_COUNT] if item.key in pending_keys)
     return *pending, *removals[-MAX_REMOVAL_COUNT:]
 
 

@@ -57,7 +57,7 @@ def wait_until_reverted(client: NodeClient, orders: Mapping[str, SentOrder], tim
         logs = client.list_restore_points()
         for sensor in [name for name in failures.pending if logs[name]["applied_order_round"] >= orders[name].round]:
             failures.pending.remove(sensor)
-            if logs[sensor].get("restored_index", 0) > orders[sensor].point_index:  # Version 0.5.0 lacks the field.
+            if logs[sensor]["restored_index"] > orders[sensor].point_index:
                 failures.superseded.append(sensor)
         if not failures.pending or time.monotonic() >= deadline:
             return failures

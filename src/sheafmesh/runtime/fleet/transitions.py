@@ -21,14 +21,12 @@ def replace_stable(previous: FleetManifest, revision: FleetRevision) -> FleetMan
         raise InputError(f"a rollout is open: publish with {options}, or end it with `sheafmesh rollout promote|abort`")
     previous.check_not_aborted(revision.logs)
     previous = _add_histories(previous)
-    is_promoted = previous.is_promoted and revision.logs == previous.stable.logs
     histories = _add_revision(previous.histories, revision)
     return _end_promotions(
         replace(
             previous,
             stable=revision,
             replaced=_list_replaced_revisions(previous, revision),
-            is_promoted=is_promoted,
             histories=histories,
         )
     )
@@ -65,7 +63,6 @@ def promote_canary(previous: FleetManifest) -> FleetManifest:
         stable=previous.canary,
         replaced=_list_replaced_revisions(previous, previous.canary or previous.stable),
         histories=previous.canary_histories,
-        is_promoted=True,
         promoted_digests=tuple(dict.fromkeys([*previous.promoted_digests, *digests])),
         expired_promotions={
             node_id: tuple(digest for digest in expired if digest not in digests)
@@ -84,16 +81,15 @@ def abort_canary(previous: FleetManifest) -> FleetManifest:
         _close_canary(previous),
         nodes=previous.nodes | nodes,
         aborted_digests=aborted_digests,
-        is_promoted=False,
     )
 
 
 def expire_promotions(manifest: FleetManifest, node_ids: Sequence[str]) -> FleetManifest:
     """Return `manifest` for nodes that gain a sensor, whose rollouts no earlier promotion covers."""
-    if not (node_ids and (manifest.promoted_digests or manifest.is_promoted)):
+    if not (node_ids and manifest.promoted_digests):
         return manifest
     expired = manifest.expired_promotions | dict.fromkeys(node_ids, manifest.promoted_digests)
-    return replace(manifest, expired_promotions=expired, is_promoted=False)
+    return replace(manifest, expired_promotions=expired)
 
 
 def withdraw_undelivered(manifest: FleetManifest, previous: FleetManifest, failed: FleetManifest) -> FleetManifest:
@@ -159,6 +155,7 @@ def _add_histories(manifest: FleetManifest) -> FleetManifest:
         histories=_withdraw_revision(histories, manifest.canary) if manifest.canary else histories,
         canary_histories=_add_revision(histories, manifest.canary) if manifest.canary else {},
         promoted_digests=manifest.list_promoted_digests(),
+        is_promoted=False,
     )
 
 

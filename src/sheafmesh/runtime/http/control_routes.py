@@ -10,6 +10,7 @@ from aiohttp import web
 from sheafmesh.config import convert_table
 from sheafmesh.control.manifest import HEADER_BYTES, MAX_CONTENT_BYTES
 from sheafmesh.control.survey import SURVEY
+from sheafmesh.mesh.identity import MANIFEST_FORMAT
 from sheafmesh.runtime.daemon.driver import POLL_INTERVAL_SECONDS, NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
@@ -106,6 +107,7 @@ class _ManifestRoutes:
         node = self._driver.node
         manifest = node.control.distributor.manifest
         return msgspec.structs.asdict(node.manifest_status) | {
+            "manifest_format": MANIFEST_FORMAT,
             "public_key": node.control.public_key,
             "document": manifest and manifest.encode_document(),
             "pending_link_removals": [key.hex() for key in self._agent.list_pending_removal_keys()],

@@ -15,7 +15,7 @@ from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.classification import ClassificationTask
 from sheafmesh.tasks.labels import parse_number
 
-# Of an item of `class_order` that names no task, so that a node of an earlier release ignores it.
+# Follows the task's name in the item of `class_order` that identifies how its labels were converted.
 _CONVERSION_SUFFIX = "/conversion"
 
 

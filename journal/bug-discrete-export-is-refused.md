@@ -1,12 +1,11 @@
 # An export of a discrete sensor is refused as a copy
 
-- State: fixed; open for a sensor that is mostly constant
+- State: fixed. Since [declared keys](sample-keys.md), rows with ids are not compared with other samples; the rest describes 0.5.1
 - Rank: 3
 - Promises: I46
 - Scripts: `discrete_export_is_refused`
 - Found by: an independent model that tested the latest repairs
-- Tests: `tests/storage/test_discrete_export.py`
-- Expected to fail: `tests/storage/test_discrete_export.py::test_export_of_a_mostly_constant_sensor_is_stored`
+- Tests: `tests/storage/test_sources.py::test_export_of_a_discrete_sensor_is_stored_beside_an_equal_file`
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # A new recording loses the rows that equal the whole earlier file
 
-- State: fixed for a replaced file whose predecessor had only equal rows; no fix is possible for a file that is truncated in place
+- State: open. [Declared keys](sample-keys.md) removed the check of the inode that Fix describes; a `--source` for each recording avoids the loss
 - Rank: 3
 - Scripts: `overwritten_recording_loses_first_rows`
 - Found by: an independent model that tested the known issues
-- Tests: `tests/storage/test_sources.py::test_other_file_that_starts_with_the_equal_rows_of_the_earlier_file_is_refused`, `tests/storage/test_sources.py::test_log_grows_in_its_file_or_after_rows_that_identify_it`, `tests/runtime/test_files_without_ids.py::test_ingest_tells_a_replaced_file_from_a_grown_one`; expected to fail: `tests/storage/test_sources.py::test_new_recording_that_starts_with_the_whole_earlier_file_keeps_its_first_rows`
+- Tests: expected to fail: `tests/storage/test_sources.py::test_new_recording_that_starts_with_the_whole_earlier_file_keeps_its_first_rows`
 
 ## How it showed
 

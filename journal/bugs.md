@@ -56,7 +56,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [An encoder with dropout in evaluation mode is enrolled, and answers at random](bug-dropout-in-evaluation-mode.md) | fixed for PyTorch's dropout; open for an encoder's own random masks |
 | 3 | [A link that is added, installed and removed by hand stays in force](bug-unseen-edit-stays-in-force.md) | fixed for fleets whose keys and links compress to 16 KiB; open for larger ones, and for any key of a node that release 0.5.0 has enrolled |
 | 3 | [A new fleet whose labels arrive as a stream misses its target at round 20](bug-streamed-labels-close-gap-late.md) | open: A new fleet of small nodes whose labels arrive as a stream closes 59 to 74% of its gap to central training by round 20, against a target of 90%. |
-| 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | fixed for a replaced file whose predecessor had only equal rows; no fix is possible for a file that is truncated in place; the rest is open |
+| 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | open: only ids or a `--source` for each recording avoid it |
 | 3 | [A node without earlier files skips the comparison of an encoder from before the upgrade](bug-return-to-first-encoder-is-forced.md) | open |
 | 3 | [A restored node exits on a full disk if samples were deleted after its backup](bug-restored-node-exits-on-full-disk.md) | fixed, except for the case under Limit; the rest is open |
 | 3 | [Holders behind a busy relay miss activations after a short outage](bug-busy-relay-misses-activations.md) | open |
@@ -64,7 +64,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A small node stays lower after its neighbour has replaced wrong labels](bug-small-node-stays-below-after-neighbours-mistake.md) | open |
 | 3 | [A saved model keeps a deleted position as its normalisation offset](bug-saved-model-keeps-position.md) | open |
 | 3 | [A small node's score dips while a fleet of 0.1.0 is upgraded](bug-score-dips-in-upgrade-from-first-release.md) | open only while a node still runs 0.1.0; the part after its own upgrade is within the limit of 2 points |
-| 3 | [An export of a discrete sensor is refused as a copy](bug-discrete-export-is-refused.md) | fixed; open for a sensor that is mostly constant |
+| 3 | [An export of a discrete sensor is refused as a copy](bug-discrete-export-is-refused.md) | fixed |
 | 3 | [An export stores rows again that the node has under another source](bug-export-after-moved-file-duplicates.md) | fixed |
 | 3 | [Independent frames with one background and one label count as one scene](bug-independent-rows-count-as-scene.md) | open |
 | 3 | [Predictions wait for the next trainer if one stops before its model's programs are compiled](bug-trainer-stops-before-programs.md) | open: A model is published before its programs at a first start, and if their compilation is late. If its trainer is killed or hangs in that time, predictions wait for the next one, which took 13 s on overloaded cores. A reload and a SIGTERM are fixed. |

@@ -138,7 +138,7 @@ class Upgrade:
                 self._ingest_files(node.installation, node, "log.npz", expected_status=2)
                 self._append_to_log(node)
                 node.installation.run_command(
-                    "ingest", node.config_path, node.directory / "log.npz", "--equal-rows=resume"
+                    "ingest", node.config_path, node.directory / "log.npz", "--equal-rows=skip"
                 )
             self._append_to_log(node)
             self._ingest_files(node.installation, node, "keyed.npz", "log.npz")

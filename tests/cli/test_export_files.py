@@ -33,7 +33,7 @@ def test_failed_sample_export_keeps_the_earlier_file(run_command, monkeypatch):
     assert (path.read_bytes(), stat.S_IMODE(path.stat().st_mode)) == (content, 0o600)
 
 
-def test_export_of_a_moved_file_is_refused_until_its_copies_are_skipped(run_command):
+def test_export_without_its_ids_completes_a_moved_file(run_command):
     write_inventory(*ROWS)
     run_command(ENROLL)
     path, (position, beam) = Path("fleet/nodes/a/node.toml"), (np.c_[:6, :6] / 8, np.arange(6))
@@ -44,7 +44,7 @@ def test_export_of_a_moved_file_is_refused_until_its_copies_are_skipped(run_comm
     np.savez("moved.npz", position=position[:4], beam=beam[:4])
     run_command(f"ingest {path} moved.npz")
 
-    assert "--columns id=, and --equal-rows skip" in run_command(f"ingest {path} export.npz", 2)
+    assert "--equal-rows=skip" in run_command(f"ingest {path} export.npz --columns id=", 2)
     run_command(f"ingest {path} export.npz --columns id= --equal-rows skip")
 
     run_command(f"samples export {path} --output all.npz")

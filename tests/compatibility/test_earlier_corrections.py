@@ -76,7 +76,7 @@ def test_first_ingest_without_a_removed_task_undoes_no_correction(corrected_node
 @pytest.mark.parametrize("node_id", ["pole"])
 @pytest.mark.parametrize("corrected_node", list(STORES)[:-1], indirect=True)
 def test_file_without_ids_is_refused_until_it_has_been_ingested_with_its_removed_task(corrected_node):
-    with pytest.raises(AmbiguousSampleError, match=r"row 0: .* blockage"):
+    with pytest.raises(AmbiguousSampleError, match=r"row 15: .* blockage"):
         ingest_and_check(*corrected_node, ("beam",))
     for tasks in (("beam", "blockage"), ("beam",)):
         ingest_and_check(*corrected_node, tasks)
@@ -90,7 +90,7 @@ def count_added(config, arrays, array_count, source=None):
 
 
 @pytest.mark.parametrize("node_id", ["pole"])
-@pytest.mark.parametrize(("array_count", "source"), [(4, None), (3, Source("new", True, equal_rows="store"))])
+@pytest.mark.parametrize(("array_count", "source"), [(4, None), (3, Source("new", equal_rows="store"))])
 def test_new_file_needs_a_declaration_only_without_a_removed_task(corrected_node, array_count, source):
     assert count_added(corrected_node[0], samples.load_test_arrays(50), array_count, source) == 50
 

@@ -135,8 +135,9 @@ def test_upgrade_keeps_the_rows_and_the_answers(tmp_path, monkeypatch, version, 
 
     for is_first_ingest in (True, False):
         for log in logs:
+            options = [f"--skip-rows={log.row_count}"] * is_first_ingest + ["--equal-rows=store"]
+            options *= version < 5 and not log.has_ids
             log.grow_file(log.name, rng)
-            options = ["--equal-rows=resume"] * (is_first_ingest and version < 5 and not log.has_ids)
             result = CliRunner().invoke(app, ["ingest", CONFIG_PATH, log.name, *options])
             assert result.exit_code == 0, result.output
     with open_store_reader(config) as reader:

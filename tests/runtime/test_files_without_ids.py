@@ -2,6 +2,7 @@
 
 import io
 import json
+import re
 import shutil
 from contextlib import nullcontext
 
@@ -43,15 +44,19 @@ def test_ingest_refuses_an_ambiguous_file_whole_and_names_the_option(config, tmp
             ("log", range(20), "", "Stored 20 "),
             ("log", range(30), "", "Stored 10 "),
             ("log", range(15, 40), "", "--first-row-index"),
-            ("log", range(15, 40), "--first-row-index 14", "does not repeat row 14"),
+            ("log", range(15, 40), "--first-row-index 14", "has or had other readings"),
             ("log", range(15, 40), "--first-row-index 15", "Stored 10 "),
-            ("log", range(100, 109), "", "Stored 9 "),
-            ("log", range(100, 109), "", "9 were already there"),
+            ("log", range(100, 109), "", "pass --source NAME"),
+            ("log", range(100, 109), "--source sunday", "Stored 9 "),
+            ("log", range(100, 109), "--source sunday", "9 were already there"),
+            ("renamed", range(100, 110), "", "if the file is that recording"),
+            ("earlier", range(500, 505), "--skip-rows 3", "Stored 2 "),
+            ("earlier", range(500, 506), "", "Stored 1 "),
             ("other", [*range(200, 220), 3], "", "row 20: its readings equal"),
             ("other", [*range(200, 220), 3], "--equal-rows skip", "Stored 20 "),
             ("other", range(20), "--equal-rows store --source monday", "Stored 20 "),
             ("moved", range(21), "--equal-rows store --source monday", "Stored 1 "),
-            ("moved", range(300, 330), "--source monday", "name a new source with --source"),
+            ("moved", range(300, 330), "--source monday", "with a new name"),
             ("ids", range(400, 410), "--id-column frame", "Stored 10 "),
             ("ids", range(412, 400, -2), "--id-column frame", "Stored 2 "),
         ]:
@@ -64,7 +69,7 @@ def test_only_the_first_part_of_a_file_is_checked_for_a_miscounted_index(config)
         node.client.ingest(create_rows(range(10, 17)), source="log")
         assert node.client.ingest(create_rows([*range(10, 17)] * 2), source="log")["added_count"] == 7
         node.client.ingest(create_rows(range(20, 30)), source="rolling")
-        with pytest.raises(NodeRequestError, match="pass --first-row-index=7,"):
+        with pytest.raises(NodeRequestError, match="at a lower index than 10"):
             node.client.ingest(create_rows(range(27, 50)), source="rolling", first_row_index=10)
 
 
@@ -98,29 +103,16 @@ def test_clients_and_requests_follow_the_same_rules(config):
         assert clients[1].ingest(create_rows(range(25)), source="day 2", equal_rows="store")["added_count"] == 25
         assert post_rows("source=day+2&first_row_index=24", create_rows([24, 50])) == 1
         assert post_rows("source=day+2", create_rows([60])) == "status 409"
-        for query in ("", "equal_rows=store", "source=", "source=a&first_row_index=-1", f"source=a&source_id={2**63}"):
+        for query in ("", "equal_rows=store", "source=", "source=a&first_row_index=-1", "source=a&skip_rows=x"):
             assert post_rows(query, create_rows([60])) == "status 400"
         assert post_rows("source=a", create_rows([60]) | {"id": [1]}) == "status 400"
 
 
-def test_growing_log_that_had_no_source_keeps_its_new_rows_under_skip(config, tmp_path, monkeypatch):
-    def ingest_log(row_count, *options):
-        lines = [f"{number},{min(number, 3)},0,1\n" for number in range(row_count)]
-        (path := tmp_path / "log.csv").write_text("".join(["frame,position_x,position_y,beam\n", *lines]))
-        return CliRunner().invoke(app, ["ingest", "node.toml", str(path), "--growing", *options]).output
-
-    monkeypatch.setattr(ingest, "load_node_config", lambda _: config)
-
-    assert "Stored 10 " in ingest_log(10, "--id-column=frame")
-    assert "--equal-rows=resume" in ingest_log(15)
-    assert "Stored 5 " in ingest_log(15, "--equal-rows=skip")
-    assert "Stored 6 " in ingest_log(21)
-
-
 @pytest.mark.parametrize("is_running", [False, True])
-def test_further_npy_file_extends_the_samples_whatever_its_name(tmp_path, monkeypatch, is_running):
-    def ingest_files(*names):
-        return CliRunner().invoke(app, ["ingest", "node.toml", *(f"{tmp_path}/{name}.npy" for name in names)]).output
+def test_further_npy_file_extends_the_samples_of_the_source_that_the_refusal_names(tmp_path, monkeypatch, is_running):
+    def ingest_files(*names, options=()):
+        paths = [f"{tmp_path}/{name}.npy" for name in names]
+        return CliRunner().invoke(app, ["ingest", "node.toml", *paths, *options]).output
 
     config = build_config(tmp_path, sensors=("position",))
     monkeypatch.setattr(ingest, "load_node_config", lambda _: config)
@@ -129,10 +121,9 @@ def test_further_npy_file_extends_the_samples_whatever_its_name(tmp_path, monkey
 
     with NodeProcess(config) if is_running else nullcontext():
         assert "Stored 10 " in ingest_files("position", "blockage")
-        assert "10 stored samples gained" in ingest_files("position", "blockage", "beam")
-        assert "10 were already there" in ingest_files("position", "blockage", "beam")
-        np.save(tmp_path / "position.npy", create_rows(range(10))["position"][::-1])
-        assert "its readings equal" in ingest_files("position", "blockage", "beam")
+        options = re.findall(r"--source=\w+", ingest_files("position", "blockage", "beam"))
+        assert "10 stored samples gained" in ingest_files("position", "blockage", "beam", options=options)
+        assert "10 were already there" in ingest_files("position", "blockage", "beam", options=options)
 
 
 def test_client_of_release_0_4_0_is_refused_before_it_sends_rows(config):
@@ -143,25 +134,6 @@ def test_client_of_release_0_4_0_is_refused_before_it_sends_rows(config):
     assert b"upgrade the client" in body
 
 
-@pytest.mark.parametrize("is_running", [False, True])
-def test_ingest_tells_a_replaced_file_from_a_grown_one(config, tmp_path, monkeypatch, is_running):
-    def ingest_file(expected, *options):
-        assert expected in CliRunner().invoke(app, ["ingest", "node.toml", str(path), *options]).output
-
-    monkeypatch.setattr(ingest, "load_node_config", lambda _: config)
-    (path := tmp_path / "drive.csv").write_text("position_x,position_y,beam\n" + "1,1,0\n" * 10)
-    with NodeProcess(config) if is_running else nullcontext():
-        ingest_file("Stored 10 ")
-        with path.open("a") as file:
-            file.write("1,1,0\n" * 5)
-        ingest_file("Stored 5 ")
-        (new_path := tmp_path / "new.csv").write_text(path.read_text() + "2,1,1\n")
-        new_path.replace(path)
-        ingest_file("has replaced the one")
-        ingest_file("Stored 1 ", "--first-row-index=0")
-        ingest_file("Stored 0 ")
-
-
 def test_file_of_several_requests_continues_its_export_after_a_wipe(config):
     with NodeProcess(config) as node:
         node.client.ingest(create_rows(range(20)), source="log")
@@ -170,26 +142,3 @@ def test_file_of_several_requests_continues_its_export_after_a_wipe(config):
     with NodeProcess(config) as node:
         node.client.ingest({"id": sample_ids, **create_rows(range(20))})
         assert node.client.ingest(create_rows(range(25)), source="log")["sample_count"] == 25
-
-
-@pytest.mark.parametrize("added_count", [0, 2])
-@pytest.mark.parametrize("is_running", [False, True])
-def test_first_row_index_0_identifies_the_file_of_its_source(config, tmp_path, monkeypatch, is_running, added_count):
-    def ingest_file(expected, *options):
-        assert expected in CliRunner().invoke(app, ["ingest", "node.toml", str(path), *options]).output
-
-    def replace_file(row_count):
-        (new_path := tmp_path / f"{row_count}.csv").write_text("position_x,position_y,beam\n" + "1,1,0\n" * row_count)
-        new_path.replace(path)
-
-    monkeypatch.setattr(ingest, "load_node_config", lambda _: config)
-    path = tmp_path / "drive.csv"
-    with NodeProcess(config) if is_running else nullcontext():
-        replace_file(10)
-        ingest_file("Stored 10 ", "--first-row-index=0")
-        replace_file(10 + added_count)
-        ingest_file("has replaced the one")
-        ingest_file(f"Stored {added_count} ", "--first-row-index=0")
-        with path.open("a") as file:
-            file.write("1,1,0\n" * 5)
-        ingest_file("Stored 5 ")

@@ -15,6 +15,7 @@ from sheafmesh.config import InputError
 from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.storage.ragged import pad_readings
 from sheafmesh.storage.sample_encoding import encode_samples
+from sheafmesh.storage.sources import Source
 from tests.data.support import build_config
 from tests.support import CONFIG
 
@@ -321,3 +322,26 @@ def test_matlab_structs_with_equal_fields_must_be_chosen(tmp_path):
     with pytest.raises(InputError, match="cannot tell which of the columns"):
         read_file(tmp_path / "a.mat")
     check_samples(read_file(tmp_path / "a.mat", columns=["position=test.position", "beam=test.beam"]))
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("33.4,-111.9,3\nposition_0,position_1,beam\n33.5,-112,0\n", "line 1 is above the header"),
+        ("note,position_0,position_1,beam\n,1,2,3\n,1,2,3\nMax,1,2,3\n", "line 4 .* may be a sample or a summary"),
+    ],
+    ids=["tail of a log", "note at a stop"],
+)
+def test_row_that_may_be_a_sample_is_not_dropped(tmp_path, text, message):
+    (path := tmp_path / "log.csv").write_text(text)
+
+    with pytest.raises(InputError, match=message):
+        read_file(path)
+
+
+def test_rolling_log_counts_a_first_row_without_values(tmp_path):
+    (path := tmp_path / "log.csv").write_text("status,position_0,position_1,beam\nno fix,,,\nok,1,2,3\n")
+
+    (file,) = read_sample_files(CONFIG, [path], source=Source(first_row_index=5))
+
+    assert len(file.batch) == 2

@@ -59,7 +59,7 @@ def downgrade_database(store, version, tombstone_ids=(), array_names=None):
     convert_labels_to_vectors(store)
     connection.executescript(
         f"""
-        DROP TABLE histories; DROP TABLE readings; DROP TABLE sources;
+        DROP TABLE histories; DROP TABLE readings; DROP TABLE source_names;
         ALTER TABLE samples RENAME TO new_samples;
         CREATE TABLE samples (sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, checksum INTEGER NOT NULL,
                               value BLOB NOT NULL, arrival_time REAL NOT NULL DEFAULT 0);
@@ -76,6 +76,7 @@ def downgrade_database(store, version, tombstone_ids=(), array_names=None):
     connection.executemany("INSERT INTO tombstones VALUES (?, 0, NULL)", hashes)
     layouts = [(array_names, False)] if array_names else []
     manifest |= {"sensor_sets": [], "last_sequence": 0, "sample_layouts": layouts}
+    manifest |= dict.fromkeys(("correction_version", "deletion_version", "state_id", "saved_state_id"), 0)
     value = msgspec.msgpack.encode(manifest | {"has_rounded_ids": manifest["has_rounded_readings"]})
     connection.execute("UPDATE manifest SET checksum = ?, value = ?", (schema.compute_checksum("", value), value))
     connection.commit()

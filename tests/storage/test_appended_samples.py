@@ -1,13 +1,16 @@
 """Rows with new ids are stored in bulk, with the results of storing them one by one."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
 from sheafmesh.config import StorageSettings
+from sheafmesh.storage import schema
 from sheafmesh.storage.errors import StorageFullError
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.ragged import build_ragged
-from sheafmesh.storage.sample_appender import SampleAppender
+from sheafmesh.storage.row_lookup import RowLookup
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 
 
@@ -37,8 +40,9 @@ def record_stream(seed, overflow):
 @pytest.mark.parametrize("overflow", ["refuse", "evict_oldest"])
 @pytest.mark.parametrize("seed", range(3))
 def test_bulk_insertion_equals_insertion_by_row(monkeypatch, seed, overflow):
+    monkeypatch.setattr(schema, "time", Mock(time_ns=lambda: 0))
     actual = record_stream(seed, overflow)
-    monkeypatch.setattr(SampleAppender, "are_ids_new", lambda *_: False)
+    monkeypatch.setattr(RowLookup, "are_rows_new", lambda *_: False)
 
     assert actual == record_stream(seed, overflow)
     assert "refused" in actual[0]

@@ -4,15 +4,13 @@ import errno
 import json
 import shutil
 import sqlite3
-from contextlib import contextmanager, nullcontext, suppress
-from dataclasses import replace
-from itertools import chain, product, repeat
+from contextlib import nullcontext
+from itertools import chain, count, repeat
 from pathlib import Path
 from unittest.mock import DEFAULT, Mock
 
 import numpy as np
 import pytest
-from msgspec import structs
 from typer.testing import CliRunner
 
 from sheafmesh.cli import app
@@ -24,14 +22,12 @@ from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage import correction_file, disk, schema
 from sheafmesh.storage.correction_file import CorrectionFile
-from sheafmesh.storage.errors import AmbiguousSampleError, StorageError, StorageFullError
-from sheafmesh.storage.fingerprints import hash_values
-from sheafmesh.storage.reader import open_reader, write_manifest
-from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
+from sheafmesh.storage.errors import StorageError, StorageFullError
+from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.runtime.support import NodeProcess, build_config
-from tests.storage.old_formats import derive_old_ids, validate_repeated_samples
+from tests.storage.old_formats import validate_repeated_samples
 from tests.storage.test_earlier_files import record_log, store_under_version_3
 from tests.storage.test_repeated_ingest import build_class_config
 from tests.support import create_samples
@@ -71,25 +67,6 @@ def test_running_node_keeps_its_corrections_over_a_restore(config):
         assert node.client.list_samples() == expected and len(expected) == 6
 
 
-@pytest.mark.parametrize("is_wiped", [False, True])
-@pytest.mark.parametrize("keys", [SAMPLE_IDS, Source("drive")], ids=["ids", "source"])
-def test_files_that_are_ingested_again_undo_no_correction(tmp_path, keys, is_wiped):
-    with open_node(config := build_config(tmp_path)) as node:
-        node.add_samples(keys if isinstance(keys, Source) else keys[:10], SAMPLES.select_rows(slice(10)))
-        write_backup(config, tmp_path / "backup")
-        node.add_samples(keys, SAMPLES)
-    sample_ids = list(load_beams(config))
-    with open_node(config) as node:
-        node.delete_samples(SampleSelection(ids=[sample_ids[1], sample_ids[15]]))
-        node.relabel_samples([sample_ids[2], sample_ids[16]], {"beam": NEW_LABEL.repeat(2, axis=0)})
-    expected = load_beams(config)
-    shutil.rmtree(config.data_directory) if is_wiped else restore_backup(config)
-    for _ in range(2):
-        with open_node(config) as node:
-            node.add_samples(keys, SAMPLES)
-        assert load_beams(config) == expected
-
-
 def wipe_store(config):
     shutil.rmtree(config.data_directory)
 
@@ -121,36 +98,6 @@ def test_correction_of_other_readings_under_the_same_key_leaves_the_backup_alone
     assert load_beams(config) == expected
 
 
-def test_correction_reaches_a_backup_that_has_the_row_under_another_key(tmp_path):
-    add_rows(config := build_config(tmp_path), Source("drive"))
-    write_backup(config, tmp_path / "backup")
-    wipe_store(config)
-    add_rows(config, Source("moved"))
-    expected = correct_samples(config, [1], [2])
-    restore_backup(config)
-    assert list(load_beams(config).values()) == expected
-
-
-def test_deletion_of_a_later_equal_row_leaves_the_backup_alone(tmp_path):
-    add_rows(config := build_config(tmp_path), Source("drive"))
-    write_backup(config, tmp_path / "backup")
-    add_rows(config, Source("lap", True, equal_rows="store"))
-    expected = correct_samples(config, range(20, 40))
-    restore_backup(config)
-    assert list(load_beams(config).values()) == expected
-
-
-def test_row_that_was_restored_with_a_corrected_label_stays_stored(tmp_path):
-    add_rows(config := build_config(tmp_path), Source("drive"))
-    write_backup(config, tmp_path / "backup")
-    correct_samples(config, range(20))
-    corrected = SampleBatch(SAMPLES.inputs, {"beam": NEW_LABEL.repeat(20, axis=0)})
-    add_rows(config, Source("drive", equal_rows="skip"), batch=corrected, restore_deleted=True)
-    expected = correct_samples(config, [3])
-    restore_backup(config)
-    assert list(load_beams(config).values()) == expected == NEW_LABEL.repeat(19, axis=0).tolist()
-
-
 @pytest.mark.parametrize("lose_store", [restore_backup, wipe_store])
 def test_id_that_was_restored_with_other_readings_takes_those_again_but_not_the_deleted_ones(config, lose_store):
     correct_samples(config, range(10))
@@ -169,92 +116,6 @@ def test_running_node_records_a_restoration_before_it_answers(config):
     assert len(load_beams(config)) == 10
 
 
-@pytest.mark.parametrize("lose_store", [restore_backup, wipe_store])
-def test_later_source_of_a_path_keeps_its_corrections(config, lose_store):
-    add_rows(config, Source("drive"), slice(10, 13))
-    add_rows(config, Source("drive"), slice(13, 20))
-    expected = correct_samples(config, [14], [16])[-6:]
-    lose_store(config)
-    add_rows(config, Source("drive"), slice(13, 20))
-    assert list(load_beams(config).values())[-6:] == expected
-
-
-def assert_refused(config, source, batch, first_remedy="--equal-rows=skip"):
-    """The file is refused whole, with the remedies for a copy and for a new recording."""
-    expected = load_beams(config)
-    with pytest.raises(AmbiguousSampleError, match=f"{first_remedy}.*--equal-rows=store with --source"):
-        add_rows(config, source, batch=batch)
-    assert load_beams(config) == expected
-
-
-@pytest.mark.parametrize("deleted_rows", [[], [15]])
-@pytest.mark.parametrize("has_distinct_labels", [False, True])
-def test_moved_file_with_a_recurring_reading_keeps_its_rows_and_corrections(
-    tmp_path, has_distinct_labels, deleted_rows
-):
-    labels = np.c_[np.random.default_rng(0).random((20, 3), np.float32), np.ones(20, np.float32)]
-    batch = SampleBatch({"position": np.ones((20, 2))}, {"beam": labels if has_distinct_labels else BEAMS})
-    add_rows(config := build_config(tmp_path), Source("drive"), batch=batch)
-    expected = correct_samples(config, deleted_rows, [4, 7])
-    for name in ("moved", "moved again"):
-        wipe_store(config)
-        assert_refused(config, Source(name), batch)
-        for _ in range(2):
-            add_rows(config, Source(name, equal_rows="skip"), batch=batch)
-            assert list(load_beams(config).values()) == expected
-
-
-def test_moved_file_that_has_lost_its_first_rows_keeps_its_corrections(tmp_path):
-    batch = SampleBatch({"position": np.ones((20, 2))}, {"beam": BEAMS})
-    add_rows(config := build_config(tmp_path), Source("drive"), batch=batch)
-    expected = correct_samples(config, [15, 16], [7, 9])[3:]
-    wipe_store(config)
-    add_rows(config, Source("moved", equal_rows="skip"), slice(3, None), batch)
-    assert sorted(load_beams(config).values()) == sorted(expected)
-
-
-def test_edited_label_does_not_store_a_deleted_row_with_a_recurring_reading_after_a_wipe(tmp_path):
-    add_rows(
-        config := build_config(tmp_path),
-        Source("drive"),
-        batch=(
-            batch := SampleBatch(
-                PARKED.inputs, {"beam": np.c_[np.arange(20)[:, None] / 20, np.ones((20, 3))].astype(np.float32)}
-            )
-        ),
-    )
-    expected = correct_samples(config, [3])
-    wipe_store(config)
-    edited = SampleBatch(batch.inputs, {"beam": batch.labels["beam"].copy()})
-    edited.labels["beam"][3] = NEW_LABEL
-    assert_refused(config, Source("moved", equal_rows="skip"), edited, "unedited file")
-    add_rows(config, Source("drive"), batch=batch)
-    add_rows(config, Source("moved", equal_rows="skip"), batch=edited)
-    assert list(load_beams(config).values()) == expected
-
-
-@pytest.mark.parametrize("deleted_count", [20, 10])
-def test_second_copy_of_a_corrected_row_in_a_joined_file_is_skipped_after_a_wipe(tmp_path, deleted_count):
-    add_rows(config := build_config(tmp_path), Source("drive"))
-    expected = correct_samples(config, range(deleted_count), range(deleted_count, 20))
-    wipe_store(config)
-    add_rows(config, Source("joined", equal_rows="skip"), [*range(20)] * 2)
-    assert list(load_beams(config).values()) == expected
-
-
-@pytest.mark.parametrize("is_resumed_first", [False, True])
-def test_resumed_log_keeps_its_corrections_over_a_wipe(tmp_path, is_resumed_first):
-    add_rows(config := build_config(tmp_path), derive_old_ids(SAMPLES))
-    if is_resumed_first:
-        add_rows(config, Source("drive", equal_rows="resume"))
-    expected = correct_samples(config, [1, 15], [2, 16])
-    add_rows(config, Source("drive", equal_rows="resume"))
-    for _ in range(2):
-        wipe_store(config)
-        add_rows(config, Source("drive"))
-        assert list(load_beams(config).values()) == expected
-
-
 def test_deletion_of_release_0_3_0_outlasts_a_wipe(tmp_path):
     config, arrays = build_config(tmp_path, sensors=("position",), tasks=("beam",)), record_log(20, "parked")
     store_under_version_3(config, arrays, [3, 5])
@@ -262,24 +123,6 @@ def test_deletion_of_release_0_3_0_outlasts_a_wipe(tmp_path):
     wipe_store(config)
     with open_node(config) as node:
         assert node.add_samples(*validate_repeated_samples(config, arrays))["sample_count"] == 18
-
-
-def test_source_of_release_0_5_0_keeps_its_id_over_a_wipe(tmp_path):
-    config, source = build_config(tmp_path), Source("day", True, equal_rows="store")
-    add_rows(config, replace(source, source_id=hash_values("day") % 2**63))
-    correct_samples(config, range(10, 20), [2])
-    expected = load_beams(config)
-    wipe_store(config)
-    add_rows(config, source)
-    assert load_beams(config) == expected
-
-
-def test_restored_sample_is_not_deleted_again(config):
-    with open_node(config) as node:
-        node.delete_samples(SampleSelection())
-        node.add_samples(SAMPLE_IDS[:2], SAMPLES.select_rows(slice(2)), restore_deleted=True)
-    restore_backup(config)
-    assert list(load_beams(config)) == SAMPLE_IDS[:2]
 
 
 @pytest.mark.parametrize("damage", [Path.unlink, lambda path: path.write_bytes(b"damaged" * 999)])
@@ -295,17 +138,17 @@ def test_lost_file_is_written_again(config, damage):
 
 @pytest.mark.parametrize("is_disk_full", [False, True])
 def test_file_holds_no_withdrawn_label(config, monkeypatch, is_disk_full):
-    def write_only_known_keys(file, corrections, manifest, write=CorrectionFile.write_corrections):
-        if len(file.load_corrections(item.history.get_record_id() for item in corrections)) < len(corrections):
+    def write_only_known_keys(file, records, *arguments, write=CorrectionFile.write_records):
+        if len(file.load_records(record.get_record_id() for record in records)) < len(records):
             raise StorageFullError("the disk is full")
-        write(file, corrections, manifest)
+        write(file, records, *arguments)
 
     path = get_external_path(config, "corrections")
     with open_node(config) as node:
         node.relabel_samples(SAMPLE_IDS[1:2], {"beam": NEW_LABEL})
         assert NEW_LABEL.tobytes() in path.read_bytes()
         if is_disk_full:
-            monkeypatch.setattr(CorrectionFile, "write_corrections", write_only_known_keys)
+            monkeypatch.setattr(CorrectionFile, "write_records", write_only_known_keys)
         assert node.delete_samples(SampleSelection()) == 10
     assert NEW_LABEL.tobytes() not in path.read_bytes() and path.stat().st_mode & 0o777 == 0o600
 
@@ -316,8 +159,8 @@ def test_interrupted_import_is_repeated(config, monkeypatch):
         node.relabel_samples(SAMPLE_IDS[5:9], {"beam": NEW_LABEL.repeat(4, axis=0)})
     expected = load_beams(config)
     restore_backup(config)
-    with monkeypatch.context() as patch, suppress(KeyboardInterrupt):
-        patch.setattr(disk.DiskStore, "_update_manifest", Mock(side_effect=KeyboardInterrupt))
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(schema.Manifest, "continue_withdrawals", Mock(side_effect=KeyboardInterrupt))
         load_beams(config)
     assert load_beams(config) == expected
 
@@ -332,86 +175,6 @@ def test_deletion_before_a_wipe_skips_no_other_recording_with_the_same_ids(tmp_p
     add_rows(config, SAMPLE_IDS)
     with open_reader(config.data_directory) as reader:
         np.testing.assert_array_equal(reader.load_samples().inputs[sensor], other.inputs[sensor])
-
-
-@pytest.mark.parametrize("equal_rows", ["refuse", "skip"])
-def test_corrections_of_one_lap_leave_an_equal_lap_alone_after_a_wipe(tmp_path, equal_rows):
-    config, sources = build_config(tmp_path), [Source("first", equal_rows=equal_rows), Source("2", True, None, "store")]
-    for source in sources:
-        add_rows(config, source)
-    expected = correct_samples(config, range(20, 25), range(25, 30))
-    for _ in range(2):
-        wipe_store(config)
-        for source in sources:
-            add_rows(config, source)
-        assert list(load_beams(config).values()) == expected
-    add_rows(config, sources[1], restore_deleted=True)
-    assert len(load_beams(config)) == 40
-
-
-PARKED = SampleBatch({"position": np.ones((20, 2))}, {"beam": BEAMS[:1].repeat(20, axis=0)})
-
-
-@pytest.mark.parametrize(("path", "remedy"), [("other", "--equal-rows=skip"), ("drive", "--first-row-index=0")])
-def test_correction_of_a_recurring_row_leaves_a_new_recording_alone_after_a_wipe(tmp_path, path, remedy):
-    add_rows(config := build_config(tmp_path), Source("drive"), batch=PARKED)
-    expected = correct_samples(config, [3], [5])
-    wipe_store(config)
-    batch = SampleBatch({"position": np.r_[np.ones((10, 2)), SAMPLES.inputs["position"][10:]]}, PARKED.labels)
-    assert_refused(config, Source(path), batch, remedy)
-    add_rows(config, Source("new", True, equal_rows="store"), batch=batch)
-    assert list(load_beams(config).values()) == PARKED.labels["beam"].tolist()
-    wipe_store(config)
-    add_rows(config, Source("drive", first_row_index=0), batch=PARKED)
-    add_rows(config, Source("drive"), batch=PARKED)
-    assert list(load_beams(config).values()) == expected
-
-
-@pytest.mark.parametrize("is_deleted", [False, True])
-def test_new_row_that_equals_a_corrected_one_is_neither_skipped_nor_relabelled_after_a_wipe(tmp_path, is_deleted):
-    add_rows(config := build_config(tmp_path), Source("drive"), slice(10))
-    correct_samples(config, [9] * is_deleted, [9] * (not is_deleted))
-    wipe_store(config)
-    assert_refused(config, Source("other"), batch := SAMPLES.select_rows(slice(9, 20)))
-    add_rows(config, Source("other", True, equal_rows="store"), batch=batch)
-    assert list(load_beams(config).values()) == BEAMS[9:].tolist()
-
-
-def test_moved_file_keeps_the_deletion_of_a_recurring_row_after_a_wipe(tmp_path):
-    add_rows(config := build_config(tmp_path), Source("drive"), batch=PARKED)
-    correct_samples(config, [3])
-    wipe_store(config)
-    assert add_rows(config, Source("moved", equal_rows="skip"), batch=PARKED)["sample_count"] == 19
-
-
-def test_moved_file_keeps_the_relabelling_of_a_recurring_row_after_a_wipe(tmp_path):
-    add_rows(config := build_config(tmp_path), Source("drive"), batch=PARKED)
-    correct_samples(config, [], [3])
-    expected = sorted(load_beams(config).values())
-    wipe_store(config)
-    add_rows(config, Source("moved", equal_rows="skip"), batch=PARKED)
-    assert sorted(load_beams(config).values()) == expected
-
-
-@pytest.mark.parametrize("row_counts", [(4, 8, 12, 16, 20), (20,)])
-@pytest.mark.parametrize("is_declared", [False, True])
-@pytest.mark.parametrize("is_parked", [False, True])
-def test_new_log_grows_past_the_corrected_rows_of_its_name_after_a_wipe(tmp_path, is_parked, is_declared, row_counts):
-    inputs = PARKED.inputs if is_parked else SAMPLES.inputs
-    add_rows(
-        config := build_config(tmp_path), source := Source("log", is_declared), batch=SampleBatch(inputs, PARKED.labels)
-    )
-    correct_samples(config, [9, 17], [13, 18])
-    wipe_store(config)
-    labels = PARKED.labels["beam"].copy()
-    labels[[9, 13]] = np.roll(labels[0], 1)  # If `is_parked`, rows 17 and 18 equal the corrected ones.
-    batch = SampleBatch({"position": inputs["position"] + (not is_parked)}, {"beam": labels})
-    if is_parked and not is_declared and row_counts == (20,):  # It may be the old file with edited labels.
-        assert_refused(config, source, batch)
-        source = Source("new log", True, equal_rows="store")
-    for row_count in row_counts:
-        add_rows(config, source, slice(row_count), batch)
-    assert list(load_beams(config).values()) == labels.tolist()
 
 
 @pytest.mark.parametrize("has_earlier_backup", [False, True])
@@ -459,21 +222,6 @@ def test_backup_from_after_a_machine_image_gets_the_corrections_of_the_restored_
     correct_samples(config, [-1])
     restore_backup(config)
     assert SAMPLE_IDS[9] not in load_beams(config)
-
-
-@pytest.mark.parametrize("earlier_count", [0, 1])
-def test_export_from_before_a_wipe_fills_a_store_with_another_recording_of_its_path(tmp_path, earlier_count):
-    def add_recording(rows):
-        for _ in range(earlier_count):
-            add_rows(config, Source("drive"), slice(2))
-        add_rows(config, Source("drive"), rows)
-
-    config = build_config(tmp_path)
-    add_recording(slice(2, 10))
-    exported_ids = list(load_beams(config))[-8:]
-    wipe_store(config)
-    add_recording(slice(10, 18))
-    assert add_rows(config, exported_ids, slice(2, 10))["added_count"] == 8
 
 
 @pytest.mark.parametrize("is_replaced", [False, True], ids=["wiped", "replaced"])
@@ -539,53 +287,6 @@ def test_return_to_an_earlier_machine_keeps_the_corrections_of_both(config, tmp_
     assert load_beams(config) == expected | {SAMPLE_IDS[2]: NEW_LABEL[0].tolist()}
 
 
-def test_rolling_log_continues_its_declared_source_in_an_export_after_a_wipe(tmp_path):
-    add_rows(config := build_config(tmp_path), source := Source("door", True, 0, "store"), slice(10))
-    exported_ids = list(load_beams(config))
-    wipe_store(config)
-    add_rows(config, exported_ids, slice(10))
-    assert add_rows(config, replace(source, first_row_index=5), slice(5, 20))["sample_count"] == 20
-
-
-def test_running_node_gives_the_recordings_of_a_path_other_ids_over_a_wipe(tmp_path):
-    config, id_sets = build_config(tmp_path), []
-    for rows in (slice(10), slice(10, 20)):
-        with NodeProcess(config) as node:
-            node.client.add_samples(Source("file:///drive.csv"), SAMPLES.select_rows(rows))
-            id_sets.append({item["id"] for item in node.client.list_samples()})
-        wipe_store(config)
-    assert len(id_sets[0] | id_sets[1]) == 20
-
-
-def test_moved_file_in_parts_keeps_a_row_with_the_readings_of_a_later_deleted_one(tmp_path):
-    labels = np.r_[BEAMS[:10], NEW_LABEL.repeat(10, axis=0)]
-    laps = SampleBatch({"position": np.tile(SAMPLES.inputs["position"][:10], (2, 1))}, {"beam": labels})
-    add_rows(config := build_config(tmp_path), Source("drive"), batch=laps)
-    expected = correct_samples(config, range(10, 20))
-    wipe_store(config)
-    for start in (0, 10):
-        add_rows(config, Source("moved", first_row_index=start, equal_rows="skip"), slice(start, start + 10), laps)
-    assert list(load_beams(config).values()) == expected
-
-
-def test_new_recording_keeps_a_row_with_the_path_index_and_content_of_a_unique_deleted_one(tmp_path):
-    add_rows(config := build_config(tmp_path), Source("drive"), slice(10))
-    correct_samples(config, [0])
-    wipe_store(config)
-    with suppress(AmbiguousSampleError):
-        assert add_rows(config, Source("drive"), [0, *range(11, 20)])["added_count"] == 10
-
-
-def test_second_copy_of_a_deleted_recurring_row_in_a_joined_file_is_skipped_after_a_wipe(tmp_path):
-    batch = SampleBatch({"position": np.ones((2, 2))}, {"beam": np.r_[NEW_LABEL, BEAMS[:1]]})
-    add_rows(config := build_config(tmp_path), Source("drive"), batch=batch)
-    correct_samples(config, [0])
-    wipe_store(config)
-    with suppress(AmbiguousSampleError):
-        add_rows(config, Source("joined", equal_rows="skip"), [0, 1, 0, 1], batch)
-    assert NEW_LABEL[0].tolist() not in load_beams(config).values()
-
-
 def test_export_with_the_ids_of_a_recording_after_a_wipe_is_stored_without_them(tmp_path, monkeypatch):
     add_rows(config := build_config(tmp_path), Source("drive"), slice(10))
     for module in (samples_commands, ingest_command):
@@ -597,43 +298,6 @@ def test_export_with_the_ids_of_a_recording_after_a_wipe_is_stored_without_them(
     assert "--columns id=" in CliRunner().invoke(app, command).stderr
     assert "Stored 9" in CliRunner().invoke(app, [*command, "--columns=id=", "--equal-rows=skip"]).stdout
     assert sorted(load_beams(config).values()) == sorted(BEAMS[[*range(10), *range(11, 20)]].tolist())
-
-
-@pytest.mark.parametrize("is_declared", [False, True])
-@pytest.mark.parametrize("deleted_row", [0, 5])
-def test_new_recording_that_repeats_only_a_deleted_row_of_its_name_is_refused_after_a_wipe(
-    tmp_path, is_declared, deleted_row
-):
-    add_rows(config := build_config(tmp_path), source := Source("drive", is_declared), slice(10))
-    correct_samples(config, [deleted_row])
-    wipe_store(config)
-    rows = [deleted_row if index == deleted_row else 10 + index for index in range(10)]
-    with pytest.raises(AmbiguousSampleError, match="--source"):
-        add_rows(config, source, rows)
-    assert add_rows(config, Source("new", True, equal_rows="store"), rows)["added_count"] == 10
-    assert add_rows(config, source, slice(10))["added_count"] == 9
-
-
-@pytest.mark.parametrize("corrected_rows", [([0, 1, 2], []), ([], [0, 1, 2])], ids=["deleted", "relabelled"])
-def test_joined_file_returns_no_copy_of_equal_rows_that_were_all_corrected(tmp_path, corrected_rows):
-    batch = SampleBatch({"position": np.ones((4, 2))}, {"beam": BEAMS[[0, 0, 0, 1]]})
-    add_rows(config := build_config(tmp_path), Source("drive"), batch=batch)
-    expected = correct_samples(config, *corrected_rows)
-    wipe_store(config)
-    with pytest.raises(AmbiguousSampleError, match="joined from"):
-        add_rows(config, Source("joined", equal_rows="skip"), [0, 1, 2, 0, 1, 2, 3], batch)
-    add_rows(config, Source("moved", equal_rows="skip"), batch=batch)
-    assert list(load_beams(config).values()) == expected
-
-
-def test_moved_log_keeps_the_equal_rows_that_it_gained_after_a_deletion(tmp_path):
-    add_rows(config := build_config(tmp_path), Source("drive"), [0, 0])
-    correct_samples(config, [0, 1])
-    add_rows(config, Source("drive"), [0] * 5)
-    wipe_store(config)
-    with pytest.raises(AmbiguousSampleError, match="--equal-rows=resume"):
-        add_rows(config, Source("moved", equal_rows="skip"), [0] * 5)
-    assert add_rows(config, Source("moved", equal_rows="resume"), [0] * 5)["added_count"] == 3
 
 
 def test_restore_after_a_machine_image_keeps_the_later_label_of_the_backup(config, tmp_path):
@@ -652,19 +316,6 @@ def test_restore_after_a_machine_image_keeps_the_later_label_of_the_backup(confi
     restore_backup(config)
     del expected[SAMPLE_IDS[9]]
     assert load_beams(config) == expected
-
-
-def test_backup_that_precedes_every_remembered_lineage_gets_all_corrections(config, tmp_path, monkeypatch):
-    monkeypatch.setattr("sheafmesh.storage.schema.MAX_LINEAGE_COUNT", 2)
-    correct_samples(config, [], [1])
-    shutil.rmtree(tmp_path / "backup")
-    write_backup(config, tmp_path / "backup")
-    for _ in range(4):
-        expected = correct_samples(config, [-1], [0])
-    restore_backup(config)
-    assert list(load_beams(config).values()) == expected
-    with open_reader(config.data_directory) as reader:
-        assert len(reader.load_manifest().lineage_versions) == 2
 
 
 def test_deletion_of_a_row_without_readings_leaves_the_backup_of_its_id_alone(config):
@@ -707,67 +358,11 @@ def test_corrections_file_that_is_deleted_under_an_open_store_is_written_again(c
     assert list(load_beams(config)) == SAMPLE_IDS[2:10]
 
 
-@pytest.mark.parametrize("is_export_first", [False, True])
-def test_correction_reaches_a_backup_between_an_export_and_a_moved_file(tmp_path, is_export_first):
-    add_rows(config := build_config(tmp_path), Source("drive"))
-    keys = [list(load_beams(config)), Source("moved")][:: 1 if is_export_first else -1]
-    wipe_store(config)
-    add_rows(config, keys[0])
-    write_backup(config, tmp_path / "backup")
-    wipe_store(config)
-    add_rows(config, keys[1])
-    expected = correct_samples(config, [1], [2])
-    restore_backup(config)
-    assert list(load_beams(config).values()) == expected
-
-
-def test_deletion_of_a_row_with_an_id_skips_only_one_of_its_equal_rows_without_ids(tmp_path):
-    add_rows(config := build_config(tmp_path), SAMPLE_IDS[:4], [0] * 4)
-    correct_samples(config, [1])
-    wipe_store(config)
-    assert add_rows(config, Source("drive", equal_rows="skip"), [0] * 4)["added_count"] == 3
-
-
 @pytest.mark.parametrize("zero_count", [1, 2, 3, 9])
 def test_whole_number_ids_find_their_rows_with_any_number_of_decimals(tmp_path, zero_count):
     add_rows(config := build_config(tmp_path), [f"{number:.{zero_count}f}" for number in (1, 1.5, 2)], slice(3))
     expected = correct_samples(config, [0])
     add_rows(config, ["1", "2"], [0, 2])
-    assert list(load_beams(config).values()) == expected
-
-
-@contextmanager
-def open_with_release_0_5_0(config):
-    """That release has no corrections file, and drops the new fields of the manifest and of the histories it writes."""
-    with disk.DiskStore(config) as store:
-        table, initial = HistoryTable(store._connection), store.manifest
-        source_rows = store._connection.execute("SELECT * FROM sources").fetchall()
-        yield store
-        for history in list(table.iterate_originals(0, store.manifest.last_sequence)):
-            if history.correction_version > initial.correction_version:
-                fields = structs.astuple(history)[: SampleHistory.__struct_fields__.index("is_restored")]
-                table.save_history(SampleHistory(*fields))
-        fields = {"lineage_versions": {}, "correction_version": 0, "unsaved_corrections": []}
-        write_manifest(store._connection, structs.replace(store.manifest, has_absent_corrections=False, **fields))
-        store._connection.execute("DELETE FROM sources")
-        store._connection.executemany("REPLACE INTO sources VALUES (?, ?, ?, ?)", source_rows)
-
-
-@pytest.mark.parametrize("keys", [SAMPLE_IDS[:10], Source("drive")], ids=["ids", "source"])
-@pytest.mark.parametrize("wipe_count", [0, 1])
-def test_return_to_release_0_5_0_keeps_the_corrections_of_samples_that_the_store_lacks(tmp_path, keys, wipe_count):
-    add_rows(config := build_config(tmp_path), keys, slice(10))
-    expected = correct_samples(config, [0], [1])
-    wipe_store(config)
-    load_beams(config)
-    with open_with_release_0_5_0(config):
-        pass
-    for _ in range(wipe_count):
-        load_beams(config)
-        wipe_store(config)
-
-    add_rows(config, keys, slice(10))
-
     assert list(load_beams(config).values()) == expected
 
 
@@ -782,17 +377,6 @@ def verify_corrections(config, expected):
         lose_store(config)
         add_rows(config, SAMPLE_IDS[:10], slice(10))
         assert load_beams(config) == expected
-
-
-def test_older_relabelling_undoes_no_correction_of_a_copy_under_release_0_5_0(config):
-    expected = load_beams(config) | {SAMPLE_IDS[1]: BEAMS[12].tolist(), SAMPLE_IDS[2]: NEW_LABEL[0].tolist()}
-    del expected[SAMPLE_IDS[0]]
-    correct_samples(config, relabelled_rows=[0, 1, 2])
-    restore_backup(config)
-    with open_with_release_0_5_0(config) as store:
-        correct_first_samples(store, BEAMS[12:13])
-
-    verify_corrections(config, expected)
 
 
 @pytest.mark.parametrize("is_backup_later", [False, True])
@@ -828,15 +412,6 @@ def relabel_on_spare_machine(config, label):
     move_to_machine(config, first_file)
 
 
-def test_relabelling_on_a_spare_machine_undoes_no_deletion_by_release_0_5_0(config):
-    with open_with_release_0_5_0(config) as store:
-        store.delete_samples(SampleSelection(ids=SAMPLE_IDS[:1]))
-
-    relabel_on_spare_machine(config, NEW_LABEL)
-
-    assert list(load_beams(config)) == SAMPLE_IDS[1:10]
-
-
 def test_later_relabelling_on_a_spare_machine_stays_if_the_first_had_replaced_that_label(config):
     with open_node(config) as node:
         for label in (NEW_LABEL, NEW_LABEL[:, ::-1]):
@@ -845,35 +420,6 @@ def test_later_relabelling_on_a_spare_machine_stays_if_the_first_had_replaced_th
     relabel_on_spare_machine(config, NEW_LABEL)
 
     assert load_beams(config)[SAMPLE_IDS[0]] == NEW_LABEL[0].tolist()
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-older-relabelling-undoes-later-correction.md"
-)
-def test_relabelled_sample_that_release_0_5_0_has_restored_returns_to_an_earlier_backup(config, tmp_path):
-    with open_with_release_0_5_0(config) as store:
-        store.delete_samples(SampleSelection(ids=SAMPLE_IDS[:1]))
-    shutil.copytree(config.data_directory, tmp_path / "backup", dirs_exist_ok=True)
-    with open_with_release_0_5_0(config) as store:
-        store.add_samples(SAMPLE_IDS[:1], SAMPLES.select_rows([0]), restores_deleted=True)
-    with open_node(config) as node:
-        node.relabel_samples(SAMPLE_IDS[:1], {"beam": NEW_LABEL})
-
-    restore_backup(config)
-    add_rows(config, SAMPLE_IDS[:10], slice(10))
-
-    assert SAMPLE_IDS[0] in load_beams(config)
-
-
-def test_store_that_release_0_5_0_has_corrected_since_is_no_old_copy(config):
-    correct_samples(config, [0], [1])
-    with open_with_release_0_5_0(config) as store:
-        store.add_samples(SAMPLE_IDS[:1], SAMPLES.select_rows([0]), restores_deleted=True)
-        store.relabel_samples(SAMPLE_IDS[1:2], {"beam": BEAMS[12:13]})
-    expected = BEAMS[[0, 12, *range(2, 10)]].tolist()
-    assert list(load_beams(config).values()) == expected
-    restore_backup(config)
-    assert list(load_beams(config).values()) == expected
 
 
 @pytest.mark.parametrize("is_extended_first", [False, True])
@@ -915,14 +461,8 @@ def replace_backup(config):
 
 
 @pytest.mark.parametrize("has_own_correction", [False, True])
-@pytest.mark.parametrize("is_upgraded", [False, True])
-def test_later_backup_keeps_its_corrections_after_a_restore_of_an_earlier_one(
-    config, tmp_path, is_upgraded, has_own_correction
-):
+def test_later_backup_keeps_its_corrections_after_a_restore_of_an_earlier_one(config, tmp_path, has_own_correction):
     correct_samples(config, [1], [0, 2])
-    if is_upgraded:
-        remove_correction_versions(config)
-        load_beams(config)
     write_backup(config, tmp_path / "earlier")
     with open_node(config) as node:
         node.relabel_samples(SAMPLE_IDS[:1], {"beam": BEAMS[11:12]})
@@ -962,33 +502,14 @@ def start_on_replaced_machine(config, backup_path):
     load_beams(config)
 
 
-@pytest.mark.parametrize(
-    ("origin", "correction"),
-    [
-        *product(["earlier backup of 0.5.0", "forgotten lineage"], ["relabel", "delete", "restore"]),
-        ("both backups of 0.5.0", "relabel"),
-        ("both backups of 0.5.0", "delete"),
-        pytest.param(
-            "both backups of 0.5.0",
-            "restore",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-earlier-backup-undoes-later-corrections.md"
-            ),
-        ),
-    ],
-)
-def test_later_backup_keeps_its_corrections_without_a_common_lineage(config, tmp_path, monkeypatch, origin, correction):
-    monkeypatch.setattr(schema, "MAX_LINEAGE_COUNT", 2 if origin == "forgotten lineage" else 32)
+@pytest.mark.parametrize("correction", ["relabel", "delete", "restore"])
+def test_later_backup_keeps_its_corrections_on_a_replaced_machine(config, tmp_path, correction):
     correct_samples(config, [1], [0])
-    if origin != "forgotten lineage":
-        remove_correction_versions(config)
     write_backup(config, tmp_path / "earlier")
     correct_again(config, correction)
     for _ in range(2):
         correct_samples(config, [-1])
     expected = load_beams(config)
-    if origin == "both backups of 0.5.0":
-        remove_correction_versions(config)
     replace_backup(config)
     start_on_replaced_machine(config, tmp_path / "earlier")
     restore_backup(config)
@@ -1001,7 +522,6 @@ def test_later_backup_keeps_its_corrections_without_a_common_lineage(config, tmp
 
 def test_own_deletion_on_a_replaced_machine_applies_to_a_backup_that_had_restored_the_sample(config, tmp_path):
     correct_samples(config, [], [1])
-    remove_correction_versions(config)
     write_backup(config, tmp_path / "earlier")
     correct_samples(config, [1])
     correct_again(config, "restore")
@@ -1012,31 +532,10 @@ def test_own_deletion_on_a_replaced_machine_applies_to_a_backup_that_had_restore
     assert SAMPLE_IDS[1] not in load_beams(config)
 
 
-def remove_correction_versions(config):
-    """Leave the store as release 0.5.0 writes it, which has no corrections file."""
-    get_external_path(config, "corrections").unlink()
-    with disk.DiskStore(config) as store, store._begin_transaction("IMMEDIATE") as manifest:
-        table = HistoryTable(store._connection)
-        for history in list(table.iterate_originals(0, manifest.last_sequence)):
-            table.save_history(SampleHistory(*structs.astuple(history)[:14]))
-        write_manifest(store._connection, structs.replace(manifest, lineage_versions={}, correction_version=0))
-        store._connection.commit()
-
-
-def test_export_from_before_a_wipe_repeats_no_row_of_the_moved_file(tmp_path):
-    add_rows(config := build_config(tmp_path), Source("drive"))
-    exported_ids = list(load_beams(config))
-    wipe_store(config)
-    add_rows(config, Source("moved"))
-    with pytest.raises(AmbiguousSampleError, match=r"row 1: .* --columns id=, and --equal-rows skip"):
-        add_rows(config, exported_ids)
-    assert len(load_beams(config)) == len(SAMPLES)
-
-
 @pytest.mark.parametrize("has_first_lap", [False, True])
 def test_export_with_exact_laps_is_stored_after_a_wipe(tmp_path, has_first_lap):
     add_rows(config := build_config(tmp_path), Source("first"))
-    add_rows(config, Source("second", equal_rows="store", is_declared=True))
+    add_rows(config, Source("second", equal_rows="store"))
     exported_ids, row_count = list(load_beams(config)), len(SAMPLES)
     correct_samples(config, relabelled_rows=[3])  # Its record names the first source.
     wipe_store(config)
@@ -1057,3 +556,56 @@ def test_export_of_another_recording_may_share_readings_with_a_stored_file(tmp_p
     add_rows(config, Source("other"), np.array([0, 0, 2, 1]))
     add_rows(config, exported_ids, np.array(rows))
     assert len(load_beams(config)) == 7
+
+
+def test_restore_names_the_samples_that_were_deleted_under_other_keys(tmp_path, caplog):
+    add_rows(config := build_config(tmp_path), Source("drive"))
+    sample_ids = list(load_beams(config))
+    write_backup(config, tmp_path / "backup")
+    wipe_store(config)
+    add_rows(config, Source("moved"))
+    correct_samples(config, [1, 7])
+    restore_backup(config)
+
+    assert list(load_beams(config)) == sample_ids
+    assert f"delete them if they are copies: {sample_ids[1]} {sample_ids[7]}\n" in caplog.text
+
+
+def test_corrections_keep_their_order_under_a_clock_that_runs_backwards(config, monkeypatch):
+    monkeypatch.setattr(schema, "time", Mock(time_ns=Mock(side_effect=count(10**18, -(10**12)))))
+    correct_samples(config, [0], [1])
+    replace_backup(config)
+    add_rows(config, SAMPLE_IDS[:1], slice(1), restore_deleted=True)
+    with open_node(config) as node:
+        node.relabel_samples(SAMPLE_IDS[1:2], {"beam": BEAMS[11:12]})
+
+    verify_corrections(config, load_beams(config))
+
+
+def test_two_machines_keep_their_relabellings_of_two_tasks(tmp_path):
+    def relabel_task(task):
+        with disk.DiskStore(config) as store:
+            store.attach_corrections(get_external_path(config, "corrections"))
+            store.relabel_samples(["a"], {task: NEW_LABEL})
+            store.continue_deletion()
+
+    batch = SampleBatch({"position": np.ones((1, 2))}, dict.fromkeys(("beam", "zone"), BEAMS[:1]))
+    add_rows(config := build_config(tmp_path), ["a"], batch=batch)
+    write_backup(config, tmp_path / "backup")
+    relabel_task("beam")
+    first_file = move_to_machine(config, None)
+    restore_backup(config)
+    relabel_task("zone")
+    move_to_machine(config, first_file)
+
+    with open_node(config), open_reader(config.data_directory) as reader:
+        np.testing.assert_equal(reader.load_samples().labels, {"beam": NEW_LABEL, "zone": NEW_LABEL})
+
+
+def test_label_of_a_missing_sample_is_erased_with_its_deletion(config):
+    correct_samples(config, relabelled_rows=range(10))
+    wipe_store(config)
+    add_rows(config, SAMPLE_IDS[:10], slice(10))
+    correct_samples(config, range(10))
+
+    assert not any(NEW_LABEL.tobytes() in path.read_bytes() for path in Path(config.data_directory).glob("node.sq*"))

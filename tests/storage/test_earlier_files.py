@@ -1,10 +1,13 @@
-"""Files that an earlier release has stored, and the clients of those releases, lose no row and restore none."""
+"""Files that an earlier release has stored lose no row and restore none."""
+
+import shutil
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.migrations.database import open_store
+from sheafmesh.migrations.database import open_store, open_store_reader
+from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
@@ -12,6 +15,7 @@ from sheafmesh.storage.fingerprints import hash_values
 from sheafmesh.storage.sample_ids import format_row_id
 from sheafmesh.storage.sources import Source, slice_keys
 from sheafmesh.storage.types import SampleSelection
+from tests.runtime.support import build_config
 from tests.storage.old_formats import convert_to_version_3, validate_old_samples, validate_repeated_samples
 from tests.storage.test_class_changes import CLASSES
 from tests.storage.test_repeated_ingest import build_class_config
@@ -58,9 +62,6 @@ def test_partial_sweep_of_a_relabelled_sample_is_skipped(config, is_label_remove
         store.add_samples(*validate_samples(config, arrays | {"beam": np.full_like(POWERS, np.nan)}))
         for label in corrections[: 1 + is_label_removed]:
             store.relabel_samples(["0"], {"beam": label})
-        if not is_label_removed:  # No release has discarded a whole sweep.
-            with pytest.raises(SampleConflictError):
-                store.add_samples(*validate_samples(config, arrays | {"beam": POWERS}))
 
         for extended_count in (11, 0):
             receipt = store.add_samples(*validate_samples(config, arrays | {"beam": partial}))
@@ -77,7 +78,7 @@ def record_log(row_count, sensor):
 
 def ingest_in_parts(store, config, arrays, source):
     source, batch = validate_samples(config, arrays, source)
-    source = store.resolve_source(source, batch)
+    source = store.check_rows(source, batch)
     for start in range(0, len(batch), 7):
         store.add_samples(slice_keys(source, start, start + 7), batch.select_rows(slice(start, start + 7)))
 
@@ -87,21 +88,23 @@ def list_rows(positions, beams):
 
 
 @pytest.mark.parametrize("sensor", ["discrete", "parked"])
-@pytest.mark.parametrize("steps", [("resume", "refuse"), ("skip", "store")])
-def test_growing_log_keeps_all_rows_but_the_deleted_ones(config, sensor, steps):
+def test_growing_log_keeps_all_rows_but_the_deleted_ones(config, sensor):
     deleted_rows = [3, 25]
     store_under_version_3(config, record_log(30, sensor), deleted_rows)
 
     with open_store(config) as store:
-        for row_count, equal_rows in zip((60, 90, 90), (*steps, steps[1]), strict=True):
-            ingest_in_parts(store, config, record_log(row_count, sensor), Source("log", True, equal_rows=equal_rows))
+        with pytest.raises(AmbiguousSampleError, match="--skip-rows=N"):
+            ingest_in_parts(store, config, record_log(60, sensor), Source("log"))
+        for row_count, skipped_row_count in ((60, 30), (90, 0), (90, 30)):
+            source = Source("log", equal_rows="store", skipped_row_count=skipped_row_count)
+            ingest_in_parts(store, config, record_log(row_count, sensor), source)
         stored = store.load_samples()
 
     expected = [np.delete(array, deleted_rows, axis=0) for array in record_log(90, sensor).values()]
     assert list_rows(stored.inputs["position"], stored.labels["beam"].argmax(axis=1)) == list_rows(*expected)
 
 
-def test_resumed_log_pairs_full_sweeps_before_the_samples_whose_partial_sweep_was_discarded(config):
+def test_log_pairs_full_sweeps_before_the_samples_whose_partial_sweep_was_discarded(config):
     sweeps = np.random.default_rng(0).uniform(-60, -30, (40, config.beam_count))
     sweeps[3::4, -1] = np.nan
     positions = np.r_[POSITIONS[:1], np.full((39, 2), 0.3)]
@@ -110,7 +113,7 @@ def test_resumed_log_pairs_full_sweeps_before_the_samples_whose_partial_sweep_wa
 
     with open_store(config) as store:
         store._update_manifest(digest_layouts=[("beam", "position"), ("position",)])  # As from format version 2.
-        source, batch = validate_samples(config, {"position": positions, "beam": sweeps}, Source(equal_rows="resume"))
+        source, batch = validate_samples(config, {"position": positions, "beam": sweeps}, Source("log", 0, "store", 20))
         store.add_samples(source, batch)
 
         np.testing.assert_equal(store.load_samples().labels["beam"], batch.labels["beam"][1:])
@@ -132,49 +135,11 @@ def test_deleted_rows_are_restored_with_their_corrected_labels(config, was_skipp
         store.add_samples(*validate_samples(config, wrong, Source("file")))
         store.begin_deletion(SampleSelection(ids=store.load_sample_ids()[7:]))
         for restores_deleted in [False] * was_skipped + [True, True]:
-            keys, batch = validate_samples(config, corrected, Source("file", equal_rows="skip"))
+            keys, batch = validate_samples(config, corrected, Source("file"))
             receipt = store.add_samples(keys, batch, restores_deleted=restores_deleted)
             assert receipt.sample_count == (12 if restores_deleted else 7)
 
         np.testing.assert_equal(store.load_samples().labels["beam"].argmax(axis=1), corrected["beam"])
-
-
-def test_corrected_row_is_refused_if_several_samples_have_its_readings(config):
-    arrays = {"position": np.ones((3, 2)), "beam": np.zeros(3, int)}
-    with DiskStore(config) as store:
-        store.add_samples(*validate_samples(config, arrays, Source("file")))
-        store.begin_deletion(SampleSelection(ids=store.load_sample_ids()[2:]))
-        keys, batch = validate_samples(config, arrays | {"beam": np.arange(3) // 2}, Source("file", equal_rows="skip"))
-
-        with pytest.raises(AmbiguousSampleError, match="row 2: it has the readings of 3 samples"):
-            store.add_samples(keys, batch, restores_deleted=True)
-
-
-@pytest.mark.parametrize("difference", ["a source has the rows", "they gained a task", "they are deleted"])
-def test_digest_ids_of_known_readings_are_refused(config, difference):
-    arrays, config = {"position": POSITIONS, "beam": POWERS}, replace(config, tasks=CONFIG.tasks)
-    validate_first = validate_samples if difference == "a source has the rows" else validate_old_samples
-    with DiskStore(config) as store:
-        store.add_samples(*validate_first(config, arrays))
-        if difference == "they gained a task":
-            arrays["blockage"] = np.ones((12, 8))
-        elif difference == "they are deleted":
-            store.begin_deletion(SampleSelection())
-            arrays["beam"] = POWERS[::-1]
-        sample_count = store.manifest.sample_count
-
-        with pytest.raises(AmbiguousSampleError, match="upgrade the client"):
-            store.add_samples(*validate_old_samples(config, arrays))
-        assert store.load_manifest().sample_count == sample_count
-
-
-def test_ids_that_only_have_the_form_of_digests_are_not_compared_by_readings(config):
-    arrays = {"position": np.ones((3, 2)), "beam": np.zeros(3, int)}
-    with DiskStore(config) as store:
-        for digit in "abc":
-            sample_ids = np.array([f"{digit * 32}-{number}" for number in (1, 2, 3)])
-            assert len(store.add_samples(*validate_samples(config, arrays | {"id": sample_ids})).added) == 3
-            store.delete_samples(SampleSelection())
 
 
 def test_export_with_digest_ids_and_recurring_readings_fills_another_node(config):
@@ -202,16 +167,9 @@ def test_file_continues_the_source_in_an_export_of_release_0_5_0(config):
     with DiskStore(config) as store:
         store.add_samples(exported_ids, batch.select_rows(slice(8)))
 
-        assert store.add_samples(source, batch).sample_count == 12
-
-
-def test_float32_copy_from_a_client_of_release_0_1_0_is_refused(config):
-    arrays = {"position": np.random.default_rng(0).normal(size=(60, 2)), "beam": np.zeros(60, int)}
-    with DiskStore(config) as store:
-        store.add_samples(*validate_samples(config, arrays, Source("drive")))
-
-        with pytest.raises(AmbiguousSampleError, match="upgrade the client"):
-            store.add_samples(*validate_old_samples(config, arrays | {"position": np.float32(arrays["position"])}))
+        with pytest.raises(AmbiguousSampleError, match=f"--source={exported_ids[0][:16]} "):
+            store.add_samples(source, batch)
+        assert store.add_samples(Source(exported_ids[0][:16]), batch).sample_count == 12
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
@@ -227,3 +185,22 @@ def test_export_with_the_ids_of_another_recording_is_refused_and_fills_the_node_
             store.add_samples(sample_ids, exported)
         assert len(store.add_samples(sample_ids, own).added) == 0
         assert len(store.add_samples(Source("export"), exported).added) == 12
+
+
+@pytest.mark.parametrize("sensor", ["discrete", "parked"])
+def test_file_that_has_been_linked_keeps_its_corrections_over_a_wipe(tmp_path, sensor):
+    def ingest_log(skipped_row_count):
+        with open_node(config) as node:
+            node.add_samples(*validate_samples(config, arrays, Source("log", 0, "store", skipped_row_count)))
+        with open_store_reader(config) as reader:
+            return reader.load_sample_ids(), reader.load_samples()
+
+    config, arrays = build_config(tmp_path, sensors=("position",), tasks=("beam",)), record_log(30, sensor)
+    store_under_version_3(config, arrays, [3, 25])
+    with open_node(config) as node:
+        node.relabel_samples(validate_old_samples(config, arrays)[0][21:23], {"beam": np.r_[3, 3]})
+    sample_ids, expected = ingest_log(30)
+    assert len(sample_ids) == 28
+    shutil.rmtree(config.data_directory)
+
+    np.testing.assert_equal(ingest_log(0)[1].labels, expected.labels)

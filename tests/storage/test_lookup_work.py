@@ -12,9 +12,7 @@ def add_rows(store, class_count, radar, sensors=("position", "radar")):
     inputs = {"position": np.ones((len(radar), 2)), "radar": np.c_[radar]}
     labels = {"beam": np.eye(class_count, dtype="f4")[np.isnan(radar).astype(int)]}
     batch = SampleBatch({name: inputs[name] for name in sensors}, labels)
-    return store.add_samples(
-        Source(f"from {radar[0]}", True, equal_rows="store" if np.isnan(radar[0]) else "refuse"), batch
-    )
+    return store.add_samples(Source(f"from {radar[0]}", equal_rows="store" if np.isnan(radar[0]) else "refuse"), batch)
 
 
 @pytest.mark.parametrize("new_radar", [[-1.0], [-1.0] * 4, [np.nan]], ids=["one row", "held", "missing"])

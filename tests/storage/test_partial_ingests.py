@@ -14,11 +14,11 @@ sensors = pytest.mark.parametrize("sensor", ["continuous", "discrete"])
 
 def create_source(name, sensor):
     """The files of a discrete sensor have equal rows, so they must be declared as separate recordings."""
-    return Source(name, True, equal_rows="store") if sensor == "discrete" else Source(name)
+    return Source(name, equal_rows="store") if sensor == "discrete" else Source(name)
 
 
 def list_requests(store, source, batch):
-    keys = store.resolve_source(source, batch)
+    keys = store.check_rows(source, batch)
     ranges = [(start, min(start + REQUEST_ROW_COUNT, len(batch))) for start in range(0, len(batch), REQUEST_ROW_COUNT)]
     return [(slice_keys(keys, *bounds), batch.select_rows(slice(*bounds))) for bounds in ranges]
 

@@ -42,7 +42,7 @@ def test_deleting_and_ingesting_again_stores_each_row_once_in_the_new_unit(ids):
     arrays = {"position": rng.random((6, 2)), "beam": rng.uniform(10, 30, (6, 4)), **ids}
     store.add_samples(*validate_samples(build_unit_config("linear"), arrays))
     store.delete_samples(SampleSelection())
-    source = None if ids else Source("drive in dB", True, equal_rows="store")
+    source = None if ids else Source("drive in dB", equal_rows="store")
     keys, batch = validate_samples(build_unit_config("db"), arrays, source)
     for _ in range(2):
         store.add_samples(keys, batch, restores_deleted=bool(ids))

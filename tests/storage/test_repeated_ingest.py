@@ -154,12 +154,12 @@ def test_value_that_a_deleted_sample_lacked_does_not_restore_it(name):
     assert store.load_sample_ids() == []
 
 
-@pytest.mark.parametrize(("equal_rows", "expected_count"), [("skip", 6), ("store", 12)])
-def test_files_with_different_sensors_are_joined_only_on_request(equal_rows, expected_count):
+@pytest.mark.parametrize(("name", "expected_count"), [("drive", 6), (None, 12)])
+def test_files_with_different_sensors_are_joined_only_under_one_source(name, expected_count):
     store = MemoryStore()
     for sensor in ("radar", "camera"):
         inputs = {"position": FULL_BATCH.inputs["position"], sensor: FULL_BATCH.inputs["radar"]}
-        store.add_samples(Source(sensor, True, equal_rows=equal_rows), SampleBatch(inputs, FULL_BATCH.labels))
+        store.add_samples(Source(name or sensor, equal_rows="store"), SampleBatch(inputs, FULL_BATCH.labels))
     assert len(store.load_samples()) == expected_count
     assert len(store.list_labelled_sequences("camera")) == 6
 
@@ -217,5 +217,5 @@ def test_stopped_node_evicts_the_first_rows_of_a_file_above_the_limit():
 def test_equal_rows_of_two_files_keep_their_frequency():
     store = MemoryStore()
     for readings in ([[1.0], [1.0], [2.0]], [[1.0], [3.0], [4.0]]):
-        store.add_samples(Source(str(readings), True, equal_rows="store"), build_batch(readings))
+        store.add_samples(Source(str(readings), equal_rows="store"), build_batch(readings))
     assert len(store.load_samples()) == 6

@@ -109,7 +109,8 @@ def test_integer_id_is_the_same_with_a_decimal_point(stored_id, other_id):
     store.add_samples([stored_id], batch)
     assert store.add_samples([other_id], batch).duplicate_count == 1
     assert store.relabel_samples([other_id], {"beam": np.full((1, 4), 0.5, np.float32)}) == 1
-    assert store.add_samples([other_id], FULL_BATCH.select_rows([1])).sample_count == 2
+    with pytest.raises(SampleConflictError):
+        store.add_samples([other_id], FULL_BATCH.select_rows([1]))
 
 
 @pytest.mark.parametrize("zone", ["", "Z", "+0100"])

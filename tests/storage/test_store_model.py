@@ -11,6 +11,7 @@ import pytest
 from sheafmesh.storage import sample_writer
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.sample_ids import format_row_id
+from sheafmesh.storage.source_names import find_source_id
 from sheafmesh.storage.sources import Source, slice_keys
 from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
 from tests.storage.failing_disk import fail_commits
@@ -81,8 +82,9 @@ class StoreModel:
             return
         index, keys, batch, restores_deleted, resolved, parts = self.requests[self.rng.integers(len(self.requests))]
         if parts[0][0] == 0:  # A client compares the whole file before its first request.
-            resolved[:] = [self.store.resolve_source(keys, batch) if index % 2 else keys]
-        ids = [format_row_id(resolved[0].source_id, row) for row in range(FILE_ROW_COUNT)] if index % 2 else keys
+            resolved[:] = [self.store.check_rows(keys, batch) if index % 2 else keys]
+        source_id = find_source_id(self.store._connection, self.store.manifest.owner, f"file {index}")
+        ids = [format_row_id(source_id, row) for row in range(FILE_ROW_COUNT)] if index % 2 else keys
         part_keys = slice_keys(resolved[0], int(parts[0][0]), int(parts[0][-1]) + 1)
         arguments = part_keys, batch.select_rows(parts[0]), None, self.step_index, restores_deleted
         if not self.apply_write(lambda: self.store.add_samples(*arguments)):

@@ -3,7 +3,7 @@
 import pytest
 
 from sheafmesh.runtime.backup import write_backup
-from sheafmesh.storage import sample_history, sample_inserter
+from sheafmesh.storage import row_lookup, sample_history
 from sheafmesh.storage.errors import SampleConflictError
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.types import SampleBatch, SampleSelection
@@ -65,7 +65,7 @@ def test_corrections_reach_a_backup_with_another_unit(config):
 def test_deleted_duplicates_of_an_earlier_release_leave_the_backup_alone(config, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(sample_history, "list_spellings", lambda *_: [])
-        patch.setattr(sample_inserter, "hash_timestamp", lambda _: None)
+        patch.setattr(row_lookup, "list_spellings", lambda *_: [])
         assert add_rows(config, NANOSECOND_IDS, slice(4))["sample_count"] == 8
     correct_samples(config, deleted_rows=range(4, 8))
     restore_backup(config)

@@ -1,6 +1,7 @@
 """Opens a node's database, and converts one of an earlier format to the current one in one transaction.
 
-Versions 1 to 4 first become version 5 (`early_databases.py`). Each step from 5 to 6 has its own module.
+`class_ids.py` applies to all earlier versions. `early_databases.py` converts the tables of versions 1 to 4, and
+`sample_keys.py` those of version 5.
 """
 
 import sqlite3
@@ -15,6 +16,7 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import matches_input_shape
 from sheafmesh.migrations.class_ids import record_class_ids
 from sheafmesh.migrations.early_databases import convert_early_database
+from sheafmesh.migrations.sample_keys import convert_sample_keys, migrate_record
 from sheafmesh.storage import schema
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.reader import StoreReader, connect_reader, open_reader, read_format_version
@@ -26,7 +28,7 @@ _MAX_READING_COUNT, _MAX_READING_BYTES = 8192, 2**24
 
 def open_store(config: NodeConfig, lock_descriptor: int | None = None) -> DiskStore:
     """Open the node's store for writing, and migrate its database if an earlier release wrote it."""
-    return DiskStore(config, partial(migrate_database, config), lock_descriptor)
+    return DiskStore(config, partial(migrate_database, config), lock_descriptor, partial(migrate_record, config))
 
 
 def open_store_reader(config: NodeConfig) -> StoreReader:
@@ -76,4 +78,6 @@ def migrate_database(
     record_class_ids(config, connection, manifest, version)
     if version < 5:
         convert_early_database(config, connection, manifest, version, may_move_samples)
+    else:
+        convert_sample_keys(connection, manifest)
     connection.execute(f"PRAGMA user_version = {schema.FORMAT_VERSION}")

@@ -1,4 +1,4 @@
-"""Converts a database of format version 1 to 4 to version 5.
+"""Converts a database of format version 1 to 4 to the current one.
 
 | version | release | what it knows of a removed or relabelled sample |
 | 1 | 0.1.0 | Nothing. Readings are float32, and samples have no time of arrival. |
@@ -17,19 +17,16 @@ import sqlite3
 import zlib
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.migrations.sample_keys import EarlierHistory, convert_correction_count, convert_history
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import CorruptStorageError
-from sheafmesh.storage.fingerprints import (
-    MISSING_LABEL,
-    LabelHash,
-    Layout,
-    hash_bytes,
-    hash_values,
-)
+from sheafmesh.storage.fingerprints import hash_id, hash_readings, hash_values
+from sheafmesh.storage.reading_index import ReadingIndex
 from sheafmesh.storage.sample_encoding import StoredSample, decode_sample
 from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
 
@@ -56,8 +53,8 @@ class _OldHistory(msgspec.Struct, array_like=True):
     layout_hash: int | None
     is_rounded: bool
     inputs: dict[str, int]
-    labels: dict[str, list[LabelHash]]
-    corrections: dict[str, list[LabelHash]]
+    labels: dict[str, list[Any]]
+    corrections: dict[str, list[Any]]
     id_hash: int | None
     derived_id: str | None
     eviction_index: int | None
@@ -107,7 +104,7 @@ class _SampleMigration:
         self, config: NodeConfig, connection: sqlite3.Connection, manifest: schema.Manifest, version: int
     ) -> None:
         self._config, self._execute, self._manifest, self._version = config, connection.execute, manifest, version
-        self._histories = HistoryTable(connection)
+        self._histories, self._index = HistoryTable(connection), ReadingIndex(connection, manifest.sensor_sets)
         old = msgspec.msgpack.decode(self._execute("SELECT value FROM manifest").fetchone()[0], type=_OldManifest)
         manifest.has_rounded_readings = old.has_rounded_ids or (version == 1 and manifest.sample_count > 0)
         self._layouts = {names for names, _ in old.sample_layouts}
@@ -130,12 +127,14 @@ class _SampleMigration:
         if self._version < 4:
             self._create_histories()
         self._convert_tombstones()
+        self._index.add_samples(self._histories.iterate_originals(0, self._manifest.last_sequence))
         self._manifest.indexed_sequence = self._manifest.last_sequence
         if self._version < 4:
             self._count_totals()
         if self._manifest.has_stale_sketches is None:
             self._manifest.has_stale_sketches = not self._has_erasure_marker()
         self._manifest.id_formats = tuple(sorted(filter(None, self._id_formats)))
+        convert_correction_count(self._manifest)
 
     def _has_erasure_marker(self) -> bool:
         """Release 0.3.0 kept in a file the `withdrawn_sample_count` of its latest complete erasure of sketches."""
@@ -148,14 +147,15 @@ class _SampleMigration:
     def _convert_histories(self) -> None:
         for row in self._execute("SELECT rowid, checksum, value FROM old_histories"):
             old = msgspec.msgpack.decode(schema.verify_row("histories", *row), type=_OldHistory)
-            names = set(old.__struct_fields__).intersection(SampleHistory.__struct_fields__)
-            history = SampleHistory(**{name: getattr(old, name) for name in names})
+            names = set(old.__struct_fields__).intersection(EarlierHistory.__struct_fields__)
+            history = convert_history(EarlierHistory(**{name: getattr(old, name) for name in names}))
             history.has_unknown_id = old.is_legacy and old.layout_hash is not None and old.alias_hash is None
-            self._histories.save_history(history)
-            self._histories.index_readings(history, self._manifest.sensor_sets)
             if old.alias_hash is not None:
-                alias = msgspec.structs.replace(history, is_alias=True, original_sequence=old.sequence)
+                history.add_id_hashes([old.alias_hash])
+                alias = SampleHistory(0, old.arrival_time, inputs=history.inputs, is_rounded=old.is_rounded)
+                alias.is_alias, alias.original_sequence = True, old.sequence
                 self._append_history(alias, old.alias_hash, self._manifest.evicted_sample_count + 1)
+            self._histories.save_history(history)
 
     def _append_history(self, history: SampleHistory, id_hash: int, eviction_index: int | None) -> None:
         self._manifest.last_sequence += 1
@@ -186,9 +186,8 @@ class _SampleMigration:
     def _create_history(self, history: SampleHistory, sample: StoredSample) -> None:
         sizes = {task: label.shape[0] for task, label in sample.labels.items()}
         history.is_rounded = self._manifest.has_rounded_readings and not history.arrival_time
-        history.add_row(Layout(sample.inputs, sizes).compute_fingerprint(sample, history.is_rounded))
+        history.inputs = hash_readings(sample, history.is_rounded)
         self._histories.save_history(history)
-        self._histories.index_readings(history, self._manifest.sensor_sets)
         self._manifest.last_sequence = history.sequence
         self._label_sizes.update(sizes.items())
         if self._version < 3:
@@ -203,16 +202,15 @@ class _SampleMigration:
             self._layouts = self._layouts or {tuple(sorted((*config.sensors, *config.tasks)))}
         tasks = {task for task, _ in self._label_sizes} | set(config.tasks) & set().union(*self._layouts)
         for sequence, sample_id in self._execute("SELECT rowid, id FROM samples"):
-            if tombstones.pop(hash_bytes(sample_id.encode()), 0) is None:
+            if tombstones.pop(hash_id(sample_id), 0) is None:
                 history = self._histories.load_history(sequence)
-                history.has_unknown_labels = True
-                for task in tasks:
-                    history.corrections.setdefault(task, history.labels.get(task, [MISSING_LABEL])[-1:])
+                history.label_versions = dict.fromkeys(tasks, 1) | history.label_versions
                 self._histories.save_history(history)
         for id_hash, eviction_index in tombstones.items():
             if not self._execute("SELECT 1 FROM histories WHERE id_hash = ?", (id_hash,)).fetchone():
                 # Another copy of the store gives the same `sequence` to another tombstone.
                 history = SampleHistory(0, 0.0, has_unknown_id=True, record_id=hash_values("tombstone", id_hash))
+                history.deletion_version, history.had_digest_id = int(eviction_index is None), True
                 self._append_history(history, id_hash, eviction_index)
                 manifest.unhashed_deletion_count += eviction_index is None
                 manifest.digest_layouts, manifest.has_unknown_ids = sorted(self._layouts), True

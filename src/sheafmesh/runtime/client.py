@@ -26,7 +26,6 @@ from sheafmesh.config import InputError, NodeConfig, Peer, check_unique, load_no
 from sheafmesh.config.schema import PROMOTION_WAIT_ROUNDS
 from sheafmesh.config.site_changes import SiteChangeKind, create_change_id
 from sheafmesh.runtime.http.tensors import (
-    FILE_ID_HEADER,
     JSON_LENGTH_HEADER,
     KEEP_ALIVE_HEADER,
     MAX_BATCH_ROWS,
@@ -56,11 +55,9 @@ from sheafmesh.runtime.samples.batches import (
 from sheafmesh.runtime.samples.class_order import encode_class_order
 from sheafmesh.runtime.tls import create_pinned_context
 from sheafmesh.serving import advice
-from sheafmesh.storage.errors import AmbiguousSampleError
 from sheafmesh.storage.ragged import get_lengths, is_ragged, iterate_dense_groups, pad_readings
 from sheafmesh.storage.reader import ALL_SAMPLES
-from sheafmesh.storage.sample_ids import is_digest_id
-from sheafmesh.storage.sources import EqualRows, RowComparison, SampleKeys, Source, resolve_source
+from sheafmesh.storage.sources import EqualRows, SampleKeys, Source
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.base import Metrics, find_labelled_rows
@@ -210,12 +207,13 @@ class NodeClient:
         source: str | None = None,
         first_row_index: int | None = None,
         equal_rows: EqualRows = "refuse",
+        skip_rows: int = 0,
     ) -> dict[str, int]:
         """Store samples durably, and return the node's counts. `arrays` are named by sensor and task, and `id`.
 
         The keyword parameters apply to rows without `id`, like the options of `sheafmesh ingest`.
         """
-        row_source = Source(source or "", source is not None, first_row_index, equal_rows)
+        row_source = Source(source, first_row_index or 0, equal_rows, skip_rows)
         return self._post_samples(_convert_arrays(arrays), row_source, restore_deleted)
 
     def add_samples(self, sample_ids: SampleKeys, batch: SampleBatch, restore_deleted: bool = False) -> dict[str, int]:
@@ -490,51 +488,31 @@ class NodeClient:
         check_source_options(arrays, source)
         query = urlencode({"restore_deleted": restore_deleted, **encode_class_order(self.config, arrays, is_converted)})
         if "id" in arrays:
-            if any(is_digest_id(str(sample_id)) for sample_id in arrays["id"].ravel().tolist()):
-                query += "&has_given_ids=true"
             return self._send_rows("POST", f"/v1/samples?{query}", arrays)
-        source, max_row_count = self._resolve_source(f"/v1/samples/compare?{query}", arrays, source)
+        source.check_name()
+        source, max_row_count = self._check_rows(f"/v1/samples/compare?{query}", arrays, source)
         return self._send_rows("POST", f"/v1/samples?{query}", arrays, source, max_row_count)
 
-    def _resolve_source(self, path: str, arrays: Mapping[str, NDArray[Any]], source: Source) -> tuple[Source, int]:
-        """Have the node compare all rows before it stores any. Also return the largest row count of a request."""
-        comparisons: dict[int, RowComparison] = {}
+    def _check_rows(self, path: str, arrays: Mapping[str, NDArray[Any]], source: Source) -> tuple[Source, int]:
+        """Have the node check all rows before it stores any. Return a named source, and a request's largest size."""
+        named_source = source
 
-        def compare_part(start: int, part: Mapping[str, NDArray[Any]]) -> None:
-            query = _encode_source(
-                replace(source, name=comparisons[0].name, source_id=comparisons[0].source_id) if start else source,
-                start,
-            )
-            if source.first_row_index and not start:
-                query += "&is_first_part=true"
-            comparisons[start] = RowComparison(
-                **self._send_part("POST", path + query, start, part, is_stored=False, source=source)
-            )
+        def check_part(start: int, part: Mapping[str, NDArray[Any]]) -> int:
+            nonlocal named_source
+            answer = self._send_part("POST", path + _encode_source(named_source, start), start, part, is_stored=False)
+            named_source = replace(source, name=source.name or answer["source"])
+            return _count_rows(part)
 
-        _send_in_parts(compare_part, arrays, MAX_SAMPLE_ROWS, is_addition=True)
-        row_count = _count_rows(arrays)
-        try:
-            return resolve_source(source, row_count, comparisons), int(np.diff([*comparisons, row_count]).max())
-        except AmbiguousSampleError as error:
-            raise NodeRequestError(str(error), http.client.CONFLICT) from error
+        row_counts = _send_in_parts(check_part, arrays, MAX_SAMPLE_ROWS, is_addition=True)
+        return named_source, max(row_counts)
 
-    def _send_part(
-        self,
-        method: str,
-        path: str,
-        start: int,
-        part: Mapping[str, NDArray[Any]],
-        is_stored: bool,
-        source: Source | None = None,
-    ) -> Any:
-        file_id = source.file_id if source and (is_stored or source.has_reusable_name) else None
-        headers = {} if file_id is None else {FILE_ID_HEADER: str(file_id)}
+    def _send_part(self, method: str, path: str, start: int, part: Mapping[str, NDArray[Any]], is_stored: bool) -> Any:
         write_npz(body := io.BytesIO(), part, max_padding_bytes=0)
         round_seconds = self.config.fleet.round_seconds if self.config else 0
         deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS + 2 * round_seconds
         while True:
             try:
-                return self.request_json(method, path, body.getvalue(), headers)
+                return self.request_json(method, path, body.getvalue())
             except NodeRequestError as error:  # After a 429 nothing is stored, and the node's next round makes room.
                 if error.status != http.client.TOO_MANY_REQUESTS or time.monotonic() >= deadline:
                     raise _renumber_row(error, start, is_stored) from error
@@ -552,7 +530,7 @@ class NodeClient:
 
         def send_part(start: int, part: Mapping[str, NDArray[Any]]) -> Any:
             query = _encode_source(source, start) if source else ""
-            return self._send_part(method, path + query, start, part, is_stored=True, source=source)
+            return self._send_part(method, path + query, start, part, is_stored=True)
 
         totals: Counter[str] = Counter()
         for counts in _send_in_parts(send_part, arrays, max_row_count or MAX_SAMPLE_ROWS, is_addition=method == "POST"):
@@ -611,11 +589,13 @@ def _convert_input_errors() -> Iterator[None]:
 
 def _encode_source(source: Source, start: int) -> str:
     """Return the further query parameters of the part of a source's rows that begins at row `start`."""
-    parameters: dict[str, object] = {"equal_rows": source.equal_rows}
-    if source.name:
-        parameters |= {"source": source.name, "first_row_index": (source.first_row_index or 0) + start}
-    if source.source_id is not None:
-        parameters["source_id"] = source.source_id
+    parameters: dict[str, object] = {"equal_rows": source.equal_rows, "skip_rows": source.skipped_row_count}
+    if source.name is not None:
+        parameters |= {
+            "source": source.name,
+            "first_row_index": source.first_row_index + start,
+            "is_later_part": start > 0,
+        }
     return f"&{urlencode(parameters)}"
 
 

@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
-from http import HTTPStatus
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -24,8 +23,7 @@ from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
 from sheafmesh.runtime.samples.normalized_powers import mark_normalized_labels
 from sheafmesh.storage.correction_file import CORRECTIONS_EXTENSION, CorrectionFile
 from sheafmesh.storage.disk import DiskStore
-from sheafmesh.storage.errors import AmbiguousSampleError, DatabaseGrowthError, DirectoryLockedError, StorageError
-from sheafmesh.storage.files import read_file_id
+from sheafmesh.storage.errors import DatabaseGrowthError, DirectoryLockedError, StorageError
 from sheafmesh.storage.ragged import is_ragged
 from sheafmesh.storage.sample_encoding import decode_sample, encode_samples
 from sheafmesh.storage.schema import DATABASE_FILENAME
@@ -60,15 +58,18 @@ def read_sample_files(
     """Read and validate all files. The other parameters are the options of `sheafmesh ingest`."""
     files: list[SampleFile] = []
     source = source or Source()
-    for name, arrays in read_array_files(paths, ArraySpecification.from_config(config, columns, is_growing)):
-        if files and (source.is_declared or source.first_row_index is not None):
-            raise InputError(f"--source and --first-row-index describe one file, but got {files[0].name} and {name}")
-        # `name` is one path, or lists all `.npy` files.
-        file_paths = [path for path in paths if str(path) == name] or [p for p in paths if p.suffix.lower() == ".npy"]
-        path_name, *other_names = (path.resolve().as_uri() for path in sorted(file_paths))
-        file_source = source if source.is_declared else replace(source, name=path_name, other_names=tuple(other_names))
-        if not (source.is_declared or source.first_row_index):
-            file_source = replace(file_source, file_id=read_file_id(min(file_paths)))
+    specification = ArraySpecification.from_config(config, columns, is_growing)
+    for name, arrays in read_array_files(paths, replace(specification, is_continuation=source.first_row_index > 0)):
+        if files and (source.name is not None or source.first_row_index or source.skipped_row_count):
+            raise InputError(
+                f"--source, --first-row-index and --skip-rows describe one file, but got {files[0].name} and {name}"
+            )
+        file_source = source
+        if source.name is None and "id" not in arrays:
+            # `name` is one path, or lists all `.npy` files.
+            file_paths = [path for path in paths if str(path) == name]
+            file_paths = file_paths or [path for path in paths if path.suffix.lower() == ".npy"]
+            file_source = replace(source, name=min(file_paths).resolve().as_uri())
         with prefix_input_errors(name):
             files.append(SampleFile(name, *validate_samples(config, arrays, file_source)))
         _log_incomplete_values(name, arrays, files[-1].batch)
@@ -105,18 +106,18 @@ class StoppedNode:
         A transaction needs twice its size free, so a batch that fits the disk only once is stored in parts.
         """
         settings, totals = self._config.settings.storage, Counter[str]()
-        if isinstance(keys, Source):
-            keys = self._store.resolve_source(keys, batch)
         start, row_count = 0, len(batch)
         while start < len(batch):
             stop = start + row_count
             part, part_keys = batch.select_rows(slice(start, stop)), slice_keys(keys, start, stop)
             try:
                 receipt = self._store.add_samples(
-                    part_keys, part, settings, time.time(), restore_deleted, evicts_added=True, has_given_ids=True
+                    part_keys, part, settings, time.time(), restore_deleted, evicts_added=True
                 )
             except StorageError as error:
                 if isinstance(error, DatabaseGrowthError) and row_count > 1:
+                    if isinstance(keys, Source) and row_count == len(batch):
+                        keys = self._store.check_rows(keys, batch, restore_deleted)
                     row_count = math.ceil(row_count / SPLIT_PART_COUNT)
                     continue
                 if start:
@@ -155,20 +156,6 @@ class StoppedNode:
         return Erasure(self._store, ModelArchive(self._config))
 
 
-def add_file(node: StoppedNode | NodeClient, file: SampleFile, restore_deleted: bool) -> Any:
-    """Return `node.add_samples` for `file`. A refused group of files may continue the source of another of them."""
-    keys, refusals = file.sample_ids, []
-    others = [replace(keys, name=name) for name in dict.fromkeys(keys.other_names)] if isinstance(keys, Source) else []
-    for candidate in (keys, *others):
-        try:
-            return node.add_samples(candidate, file.batch, restore_deleted)
-        except (AmbiguousSampleError, NodeRequestError) as error:
-            if isinstance(error, NodeRequestError) and error.status != HTTPStatus.CONFLICT:
-                raise
-            refusals.append(error)
-    raise refusals[0]
-
-
 def apply_labels(
     config: NodeConfig, node: StoppedNode | NodeClient, sample_ids: Sequence[str], labels: Mapping[str, FloatArray]
 ) -> int:
@@ -192,7 +179,7 @@ def apply_missing_corrections(config: NodeConfig) -> None:
         owner, database_path = reader.load_manifest().owner, Path(config.data_directory, DATABASE_FILENAME)
         # A running node writes its store before the file, so the file is read first.
         file = CorrectionFile(path, owner, database_path, verifies_records=False)
-        is_current = reader.load_manifest().has_corrections_of(file.parameters)
+        is_current = reader.load_manifest().has_records_of(file.state_id)
     if not is_current:
         with open_node(config, may_create=False, is_installed=True):
             pass

@@ -16,11 +16,9 @@ then in the unused middle of a page that a row has left (`scrubbing.py`). A dele
 import logging
 import math
 import os
-import secrets
 import shutil
 import sqlite3
-import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from itertools import islice
@@ -28,7 +26,12 @@ from pathlib import Path
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
-from sheafmesh.storage.correction_file import HASH_PARAMETERS, Correction, CorrectionFile
+from sheafmesh.storage.correction_file import (
+    DIGEST_PARAMETERS,
+    CorrectionFile,
+    RecordMigration,
+    refuse_record_migration,
+)
 from sheafmesh.storage.correction_writer import CorrectionWriter
 from sheafmesh.storage.errors import (
     ActiveReaderError,
@@ -54,8 +57,10 @@ from sheafmesh.storage.reader import (
     refuse_migration,
 )
 from sheafmesh.storage.reserve import STEP_BYTES, Reserve, ResultT
-from sheafmesh.storage.sample_history import HistoryTable
+from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.scrubbing import scrub_table
+from sheafmesh.storage.source_names import add_source_names, list_source_names
+from sheafmesh.storage.sources import SampleKeys
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import Commit, SampleSelection
 from sheafmesh.storage.watermark import WATERMARK_FILENAME, read_watermark, write_watermark
@@ -73,7 +78,6 @@ MAX_WAL_CHECKPOINT_PAGES = 2**14
 # A write that fails for lack of space is retried at most this often, each time with more of the reserve in the log.
 RESERVED_RETRY_COUNT = 16
 CORRECTION_STEP_ROW_COUNT = 4096
-_LATEST_LINEAGE_KEY = 0  # In the table `sources`, whose rows release 0.5.0 keeps.
 _PAGE_COUNT_OFFSET = 28  # In the database's header (sqlite.org/fileformat2.html).
 MIN_STEP_FRACTION = 1 / 64  # Of a deletion's step. It fits the smallest reserve.
 
@@ -89,9 +93,10 @@ class DiskStore(Store):
         config: NodeConfig,
         migrate: schema.Migration = refuse_migration,
         lock_descriptor: int | None = None,
+        migrate_record: RecordMigration = refuse_record_migration,
     ) -> None:
         self._path = Path(config.data_directory).resolve() / schema.DATABASE_FILENAME
-        self._config, self._lineage = config, secrets.randbits(63)
+        self._migrate_record = migrate_record
         self._corrections: CorrectionFile | None = None
         self._has_committed = self._has_failed_commit = self._uses_reserve = self._is_writable = False
         with ExitStack() as cleanup:
@@ -144,16 +149,13 @@ class DiskStore(Store):
         self._has_committed = True
         self._reserve.cover_commit(commit_bytes)
 
-    def _prepare_comparison(self) -> None:
-        """A row may be a sample of a postponed record."""
-        if (versions := self.manifest.postponed_lineage_versions) is None:
-            return
-        if self._corrections and self._corrections.version and not self._corrections.is_deleted:
-            for step in self._iterate_steps(self._corrections, versions):
-                with self._begin_write() as manifest:
-                    writer = CorrectionWriter(self._connection, manifest)
-                    writer.import_absent_samples(step, writer.map_id_hashes(), self._label_codec.columns.keys())
-        self._update_manifest(postponed_lineage_versions=None)
+    def _prepare_lookup(self, keys: SampleKeys) -> None:
+        """A row may be the sample of a postponed record."""
+        if self.manifest.has_postponed_records and (file := self._corrections):
+            if file.state_id and not file.is_deleted:
+                self._merge_records(file, may_postpone=False)
+            self._update_manifest(has_postponed_records=False)
+        super()._prepare_lookup(keys)
 
     def _resize_log(self, round_bytes: int) -> None:
         """Let the log grow to `WAL_COMMIT_COUNT` such rounds, but only on a disk with far more free space."""
@@ -206,6 +208,8 @@ class DiskStore(Store):
             with schema.translate_errors(self._location):
                 self._empty_log("RESTART")
                 scrub_table(self._connection, self._descriptor, "samples")
+                if self.manifest.has_missing_samples:  # Their histories have had labels.
+                    scrub_table(self._connection, self._descriptor, "histories")
                 self._erase_log()
             self._write_with_reserve(partial(self._update_manifest, erased_sample_count=withdrawn_count))
         return False
@@ -217,102 +221,92 @@ class DiskStore(Store):
 
     def attach_corrections(self, path: Path) -> None:
         """Apply what an old copy of the store lacks of the `CorrectionFile` at `path`, and keep that file current."""
-        file = CorrectionFile(path, self.manifest.owner, self._path)
-        if file.version and not self.manifest.lineage_versions:
-            self._recover_lineage(file)
-        initial = self.manifest
-        if not initial.has_corrections_of(file.parameters):
-            self._import_corrections(file)
-        self._corrections = file
-        is_file_old = not (file.parameters.has_corrections_of(initial) or self.manifest.unsaved_corrections)
-        if is_file_old or (initial.withdrawn_sample_count and not (file.version and initial.correction_version)):
+        file = CorrectionFile(path, self.manifest.owner, self._path, self._migrate_record)
+        with self._begin_transaction() as manifest:
+            has_own_records = bool(manifest.correction_version or list_source_names(self._connection))
+        if not manifest.has_records_of(file.state_id):
+            self._import_corrections(file, has_own_records)
+        elif has_own_records and not file.state_id:
             with suppress(StorageError):  # The next start tries again.
                 self._invalidate_records()
+        self._corrections = file
 
-    def _recover_lineage(self, file: CorrectionFile) -> None:
-        """Release 0.5.0 drops `lineage_versions`, and corrects without the file. Its store then replaces the file."""
-        with self._begin_transaction() as manifest:
-            latest = (table := HistoryTable(self._connection)).load_source(_LATEST_LINEAGE_KEY)
-            if not (
-                latest and schema.Manifest("", lineage_versions=dict([latest])).has_corrections_of(file.parameters)
-            ):
-                return
-            histories = table.iterate_originals(0, manifest.last_sequence)
-            absent = {
-                item.get_record_id(): item.is_missing for item in histories if item.is_imported or item.is_missing
-            }
-        file.discard_records(kept_ids=filter(absent.get, absent))  # Only they have the labels of missing samples.
-        fields = {"lineage_versions": dict([latest]), "correction_version": latest[1]}
-        self._write_with_reserve(partial(self._update_manifest, has_absent_corrections=bool(absent), **fields))
+    def _import_corrections(self, file: CorrectionFile, has_own_records: bool) -> None:
+        source_names = file.load_source_names()
 
-    def _import_corrections(self, file: CorrectionFile) -> None:
-        initial = self.manifest
-        if not initial.last_sequence:
-            parameters = {name: getattr(file.parameters, name) for name in HASH_PARAMETERS}
-            self._write_with_reserve(partial(self._update_manifest, **parameters))
-        with self._begin_transaction() as manifest:
-            sequences = CorrectionWriter(self._connection, manifest).map_id_hashes()
-        is_disk_full, file_versions = False, file.parameters.lineage_versions
-
-        def apply_records(records: Sequence[Correction]) -> None:
+        def begin_import() -> None:
             with self._begin_write() as manifest:
-                CorrectionWriter(self._connection, manifest).apply_corrections(
-                    records, sequences, self._label_codec, (), file_versions, imports_absent=not is_disk_full
-                )
+                add_source_names(self._connection, source_names)
+                for name in () if manifest.last_sequence else DIGEST_PARAMETERS:
+                    setattr(manifest, name, getattr(file.parameters, name))
 
         def finish_import() -> None:
             with self._begin_write() as manifest:
-                is_file_incomplete = not file.parameters.has_corrections_of(manifest)
-                manifest.add_lineage_versions(file.parameters.lineage_versions)
-                if is_disk_full and manifest.postponed_lineage_versions is None:
-                    manifest.postponed_lineage_versions = initial.lineage_versions
-                if counts := file.parameters.withdrawal_offsets:  # Else an earlier release wrote the file.
+                manifest.state_id = manifest.saved_state_id = file.state_id
+                if is_changed and (counts := file.parameters.withdrawal_offsets):
                     manifest.continue_withdrawals(counts)
-                if is_file_incomplete:
-                    manifest.record_correction(1, manifest.last_sequence)
+                if has_own_records:
+                    manifest.mark_unsaved(0, manifest.last_sequence)
 
-        small_row_count = math.ceil(MIN_STEP_FRACTION * CORRECTION_STEP_ROW_COUNT)
-        for step in self._iterate_steps(file, initial.lineage_versions):
-            if not is_disk_full:
-                with suppress(StorageFullError):
-                    apply_records(step)
-                    continue
-            is_disk_full = True
-            for start in range(0, len(step), small_row_count):
-                self._write_with_reserve(partial(apply_records, step[start : start + small_row_count]))
-                self._write_step(super().continue_deletion, MIN_STEP_FRACTION)  # It frees pages for the next records.
+        self._write_with_reserve(begin_import)
+        is_changed = self._merge_records(file, may_postpone=True)
         self._write_with_reserve(finish_import)
 
-    def _iterate_steps(self, file: CorrectionFile, lineage_versions: Mapping[int, int]) -> Iterator[list[Correction]]:
-        """Yield the records above `lineage_versions`, as many at a time as one step writes."""
-        corrections = file.iterate_corrections(lineage_versions)
-        while step := list(islice(corrections, CORRECTION_STEP_ROW_COUNT)):
-            yield step
+    def _merge_records(self, file: CorrectionFile, may_postpone: bool) -> bool:
+        """Apply all records of `file`, and return whether the store lacked any.
 
-    def _correct_added_samples(self, manifest: schema.Manifest, sequences: Sequence[int]) -> bool:
-        if self._corrections is None or not sequences:
-            return False
-        writer, table = CorrectionWriter(self._connection, manifest), HistoryTable(self._connection)
-        stored = {item.get_record_id(): item for item in map(table.load_history, sequences) if item.id_hash is None}
-        records = self._corrections.load_corrections(stored)
-        corrections = records.items()
-        return sum(writer.correct_added_sample(stored[key], item, self._label_codec) for key, item in corrections) > 0
+        With `may_postpone`, a full disk only takes the corrections of the store's own samples.
+        """
+        with self._begin_transaction() as manifest:
+            sequences = self._create_writer(manifest).map_id_hashes()
+        is_changed, is_disk_full, copy_ids = False, False, list[str]()
+
+        def apply_records(records: Sequence[SampleHistory]) -> bool:
+            with self._begin_write() as manifest:
+                writer = self._create_writer(manifest)
+                is_changed = writer.apply_records(records, sequences, adds_absent=not is_disk_full)
+                manifest.has_postponed_records |= is_disk_full
+            copy_ids.extend(writer.copy_ids)
+            return is_changed
+
+        records, small_row_count = file.iterate_records(), math.ceil(MIN_STEP_FRACTION * CORRECTION_STEP_ROW_COUNT)
+        while step := list(islice(records, CORRECTION_STEP_ROW_COUNT)):
+            if not is_disk_full:
+                try:
+                    is_changed |= apply_records(step)
+                    continue
+                except StorageFullError:
+                    if not may_postpone:
+                        raise
+                    is_disk_full = True
+            for start in range(0, len(step), small_row_count):
+                is_changed |= self._write_with_reserve(partial(apply_records, step[start : start + small_row_count]))
+                self._write_step(super().continue_deletion, MIN_STEP_FRACTION)  # It frees pages for the next records.
+        if copy_ids:
+            logger.warning(
+                "%d stored samples have the readings of samples that were deleted under other keys; delete them if "
+                "they are copies: %.2000s",
+                len(copy_ids),
+                " ".join(copy_ids),
+            )
+        return is_changed
+
+    def _create_writer(self, manifest: schema.Manifest) -> CorrectionWriter:
+        return CorrectionWriter(self._connection, manifest, self._label_codec)
 
     def save_corrections(self) -> bool:
         """Copy some corrections to their file. Return False if none is left, or if a full disk postpones them."""
         if self._corrections and self._corrections.is_deleted:
             self._write_with_reserve(self._invalidate_records)
-            self._corrections.version = 0
+            self._corrections.state_id = 0
         if self._corrections is None or not self.manifest.unsaved_corrections:
             return False
         (first, last), *ranges = self.manifest.unsaved_corrections
         stop = min(first + CORRECTION_STEP_ROW_COUNT, last + 1)
         with self._begin_transaction() as manifest:
-            corrections = list(
-                CorrectionWriter(self._connection, manifest).iterate_corrections(first, stop - 1, self._label_codec)
-            )
-        unversioned = [item.history for item in corrections if not item.history.lineage]
-        write = partial(self._corrections.write_corrections, corrections, manifest)
+            records = list(self._create_writer(manifest).iterate_records(first, stop - 1))
+            source_names = [] if first else list_source_names(self._connection)
+        write = partial(self._corrections.write_records, records, manifest, source_names)
         try:  # The file keeps the space that it takes, and a start needs the reserve.
             self._reserve.retry_write(write, kept_bytes=self._reserve.size_bytes * 3 // 4)
         except StorageFullError as error:  # A deletion must work on a full disk.
@@ -320,38 +314,32 @@ class DiskStore(Store):
             return False
         finally:
             self._reserve.allocate_space()
-        if unversioned:  # On a full disk, their next records get the store's latest lineage again.
-            with suppress(StorageFullError), self._begin_write() as manifest:
-                CorrectionWriter(self._connection, manifest).save_lineages(unversioned)
         ranges = [(stop, last), *ranges] if stop <= last else ranges
-        self._write_with_reserve(partial(self._update_manifest, unsaved_corrections=ranges))
+        self._write_with_reserve(
+            partial(self._update_manifest, unsaved_corrections=ranges, saved_state_id=manifest.state_id)
+        )
         return True
 
     def _invalidate_records(self) -> None:
-        """Make `save_corrections` write every record again."""
+        """Make `save_corrections` write every record again. Sequence 0 stands for the names of the sources."""
         with self._begin_write() as manifest:
-            manifest.record_correction(1, manifest.last_sequence)
+            manifest.mark_unsaved(0, manifest.last_sequence)
 
     def _erase_corrected_labels(self) -> None:
         """Replace at least the records that hold withdrawn labels, if a full disk has postponed the others."""
-        if (file := self._corrections) is None or not file.version:
+        if (file := self._corrections) is None or not file.state_id:
             return
         with self._begin_transaction() as manifest:
-            writer = CorrectionWriter(self._connection, manifest)
-            unsaved = (
-                item
-                for first, last in manifest.unsaved_corrections
-                for start in range(first, last + 1, CORRECTION_STEP_ROW_COUNT)
-                for item in writer.iterate_corrections(
-                    start, min(start + CORRECTION_STEP_ROW_COUNT - 1, last), self._label_codec
-                )
-            )
+            writer = self._create_writer(manifest)
+            unsaved = (record for bounds in manifest.unsaved_corrections for record in writer.iterate_records(*bounds))
             outdated = []
-            while step := {item.history.get_record_id(): item for item in islice(unsaved, CORRECTION_STEP_ROW_COUNT)}:
-                outdated += [step[key] for key, item in file.load_corrections(step).items() if item.labels]
+            while step := {record.get_record_id(): record for record in islice(unsaved, CORRECTION_STEP_ROW_COUNT)}:
+                for record_id, saved in file.load_records(step).items():
+                    if saved.missing_content and saved.missing_content != step[record_id].missing_content:
+                        outdated.append(step[record_id])
         if outdated:
             try:
-                self._reserve.retry_write(partial(file.write_corrections, outdated, manifest))
+                self._reserve.retry_write(partial(file.write_records, outdated, manifest, []))
             finally:
                 self._reserve.allocate_space()
         file.erase_old_copies()
@@ -562,19 +550,6 @@ class DiskStore(Store):
                     f"{self._location}: {error.strerror}; until the disk accepts a write, "
                     f"{event} may still apply the last refused change"
                 ) from error
-
-    @contextmanager
-    def _begin_write(self) -> Iterator[schema.Manifest]:
-        """Assign the block's corrections to this opening's lineage."""
-        with super()._begin_write() as manifest:
-            initial_versions, manifest.writer_lineage = manifest.lineage_versions, self._lineage
-            manifest.writer_unix_microseconds = time.time_ns() // 1000
-            yield manifest
-            if manifest.correction_version > max(manifest.lineage_versions.values(), default=0):
-                manifest.add_lineage_versions({self._lineage: manifest.correction_version})
-            if manifest.lineage_versions != initial_versions:
-                lineage, table = manifest.get_latest_lineage(), HistoryTable(self._connection)
-                table.save_source(_LATEST_LINEAGE_KEY, lineage, manifest.correction_version, last_sequence=-1)
 
     @contextmanager
     def _begin_transaction(self, mode: str = "DEFERRED") -> Iterator[schema.Manifest]:

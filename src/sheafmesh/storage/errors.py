@@ -40,7 +40,7 @@ class SampleConflictError(StorageError):
 
 
 class AmbiguousSampleError(StorageError):
-    """Rows without ids may be new samples or copies of known ones. `reason` names the option that decides it."""
+    """A row without an id may be a new sample or a known one. `reason` names the options that decide it."""
 
     def __init__(self, row_index: int, reason: str) -> None:
         super().__init__(f"row {row_index}: {reason}")

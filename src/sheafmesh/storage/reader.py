@@ -16,9 +16,10 @@ from sheafmesh.config.classes import list_class_ids
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, StorageError, UnknownSampleError
 from sheafmesh.storage.files import ensure_temporary_directory
-from sheafmesh.storage.fingerprints import Layout
+from sheafmesh.storage.fingerprints import hash_readings
 from sheafmesh.storage.label_codec import LabelCodec, collect_unlisted_ids
 from sheafmesh.storage.ragged import pad_readings
+from sheafmesh.storage.reading_index import ReadingIndex
 from sheafmesh.storage.sample_encoding import (
     ClassLabel,
     StackedSize,
@@ -203,20 +204,18 @@ class StoreReader:
         """Count the rows that have the id of a stored sample, or without ids the readings of one that was stored."""
         if not isinstance(keys, Source):
             return sum(map(set(self.load_sample_ids()).__contains__, keys))
-        layout, row_count = Layout(batch.inputs, {}), 0
+        row_count = 0
         with (
             self._begin_transaction() as manifest,
             closing(connect_database("", schema.CREATE_SAMPLE_TABLES)) as scratch,
         ):
-            tables = HistoryTable(self._connection), HistoryTable(scratch)
+            indexes = ReadingIndex(self._connection, manifest.sensor_sets), ReadingIndex(scratch, manifest.sensor_sets)
             scratch.execute("BEGIN")
-            for history in tables[0].iterate_originals(manifest.indexed_sequence, manifest.last_sequence):
-                tables[1].index_readings(history, manifest.sensor_sets)
+            histories = HistoryTable(self._connection)
+            indexes[1].add_samples(histories.iterate_originals(manifest.indexed_sequence, manifest.last_sequence))
             for sample in map(decode_sample, encode_samples(batch)):
-                rows = (layout.compute_fingerprint(sample, flag) for flag in {False, manifest.has_rounded_readings})
-                matches = (
-                    table.find_equal_samples(row, manifest.sensor_sets, None) for row in rows for table in tables
-                )
+                rows = (hash_readings(sample, is_rounded) for is_rounded in {False, manifest.has_rounded_readings})
+                matches = (index.find_equal_samples(readings) for readings in rows for index in indexes)
                 row_count += any(map(any, matches))
         return row_count
 
@@ -344,7 +343,7 @@ class StoreReader:
 
     def _find_rowid(self, sample_id: str) -> int:
         query = f"SELECT rowid FROM samples WHERE id = ? AND {schema.IS_STORED}"
-        stored_id = HistoryTable(self._connection).resolve_timestamp(sample_id)
+        stored_id = HistoryTable(self._connection).resolve_id(sample_id)
         if (row := self._connection.execute(query, (stored_id,)).fetchone()) is None:
             raise UnknownSampleError(sample_id)
         return int(row[0])

@@ -10,7 +10,6 @@ from sheafmesh.storage import schema
 from sheafmesh.storage.label_codec import LabelCodec
 from sheafmesh.storage.sample_encoding import StoredSample, decode_sample, round_sample
 from sheafmesh.storage.sample_history import HistoryTable
-from sheafmesh.storage.sample_ids import is_digest_id
 
 
 def find_digested_samples(
@@ -33,11 +32,6 @@ def find_digested_samples(
             digest = _compute_digest(value)
             for histories in takewhile(bool, (table.find_all(f"{digest}-{number}") for number in count(1))):
                 yield histories[0].sequence
-
-
-def is_digest_of(sample_id: str, value: bytes) -> bool:
-    """Return whether a client before 0.5.0 derives `sample_id` for a row of `value`."""
-    return is_digest_id(sample_id) and sample_id[:32] in map(_compute_digest, (value, round_sample(value)))
 
 
 def _compute_digest(value: bytes) -> str:

@@ -11,14 +11,17 @@ from contextlib import closing
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from sheafmesh.config import StorageSettings
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import CorruptStorageError, StorageFullError, UnknownSampleError
-from sheafmesh.storage.fingerprints import hash_label
+from sheafmesh.storage.fingerprints import hash_id
 from sheafmesh.storage.label_codec import LabelCodec
+from sheafmesh.storage.reading_index import ReadingIndex
 from sheafmesh.storage.sample_encoding import StoredArray, StoredLabel, StoredSample, decode_sample
 from sheafmesh.storage.sample_history import HistoryTable, SampleHistory, decode_history_row
+from sheafmesh.storage.sample_ids import list_timestamp_spellings
 from sheafmesh.storage.statements import MAX_ROW_COUNT, delete_rows, insert_rows
 
 # Only the histories of the newest evicted samples are kept. Those of deleted samples are kept for ever.
@@ -52,15 +55,18 @@ def select_changed_labels(
 
 def resize_beam_index(label: StoredLabel, size: int) -> StoredArray | None:
     """Return a label that is one beam's index for `size` beams, or None for any other label."""
-    if not isinstance(label, StoredArray) or np.count_nonzero(values := label.decode_values()) != 1:
+    if not isinstance(label, StoredArray):
         return None
-    if values[size:].any():
+    values = label.decode_values()
+    if np.count_nonzero(values) != 1 or values[size:].any():
         return None
     return StoredArray((size,), np.pad(values, (0, size))[:size].tobytes())
 
 
-def _is_resized(old: StoredLabel, new: StoredLabel | None) -> bool:
-    return bool(new and old.shape != new.shape and resize_beam_index(old, new.shape[0]) == new)
+def _is_kept(task: str, old: StoredLabel, new: StoredLabel | None) -> bool:
+    """Return whether `new` has all that `old` has taught."""
+    is_resized = task == "beam" and new is not None and resize_beam_index(old, new.shape[0]) == new
+    return old == new or is_resized or _is_completed(old, new)
 
 
 def _is_completed(old: StoredLabel, new: StoredLabel | None) -> bool:
@@ -74,11 +80,11 @@ def _is_completed(old: StoredLabel, new: StoredLabel | None) -> bool:
 class SampleWriter:
     """Keeps the totals in `manifest` equal to the tables."""
 
-    def __init__(self, connection: sqlite3.Connection, manifest: schema.Manifest) -> None:
+    def __init__(self, connection: sqlite3.Connection, manifest: schema.Manifest, codec: LabelCodec) -> None:
         self._connection = connection
         self._execute = connection.execute
-        self._manifest = manifest
-        self._histories = HistoryTable(connection)
+        self._manifest, self._codec = manifest, codec
+        self._histories, self._index = HistoryTable(connection), ReadingIndex(connection, manifest.sensor_sets)
         self.min_sequence = 0  # No stored sample is older.
         self.replaced_sequences: list[int] = []
 
@@ -93,38 +99,26 @@ class SampleWriter:
     def extend_reading_index(self, last_sequence: int) -> None:
         """Let `find_equal_samples` find the samples up to `last_sequence`."""
         manifest = self._manifest
-        for history in self._histories.iterate_originals(manifest.indexed_sequence, last_sequence):
-            self._histories.index_readings(history, manifest.sensor_sets)
+        self._index.add_samples(self._histories.iterate_originals(manifest.indexed_sequence, last_sequence))
         manifest.indexed_sequence = min(last_sequence, manifest.last_sequence)
 
-    def relabel_sample(
-        self,
-        sample_id: str,
-        labels: Mapping[str, StoredLabel | None],
-        codec: LabelCodec,
-        is_withdrawal: bool = True,
-    ) -> bool:
+    def relabel_sample(self, sample_id: str, labels: Mapping[str, StoredLabel | None]) -> bool:
         """Replace the labels of the tasks in `labels`, where None removes one, and return whether any changed."""
         sample_id = self._histories.resolve_id(sample_id)
         history = self._histories.find_stored(sample_id)
         if history is None or self._remove_if_pending(history):
             raise UnknownSampleError(sample_id)
         old_value = schema.load_sample_row(self._connection, history.sequence)[1]
-        sample = codec.decode_sample(old_value)
-        if not (labels := select_changed_labels(sample, labels, codec)):
+        sample = self._codec.decode_sample(old_value)
+        if not (labels := select_changed_labels(sample, labels, self._codec)):
             return False
-        for task, label in labels.items():
-            history.corrections.setdefault(task, []).append(hash_label(label, task == "beam"))
-        self._record_correction(history)
-        self._replace_row(history.sequence, sample_id, old_value, replace_labels(sample, labels))
-        is_replaced = any(
-            task != "beam" or not _is_resized(old, labels[task])
-            for task, old in sample.labels.items()
-            if task in labels and not _is_completed(old, labels[task])
-        )
-        if is_withdrawal and is_replaced:  # Without `is_withdrawal`, nothing has used the replaced labels.
-            self._manifest.count_withdrawals(1, history.sequence)
-            self._manifest.attribute_withdrawals(1, sample.inputs)
+        self._add_spellings(history, sample_id)
+        history.label_versions |= dict.fromkeys(labels, self._manifest.create_correction_version())
+        self._histories.save_history(history)
+        self._manifest.mark_unsaved(history.sequence, history.sequence)
+        corrected = replace_labels(sample, labels)
+        self._replace_row(history.sequence, sample_id, old_value, corrected)
+        self._count_replacement(history.sequence, sample, corrected)
         return True
 
     def enforce_limit(self, settings: StorageSettings, min_sample_count: int) -> int:
@@ -176,19 +170,16 @@ class SampleWriter:
             manifest.settled_eviction_count = checkpoint_count if unix_time else manifest.evicted_sample_count
             manifest.eviction_checkpoint = float(unix_time), manifest.evicted_sample_count
         if (last_eviction_index := manifest.settled_eviction_count - MAX_EVICTION_TOMBSTONES) > 0:
-            self._histories.delete_evicted(last_eviction_index, max_count, manifest.indexed_sequence)
+            for history in self._histories.delete_evicted(last_eviction_index, max_count):
+                if history.sequence <= manifest.indexed_sequence and not history.is_alias:
+                    self._index.remove_sample(history)
 
-    def _record_correction(self, history: SampleHistory) -> None:
-        """Save `history` with a new `correction_version`, and schedule its record for the corrections file."""
-        manifest = self._manifest
-        manifest.record_correction(history.sequence, history.sequence)
-        history.lineage, history.correction_version = manifest.writer_lineage, manifest.correction_version
-        history.has_assigned_lineage, history.correction_unix_microseconds = False, manifest.writer_unix_microseconds
-        self._histories.save_history(history)
-
-    def _insert_row(self, history: SampleHistory, sample_id: str, value: bytes) -> None:
-        self._count_sample(history, len(value), sign=1)
-        self._write_rows([(history, sample_id, value)])
+    def _count_replacement(self, sequence: int, old: StoredSample, new: StoredSample) -> None:
+        """Count a withdrawal if `new` lacks a reading or a label's value of `old`."""
+        has_labels = all(_is_kept(task, label, new.labels.get(task)) for task, label in old.labels.items())
+        if not (has_labels and old.inputs.keys() <= new.inputs.keys()):
+            self._manifest.count_withdrawals(1, sequence)
+            self._manifest.attribute_withdrawals(1, old.inputs)
 
     def _write_rows(self, samples: Sequence[tuple[SampleHistory, str, bytes]]) -> None:
         """Insert up to `MAX_ROW_COUNT` samples, by their histories, ids and values. The caller counts them."""
@@ -210,22 +201,41 @@ class SampleWriter:
         self._manifest.sample_bytes += len(value) - len(old_value)
         self.replaced_sequences.append(sequence)
 
-    def _mark_alias(self, history: SampleHistory, original_sequence: int | None) -> None:
-        history.is_alias, history.original_sequence = True, original_sequence
-        history.eviction_index = self._manifest.evicted_sample_count + 1  # It expires like the next eviction.
+    def _append_history(self, history: SampleHistory) -> int:
+        """Save a copy of a removed sample's `history` under a new sequence, and return that."""
+        self._manifest.last_sequence += 1
+        sequence = self._manifest.last_sequence
+        self._histories.save_history(replace(history, sequence=sequence, record_id=history.get_record_id()))
+        return sequence
+
+    def _add_alias(self, id_hash: int, history: SampleHistory, original_sequence: int | None) -> None:
+        """Save an alias with the sequence and the readings of `history`. It expires like the next eviction."""
+        alias = SampleHistory(history.sequence, history.arrival_time, history.source_id, history.inputs, id_hash)
+        alias.is_alias, alias.original_sequence, alias.is_rounded = True, original_sequence, history.is_rounded
+        alias.eviction_index = self._manifest.evicted_sample_count + 1
+        self._histories.save_history(alias)
+
+    def _add_spellings(self, history: SampleHistory, sample_id: str) -> None:
+        """A backup may have a timestamp in another unit. An earlier release may have stored two samples for those."""
+        if (spellings := list_timestamp_spellings(sample_id)) and not self._histories.has_any_id(spellings):
+            history.add_id_hashes(map(hash_id, spellings))
+
+    def _assign_deletion_version(self, history: SampleHistory) -> None:
+        """Give a pending deletion its version, unless a record of the corrections file has done so."""
+        if history.deletion_version <= history.restoration_version:
+            history.deletion_version = self._manifest.deletion_version
 
     def _remove_if_pending(self, history: SampleHistory) -> int:
         """Remove the row of a deleted sample, and return its size. Return 0 for any other sample."""
         is_pending = self._execute("DELETE FROM pending_deletions WHERE rowid = ?", (history.sequence,)).rowcount
         if not is_pending:
             return 0
-        self._record_correction(history)
-        return self._remove_row(history)
-
-    def _remove_row(self, history: SampleHistory) -> int:
+        self._assign_deletion_version(history)
+        self._manifest.mark_unsaved(history.sequence, history.sequence)
         sample_id, value = schema.load_sample_row(self._connection, history.sequence)
         self._execute("DELETE FROM samples WHERE rowid = ?", (history.sequence,))
         history.mark_removed(sample_id, None)
+        self._add_spellings(history, sample_id)
         self._histories.save_history(history)
         return len(value)
 

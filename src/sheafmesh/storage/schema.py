@@ -2,8 +2,10 @@
 
 import errno
 import os
+import secrets
 import sqlite3
 import tempfile
+import time
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -21,12 +23,14 @@ APPLICATION_ID = 0x53484D31
 # Each transaction rewrites a few partly changed pages; this size writes 15% less than 4096 (journal/storage.md).
 PAGE_BYTES = 2048
 MAX_CORRECTION_RANGE_COUNT = 64
-# A backup that is older than this many lineages repeats all corrections, and not only those that it lacks.
-MAX_LINEAGE_COUNT = 32
 
+# The ids that releases before 0.6.0 gave to the names of sources. The corrections file has a copy.
+CREATE_SOURCE_NAMES = (
+    "CREATE TABLE IF NOT EXISTS source_names (name_hash INTEGER PRIMARY KEY, source_id INTEGER NOT NULL)"
+)
 # Queries say `rowid`, which `sequence` names, because a damaged schema could silently make the two differ.
 # The large column of a table is its last, so that a query of the others reads no overflow pages.
-CREATE_SAMPLE_TABLES = """
+CREATE_SAMPLE_TABLES = f"""
 CREATE TABLE samples (sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, arrival_time REAL NOT NULL,
                       array_names BLOB NOT NULL, checksum INTEGER NOT NULL, value BLOB NOT NULL);
 CREATE TABLE pending_deletions (sequence INTEGER PRIMARY KEY);
@@ -36,9 +40,7 @@ CREATE INDEX histories_by_id ON histories (id_hash) WHERE id_hash IS NOT NULL;
 CREATE INDEX histories_by_age ON histories (eviction_index) WHERE eviction_index IS NOT NULL;
 CREATE TABLE readings (key INTEGER, source_id INTEGER, sequence INTEGER,
                        PRIMARY KEY (key, source_id, sequence)) WITHOUT ROWID;
-CREATE TABLE sources (name_hash INTEGER PRIMARY KEY, last_sequence INTEGER NOT NULL, checksum INTEGER NOT NULL,
-                      value BLOB NOT NULL);
-CREATE INDEX sources_by_age ON sources (last_sequence);
+{CREATE_SOURCE_NAMES};
 """
 CREATE_TABLES = f"""
 PRAGMA page_size = {PAGE_BYTES};
@@ -98,10 +100,16 @@ class Manifest(msgspec.Struct):
     # Only rows without ids need it, so only they extend it.
     indexed_sequence: int = 0
     arrival_checksum_sum: int = 0
-    # For `correction_file.py`: a counter of the corrections, and the ranges of sequences that the file may still lack.
+    # The greatest version of a correction, and that of the latest deletion, which the pending ones have.
     correction_version: int = 0
+    deletion_version: int = 0
+    # For `correction_file.py`: the ranges of sequences that the file may lack, a random id of the store's corrections,
+    # and that of the corrections which the file had when the store last wrote or merged it.
     unsaved_corrections: list[tuple[int, int]] = []
-    has_absent_corrections: bool = False  # Some histories have had `is_imported`.
+    state_id: int = 0
+    saved_state_id: int = 0
+    has_postponed_records: bool = False  # A full disk had no room for the histories of samples that the store lacks.
+    has_missing_samples: bool = False  # Some histories have had `missing_content`.
     # For `expire_histories`: a time with its `evicted_sample_count`, and the count of the checkpoint before it.
     eviction_checkpoint: tuple[float, int] = (0.0, 0)
     settled_eviction_count: int = 0
@@ -110,12 +118,6 @@ class Manifest(msgspec.Struct):
     withdrawn_array_counts: dict[str, int] = {}
     # What continues the result of `count_lifetime_withdrawals` over a wipe or a restore.
     withdrawal_offsets: dict[str, int] = {}
-    # By lineage, the `correction_version` up to which the store has its corrections. Each opening draws a lineage.
-    lineage_versions: dict[int, int] = {}
-    writer_lineage: int = 0  # Of the opening that writes this transaction.
-    writer_unix_microseconds: int = 0  # The time of this transaction.
-    # While a full disk postpones the records of samples that the store lacks, its `lineage_versions` before the import.
-    postponed_lineage_versions: dict[int, int] | None = None
 
     @property
     def needs_erasure(self) -> bool:
@@ -133,25 +135,18 @@ class Manifest(msgspec.Struct):
         self.sample_bytes += sample_bytes
         self.arrival_checksum_sum += arrival_checksum_sum
 
-    def get_latest_lineage(self) -> int:
-        """Return the lineage of the latest correction, or 0."""
-        return max(self.lineage_versions, key=self.lineage_versions.__getitem__, default=0)
+    def has_records_of(self, file_state_id: int) -> bool:
+        """Return whether the store is known to have all records of a corrections file."""
+        return file_state_id in (0, self.state_id, self.saved_state_id)
 
-    def has_corrections_of(self, other: "Manifest") -> bool:
-        """Return whether the store has the latest correction of `other`, and thus all of them."""
-        lineage = other.get_latest_lineage()
-        return self.lineage_versions.get(lineage, 0) >= other.lineage_versions.get(lineage, 0)
+    def create_correction_version(self) -> int:
+        """Return a version above all that the store knows. The clock orders those of stores that lack each other's."""
+        self.correction_version = max(self.correction_version + 1, time.time_ns() // 1000)
+        return self.correction_version
 
-    def add_lineage_versions(self, versions: Mapping[int, int]) -> None:
-        """Record that the store has the corrections up to `versions`."""
-        self.lineage_versions = dict(
-            (Counter(self.lineage_versions) | Counter(versions)).most_common(MAX_LINEAGE_COUNT)
-        )
-        self.correction_version = max(self.lineage_versions.values(), default=0)
-
-    def record_correction(self, first_sequence: int, last_sequence: int) -> None:
-        """Note that samples in this range were removed by a deletion, relabelled or restored."""
-        self.correction_version += 1
+    def mark_unsaved(self, first_sequence: int, last_sequence: int) -> None:
+        """Schedule the records of the corrected samples in this range for the corrections file."""
+        self.state_id = 2**62 + secrets.randbits(62)  # Above any count of release 0.5.1.
         ranges = self.unsaved_corrections
         if ranges and ranges[-1][0] <= first_sequence <= ranges[-1][1] + 1:
             ranges[-1] = ranges[-1][0], max(ranges[-1][1], last_sequence)
@@ -234,6 +229,11 @@ def load_sample_row(connection: sqlite3.Connection, sequence: int) -> tuple[str,
     row = connection.execute("SELECT id, checksum, value FROM samples WHERE rowid = ?", (int(sequence),)).fetchone()
     value = verify_row("samples", *(row or (sequence, None, None)))
     return row[0], value
+
+
+def is_deletion_pending(connection: sqlite3.Connection, sequence: int) -> bool:
+    """Return whether the sample is deleted, but still has its row."""
+    return connection.execute("SELECT 1 FROM pending_deletions WHERE rowid = ?", (sequence,)).fetchone() is not None
 
 
 def _has_write_errors(database_path: str) -> bool:

@@ -20,12 +20,13 @@ from sheafmesh.storage import schema
 from sheafmesh.storage.errors import CorruptStorageError, StorageError
 from sheafmesh.storage.reader import StoreReader, write_manifest
 from sheafmesh.storage.reserve import ResultT
+from sheafmesh.storage.row_lookup import RowLookup
 from sheafmesh.storage.sample_encoding import StoredLabel
 from sheafmesh.storage.sample_history import HistoryTable
-from sheafmesh.storage.sample_inserter import Outcome
+from sheafmesh.storage.sample_ids import format_source_id
+from sheafmesh.storage.sample_inserter import Outcome, SampleInserter
 from sheafmesh.storage.sample_writer import SampleWriter, replace_labels, select_changed_labels
-from sheafmesh.storage.source_inserter import SourceInserter
-from sheafmesh.storage.sources import RowComparison, SampleKeys, Source, resolve_source
+from sheafmesh.storage.sources import SampleKeys, Source
 from sheafmesh.storage.types import Commit, FloatArray, SampleBatch, SampleSelection
 
 RETAINED_COMMIT_COUNT = 1024
@@ -106,42 +107,28 @@ class Store(StoreReader):
         arrival_time: float = 0.0,
         restores_deleted: bool = False,
         evicts_added: bool = False,
-        has_given_ids: bool = False,
     ) -> SampleReceipt:
         """Store all rows of `batch` or none. Rows that are stored, or were evicted or deleted, are skipped.
 
         A stored sample gains the arrays that it lacks. A batch whose new rows alone exceed the limit is refused, unless
-        `evicts_added` lets `evict_oldest` remove its first rows too. A part of a file needs a resolved source.
-        With `has_given_ids`, no client before 0.5.0 has derived `keys` from the rows, whatever their form.
+        `evicts_added` lets `evict_oldest` remove its first rows too.
         """
-        if isinstance(keys, Source):
-            keys = self.resolve_source(keys, batch) if len(batch) else []
-        elif len(keys) != len(batch):
+        if isinstance(keys, Source) and not len(batch):
+            keys = []
+        if not isinstance(keys, Source) and len(keys) != len(batch):
             raise ValueError(f"got {len(keys)} sample ids for {len(batch)} rows")
-        settings = settings or StorageSettings()
-        self._prepare_comparison()
+        self._prepare_lookup(keys)
         with self._begin_write() as manifest:
-            inserter = SourceInserter(
-                self._connection, manifest, batch, self._label_codec, arrival_time, restores_deleted
-            )
-            initial_version = manifest.correction_version
-            if isinstance(keys, Source):
-                outcomes, evicted_count = self._insert_rows(
-                    inserter, inserter.insert_rows(keys), settings, evicts_added
-                )
-            elif not evicts_added and inserter.are_ids_new(keys):
-                outcomes, evicted_count = [Outcome.ADDED] * len(keys), 0
-                for step_evicted_count in inserter.append_samples(keys, settings):
-                    self._verify_running()
-                    evicted_count += step_evicted_count
-            else:
-                rows = inserter.insert_samples(keys, has_given_ids)
-                outcomes, evicted_count = self._insert_rows(inserter, rows, settings, evicts_added)
-            is_corrected = self._correct_added_samples(manifest, inserter.recovered_sequences)
-            if evicted_count:
+            lookup = RowLookup(self._connection, manifest, self._label_codec, keys, batch, restores_deleted)
+            inserter = SampleInserter(self._connection, manifest, lookup, arrival_time)
+            initial_state_id, outcomes = manifest.state_id, list[Outcome]()
+            for step_outcomes in inserter.insert_rows(settings or StorageSettings(), evicts_added):
+                self._verify_running()
+                outcomes += step_outcomes
+            if evicted_count := inserter.evicted_count:
                 inserter.expire_histories(arrival_time, max_count=2 * (len(batch) + evicted_count))
         with suppress(StorageError):  # The samples are stored, and the next erasure continues this.
-            while manifest.correction_version > initial_version and self.save_corrections():
+            while manifest.state_id != initial_state_id and self.save_corrections():
                 pass
         added_rows = [row for row, outcome in enumerate(outcomes) if outcome in (Outcome.ADDED, Outcome.RESTORED)]
         added = batch if len(added_rows) == len(batch) else batch.select_rows(added_rows)
@@ -156,34 +143,19 @@ class Store(StoreReader):
             previously_deleted_count=outcomes.count(Outcome.DELETED_BEFORE),
             evicted_count=evicted_count,
             sample_count=manifest.sample_count,
-            needs_reload=is_corrected or Outcome.RESTORED in outcomes,
+            needs_reload=inserter.has_corrected_rows or Outcome.RESTORED in outcomes,
             extended_sequences=inserter.replaced_sequences,
             outcomes=outcomes,
         )
-
-    def _insert_rows(
-        self, inserter: SourceInserter, rows: Iterator[Outcome], settings: StorageSettings, evicts_added: bool
-    ) -> tuple[list[Outcome], int]:
-        """Enforce the limit after each of the inserter's `rows`. Return their outcomes, and the evicted count."""
-        outcomes, added_count, evicted_count = list[Outcome](), 0, 0
-        for outcome in rows:
-            self._verify_running()
-            added_count += outcome in (Outcome.ADDED, Outcome.RESTORED)
-            if outcome in (Outcome.ADDED, Outcome.RESTORED, Outcome.EXTENDED):
-                evicted_count += inserter.enforce_limit(settings, 1 if evicts_added else added_count)
-            outcomes.append(outcome)
-        return outcomes, evicted_count
 
     def _verify_running(self) -> None:
         if self._is_stopping:
             raise StorageError("the node is stopping")
 
-    def _prepare_comparison(self) -> None:
-        """Finish the writes that a full disk has postponed, on which the comparison of rows depends."""
-
-    def _correct_added_samples(self, manifest: schema.Manifest, sequences: Sequence[int]) -> bool:
-        """Apply earlier relabellings to the samples of `sequences`, and return whether any has changed."""
-        return False
+    def _prepare_lookup(self, keys: SampleKeys) -> None:
+        """Finish the writes on which a `RowLookup` of `keys` depends."""
+        while isinstance(keys, Source) and self.extend_reading_index():
+            pass
 
     def save_corrections(self) -> bool:
         """Copy some corrections out of the database. Return False if none is left."""
@@ -196,26 +168,20 @@ class Store(StoreReader):
             return sum(row[0] for sequence in sequences for row in self._connection.execute(query, (sequence,)))
 
     def extend_reading_index(self) -> bool:
-        """Index more of the samples with ids for `compare_rows`, in one short transaction. Return False if all are."""
+        """Index more of the samples with ids for `check_rows`, in one short transaction. Return False if all are."""
         if is_incomplete := self.manifest.indexed_sequence < self.manifest.last_sequence:
             with self._begin_write() as manifest:
                 last_sequence = manifest.indexed_sequence + INDEX_STEP_ROW_COUNT
-                SampleWriter(self._connection, manifest).extend_reading_index(last_sequence)
+                SampleWriter(self._connection, manifest, self._label_codec).extend_reading_index(last_sequence)
         return is_incomplete
 
-    def compare_rows(self, source: Source, batch: SampleBatch) -> RowComparison:
-        """Compare a part of a file without ids with the known samples, for `sources.resolve_source`."""
-        self._prepare_comparison()
-        while self.extend_reading_index():
-            pass
+    def check_rows(self, source: Source, batch: SampleBatch, restores_deleted: bool = False) -> Source:
+        """Raise if `add_samples` would refuse a row, so that a file can be stored in parts. Return a named source."""
+        self._prepare_lookup(source)
         with self._begin_transaction() as manifest:
-            return SourceInserter(self._connection, manifest, batch, self._label_codec).compare_rows(source)
-
-    def resolve_source(self, source: Source, batch: SampleBatch) -> Source:
-        """Return the source of the whole file `batch` with its `source_id`, or raise `AmbiguousSampleError`."""
-        if source.source_id is not None:
-            return source
-        return resolve_source(source, len(batch), {0: self.compare_rows(source, batch)})
+            lookup = RowLookup(self._connection, manifest, self._label_codec, source, batch, restores_deleted)
+            lookup.check_rows()
+        return replace(source, name=source.name or format_source_id(lookup.source_id))
 
     def delete_samples(self, selection: SampleSelection) -> int:
         """Delete the selected samples, and return their number."""
@@ -240,6 +206,8 @@ class Store(StoreReader):
             manifest.add_totals(*(-total for total in totals))
             (min_sequence,) = self._connection.execute("SELECT min(rowid) FROM pending_deletions").fetchone()
             manifest.count_withdrawals(deleted_count, min_sequence)
+            if deleted_count:
+                manifest.deletion_version = manifest.create_correction_version()
         return deleted_count
 
     def continue_deletion(self, step_fraction: float = 1.0) -> bool:
@@ -248,7 +216,7 @@ class Store(StoreReader):
             if self._connection.execute("SELECT 1 FROM pending_deletions LIMIT 1").fetchone() is None:
                 return False
         with self._begin_write() as manifest:
-            SampleWriter(self._connection, manifest).remove_pending_samples(step_fraction)
+            SampleWriter(self._connection, manifest, self._label_codec).remove_pending_samples(step_fraction)
         return True
 
     def measure_relabelling(self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray]) -> int:
@@ -268,9 +236,9 @@ class Store(StoreReader):
     ) -> int:
         """Replace the labels of the tasks in `labels`, and return the number of samples that changed."""
         with self._begin_write() as manifest:
-            writer, initial_bytes = SampleWriter(self._connection, manifest), manifest.sample_bytes
+            writer, initial_bytes = SampleWriter(self._connection, manifest, self._label_codec), manifest.sample_bytes
             changed_count = sum(
-                writer.relabel_sample(sample_id, row, self._label_codec)
+                writer.relabel_sample(sample_id, row)
                 for sample_id, row in zip(sample_ids, self._iterate_label_rows(labels), strict=True)
             )
             if manifest.sample_bytes > initial_bytes:
@@ -291,11 +259,11 @@ class Store(StoreReader):
         return write(step_fraction)
 
     def _is_deleted(self, sample_id: str) -> bool:
-        sample_id = HistoryTable(self._connection).resolve_timestamp(sample_id)
+        sample_id = HistoryTable(self._connection).resolve_id(sample_id)
         row = self._connection.execute(f"SELECT {schema.IS_STORED} FROM samples WHERE id = ?", (sample_id,)).fetchone()
         if row is not None:
             return not row[0]
-        return any(history.is_deleted for history in HistoryTable(self._connection).find_removed(sample_id))
+        return any(history.is_deleted for history in HistoryTable(self._connection).find_all(sample_id))
 
     def _create_tables(self) -> None:
         self._connection.executescript(schema.CREATE_TABLES)

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Coroutine
 from dataclasses import replace
 from http import HTTPStatus
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, TypeVar, cast
 
 from aiohttp import web
 from msgspec import Meta
@@ -16,45 +16,31 @@ from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.keep_alive import wait_with_keep_alive
 from sheafmesh.runtime.http.middleware import build_json_response
-from sheafmesh.runtime.http.tensors import FILE_ID_HEADER, parse_json
+from sheafmesh.runtime.http.tensors import parse_json
 from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.class_order import check_class_order
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.reader import NO_LIMIT
-from sheafmesh.storage.sources import EqualRows, RowComparison, Source
+from sheafmesh.storage.sources import EqualRows, Source
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
 
 ResultT = TypeVar("ResultT")
-_FileId = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 
 
 class _AdditionQuery(Section, frozen=True, kw_only=True):
     source: str | None = None
-    first_row_index: int | None = None
-    equal_rows: EqualRows = "refuse"
-    source_id: Annotated[int, Meta(ge=1, le=2**63 - 1)] | None = None
+    first_row_index: int = 0
+    equal_rows: str = "refuse"
+    skip_rows: int = 0
+    is_later_part: bool = False
     derive_ids: bool = False
     restore_deleted: bool = False
-    has_given_ids: bool = False
-    is_first_part: bool = False
     class_order: str = ""
 
-    def build_source(self, request: web.Request) -> Source:
-        header = request.headers.get(FILE_ID_HEADER)
-        file_id = (
-            None
-            if header is None
-            else convert_table({FILE_ID_HEADER: header}, dict[str, _FileId], "request", strict=False)[FILE_ID_HEADER]
-        )
-        return Source(
-            self.source or "",
-            self.source is not None,
-            self.first_row_index,
-            self.equal_rows,
-            self.source_id,
-            file_id=file_id,
-        )
+    def build_source(self) -> Source:
+        equal_rows = cast(EqualRows, self.equal_rows)  # `Source` validates it.
+        return Source(self.source, self.first_row_index, equal_rows, self.skip_rows, self.is_later_part)
 
 
 class _RelabellingQuery(Section, frozen=True, kw_only=True):
@@ -107,16 +93,14 @@ class SampleRoutes:
     async def add_samples(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
         class_counts = check_class_order(self._config, query.class_order)
-        source = query.build_source(request)
+        source = query.build_source()
         if has_source := query.derive_ids or source != Source():
             await self._complete_reading_index(request)
 
         def store_samples(store: Store) -> tuple[dict[str, int], Any]:
             keys, batch = batches.decode_samples(self._config, body, source if has_source else None, class_counts)
             settings = self._config.settings.storage
-            receipt = store.add_samples(
-                keys, batch, settings, time.time(), query.restore_deleted, has_given_ids=query.has_given_ids
-            )
+            receipt = store.add_samples(keys, batch, settings, time.time(), query.restore_deleted)
             samples = load_changed_samples(self._config, store, receipt)
             return batches.summarize_receipt(self._config, batch, receipt), samples
 
@@ -174,13 +158,14 @@ class SampleRoutes:
     async def compare_rows(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
         class_counts = check_class_order(self._config, query.class_order)
-        source = replace(query.build_source(request), may_be_later_part=not query.is_first_part)
+        source = query.build_source()
         await self._complete_reading_index(request)
 
-        def compare_part(store: Store) -> RowComparison:
-            return store.compare_rows(source, batches.decode_samples(self._config, body, source, class_counts)[1])
+        def check_part(store: Store) -> Source:
+            batch = batches.decode_samples(self._config, body, source, class_counts)[1]
+            return store.check_rows(source, batch, query.restore_deleted)
 
-        return build_json_response((await self._read_store(compare_part))._asdict())
+        return build_json_response({"source": (await self._read_store(check_part)).name})
 
     async def export_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)

@@ -28,7 +28,7 @@ from sheafmesh.storage.types import FloatArray, Readings
 
 JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
 NODE_HEADER = "Sheafmesh-Node"
-FILE_ID_HEADER = "Sheafmesh-File-Id"  # `Source.file_id`. A node of 0.5.0 would refuse it as a query parameter.
+
 KEEP_ALIVE_HEADER = "Sheafmesh-Keep-Alive"
 RETRY_HEADER = "Sheafmesh-Retry"  # From the trainer to the server: a reload has refused the request.
 ROUND_HEADER = "Sheafmesh-Round"  # With the metrics of a trainer that is not ready: its durable round, if any.

@@ -228,8 +228,8 @@ def validate_samples(
 
 def check_source_options(arrays: Mapping[str, object], source: Source) -> None:
     """Raise `InputError` if `source` has options, which the ids in `arrays` would override."""
-    if "id" in arrays and source != Source(source.name):
-        raise InputError("the rows have ids, so --source, --first-row-index and --equal-rows do not apply")
+    if "id" in arrays and source != Source():
+        raise InputError("the rows have ids, so --source, --first-row-index, --skip-rows and --equal-rows do not apply")
 
 
 def convert_samples(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> SampleBatch:

@@ -21,7 +21,7 @@ class CsvTable(NamedTuple):
     """The header, and the first line number and the trimmed cells of each row below it.
 
     `is_terminated` is false if the file ends in its last row, without a line end or a closing quote. `comments`
-    are the rows that start with `COMMENT_PREFIX`.
+    are the rows that start with `COMMENT_PREFIX`, and `titles` those above the header.
     """
 
     headings: list[str]
@@ -29,6 +29,7 @@ class CsvTable(NamedTuple):
     delimiter: str
     is_terminated: bool
     comments: list[Row]
+    titles: list[Row]
 
 
 def read_csv_table(
@@ -78,7 +79,8 @@ def _build_table(
             raise InputError(f"line {line_number} is a second header, {other!s:.80}; give each table a file of its own")
     body = [row for row in rows[1:] if not row[1][0].startswith(COMMENT_PREFIX) and row[1] != headings]
     is_terminated = lines[-1].endswith(("\n", '"')) or not body or body[-1][0] < len(lines)
-    return CsvTable(headings, body, delimiter, is_terminated, comments)
+    titles = list(_read_rows(lines[: rows[0][0] - 1], delimiter))
+    return CsvTable(headings, body, delimiter, is_terminated, comments, titles)
 
 
 def _remove_comment_prefix(cells: list[str]) -> list[str]:

@@ -5,14 +5,13 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing, suppress
 from http import HTTPStatus
 from typing import NamedTuple
-from urllib.parse import quote
 
 from aiohttp import HttpVersion11, web
 
 from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.keep_alive import get_open_transport
-from sheafmesh.runtime.http.tensors import FILE_ID_HEADER, KEEP_ALIVE_HEADER, RETRY_HEADER
+from sheafmesh.runtime.http.tensors import KEEP_ALIVE_HEADER, RETRY_HEADER
 from sheafmesh.runtime.server.channels import ConnectionQueue
 from sheafmesh.runtime.server.link import TRAINER_TIMEOUT_SECONDS, open_trainer_stream, probe_trainer
 
@@ -99,10 +98,6 @@ class ManagementProxy:
             raise OverloadError(f"{MAX_PENDING_REQUESTS} requests are already waiting for the trainer")
         lines = [f"{request.method} {request.rel_url.raw_path_qs} HTTP/1.1"]
         lines += [f"{KEEP_ALIVE_HEADER}: 1"] * (KEEP_ALIVE_HEADER in request.headers)
-        lines += [
-            f"{FILE_ID_HEADER}: {quote(value, errors='replace')}"
-            for value in request.headers.getall(FILE_ID_HEADER, ())
-        ]
         async with self._slots, self._exchange_messages(lines, body, timeout_seconds, request) as response:
             yield response
 

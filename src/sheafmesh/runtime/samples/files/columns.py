@@ -61,7 +61,8 @@ class ColumnType(NamedTuple):
 class ArraySpecification:
     """The type of each of a node's arrays, the column patterns that the user gave for some, and `--growing`.
 
-    `other_names` are the fleet's sensors and tasks that the node lacks.
+    `other_names` are the fleet's sensors and tasks that the node lacks. With `is_continuation`, the file has lost
+    its first rows.
     """
 
     types: Mapping[str, ColumnType]
@@ -69,6 +70,7 @@ class ArraySpecification:
     is_growing: bool = False
     other_names: frozenset[str] = frozenset()
     class_ids: Mapping[str, ClassIds] = field(default_factory=dict)
+    is_continuation: bool = False
 
     @classmethod
     def from_config(

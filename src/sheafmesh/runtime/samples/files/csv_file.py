@@ -12,7 +12,11 @@ from sheafmesh.config import InputError
 from sheafmesh.runtime.samples.csv_tables import COMMENT_PREFIX, CsvTable, Row, read_csv_table
 from sheafmesh.runtime.samples.files.cells import CellParser
 from sheafmesh.runtime.samples.files.columns import ArraySpecification, ColumnKind, ColumnType
-from sheafmesh.runtime.samples.files.summaries import find_ambiguous_labels, find_summary_labels
+from sheafmesh.runtime.samples.files.summaries import (
+    find_ambiguous_labels,
+    find_summary_labels,
+    may_all_be_samples,
+)
 from sheafmesh.tasks.labels import BOOLEAN_WORDS, MISSING_WORDS
 
 logger = logging.getLogger(__name__)
@@ -34,7 +38,8 @@ def read_csv_arrays(path: Path, specification: ArraySpecification) -> dict[str, 
     groups = specification.group_headings(table.headings)
     indices = {heading: index for index, heading in enumerate(table.headings)}
     types = {indices[heading]: specification.types[name] for name, group in groups.items() for heading in group}
-    rows = _select_sample_rows(table, types)
+    _check_titles(table, types)
+    rows = _select_sample_rows(table, types, specification.is_continuation)
     parser, arrays = CellParser([line_number for line_number, _ in rows]), {}
     for name, group in groups.items():
         column_type, is_only = specification.types[name], len(group) == 1
@@ -58,15 +63,31 @@ def _check_decimal_points(rows: Sequence[Row], indices: Sequence[int]) -> None:
         raise InputError(f"{message}; save the file with commas between cells and without thousands separators")
 
 
-def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> list[Row]:
+def _check_titles(table: CsvTable, types: Mapping[int, ColumnType]) -> None:
+    """Raise for a sample above the header, as in the tail of a log whose writer repeats its header."""
+    reading_indices = [index for index, item in types.items() if item.kind is ColumnKind.READING]
+    label_indices = [index for index, item in types.items() if item.kind is ColumnKind.LABEL]
+    for line_number, cells in table.titles:
+        if len(cells) != len(table.headings) or cells[0].startswith(COMMENT_PREFIX):
+            continue
+        readings = [cells[index] for index in reading_indices if cells[index]]
+        if readings and all(map(_NUMBER_START.match, readings)) and any(cells[index] for index in label_indices):
+            raise InputError(
+                f"line {line_number} is above the header, but has the cells of a sample: {cells!s:.80}; start the "
+                "file with its header, or remove that line"
+            )
+
+
+def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType], is_continuation: bool) -> list[Row]:
     """Return the rows without units, totals and footers, or raise if one is incomplete. `types` is by column index."""
     rows, skipped_rows = list(table.rows), []
-    if rows and _is_unit_row(rows[0][1], types):
+    if rows and _is_unit_row(rows[0][1], types, is_continuation):
         skipped_rows.append(rows.pop(0))
         if rows and _is_index_name_row(rows[0][1], table.headings):
             skipped_rows.append(rows.pop(0))
     summary_labels = find_summary_labels(rows, types) | find_summary_labels(rows[::-1], types)
-    while rows and (_is_footer(rows[-1][1]) or rows[-1][0] in summary_labels):
+    totals = set() if may_all_be_samples(rows, summary_labels, types) else set(summary_labels)
+    while rows and (_is_footer(rows[-1][1]) or rows[-1][0] in totals):
         summary_labels.pop(rows[-1][0], None)
         skipped_rows.append(rows.pop())
     for line_number, label in (summary_labels | find_ambiguous_labels(rows, types)).items():
@@ -138,13 +159,18 @@ def _is_last_cell_complete(rows: Sequence[Row], types: Mapping[int, ColumnType])
     return cell.endswith("]") or (cell in labels and sum(text.startswith(cell) for text in spellings) == 1)
 
 
-def _is_unit_row(cells: Sequence[str], types: Mapping[int, ColumnType]) -> bool:
-    """Return whether a row has no number in any column that is read, and a word for a reading or only dashes."""
+def _is_unit_row(cells: Sequence[str], types: Mapping[int, ColumnType], is_continuation: bool) -> bool:
+    """Return whether a row has no number in any column that is read, and a word for a reading or only dashes.
+
+    A row without any value counted as a sample while it was further down, so a log that has lost rows keeps it.
+    """
     words = {index: cells[index].casefold() for index in types if index < len(cells)}
     has_word = any(
         types[index].kind is ColumnKind.READING and word not in MISSING_WORDS | {*BOOLEAN_WORDS, "[]", "inf", "-inf"}
         for index, word in words.items()
     )
+    if is_continuation and not any(words.values()):
+        return False
     return not any(map(_NUMBER_START.match, words.values())) and (has_word or {*words.values()} <= {"", "-"})
 
 

@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from decimal import Decimal, InvalidOperation
 from functools import partial
@@ -53,6 +53,23 @@ def find_summary_labels(rows: Sequence[Row], types: Mapping[int, ColumnType]) ->
         else:
             samples.append(cells)
     return {line_number: label for line_number, label in labels.items() if verdicts[label][-1]}
+
+
+def may_all_be_samples(rows: Sequence[Row], line_numbers: Collection[int], types: Mapping[int, ColumnType]) -> bool:
+    """Return whether each summary at `line_numbers` has the values of a sample, so that it may be one with a note.
+
+    At a stop, each row equals the mean and the maximum of the rows above.
+    """
+    indices = [index for index, item in types.items() if item.kind is not ColumnKind.ID]
+
+    def read_values(cells: list[str]) -> tuple[object, ...]:
+        return tuple(tuple(_parse_numbers([cells], index) or cells[index : index + 1]) for index in indices)
+
+    summaries = {line_number: read_values(cells) for line_number, cells in rows if line_number in line_numbers}
+    if not summaries:
+        return False
+    samples = {read_values(cells) for line_number, cells in rows if line_number not in summaries}
+    return samples.issuperset(summaries.values())
 
 
 def find_ambiguous_labels(rows: Sequence[Row], types: Mapping[int, ColumnType]) -> dict[int, str]:

@@ -98,14 +98,6 @@ def test_enroll_revokes_in_a_fleet_that_an_earlier_release_enrolled_with_a_small
     assert "'roof' with 2 peers needs at least" in run_command("enroll fleet inventory.csv", 2)
 
 
-def test_enroll_marks_the_nodes_of_a_large_fleet(run_command, monkeypatch):
-    run_command("enroll fleet inventory.csv")
-    assert "is_fleet_large" not in Path("fleet/nodes/pole/node.toml").read_text()
-    monkeypatch.setattr("sheafmesh.runtime.fleet.enrollment.LARGE_FLEET_NODE_COUNT", 3)
-    run_command("enroll fleet inventory.csv")
-    assert load_config("pole").is_fleet_large
-
-
 def test_enroll_writes_symmetric_links_and_private_keys(run_command):
     run_command("enroll fleet inventory.csv")
     assert [peer.id for peer in load_config("pole").peers] == ["bus", "roof"]

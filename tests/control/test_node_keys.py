@@ -1,7 +1,6 @@
 """A node's published keys depend only on its id and the latest manifest."""
 
 import errno
-import json
 import math
 import random
 import shutil
@@ -15,6 +14,7 @@ import safetensors.torch
 from msgspec.structs import replace
 
 from sheafmesh.config import format_toml, load_node_config, read_toml
+from sheafmesh.config.loading import load_with_overlay
 from sheafmesh.config.overlay import OverlayState, get_overlay_path
 from sheafmesh.control.manifest import (
     MAX_CONTENT_BYTES,
@@ -29,7 +29,7 @@ from sheafmesh.model.encoders import build_mlp_encoder
 from sheafmesh.node.limits import compute_healing_budget_bytes
 from sheafmesh.runtime.daemon.overlay_trials import MAX_TRIAL_START_COUNT, OverlayTrials
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
-from sheafmesh.runtime.fleet.baselines import HAS_ALL_KEYS
+from sheafmesh.runtime.fleet.enrollment import MANIFEST_FILENAME, load_authority
 from sheafmesh.runtime.fleet.revisions import PUBLISHED_NODE_KEYS, list_node_keys
 
 EVICTING = {"storage": {"sample_overflow": "evict_oldest", "sample_limit_bytes": 2**20}}
@@ -454,7 +454,6 @@ def test_keys_of_12000_nodes_with_long_ids_and_different_uplinks_fit(offline_fle
             "tasks": rng.sample(["beam", "blockage"], rng.randint(1, 2)),
             "beam_count": rng.choice([16, 32, 64]),
             "uplink_kbps": float(rng.randint(200, 2000)),
-            "is_fleet_large": True,
         }
         for _ in range(12_000)
     }
@@ -466,21 +465,24 @@ def test_keys_of_12000_nodes_with_long_ids_and_different_uplinks_fit(offline_fle
     assert all(table.items() <= keys[node_id].items() for node_id, table in tables.items())
 
 
-def test_is_fleet_large_of_an_upgraded_fleet_needs_no_ids_in_a_manifest_at_its_limit(offline_fleet, monkeypatch):
-    fleet, path = offline_fleet, Path("fleet/baselines.json")
+def test_files_and_manifests_with_the_obsolete_is_fleet_large_still_open(offline_fleet):
+    fleet, directory = offline_fleet, Path("fleet")
+    for node_id in "abc":
+        fleet.edit_node(node_id, is_fleet_large=True)
     fleet.install_nodes()
-    baselines = json.loads(path.read_text())  # An earlier release has enrolled the nodes.
-    path.write_text(json.dumps({i: {k: v for k, v in baselines[i].items() if k != HAS_ALL_KEYS} for i in baselines}))
-    monkeypatch.setattr("sheafmesh.runtime.fleet.enrollment.LARGE_FLEET_NODE_COUNT", 3)
+    fleet.publish_fleet()
+    signed, keys = fleet.get_manifest(), {"is_fleet_large": True}
+    content = replace(signed.decode_content(), nodes={"a": keys})
+    authority = load_authority(directory, fleet.client.config.fleet)
+    fleet.client.document = sign_manifest(content, signed.header.version, authority).encode_document()
+    (directory / MANIFEST_FILENAME).write_bytes(fleet.client.document)
+
+    assert fleet.get_config("a").id == "a"
+    assert load_with_overlay(Path("b/node.toml"), replace(fleet.get_overlay("b"), node=keys)).id == "b"
     fleet.enroll_nodes()
-    monkeypatch.setattr(FleetManifest, "is_oversized", lambda manifest: len(manifest.nodes) > 1)
-
-    for expected in ([True] * 3, [True, False, True], [True, False, True]):
-        fleet.publish_fleet()
-
-        assert not fleet.get_manifest().decode_content().is_oversized()
-        assert [fleet.get_config(node_id).is_fleet_large for node_id in "abc"] == expected
-        fleet.edit_node("b", is_fleet_large=None)
+    fleet.publish_fleet()
+    assert "is_fleet_large" not in read_toml(directory / "nodes/a/node.toml")
+    assert not fleet.get_manifest().decode_content().nodes
 
 
 def enroll_line(fleet, rng, port=7400, sensors="position"):

@@ -114,15 +114,6 @@ def test_added_node_is_linked_and_a_stopped_one_is_named(fleet):
     assert [link["peer_id"] for link in fleet.get_status("b")["links"]] == ["a"]
 
 
-def test_nodes_learn_that_their_fleet_has_become_large(fleet, monkeypatch):
-    fleet.start_line(dict.fromkeys("ab", "position"))
-    assert not load_node_config(Path("b/node.toml")).is_fleet_large
-    monkeypatch.setattr("sheafmesh.runtime.fleet.enrollment.LARGE_FLEET_NODE_COUNT", 2)
-    fleet.enroll_nodes()
-    fleet.run_command("publish fleet --via a/node.toml")
-    wait_until(lambda: load_node_config(Path("b/node.toml")).is_fleet_large)
-
-
 def test_forged_older_and_oversized_manifests_are_refused(fleet):
     fleet.start_line({"a": "position"})
     documents = []

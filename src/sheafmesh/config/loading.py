@@ -49,6 +49,11 @@ def read_served_digests(identity_path: Path) -> tuple[str, ...]:
     return tuple(path.read_text(errors="replace").split()) if path.is_file() else ()
 
 
+def remove_obsolete_keys(node_table: dict[str, Any]) -> dict[str, Any]:
+    """Return the keys of a `node.toml` without those that earlier releases wrote, and that no longer have an effect."""
+    return {key: value for key, value in node_table.items() if key != "is_fleet_large"}
+
+
 def load_node_config(path: Path | str) -> NodeConfig:
     """Read and validate a `node.toml`, whose `fleet` is a table or a file's path. Paths are relative to the file.
 
@@ -83,7 +88,7 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
     if fleet_table is not None:
         table["fleet"] = convert_deployed_fleet(fleet_table, fleet_path)
         table = add_fleet_settings(table, table["fleet"])
-    config = convert_table(table, NodeConfig, path)
+    config = convert_table(remove_obsolete_keys(table), NodeConfig, path)
     task_names = {name.lower(): name for name in config.fleet.tasks}
     config = replace(config, tasks=tuple(task_names.get(name.lower(), name) for name in config.tasks))
     with prefix_input_errors(path):

@@ -12,7 +12,6 @@ MIN_FLEET_FORMAT_VERSION = 5  # `migrations` converts an earlier version to this
 # As the first size of an `input_shape`: each reading has its own number of points or time steps.
 VARIABLE_LENGTH = -1
 DEFAULT_GUEST_LINK_COUNT = 4
-LARGE_FLEET_NODE_COUNT = 250
 DEFAULT_IDENTITY_FILE = "identity.key"
 MIN_FILE_BUDGET_BYTES = 4000
 # How long a promotion waits for the new encoders to catch up, before it is refused.
@@ -226,8 +225,6 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     tasks: tuple[Name, ...]
     beam_count: PositiveInt = 32
     uplink_kbps: PositiveFloat = 500.0
-    # Whether the fleet has `LARGE_FLEET_NODE_COUNT` nodes. It sizes a log's first entries, which precede any survey.
-    is_fleet_large: bool = False
     peers: tuple[Peer, ...] = ()
     candidates: tuple[Peer, ...] = ()
     # Whether the node moves. None means that it does if it has `candidates`.

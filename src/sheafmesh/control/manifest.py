@@ -138,18 +138,17 @@ class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     replaced: tuple[FleetRevision, ...] = ()
     default_keys: dict[str, dict[str, Any]] = {}
     link_removals: tuple[LinkRemoval, ...] = ()
-    partial_groups: tuple[NodeGroup, ...] = ()  # Keys for which `nodes` has no room. They replace no other key.
     site_changes: tuple[PublishedSiteChange, ...] = ()
 
     def list_site_changes(self, node_id: str) -> list[SiteChange]:
         """Return the changes that are declared for a node."""
         return [item.change for item in self.site_changes if item.applies_to(node_id)]
 
-    def index_node_groups(self, is_partial: bool = False) -> dict[bytes, dict[str, Any]]:
-        """Return the keys of `node_groups`, or with `is_partial` those of `partial_groups`, by tag."""
+    def index_node_groups(self) -> dict[bytes, dict[str, Any]]:
+        """Return the keys of `node_groups` by tag."""
         return {
             group.tags[start : start + _NODE_TAG_BYTES]: group.keys
-            for group in (self.partial_groups if is_partial else self.node_groups)
+            for group in self.node_groups
             for start in range(0, len(group.tags), _NODE_TAG_BYTES)
         }
 

@@ -15,7 +15,6 @@ from sheafmesh.config import (
     Settings,
     apply_overrides,
 )
-from sheafmesh.config.schema import LARGE_FLEET_NODE_COUNT
 from sheafmesh.mesh.identity import Authority, Identity
 from sheafmesh.model.state import count_parameters
 from sheafmesh.node.definition import get_layouts
@@ -116,7 +115,6 @@ class Deployment:
             sensors=node.sensors,
             tasks=node.tasks,
             uplink_kbps=node.uplink_kbps * self.speed,
-            is_fleet_large=len(self.node_ids) >= LARGE_FLEET_NODE_COUNT,
             peers=peers,
             settings=self.settings,
         )

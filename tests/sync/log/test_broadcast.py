@@ -13,8 +13,7 @@ from tests.sync.log.support import create_line, get_relay, is_agreed, run_round
 
 
 @pytest.fixture
-def simulation(monkeypatch):
-    monkeypatch.setattr("sheafmesh.testbed.deployment.LARGE_FLEET_NODE_COUNT", 1)
+def simulation():
     return create_line(["camera", "camera", "radar", "camera", "camera", "radar", "camera"])
 
 
@@ -24,21 +23,12 @@ def list_camera_messages(simulation, sent_messages, message_type):
 
 
 def test_first_two_entries_reach_all_nodes_without_a_pull(sent_messages, simulation):
-    simulation.run_until(1.2)
-    assert get_relay(simulation, 0).state.position.head.index == 1  # Five holders are under `min_new_log_holder_count`.
     run_round(simulation, 1)
     heads = {get_relay(simulation, index).state.position.head for index in simulation.hosts}
     assert [head.index for head in heads] == [2]
     requests = list_camera_messages(simulation, sent_messages, Request)
     assert requests
     assert not any(request.spans for request in requests)
-
-
-def test_first_entry_of_a_small_fleet_needs_no_pull_either(sent_messages):
-    simulation = create_line(["camera", "camera", "radar", "camera"])
-    run_round(simulation, 0)
-    assert len({get_relay(simulation, index).state.position.head for index in simulation.hosts}) == 1
-    assert not any(request.spans for request in list_camera_messages(simulation, sent_messages, Request))
 
 
 def test_standing_request_takes_the_next_entry_from_a_successor():
@@ -66,12 +56,11 @@ def test_each_node_sends_one_sum_for_a_broadcast_entry(monkeypatch, simulation):
     assert [senders.count(relay.echo._sender) for relay in relays if relay.state.position.upstream] == [1] * 6
 
 
-def test_log_with_few_holders_in_a_large_fleet_counts_them_all_and_grows_its_entries(simulation):
-    run_round(simulation, 2)
+def test_new_log_counts_all_holders_and_grows_its_entries(simulation):
+    run_round(simulation, 0)
     initial_bytes = get_relay(simulation, 0).state.position.head.fields.next_factor_bytes
     run_round(simulation, 12)
     fields = get_relay(simulation, 0).state.position.head.fields
-    assert not fields.is_large_fleet
     assert fields.holder_count == fields.contributor_count == 5
     assert fields.next_factor_bytes > 1.3 * initial_bytes
     assert is_agreed(simulation)

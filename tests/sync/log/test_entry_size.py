@@ -4,13 +4,14 @@ from sheafmesh.sync.log import entry_size
 from sheafmesh.sync.log.entry import EntryFields, StepTiming
 from sheafmesh.sync.log.entry_size import compute_max_factor_bytes, is_hub_congested
 from sheafmesh.sync.log.messages import SubtreeStatistics
+from sheafmesh.sync.log.return_times import ReturnTimes
 from sheafmesh.sync.progress import Progress
 
 
-def choose_size(parent, step_count, statistics, budget_bytes=8_000, is_fleet_large=False, punctual_weight=0):
+def choose_size(parent, step_count, statistics, budget_bytes=8_000, punctual_weight=0):
     max_bytes = compute_max_factor_bytes(budget_bytes)
     progress = Progress(step_count)
-    return int(entry_size.choose_factor_bytes(parent, progress, statistics, punctual_weight, max_bytes, is_fleet_large))
+    return int(entry_size.choose_factor_bytes(parent, progress, statistics, punctual_weight, max_bytes))
 
 
 def choose_size_after_small_entry(parent_step_count, step_count, overloaded_count=0):
@@ -36,15 +37,16 @@ def test_entries_shrink_with_the_late_part_of_the_cohort_but_only_to_half_of_the
     assert choose(100) > 8000 > choose(80) > choose(10) == choose(0) == 5067
 
 
-def test_new_log_has_the_initial_size_until_a_survey_shows_a_large_fleet():
-    initial_bytes = choose_size(EntryFields(), 0, SubtreeStatistics(1))
-    first_entry = EntryFields(index=1, origin=1, next_factor_bytes=initial_bytes)
-    assert choose_size(first_entry, 1, SubtreeStatistics(20)) >= initial_bytes > 1_200
-    assert choose_size(first_entry, 1, SubtreeStatistics(100)) < 830
+def choose_size_for_paths(holder_count, path_delay):
+    parent = EntryFields(origin=0, progress=Progress(30), next_factor_bytes=8000, mean_holder_count=holder_count)
+    statistics = SubtreeStatistics(holder_count, return_times=ReturnTimes.create(0.5, path_delay, holder_count))
+    return choose_size(parent, 31, statistics, 40_000)
 
 
-def test_new_log_of_a_large_fleet_has_half_of_the_greatest_size():
-    assert choose_size(EntryFields(), 0, SubtreeStatistics(1), 40_000, is_fleet_large=True) == 5067
+@pytest.mark.parametrize("holder_count", [3, 100, 12_000])
+def test_size_follows_the_delay_of_the_paths_and_not_the_number_of_holders(holder_count):
+    sizes = [choose_size_for_paths(holder_count, path_delay) for path_delay in (50, 250, 500, 2000)]
+    assert sizes[0] > 8000 > sizes[1] > sizes[2] == sizes[3] == 5067
 
 
 def test_small_entries_regain_the_reduced_size_quickly_while_the_fleet_learns_fastest():

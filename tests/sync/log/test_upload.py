@@ -30,13 +30,14 @@ def test_overload_limits_the_entries_later_if_few_of_the_holders_wait(holder_cou
     uploader, is_limited = create_uploader(holder_count), []
     for time in range(20):
         uploader.record_overload(time)
-        is_limited.append(uploader.compute_max_factor_bytes(time) is not None)
+        is_limited.append(uploader.compute_max_factor_bytes(8000, time) is not None)
     assert is_limited.index(True) == expected_duration
 
 
 def test_hub_keeps_its_limit_however_long_a_step_takes():
     uploader = create_uploader(9, child_count=8)
-    assert uploader.compute_max_factor_bytes(0) == uploader.compute_max_factor_bytes(100) < BUDGET_BYTES / 9
+    first_bytes, later_bytes = (uploader.compute_max_factor_bytes(8000, time) for time in (0, 100))
+    assert first_bytes == later_bytes < BUDGET_BYTES / 9
 
 
 def test_blocks_that_wait_for_the_budget_never_limit_the_entries():
@@ -44,4 +45,4 @@ def test_blocks_that_wait_for_the_budget_never_limit_the_entries():
     uploader._channel.port.get_send_time.return_value = inf
     for time in range(20):
         uploader.get_block_send_time(1000, False, time + 0.9)
-    assert uploader.compute_max_factor_bytes(20) is None
+    assert uploader.compute_max_factor_bytes(8000, 20) is None

@@ -20,15 +20,9 @@ from msgspec.structs import replace
 from sheafmesh import config as configuration
 from sheafmesh.config import FleetDefinition, InputError, NodeConfig, TlsFiles, convert_table, format_toml, read_toml
 from sheafmesh.config.classes import check_class_replacement
-from sheafmesh.config.loading import add_fleet_settings
+from sheafmesh.config.loading import add_fleet_settings, remove_obsolete_keys
 from sheafmesh.config.relayed_logs import RELAYED_LOGS_FILENAME, hash_definition
-from sheafmesh.config.schema import (
-    DEFAULT_GUEST_LINK_COUNT,
-    LARGE_FLEET_NODE_COUNT,
-    MIN_FLEET_FORMAT_VERSION,
-    Peer,
-    RelayedLog,
-)
+from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT, MIN_FLEET_FORMAT_VERSION, Peer, RelayedLog
 from sheafmesh.config.tables import convert_to_table
 from sheafmesh.control.manifest import verify_document
 from sheafmesh.mesh.identity import KEY_BYTES, Authority
@@ -199,8 +193,6 @@ def _enroll_nodes(
         is_joining = table["id"] in retired_ids or not (directory / "nodes" / table["id"] / NODE_FILENAME).exists()
         if is_tls_enabled or (has_tls and is_joining):
             table.setdefault("tls", tls_table)
-        if len(tables) >= LARGE_FLEET_NODE_COUNT and fleet.format_version >= MIN_FLEET_FORMAT_VERSION:
-            table.setdefault("is_fleet_large", True)
     fleet_table = read_toml(directory / FLEET_FILENAME) | {"revoked_keys": fleet.revoked_keys}
     configs = [
         _validate_node_table(table, fleet, inventory, _has_new_load(directory / "nodes", table, fleet_table))
@@ -370,7 +362,7 @@ def _build_node_table(
         "http_address": _get_default_http_address(node.address),
     }
     if (node_directory / NODE_FILENAME).exists():
-        old_table = read_toml(node_directory / NODE_FILENAME)
+        old_table = remove_obsolete_keys(read_toml(node_directory / NODE_FILENAME))
         cleared_values = {key: getattr(cells, key, None) for key in old_table if getattr(node, key, None) is None}
         if cells and not cells.http_address and not (directory / MANIFEST_FILENAME).exists():
             cleared_values["http_address"] = _get_default_http_address(cells.address)

@@ -23,7 +23,7 @@ from sheafmesh.config import (
     read_toml,
     validate_node_config,
 )
-from sheafmesh.config.loading import add_fleet_settings
+from sheafmesh.config.loading import add_fleet_settings, remove_obsolete_keys
 from sheafmesh.config.tables import convert_to_table
 from sheafmesh.control.manifest import FleetManifest, FleetRevision, compute_node_tag, group_node_keys
 from sheafmesh.node.limits import verify_healing_budget, verify_peers
@@ -55,7 +55,7 @@ class EnrolledNodes:
         self._directory = directory
         self._ids = sorted(registry.issued_keys.keys() - registry.list_retired_ids())
         self.tables: NodeTables = {
-            node_id: convert_to_table(read_toml(path))
+            node_id: convert_to_table(remove_obsolete_keys(read_toml(path)))
             for node_id in self._ids
             if (path := self._get_path(node_id)).exists()
         }
@@ -100,11 +100,11 @@ class EnrolledNodes:
         that is retired may still run, so it keeps its keys too. A node whose own file may have further keys is in no
         group, and so gets only those that have changed. Links above `MAX_LINK_BYTES` are in no group either.
         """
-        nodes, default_keys, grouped = dict(previous.nodes), dict(previous.default_keys), previous.index_node_groups()
-        partial = previous.index_node_groups(is_partial=True)
+        nodes = {node_id: kept for node_id, keys in previous.nodes.items() if (kept := remove_obsolete_keys(keys))}
+        default_keys, grouped = dict(previous.default_keys), previous.index_node_groups()
         for node_id, table in self.tables.items():
             baseline, tag = self.baselines[node_id], compute_node_tag(node_id)
-            published_keys = {*nodes.get(node_id, ()), *partial.get(tag, ())}
+            published_keys = set(nodes.get(node_id, ()))
             earlier_keys = {*published_keys, *baseline.get(CHANGED_KEYS, ())}
             earlier_defaults = default_keys.pop(node_id, {})
             if tag not in grouped and (defaults := _select_defaults(baseline, published_keys, earlier_defaults)):

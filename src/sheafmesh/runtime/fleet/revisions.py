@@ -18,7 +18,7 @@ FIXED_FLEET_KEYS = ("name", "authority_key", "epoch_unix_seconds", "round_second
 # These differ between all nodes, so a large fleet's manifest has room only for their changes.
 LINK_KEYS = ("listen_address", "peers", "candidates")
 GROUPED_KEYS = (
-    *("sensors", "tasks", "beam_count", "adapters", "settings", "uplink_kbps", "is_fleet_large"),
+    *("sensors", "tasks", "beam_count", "adapters", "settings", "uplink_kbps"),
     *("is_mobile", "max_candidate_links", "max_guest_links", "shared_antenna_peer_ids"),
 )
 # The other keys of `node.toml` describe the node's host.
@@ -48,10 +48,10 @@ def list_node_keys(manifest: FleetManifest, node_ids: Iterable[str]) -> dict[str
 
     A node that was enrolled after the manifest is in none of its groups, and keeps its own keys.
     """
-    grouped, partial, tables = manifest.index_node_groups(), manifest.index_node_groups(is_partial=True), {}
+    grouped, tables = manifest.index_node_groups(), {}
     for node_id in node_ids:
         tag = compute_node_tag(node_id)
-        table = dict.fromkeys(GROUPED_KEYS) | grouped[tag] if tag in grouped else partial.get(tag, {})
+        table = dict.fromkeys(GROUPED_KEYS) | grouped[tag] if tag in grouped else {}
         table = table | manifest.nodes.get(node_id, {})
         if node_id in manifest.stable_keys and node_id not in manifest.canary_ids:
             table |= manifest.stable_keys[node_id]

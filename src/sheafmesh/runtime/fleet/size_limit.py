@@ -5,7 +5,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from sheafmesh.control.manifest import FleetManifest, compute_node_tag, group_node_keys
+from sheafmesh.control.manifest import FleetManifest, compute_node_tag
 from sheafmesh.runtime.fleet.baselines import NodeTables
 from sheafmesh.runtime.fleet.merging import is_equal
 from sheafmesh.runtime.fleet.revisions import GROUPED_KEYS
@@ -16,15 +16,11 @@ _logger = logging.getLogger(__name__)
 def shrink_manifest(manifest: FleetManifest, previous: FleetManifest, baselines: NodeTables) -> FleetManifest:
     """Return `manifest`, which follows `previous`, within the size limit if that is possible.
 
-    First `is_fleet_large` moves to `partial_groups`. The most frequent redundant keys go next, then the link removals
-    of earlier manifests, and then its own.
+    The most frequent redundant keys go first, then the link removals of earlier manifests, and then its own.
     """
     if not manifest.is_oversized():
         return manifest
     warnings = []
-    if (grouped := _group_large_fleet_keys(manifest)) != manifest:
-        manifest = grouped
-        warnings.append("the manifest has no room for is_fleet_large under the nodes' ids, so release 0.5.0 ignores it")
     ids_by_key = _index_redundant_keys(manifest, previous, baselines)
     for (key, consequence), node_ids in sorted(ids_by_key.items(), key=lambda item: -len(item[1])):
         if not manifest.is_oversized():
@@ -48,18 +44,6 @@ def shrink_manifest(manifest: FleetManifest, previous: FleetManifest, baselines:
     for warning in () if manifest.is_oversized() else warnings:
         _logger.warning(warning)
     return manifest
-
-
-def _group_large_fleet_keys(manifest: FleetManifest) -> FleetManifest:
-    """`enroll` adds `is_fleet_large` to all nodes of an earlier release, which are in no group."""
-    grouped, partial, nodes = manifest.index_node_groups(), manifest.index_node_groups(is_partial=True), {}
-    for node_id, keys in manifest.nodes.items():
-        if "is_fleet_large" in keys and (tag := compute_node_tag(node_id)) not in grouped:
-            keys = dict(keys)
-            partial[tag] = {"is_fleet_large": keys.pop("is_fleet_large")}
-        if keys:
-            nodes[node_id] = keys
-    return replace(manifest, nodes=nodes, partial_groups=group_node_keys(partial))
 
 
 def _index_redundant_keys(

@@ -16,7 +16,7 @@ from sheafmesh.sync.log.entry_size import choose_factor_bytes, compute_max_facto
 from sheafmesh.sync.log.handover import choose_successor
 from sheafmesh.sync.log.ledger import LOG_NONCE_COUNT, Credit, Ledger
 from sheafmesh.sync.log.messages import SubtreeStatistics
-from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, FLOOD
+from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES
 from sheafmesh.sync.log.retraining import advance_branch
 from sheafmesh.sync.log.return_times import ReturnTimes
 from sheafmesh.sync.log.schedule import choose_timing
@@ -46,12 +46,10 @@ class EntryBuilder:
         modality_budget_bytes: float,
         pretrained_fraction: float,
         get_terms: Callable[[], tuple[Term, ...]] = tuple,
-        is_fleet_large: bool = False,
         max_stale_rounds: int = CATCH_UP.congested_interval,
     ) -> None:
         self._congested_interval = min(CATCH_UP.congested_interval, max_stale_rounds)
         self._max_stale_rounds = max_stale_rounds
-        self._is_fleet_large = is_fleet_large
         self._get_terms = get_terms
         self._pretrained_fraction = pretrained_fraction
         self.lead_entry_count = 0
@@ -108,8 +106,6 @@ class EntryBuilder:
             factor = build_entry_factor(self._store.codec, total.values, weight, basis, plan, self._pretrained_fraction)
         term_start_index = index if is_new_term else parent.term_start_index
         mean_holder_count = parent.mean_holder_count if is_new_term else _update_holder_count(parent, statistics)
-        if head is GENESIS and self._is_fleet_large:
-            mean_holder_count = FLOOD.large_fleet_holder_count
         cohort, timing = self._plan_step(parent, statistics, weight, is_election, time)
         origin = self._choose_origin(head, time)
         term_nonce = self._generator.getrandbits(32) if is_new_term else parent.term_nonce
@@ -119,9 +115,7 @@ class EntryBuilder:
         is_next_entry_awaited = is_new_term or successor is not None or (statistics.needs_snapshot and not is_snapshot)
         skips_rounds = is_hub_congested(parent, statistics) and not is_next_entry_awaited
         punctual_weight = total.weight - total.late_weight if total else parent.timing.cohort_weight
-        factor_bytes = choose_factor_bytes(
-            parent, progress, statistics, punctual_weight, self._max_factor_bytes, self._is_fleet_large
-        )
+        factor_bytes = choose_factor_bytes(parent, progress, statistics, punctual_weight, self._max_factor_bytes)
         progress = plan_folding(self._store.codec, parent.progress, progress, factor_bytes, self._pretrained_fraction)
         fields = EntryFields(
             index=index,

@@ -23,7 +23,6 @@ class Election:
     ) -> None:
         self.label_count = 0
         self._link_count = len(config.peers)
-        self._max_priority = ELECTION.max_large_fleet_priority if config.is_fleet_large else ELECTION.max_priority
         self._due_time = inf
         self._max_jitter = self._random_priority = 0.0
         self._awaited_position: FloodPosition | None = None
@@ -41,7 +40,7 @@ class Election:
         """
         position = self._awaited_position
         priority = 2 * log1p(self.label_count * self._link_count) + self._random_priority
-        jitter = self._max_jitter * max(0.0, 1 - priority / self._max_priority)
+        jitter = self._max_jitter * max(0.0, 1 - priority / ELECTION.max_priority)
         return self._due_time + jitter + (self._timeout.get_remaining_rounds(position) if position else 0.0)
 
     def record_election(self, time: float) -> None:

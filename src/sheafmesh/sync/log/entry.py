@@ -13,7 +13,7 @@ import msgspec
 from sheafmesh.sync.cohort import CohortRule
 from sheafmesh.sync.log.ledger import Ledger
 from sheafmesh.sync.log.order import HeadSummary
-from sheafmesh.sync.log.parameters import ACTIVATION, CATCH_UP, ELECTION, FLOOD
+from sheafmesh.sync.log.parameters import ACTIVATION, CATCH_UP, ELECTION
 from sheafmesh.sync.progress import Progress
 
 HASH_BYTES = 8
@@ -145,10 +145,6 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True, di
     def is_slow(self) -> bool:
         """Whether the members' sums need more than a round, so that time limits the steps and not the budget."""
         return self.timing.slot > FRACTION_UNITS
-
-    @property
-    def is_large_fleet(self) -> bool:
-        return self.mean_holder_count >= FLOOD.large_fleet_holder_count
 
     @property
     def is_broadcast(self) -> bool:

@@ -4,10 +4,13 @@ Both follow from what relays observe on their own links. No count of waiting hol
 next, so a catch-up slows the log only if a single relay feeds a large part of the fleet.
 """
 
+from math import inf
+
 from sheafmesh.config import FleetDefinition
-from sheafmesh.sync.log.entry import EntryFields
+from sheafmesh.sync.log.entry import FRACTION_UNITS, EntryFields
 from sheafmesh.sync.log.messages import SubtreeStatistics
-from sheafmesh.sync.log.parameters import ENTRIES, FLOOD
+from sheafmesh.sync.log.parameters import ENTRIES
+from sheafmesh.sync.log.return_times import ReturnTimes
 from sheafmesh.sync.plan import PARAMETERS as PLAN
 from sheafmesh.sync.progress import Progress
 
@@ -35,9 +38,8 @@ def choose_factor_bytes(
     statistics: SubtreeStatistics,
     punctual_weight: int,
     max_bytes: float,
-    is_fleet_large: bool,
 ) -> float:
-    """Increase the size gradually, and decrease it in proportion to the late sums and the overloaded links.
+    """Increase the size gradually, and decrease it for late sums, slow paths and overloaded links.
 
     The result can be below the codec's least size. It is while a hub is congested, and starts again after that.
     """
@@ -47,16 +49,21 @@ def choose_factor_bytes(
     factor_bytes = _grow_factor_bytes(parent, progress, statistics.overloaded_count > 0, max_bytes)
     cohort_weight = parent.timing.cohort_weight
     punctual_fraction = min(1.0, punctual_weight / cohort_weight) if cohort_weight else 1.0
-    # Smaller entries do not mend failing links, so only a relay's budget takes them below `reduced_bytes`.
+    timely_bytes = min(factor_bytes * punctual_fraction, _compute_path_limit_bytes(parent, statistics.return_times))
+    # Below this, a step loses more than its speed gains, so only a relay's capacity takes the size further down.
     reduced_bytes = min(factor_bytes, ENTRIES.reduced_factor_fraction * max_bytes)
-    factor_bytes = max(reduced_bytes, factor_bytes * punctual_fraction)
-    if holder_count >= FLOOD.large_fleet_holder_count or (is_fleet_large and parent.origin):
-        factor_bytes = reduced_bytes
-        if parent.origin:  # The floods of the first election overload relays, whatever the size.
-            return factor_bytes
+    factor_bytes = max(reduced_bytes, timely_bytes)
     if statistics.max_factor_bytes is not None:
         return min(factor_bytes, statistics.max_factor_bytes)
     return factor_bytes * (1 - ENTRIES.overload_gain * min(1.0, statistics.overloaded_count / holder_count))
+
+
+def _compute_path_limit_bytes(parent: EntryFields, return_times: ReturnTimes) -> float:
+    """Return the size at which a step fits in its round. A path's delay grows almost in proportion to the size."""
+    if not (return_times.delay_sum and return_times.total_value):
+        return inf
+    mean_delay_rounds = return_times.delay_sum / return_times.total_value / FRACTION_UNITS
+    return parent.next_factor_bytes * ENTRIES.max_path_delay_rounds / mean_delay_rounds
 
 
 def _grow_factor_bytes(parent: EntryFields, progress: Progress, is_overloaded: bool, max_bytes: float) -> float:

@@ -133,6 +133,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
     is_serving_early: bool = False  # A holder serves a snapshot that will not be active soon.
     cohort: CohortSummary = CohortSummary()
     return_times: ReturnTimes = ReturnTimes()
+    flapping_count: Count = 0  # Of the holders behind flapping links.
 
     def merge(self, other: "SubtreeStatistics") -> "SubtreeStatistics":
         """Return the statistics of both subtrees."""
@@ -148,6 +149,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
             self.is_serving_early or other.is_serving_early,
             self.cohort.merge(other.cohort),
             self.return_times.merge(other.return_times),
+            self.flapping_count + other.flapping_count,
         )
 
 

@@ -15,7 +15,6 @@ class FloodParameters:
     max_head_age_at_arrival_rounds: int = 2
     message_lifetime_rounds: float = 0.4
     max_neighbor_count: int = 256
-    large_fleet_holder_count: int = 100
 
     # What optional traffic leaves free, for sums and for the children that have no other source.
     reserve_fraction: float = 0.1
@@ -200,12 +199,9 @@ class ElectionParameters:
     backup_timeout_rounds: float = 3.0
     failover_timeout_rounds: float = 1.1
     failover_jitter_rounds: float = 0.35
-    # The logarithm of a holder's odds at which it has no jitter, as with about 3,000 labels and 6 links.
-    max_priority: float = 20.0
-    # A large fleet has hundreds of such holders, whose simultaneous broadcasts would use up the budget.
-    max_large_fleet_priority: float = 28.0
-    # In a large fleet, a log with fewer holders appends its second entry a whole round after its first.
-    min_new_log_holder_count: int = 25
+    # The logarithm of a holder's odds at which it has no jitter. A city has hundreds of holders with 3,000 labels and
+    # 6 links, or odds of 20, whose simultaneous broadcasts would use up the budget.
+    max_priority: float = 28.0
     # A holder whose partition timeout has grown to this is behind a flapping link, and uses no shorter one.
     flapping_timeout_rounds: float = 8.0
 
@@ -246,7 +242,15 @@ class EntryParameters:
     factor_overhead_bytes: int = 465
     initial_factor_fraction: float = 0.75
     increase_fraction: float = 0.06
-    reduced_factor_fraction: float = 0.5  # The least for late sums, and the most in a large fleet.
+    reduced_factor_fraction: float = 0.5  # The least for late sums and slow paths.
+    # At this mean path delay of the holders, the slot is about 0.8 round.
+    max_path_delay_rounds: float = 0.2
+    # A holder with more outages than this is behind flapping links. Each one's weight halves in that many rounds.
+    flapping_outage_count: float = 2.0
+    outage_half_life_rounds: float = 48.0
+    # Between these fractions of such holders, the limit falls from the greatest factor to that fraction of it.
+    flapping_fraction_range: tuple[float, float] = (0.15, 0.4)
+    flapping_factor_fraction: float = 0.25
     # Most accuracy is gained in this many steps from the start of the rate schedule.
     early_step_count: int = 24
     # A log yields to a congested relay whose waiting neighbours are this fraction of the holders, or early on that.

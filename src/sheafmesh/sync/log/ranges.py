@@ -75,6 +75,7 @@ def find_survey_violation(statistics: SubtreeStatistics) -> str | None:
         *(("remaining_count", item.deletion.remaining_count, _MAX_HOLDER_LABEL_COUNT) for item in labels.reports),
         ("digest count", sum(count for _, count in tally.digests.counts), tally.digests.voter_count),
         ("voter_count", max(tally.digests.voter_count, tally.votes.voter_count, tally.size_count), holder_count),
+        ("flapping_count", statistics.flapping_count, holder_count),
         ("cohort.holder_count", statistics.cohort.holder_count, holder_count),
         ("cohort weight", sum(task.weight_sum for task in statistics.cohort.tasks), max_cohort_weight),
         ("total_value", statistics.return_times.total_value, 2**MAX_LEVEL * holder_count),

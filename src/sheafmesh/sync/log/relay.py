@@ -12,6 +12,8 @@ from sheafmesh.sync.log.deletions import Deletion
 from sheafmesh.sync.log.download import Downloader
 from sheafmesh.sync.log.echo import Echo
 from sheafmesh.sync.log.entry import Entry, Kind, get_hash_key
+from sheafmesh.sync.log.entry_size import compute_max_factor_bytes, compute_modality_budget_bytes
+from sheafmesh.sync.log.flapping import OutageCounter
 from sheafmesh.sync.log.flood import Flood
 from sheafmesh.sync.log.inspection import Inspector
 from sheafmesh.sync.log.messages import (
@@ -100,6 +102,8 @@ class Relay:
         self._prefetcher = SnapshotPrefetcher(modality, self.downloader, snapshots)
         self.rivals = Rivals(self.state, channel, self.store)
         self._uploader = uploader
+        self._outages = OutageCounter()
+        self._greatest_factor_bytes = compute_max_factor_bytes(compute_modality_budget_bytes(fleet))
         self.quarantine = Quarantine(context.config.id, sensor, channel.port)
         self.inspector = Inspector(modality, channel, self.store, self.accumulator, self.quarantine)
         self.revert_orders = RevertOrders(fleet.authority_key, self.state, channel)
@@ -198,8 +202,9 @@ class Relay:
         statistics = SubtreeStatistics(
             needs_snapshot=self.downloader.is_snapshot_needed(time),
             overloaded_count=self._uploader.count_overloaded_peers(time),
-            max_factor_bytes=self._uploader.compute_max_factor_bytes(time),
+            max_factor_bytes=self._uploader.compute_max_factor_bytes(self._greatest_factor_bytes, time),
             waiting_count=self._uploader.update_congestion(time),
+            flapping_count=int(self.state.is_holder and self._outages.is_flapping(time)),
         )
         return self._participant.extend_statistics(statistics, time)
 
@@ -255,6 +260,7 @@ class Relay:
         is_greater = self.store.order.is_preferred(entry.summary, self.state.position.head.summary)
         if is_greater and (position := self.flood.create_position(entry, peer_id, time)):
             self.flood.timeout.record_arrival(position)
+            self._outages.record_head(entry, time)
             self.state.set_flood_position(position)
             self.start_flood(time)
         else:
@@ -268,6 +274,7 @@ class Relay:
         key = chunk.key
         if key[0] is Kind.SUM:
             self.echo.receive_chunk(peer_id, chunk, time)
+            self._uploader.flapping.record_survey(self.echo.surveys.flapping_count, time)
             return
         if key[0] is Kind.HEADER and self.state.role is not Role.RELAY:
             raise ValueError(f"a holder got the header of entry {key[2]}, which only relays request")

@@ -41,7 +41,6 @@ class Sequencer:
             compute_modality_budget_bytes(config.fleet),
             pretrained_fraction,
             lambda: follower.chain.terms,
-            config.is_fleet_large,
             config.fleet.max_stale_rounds,
         )
 
@@ -85,24 +84,12 @@ class Sequencer:
             backup_time = relay.state.position.timeout_start_time + ELECTION.backup_timeout_rounds
             if time < backup_time and not relay.state.is_collecting and relay.flood.is_head_extended():
                 self.election.schedule_at(backup_time, 1.0)
-            elif self._is_new_log_isolated(time):
-                self.election.schedule_at(relay.state.position.arrival_time + 1)
             elif relay.state.is_collecting or not self._remaining_poll_count:
                 self._append_entry(time)
             else:
                 self._remaining_poll_count -= 1
                 relay.downloader.poll_peers(relay.state.position.upstream)
                 self.election.schedule_at(time + relay.channel.compute_timeout(1))
-
-    def _is_new_log_isolated(self, time: float) -> bool:
-        """Return whether few of a large fleet's holders follow this node's first entry, which is at most a round old.
-
-        An older log has probably not arrived yet. A second entry would outrank its first, and flood the surroundings.
-        """
-        position, head = self._relay.state.position, self._relay.state.position.head
-        is_small = self._relay.echo.surveys.holder_count < ELECTION.min_new_log_holder_count
-        is_new = head.index == 1 and head.fields.is_large_fleet and time < position.arrival_time + 1
-        return is_new and is_small and self._relay.state.is_collecting
 
     def _update_outage(self, statistics: SubtreeStatistics, total: Part | None) -> bool:
         """Return whether most of the holders' weight is missing, for too short a time to have elected a sequencer.

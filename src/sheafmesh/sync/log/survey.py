@@ -37,6 +37,11 @@ class SurveyBuffer:
     def __bool__(self) -> bool:
         return bool(self._surveys)
 
+    @property
+    def flapping_count(self) -> int:
+        """The most holders behind flapping links in one survey."""
+        return max((survey.flapping_count for survey in self._surveys.values()), default=0)
+
     def set_head(self, head: Entry) -> None:
         """Drop the surveys that are too old for `head`, or for another branch."""
         self._head = head

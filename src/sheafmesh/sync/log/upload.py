@@ -17,6 +17,7 @@ from sheafmesh.sync.bound import BRANCH_HELLO_BYTES, SPARE_BUDGET_SHARE
 from sheafmesh.sync.log.blob import Blob, get_first_index
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry, Kind, ObjectKey
+from sheafmesh.sync.log.flapping import FlappingEstimate
 from sheafmesh.sync.log.messages import CHUNK_BYTES, Announcement, Chunk, Request, expand_spans
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, FLOOD, SUMS
 from sheafmesh.sync.log.state import FloodPosition
@@ -114,6 +115,7 @@ class Uploader:
         self.uploads: dict[int, dict[str, Upload]] = {}
         self._positions: dict[int, tuple[FloodPosition, FloodPosition]] = {}  # The last two, by modality.
         self.list_snapshot_backlogs: Callable[[], Iterable[Backlog]] = tuple
+        self.flapping = FlappingEstimate()
         self.timer = inf
         self._channel = channel
         self._max_backlog_bytes = max(max_backlog_bytes, CATCH_UP.min_congested_rounds * channel.budget_bytes)
@@ -162,8 +164,14 @@ class Uploader:
         is_sending = time < self._congestion_end_time and backlog_bytes > self._channel.reserved_bytes
         return len(backlogs) if is_sending or time < self._saturation_end_time else 0
 
-    def compute_max_factor_bytes(self, time: float) -> int | None:
-        """Return the factor size at which this node's entries and sums fit, or None if it needs no such limit."""
+    def compute_max_factor_bytes(self, greatest_bytes: float, time: float) -> int | None:
+        """Return the factor size that this node and the links below it carry, or None if it needs no such limit."""
+        size_fraction = self.flapping.compute_size_fraction(self._get_max_holder_count(), time)
+        flapping_bytes = max(1, int(size_fraction * greatest_bytes)) if size_fraction < 1 else None
+        return min(filter(None, (flapping_bytes, self._compute_budget_limit_bytes(time))), default=None)
+
+    def _compute_budget_limit_bytes(self, time: float) -> int | None:
+        """Return the factor size at which this node's entries and sums fit, if that must limit the log."""
         channel = self._channel
         round_bytes = min(channel.budget_bytes, channel.uplink_bytes_per_round)
         if round_bytes == channel.budget_bytes and time > self._limit_end_time and not self._is_hub():
@@ -215,7 +223,10 @@ class Uploader:
 
     def _are_many_holders(self, peer_count: int) -> bool:
         """Return whether `peer_count` neighbours are so large a part of the fleet that its entries must suit them."""
-        return peer_count > ENTRIES.waiting_fraction * max(map(self._get_holder_count, self.uploads))
+        return peer_count > ENTRIES.waiting_fraction * self._get_max_holder_count()
+
+    def _get_max_holder_count(self) -> int:
+        return max(map(self._get_holder_count, self.uploads))
 
     def _get_holder_count(self, modality: int) -> int:
         return self._positions[modality][-1].head.fields.mean_holder_count if modality in self._positions else 0

@@ -1,8 +1,9 @@
 """The sending side of a transfer: the neighbours' open requests, and the order in which their chunks leave.
 
 A request replaces the neighbour's previous one and stays open, so a chunk is sent as soon as it is here. It carries
-credit for a few chunks, which bounds what a link that has failed can waste. Chunks of an admitted head go first. All
-others are *backlog*, of which each chunk is sent once before any is sent twice, since neighbours pass it on.
+credit for a few chunks, which bounds what a link that has failed can waste. Chunks of an admitted head go first, and so
+do those of a head that is still arriving, if its request needs no admission. All others are *backlog*, of which each
+chunk is sent once before any is sent twice, since neighbours pass it on.
 """
 
 from collections import Counter, deque
@@ -98,7 +99,8 @@ class Upload:
             if (blob := self.store.get_blob(key)) is None:
                 continue
             if mask := mask & blob.mask:
-                if key == self.admitted_key or key[0] is Kind.HEADER:
+                is_streamed = self.request.is_essential and not blob.is_complete and key in self.standing_keys
+                if key == self.admitted_key or key[0] is Kind.HEADER or is_streamed:
                     return 0, key, blob, get_first_index(mask)
                 unsent_mask = mask & ~blob.sent_mask
                 choice = (1 if unsent_mask else 2, key, blob, get_first_index(unsent_mask or mask))

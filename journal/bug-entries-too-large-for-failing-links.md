@@ -1,9 +1,10 @@
 # Entries no longer shrink behind failing links
 
-- State: open; a regression since 0.5.1
+- State: fixed
 - Rank: 3
 - Promises: the fourth
 - Found by: [the measurements of scheduled activation](scheduled-activation.md#results)
+- Tests: `tests/sync/log/test_flapping.py`
 
 ## How it showed
 
@@ -14,6 +15,6 @@ With training, the far side still lacked a snapshot 74 rounds after the heal. Th
 
 The holders' mean lag used to shrink the entries, and was [deleted](local-heals.md) since it spread a local fault over the fleet. The cohort landed in between, and the two changes were not separated.
 
-## What a fix needs
+## Fix
 
-A relay could report a size limit for its link's measured capacity, as it does for a slow uplink.
+Holders count their outages, and the relays above many such holders [limit the size](entry-size.md#failing-links).

@@ -4,7 +4,7 @@
 - Rank: 3
 - Scripts: `large_upgraded_fleet_cannot_publish`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/control/test_node_keys.py::test_is_fleet_large_of_an_upgraded_fleet_needs_no_ids_in_a_manifest_at_its_limit`
+- Tests: `tests/control/test_node_keys.py::test_files_and_manifests_with_the_obsolete_is_fleet_large_still_open`
 
 ## How it showed
 
@@ -16,7 +16,7 @@ A node of an earlier release is in no group, since a group replaces all of its k
 
 ## Fix
 
-A manifest that is too large has that key in `partial_groups`, which name a node by 6 bytes and replace no other key.
+A manifest that is too large has that key in `partial_groups`, which name a node by 6 bytes and replace no other key. Release 0.6.0 [deleted the key](entry-size.md), and `partial_groups` with it.
 
 ## Cost
 

@@ -13,7 +13,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | `label-stream` by round 30; `district` and the real datasets no lower | In lockstep, `label-stream` and `district` gain 1.6 to 2 points. The recordings change by -0.7 to +3.0 points of top-1, on two or three seeds each. Rounds to the target were not measured | Not judged. |
 | At 12,000 nodes and 5M, about 20 steps by round 30 count most of their cohort | 13 to 17 steps, with a median of 107 to 157 contributors; the engine without training, one seed ([quorum](quorum-steps.md#at-full-size)) | Missed: a step takes 18 to 25 s. |
 | No contribution counts twice | A model-based test of the real sender and receiver passes, and finds three planted bugs ([quorum](quorum-steps.md#evidence-that-no-contribution-counts-twice)) | Met. |
-| One rule for every fleet size | The horizon, the rotation, `is_fleet_large` and the limit from 100 holders on are deleted ([entry size](entry-size.md)) | Met. A city's entries still have half of the greatest size. |
+| One rule for every fleet size | The horizon, the rotation, `is_fleet_large` and the limit from 100 holders on are deleted ([entry size](entry-size.md)) | Met. |
 | The testbed holds 100 nodes of 5M on 8 cores and 32 GiB | Its scorers take 0.16 core and 0.75 GB, and are exact. The nodes take 20 GB, and 6 to 9 busy cores; real processes, 32 rounds, one seed ([density](testbed-density.md)) | Met for the testbed and the memory. Missed for the nodes' CPU: use 75 nodes a host. |
 | The 5M references, once for each seed | `sheafmesh references`; about 20 minutes on 32 cores by its parts' timings | Not run at full size. |
 | A daily city in ten minutes on 32 cores | About 8 minutes, and 2,000 core-seconds of references, projected from a quarter of `city-2000-streams` | Not timed. |

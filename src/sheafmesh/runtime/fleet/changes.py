@@ -7,6 +7,7 @@ from functools import cache
 from pathlib import Path
 
 from sheafmesh.config import FleetDefinition, NodeConfig, convert_table, load_fleet_definition, read_toml
+from sheafmesh.config.loading import remove_obsolete_keys
 
 _LINK_FIELDS = ("epoch_unix_seconds", "round_seconds")
 _OTHER_FLEET_FIELDS = ("budget_bytes", "file_budget_bytes", "max_stale_rounds", "disagreement_threshold", "settings")
@@ -26,9 +27,8 @@ def describe_changes(nodes_directory: Path, configs: Sequence[NodeConfig]) -> di
             old_fleet = load_fleet_definition(fleet_path)
             fleets[content] = old_fleet, find_replaced_sensors(old_fleet, config.fleet)
         required_values = {"id": config.id, "sensors": config.sensors, "tasks": config.tasks}
-        old = convert_table(
-            required_values | read_toml(node_path) | {"fleet": fleets[content][0]}, NodeConfig, node_path
-        )
+        old_table = required_values | remove_obsolete_keys(read_toml(node_path)) | {"fleet": fleets[content][0]}
+        old = convert_table(old_table, NodeConfig, node_path)
         for description in _describe_node_changes(old, config, fleets[content][1]):
             changes[description].append(config.id)
     return changes

@@ -49,10 +49,12 @@ def choose_factor_bytes(
     factor_bytes = _grow_factor_bytes(parent, progress, statistics.overloaded_count > 0, max_bytes)
     cohort_weight = parent.timing.cohort_weight
     punctual_fraction = min(1.0, punctual_weight / cohort_weight) if cohort_weight else 1.0
-    timely_bytes = min(factor_bytes * punctual_fraction, _compute_path_limit_bytes(parent, statistics.return_times))
-    # Below this, a step loses more than its speed gains, so only a relay's capacity takes the size further down.
-    reduced_bytes = min(factor_bytes, ENTRIES.reduced_factor_fraction * max_bytes)
-    factor_bytes = max(reduced_bytes, timely_bytes)
+    # Smaller entries do not mend failing links, so late sums alone never take them below `reduced_bytes`.
+    reduced_bytes = ENTRIES.reduced_factor_fraction * max_bytes
+    punctual_bytes = max(reduced_bytes, factor_bytes * punctual_fraction)
+    least_path_bytes = min(reduced_bytes, ENTRIES.latency_bound_factor_bytes)
+    path_bytes = max(least_path_bytes, _compute_path_limit_bytes(parent, statistics.return_times))
+    factor_bytes = min(factor_bytes, punctual_bytes, path_bytes)
     if statistics.max_factor_bytes is not None:
         return min(factor_bytes, statistics.max_factor_bytes)
     return factor_bytes * (1 - ENTRIES.overload_gain * min(1.0, statistics.overloaded_count / holder_count))

@@ -91,11 +91,10 @@ class Flood:
         return peer_ids
 
     def is_head_extended(self) -> bool:
-        """Return whether a neighbour has announced a later entry of the head's term, so its sequencer was alive."""
+        """Return whether a neighbour has announced a later, unexpired entry of the head's term."""
         head = self._state.position.head
-        return any(
-            item.term_id == head.term_id and item.entry_index > head.index for item in self.announcements.values()
-        )
+        announcements = (item for item in self.announcements.values() if item.key != self._expired_key)
+        return any(item.term_id == head.term_id and item.entry_index > head.index for item in announcements)
 
     def list_announcers(self, key: ObjectKey) -> list[str]:
         """Return the neighbours whose head is the entry with this key."""

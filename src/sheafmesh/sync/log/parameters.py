@@ -242,9 +242,11 @@ class EntryParameters:
     factor_overhead_bytes: int = 465
     initial_factor_fraction: float = 0.75
     increase_fraction: float = 0.06
-    reduced_factor_fraction: float = 0.5  # The least for late sums and slow paths.
-    # At this mean path delay of the holders, the slot is about 0.8 round.
-    max_path_delay_rounds: float = 0.2
+    reduced_factor_fraction: float = 0.5  # The least for late sums.
+    # At this mean path delay of the holders, the slot is about a round.
+    max_path_delay_rounds: float = 0.27
+    # Below this size a hop takes mostly its latency, so a step loses more than its speed gains.
+    latency_bound_factor_bytes: int = 2450
     # A holder with more outages than this is behind flapping links. Each one's weight halves in that many rounds.
     flapping_outage_count: float = 2.0
     outage_half_life_rounds: float = 48.0

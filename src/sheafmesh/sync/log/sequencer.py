@@ -73,8 +73,8 @@ class Sequencer:
             self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
         self._remaining_poll_count = FLOOD.election_poll_count if state.position.upstream else 0
         self.election.schedule_for_position(state.position, state.role is Role.SEQUENCER)
-        if not state.position.is_flooded:
-            self.election.schedule_at(time, 1.0)
+        if not state.position.is_flooded:  # Without a live link, no other election can collide with this one.
+            self.election.schedule_at(time, 1.0 if self._relay.channel.port.get_live_peers() else 0.0)
         self._is_step_timed = state.position.is_flooded
 
     def append_if_due(self, time: float) -> None:

@@ -132,6 +132,11 @@ class CohortRule(msgspec.Struct, array_like=True, frozen=True):
     holder_count: _Count = 0
 
     @property
+    def is_cohort_sampled(self) -> bool:
+        """Whether the log has more holders than `member_count`, so that no step needs a particular one."""
+        return self.holder_count > PARAMETERS.member_count
+
+    @property
     def is_cohort_full(self) -> bool:
         """Whether more holders could contribute than `member_count`."""
         return any(self.threshold_codes)

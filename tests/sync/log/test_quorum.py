@@ -7,7 +7,9 @@ import pytest
 
 from sheafmesh.sync import cohort
 from sheafmesh.sync.log import builder
+from sheafmesh.sync.log.contributor import Contributor
 from sheafmesh.sync.log.entry import EntryFields, StepTiming
+from sheafmesh.sync.log.parameters import ENTRIES
 from sheafmesh.sync.log.return_times import ReturnTimes
 from sheafmesh.sync.log.schedule import choose_timing, compute_append_time
 from sheafmesh.sync.log.sums import Accumulator
@@ -112,6 +114,55 @@ def test_threshold_bounds_the_cohort_and_every_holder_takes_its_turn(monkeypatch
     assert 8 <= sum(counts) / len(counts) <= 12
     assert max(counts) <= 20
     assert len({status.sequencer for status in get_encoder_statuses(simulation).values()}) == 1
+
+
+@pytest.fixture
+def contributions(monkeypatch):
+    """The index of each contribution's entry, and its holder's distance from the sequencer."""
+    results, contribute_update = [], Contributor._contribute_update
+
+    def record_contribution(contributor, base, update, snr, position):
+        results.append((base.index, position.depth))
+        contribute_update(contributor, base, update, snr, position)
+
+    monkeypatch.setattr(Contributor, "_contribute_update", record_contribution)
+    return results
+
+
+def test_young_log_samples_the_near_holders_and_an_older_one_reaches_the_far_ones(monkeypatch, steps, contributions):
+    monkeypatch.setattr(cohort, "PARAMETERS", dataclasses.replace(cohort.PARAMETERS, member_count=8))
+    monkeypatch.setattr(builder, "ENTRIES", dataclasses.replace(ENTRIES, early_step_count=18))
+    run_round(create_deep_line(node_count=36), 42)
+
+    young = [step for step in steps if 8 <= step[0].progress.step_count < 18]
+    old = [step for step in steps if step[0].progress.step_count > 19]
+    young_depths, old_depths = (
+        [depth for index, depth in contributions if group[0][0].index <= index < group[-1][0].index]
+        for group in (young, old)
+    )
+    assert max(compute_step_rounds(young)) < 1.5 < min(compute_step_rounds(old))
+    assert max(young_depths) + 4 <= max(old_depths)
+    # No holder spends its budget on a sum that misses the step, and the near ones fill the cohort.
+    assert len(young_depths) == sum(fields.contributor_count for fields, _ in young[1:]) > 6 * (len(young) - 1)
+
+
+def test_sampled_cohort_waits_for_a_stalled_trunk_and_drops_a_sum_that_misses_its_step(monkeypatch, steps):
+    monkeypatch.setattr(cohort, "PARAMETERS", dataclasses.replace(cohort.PARAMETERS, member_count=10))
+    simulation = create_line(["camera"] * 12)
+    run_round(simulation, 8)
+    index = simulation.deployment.city.index_by_id[steps[-1][0].sequencer]
+    for start_time, end_time in ((9.2, 10.1), (14.2, 16.4)):
+        simulation.run_until(start_time)
+        simulation.blocked_links |= {(index - 1, index), (index + 1, index)}
+        simulation.run_until(end_time)
+        simulation.blocked_links.clear()
+    run_round(simulation, 19)
+
+    own_steps = [step for step in steps if step[0].sequencer == simulation.hosts[index].id]
+    stalled = next(fields for fields, _ in own_steps if fields.round >= 10)
+    assert stalled.append_time > 10.1
+    assert stalled.contributor_count >= 6
+    assert all(fields.weight == punctual_weight for fields, punctual_weight in steps if fields.round >= 8)
 
 
 def test_evidence_of_long_steps_grows_as_fast_as_that_of_a_side_with_quick_steps(steps):

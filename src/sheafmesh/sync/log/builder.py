@@ -7,7 +7,6 @@ from math import ceil, floor
 import numpy as np
 from msgspec.structs import replace
 
-from sheafmesh.sync.cohort import PARAMETERS as COHORT
 from sheafmesh.sync.cohort import CohortRule, choose_rule, estimate_cohort
 from sheafmesh.sync.log.activation import schedule_activation
 from sheafmesh.sync.log.deletions import Deletion
@@ -161,9 +160,13 @@ class EntryBuilder:
         else:
             rule, return_times = choose_rule(statistics.cohort, parent.cohort), statistics.return_times
             cohort_weight = estimate_cohort(statistics.cohort, rule).weight
-            if rule.holder_count > COHORT.member_count:  # While labels arrive, more holders pass than a survey shows.
+            if rule.is_cohort_sampled:  # While labels arrive, more holders pass than a survey shows.
                 cohort_weight = max(cohort_weight, (weight + parent.weight) / 2)
-        return rule, choose_timing(parent.timing, return_times, cohort_weight, time, self._max_stale_rounds)
+        is_early = parent.progress.step_count < ENTRIES.early_step_count
+        timing = choose_timing(
+            parent.timing, return_times, cohort_weight, time, self._max_stale_rounds, rule.is_cohort_sampled, is_early
+        )
+        return rule, timing
 
     def _add_lead(self, ledger: Ledger, progress: Progress, label_count: int) -> Ledger:
         """Return `ledger` with the evidence that `lead_entry_count` further entries on `label_count` labels give."""

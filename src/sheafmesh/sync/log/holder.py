@@ -8,7 +8,6 @@ from math import inf
 from statistics import median_low
 
 from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
-from sheafmesh.sync import cohort
 from sheafmesh.sync.bound import compute_least_transfer_rounds
 from sheafmesh.sync.engine import EncoderStatus, Fault, SyncContext
 from sheafmesh.sync.exposure import ExposureLedger, ExposureTotal
@@ -83,10 +82,9 @@ class Holder(Participant):
         is_trained = self._state.is_at_head and time < self._labels_expiry_time
         labels = self._labels if is_trained else LabelSummary()
         membership = self._contributor.membership
-        membership.record_report(position.head, self._relay.echo.is_late(time))
-        usual_delay = median_low(self._arrival_delays or [0.0])
+        membership.record_report(self._relay.echo.estimate_survey_time(time))
+        return_rounds = self._estimate_return_rounds(median_low(self._arrival_delays or [0.0]))
         path_delay = self._relay.echo.router.path_delay
-        return_rounds = usual_delay + self._relay.channel.training_rounds + compute_return_rounds(path_delay)
         # The points of a holder that is catching up may be those of a lost branch.
         points = self._weights.points if self._state.is_at_head else ()
         points = tuple(point for point in points if self._follower.chain.has_ancestor(point.entry_id))
@@ -102,6 +100,10 @@ class Holder(Participant):
         )
         return statistics.merge(own_statistics)
 
+    def _estimate_return_rounds(self, arrival_delay: float) -> float:
+        way_up_rounds = compute_return_rounds(self._relay.echo.router.path_delay)
+        return arrival_delay + self._relay.channel.training_rounds + way_up_rounds
+
     def _score_as_successor(self, time: float) -> tuple[int, str] | None:
         relay, position = self._relay, self._state.position
         is_candidate = self._state.role is Role.FOLLOWER and is_successor_needed(position.head.fields)
@@ -113,7 +115,8 @@ class Holder(Participant):
         return (score, self._node_id) if score else None
 
     def handle_new_head(self, time: float) -> None:
-        self._contributor.membership.start_entry(self.head)
+        return_rounds = self._estimate_return_rounds(self._state.position.arrival_delay)
+        self._contributor.membership.start_entry(self.head, return_rounds)
         if self._state.position.is_flooded:
             if self._has_restarted and not self._arrival_delays and self.head.fields.extra_step_rounds:
                 self._contributor.skip_entry(self.head)  # The last process may have contributed to this long step.
@@ -168,7 +171,7 @@ class Holder(Participant):
         It always may if all holders are members, since the job may give this one its first labels or budget.
         """
         position, membership = self._state.position, self._contributor.membership
-        is_cohort_sampled = position.head.fields.cohort.holder_count > cohort.PARAMETERS.member_count
+        is_cohort_sampled = position.head.fields.cohort.is_cohort_sampled
         if not (self.last_update and (is_cohort_sampled or 0 < membership.compute_probability(position) < 1)):
             return True
         return self.is_contribution_pending() and membership.is_member(position)

@@ -148,6 +148,9 @@ class StepParameters:
     slot_quantile: float = 0.85
     slot_margin_rounds: float = 0.02
     min_slot_rounds: float = 0.15
+    # Early in the training, the slot of a sampled cohort is at most this, unless that covers less than this fraction.
+    early_slot_rounds: float = 1.0
+    early_slot_quantile: float = 0.2
     # A holder reports the median of this many entries' delays, so that an outage does not move the slot.
     delay_sample_count: int = 3
     # A step that fits in its round lets its last sums arrive this long before that ends.
@@ -159,6 +162,8 @@ class StepParameters:
     # of the missing fraction of the quorum.
     max_step_slot_ratio: float = 2.0
     wait_exponent: float = 1.0
+    # The least wait for a sampled cohort, whose weight the survey underestimates. Detours delay its trunks this much.
+    repair_rounds: float = 0.25
     # The failover after a sequencer's crash is later by as much as a step can take beyond a round.
     max_step_rounds: int = 3
     max_slot_fraction: float = 0.8

@@ -51,6 +51,11 @@ def compute_send_times(head: EntryFields, path_delay: int) -> SendTimes:
     return SendTimes(first_arrival_time - return_rounds, last_arrival_time - return_rounds)
 
 
+def compute_max_return_rounds(head: EntryFields) -> float:
+    """Return how long after the append of `head` a sum can arrive, and still count in a step that has its quorum."""
+    return max(head.timing.slot_rounds, head.earliest_next_time - head.append_time)
+
+
 def compute_append_time(head: EntryFields, arrived_weight: int) -> float:
     """Return when the entry after `head` is due, if members with `arrived_weight` have contributed to it.
 
@@ -60,7 +65,9 @@ def compute_append_time(head: EntryFields, arrived_weight: int) -> float:
     missing_fraction = max(0.0, 1 - arrived_weight / quorum_weight) if quorum_weight else 0.0
     slot_time = head.append_time + head.timing.slot_rounds
     wait_rounds = missing_fraction**STEP.wait_exponent * (head.timing.max_step_rounds - head.timing.slot_rounds)
-    return max(head.earliest_next_time, slot_time + wait_rounds)
+    if head.cohort.is_cohort_sampled:
+        wait_rounds = max(wait_rounds, STEP.repair_rounds)
+    return max(head.earliest_next_time, min(slot_time + wait_rounds, head.latest_next_time))
 
 
 def estimate_append_time(head: EntryFields) -> float:
@@ -69,17 +76,29 @@ def estimate_append_time(head: EntryFields) -> float:
 
 
 def choose_timing(
-    parent: StepTiming, return_times: ReturnTimes, cohort_weight: float, time: float, max_stale_rounds: int
+    parent: StepTiming,
+    return_times: ReturnTimes,
+    cohort_weight: float,
+    time: float,
+    max_stale_rounds: int,
+    is_cohort_sampled: bool = False,
+    is_early: bool = False,
 ) -> StepTiming:
-    """Return the timing of an entry that is appended at `time`. Its sums must not be stale when the step ends."""
+    """Return the timing of an entry that is appended at `time`. Its sums must not be stale when the step ends.
+
+    In a log that `is_early` in its training, a further step is worth more than the farthest holders of a sample.
+    """
     slot_rounds = return_times.compute_quantile(STEP.slot_quantile) + STEP.slot_margin_rounds
+    if is_cohort_sampled and is_early:
+        min_slot_rounds = return_times.compute_quantile(STEP.early_slot_quantile) + STEP.slot_margin_rounds
+        slot_rounds = min(slot_rounds, max(STEP.early_slot_rounds, min_slot_rounds))
     if not return_times.values:
         slot_rounds = parent.slot_rounds if cohort_weight else 0.0
     elif slot_rounds < parent.slot_rounds:  # A slot that is too early costs more than one that is too late.
         slot_rounds = (slot_rounds + parent.slot_rounds) / 2
     limit_rounds = max(1, min(STEP.max_step_rounds, max_stale_rounds - 1))
     slot_rounds = min(max(slot_rounds, STEP.min_slot_rounds), STEP.max_slot_fraction * limit_rounds)
-    max_step_rounds = min(STEP.max_step_slot_ratio * slot_rounds, limit_rounds)
+    max_step_rounds = min(STEP.max_step_slot_ratio * max(slot_rounds, is_cohort_sampled), limit_rounds)
     return StepTiming(
         append_phase=min(int(time % 1 * FRACTION_UNITS), FRACTION_UNITS - 1),
         slot=round(slot_rounds * FRACTION_UNITS),

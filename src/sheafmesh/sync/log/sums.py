@@ -88,7 +88,7 @@ class Accumulator:
         """Drop the parts that are stale or from another branch, and return whether any remain.
 
         A sum is as old as its oldest part. So a part that would be stale by the end of the step is dropped at once,
-        and so is a small old one, rather than age the sum that it would join.
+        and so is a small old one, rather than age the sum that it would join. A sampled cohort needs no late part.
         """
         fields = head.fields
         oldest_round = floor(max(time, fields.latest_next_time)) - self._max_stale_rounds
@@ -98,7 +98,10 @@ class Accumulator:
             age = max(0, fields.round - part.oldest_round) // step_rounds
             min_fraction = SUMS.min_fractions_by_age[min(age, len(SUMS.min_fractions_by_age) - 1)]
             is_large_enough = part.weight >= min_fraction * fields.timing.cohort_weight
-            return part.oldest_round >= oldest_round and is_large_enough and is_on_branch(part.entry, head)
+            is_needed = part.entry.index >= head.index or not fields.cohort.is_cohort_sampled
+            return (
+                is_needed and part.oldest_round >= oldest_round and is_large_enough and is_on_branch(part.entry, head)
+            )
 
         self._parts = [part for part in self._parts if is_usable(part)]
         return bool(self._parts)

@@ -73,15 +73,17 @@ class SurveyBuffer:
 
         The counts are those of the latest survey that is nearly the fullest, among those that have grown since the last
         call. That is the head's in a shallow mesh, also just after a partition, and an earlier entry's in a deep one.
-        Late parts arrive irregularly, so while there are any, a survey also serves for one further entry. The requests
-        of the holders and relays are those of all new parts.
+        Late parts arrive irregularly, so while there are any, a survey also serves for one further entry. No survey of
+        a sampled cohort's log is complete, so there all kept ones compete. The requests of the holders and relays are
+        those of all new parts.
         """
         new_parts, self._new_parts = self._new_parts, {}
         latest = SubtreeStatistics()
         for (_, term_id), part in new_parts.items():
             # A score as a successor holds only for the sequencer of its own term.
             latest = latest.merge(part if term_id == self._head.term_id else replace(part, best_holder=None))
-        keys = [key for key in self._surveys if key in new_parts or key == self._kept_key]
+        is_sampled = self._head.fields.cohort.is_cohort_sampled
+        keys = [key for key in self._surveys if is_sampled or key in new_parts or key == self._kept_key]
         if not keys:
             return SubtreeStatistics()
         min_holder_count = SUMS.min_survey_fraction * max(self._surveys[key].holder_count for key in keys)

@@ -426,6 +426,8 @@ class Node:
         self._pending_sample_bytes = 0
         self._fitted_sample_count = self._sample_count
         self._readiness.start_round()
+        if self.served:
+            self._lateness.start_job(now)
         served_logs = self._readiness.get_served_logs(now)._replace(snapshots=self._snapshots.downloads)
         job = JobInput(
             self._job_round,
@@ -618,7 +620,7 @@ class Node:
         is_late = self._committed_result is not None and floor(time) > result.round
         if is_late:
             self._exchange.count_event("late_rounds")
-        self._lateness.record_commit(is_late)
+        self._lateness.record_commit(is_late, now)
         self._exchange.count_event("commits")
         self._committed_result, self._stored_records = result, None
         self._selector.finish_commit(is_durable=True)
@@ -720,7 +722,7 @@ class Node:
             earlier_models=self.served.earlier_models if self.served else (),
             rollout=self._selector.get_rollout_status(),
             pinned_round=self._selector.selection.pinned_round,
-            late_round_fraction=self._lateness.late_fraction,
+            late_round_fraction=self._lateness.compute_late_fraction(now),
             mesh_gain=self._selector.get_mesh_gain() if is_consistent else None,
             live_score=compute_mean_score(live.scores.values()),
             live_score_margin=compute_mean_margin(live.scores.values(), len(self._config.tasks)),

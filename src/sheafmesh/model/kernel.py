@@ -30,6 +30,8 @@ class KernelParameters:
     learning_rate: float = 0.15
     moment_rates: tuple[float, float] = (0.4, 0.1)
     first_step_count: int = 16
+    # Stored centres serve while half of the new ones would lie within this fraction of the mean squared distance.
+    max_centre_shift: float = 0.02
     max_prior_norm_ratio: float = 2.0  # Of the prior mean to the coupled head.
 
 
@@ -60,6 +62,16 @@ class Kernel(NamedTuple):
     def evaluate_rows(self, layers: Tensor) -> Tensor:
         """Return the Gaussian part between the (rows, sensors, layers, size) `layers` and each centre."""
         return self.evaluate_scaled_rows((layers - self.frames[:, 0]) * self.frames[:, 1])
+
+    def covers_rows(self, layers: Tensor) -> bool:
+        """Return whether, for each sensor and layer, half of the rows lie within `max_centre_shift` of a centre."""
+        if layers.transpose(0, 1).shape != self.centres.shape:
+            return False
+        rows = ((layers - self.frames[:, 0]) * self.frames[:, 1]).permute(1, 2, 0, 3)
+        centres = self.centres.transpose(1, 2)
+        shifts = torch.cdist(rows, centres).square().amin(dim=3).median(dim=2).values
+        mean_distances = 2 * centres.var(dim=2).sum(dim=2)
+        return bool(((shifts <= PARAMETERS.max_centre_shift * mean_distances) & (mean_distances > 0)).all())
 
     def evaluate_scaled_rows(self, scaled: Tensor) -> Tensor:
         """Like `evaluate_rows`, for rows in the frame of the centres."""
@@ -96,10 +108,12 @@ def compute_kernel_features(
     tuning: FloatArray | None,
     step_count: int,
     row_keys: Digests,
+    stored: Kernel | None = None,
 ) -> KernelFeatures:
     """Take `step_count` steps from the state `tuning`, and return the kernel's features of all rows.
 
     The centres are the rows with the least `row_keys`, so a new or removed row replaces at most one of them.
+    Without a step, the `stored` kernel of that state is kept if it still covers those rows.
     """
     scales = torch.ones(layers.shape[2:]).index_put((torch.tensor(0),), torch.from_numpy(embedding_scales))
     used = slice(prior.first_layer, prior.first_layer + len(prior.widths))
@@ -117,9 +131,12 @@ def compute_kernel_features(
         for _ in range(step_count):
             state = _take_step(state, _compute_gradient(prior, state[0], *problem))
     widths, amplitudes, ridge = _decode_ratios(prior, state[0])
-    frames = torch.stack([offsets, scales * widths.sqrt()[..., None]], dim=1)
-    centres = ((layers[indices] - offsets) * frames[:, 1]).half().float()  # They are stored in float16.
-    kernel = Kernel(frames, centres.transpose(0, 1), amplitudes)
+    if stored and not step_count and len(indices) < len(layers) and stored.covers_rows(layers[indices]):
+        kernel, centres = stored, stored.centres.transpose(0, 1)
+    else:
+        frames = torch.stack([offsets, scales * widths.sqrt()[..., None]], dim=1)
+        centres = ((layers[indices] - offsets) * frames[:, 1]).half().float()  # They are stored in float16.
+        kernel = Kernel(frames, centres.transpose(0, 1), amplitudes)
     identity, exact = torch.eye(len(centres), dtype=torch.float64), Kernel(*(item.double() for item in kernel))
     gram = exact.evaluate_scaled_rows(centres.double()) + PARAMETERS.jitter * amplitudes.sum() * identity
     whitening = torch.linalg.solve_triangular(torch.linalg.cholesky_ex(gram).L, identity, upper=False).T.float()

@@ -24,6 +24,7 @@ from sheafmesh.model.kernel import (
     ENCODER_PRIOR,
     PARAMETERS,
     READINGS_PRIOR,
+    Kernel,
     KernelFeatures,
     compute_kernel_features,
     sum_gaussians,
@@ -104,8 +105,12 @@ def fit_kernel_head(
     tuning: FloatArray | None,
     step_count: int,
     row_keys: Digests,
+    stored_arrays: Mapping[str, FloatArray],
 ) -> KernelFit:
-    """Fit on the rows that have the most frequent set of `sensors`. The other arguments are the linear head's."""
+    """Fit on the rows that have the most frequent set of `sensors`. The next three arguments are the linear head's.
+
+    `stored_arrays` are the last fit's result of `KernelFit.encode_arrays`, without the prefix.
+    """
     layers, is_present = features.layers, features.find_readings().numpy()
     is_used = is_present[0]
     if not is_present.all():
@@ -118,11 +123,21 @@ def fit_kernel_head(
     residuals = torch.from_numpy(targets[is_complete]) - values @ torch.from_numpy(prior_head).T
     layers = layers if is_present.all() else layers[rows][:, torch.from_numpy(is_used)]
     scales = task.get_feature_scales(layers.shape[3])
+    sensors = list(itertools.compress(sensors, is_used))
+    stored = None if step_count else _decode_kernel(stored_arrays, sensors)
     kernel = compute_kernel_features(
-        PRIORS[source], values, layers, scales, residuals, tuning, step_count, row_keys[is_complete]
+        PRIORS[source], values, layers, scales, residuals, tuning, step_count, row_keys[is_complete], stored
     )
     fit = heads.fit_ridge(torch.cat([values, kernel.values], dim=1).double(), residuals, kernel.ridge)
-    return KernelFit(list(itertools.compress(sensors, is_used)), is_complete, kernel, prior_head, fit)
+    return KernelFit(sensors, is_complete, kernel, prior_head, fit)
+
+
+def _decode_kernel(arrays: Mapping[str, FloatArray], sensors: Sequence[str]) -> Kernel | None:
+    """Return None unless the stored kernel has exactly `sensors`."""
+    if list_kernel_sensors("", arrays) != sorted(sensors):
+        return None
+    frames, centres = (np.stack([arrays[f"{field}/{name}"] for name in sensors]) for field in ("frame", "centres"))
+    return Kernel(torch.from_numpy(frames), torch.from_numpy(centres).float(), torch.tensor(arrays["amplitudes"]))
 
 
 def compute_prior_head(linear: HeadFit, coupled_head: FloatArray) -> FloatArray:

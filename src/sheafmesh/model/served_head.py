@@ -98,8 +98,14 @@ def fit_served_head(
         for source, features in {**sources, READINGS: sources[SHARED]}.items():
             tuning = None if due_step_count is None else private.get(f"{TUNING_KEY_PREFIX}{name}/{source}")
             step_count = PARAMETERS.first_step_count if tuning is None else due_step_count or 0
-            arguments = task, source, config.sensors, features, fit.targets, prior_head, tuning, step_count, row_keys
-            kernels[source] = readings_fit if readings_fit and source == READINGS else fit_kernel_head(*arguments)
+            if readings_fit and source == READINGS:
+                kernels[source] = readings_fit
+                continue
+            prefix = get_kernel_prefix(name, source)
+            stored = {key.removeprefix(prefix): array for key, array in private.items() if key.startswith(prefix)}
+            kernels[source] = fit_kernel_head(
+                task, source, config.sensors, features, fit.targets, prior_head, tuning, step_count, row_keys, stored
+            )
         min_readings_weight = compute_min_readings_weight(task, kernels, labels)
         weights = compute_source_weights(fit, kernels, np.isin(rows, untrained_rows), min_weight, min_readings_weight)
     for source, weight in weights.items():

@@ -29,6 +29,7 @@ from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.head_trainer import HeadResult, HeadTrainer
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, has_kernel_head, list_kernel_sensors
+from sheafmesh.model.kernel_schedule import KernelSchedule
 from sheafmesh.model.parameters import LIMITS, SCALES
 from sheafmesh.model.pending_fit import (
     MAX_COPIED_PARAMETER_COUNT,
@@ -115,6 +116,7 @@ class Trainer:
         self._novelty = 0.0  # Since the latest updates.
         self._last_fit: FittedHeads | None = None
         self._pending_fit: PendingFit | None = None
+        self._kernel_schedule = KernelSchedule()
         self._unfitted_fusion: FloatArray | None = None  # After the steps of the rounds that kept `_last_fit`.
 
     def add_samples(self, batch: SampleBatch) -> None:
@@ -191,7 +193,7 @@ class Trainer:
             self._unfitted_fusion = fusion
         else:
             rows = buffer.get_rows()
-            fit = self._pending_fit or self._start_fit(encoders, progress)
+            fit = self._pending_fit or self._start_fit(encoders, progress, private)
             # The rows that arrived in an earlier round of the fit still count as new.
             progress = fit.progress = max(progress, fit.progress, key=attrgetter("rate"))
             task_rows, subset_rows = fit.locate_rows(rows.keys)
@@ -222,7 +224,8 @@ class Trainer:
                 self._head_rows = {task: features.rows for task, features in task_features.items()}
                 self._head_trainer.progress = self._head_trainer.progress._replace(age_rounds=progress.age_rounds)
                 recorder = RecordingCoupler(coupler) if coupler else None
-                context = KernelContext({**private, **self._input_states}, progress.tuning_step_count, label_count)
+                tuning_step_count = self._kernel_schedule.get_step_count(progress)
+                context = KernelContext({**private, **self._input_states}, tuning_step_count, label_count)
                 fitted = self._head_trainer.fit_heads(
                     task_features, stepped_features, subset_features, recorder, context, fusion, plan.site
                 )
@@ -311,12 +314,16 @@ class Trainer:
         is_large = sum(map(len, last.encoders.values())) > MAX_COPIED_PARAMETER_COUNT
         return PassUrgency.REQUIRED if has_left_branch or has_lost_rows or is_large else PassUrgency.DEFERRABLE
 
-    def _start_fit(self, encoders: Mapping[str, FloatArray], progress: HeadProgress) -> PendingFit:
-        rows = self.buffer.get_rows()
+    def _start_fit(
+        self, encoders: Mapping[str, FloatArray], progress: HeadProgress, private: Mapping[str, FloatArray]
+    ) -> PendingFit:
+        rows, schedule = self.buffer.get_rows(), self._kernel_schedule
+        average = schedule.average if self._last_fit and private is self._last_fit.private else {}
+        schedule.start_fit(progress, len(rows.keys))
         task_rows = select_head_rows(self._sensors, rows.samples.labels, rows.repeat_ranks, rows.sequences)
         subset_rows = add_sensor_rows(self._sensors, rows, task_rows)
         head_keys, subset_keys = select_task_keys(task_rows, rows.keys), select_task_keys(subset_rows, rows.keys)
-        return PendingFit(encoders, head_keys, subset_keys, progress)
+        return PendingFit(encoders, head_keys, subset_keys, progress, average)
 
     def _keep_last_fit(self, encoders: Mapping[str, FloatArray]) -> tuple[Mapping[str, FloatArray], HeadResult]:
         """Return the private parameters and the result of a round that defers its fit."""
@@ -339,7 +346,7 @@ class Trainer:
         if may_wait and not self._embeddings.is_sufficient:
             return None
         if fit.stepped_weights is None:
-            fit.stepped_weights = fit.average
+            fit.stepped_weights = self._kernel_schedule.select_stepped_weights(fit.average, private)
         features = self._stepped.compute_task_features(
             self._sensors,
             task_rows,

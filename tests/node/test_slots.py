@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from sheafmesh.mixture.selection import Source
 from sheafmesh.model.export import export_model
+from sheafmesh.model.memory_plan import MAX_SLOT_COUNT
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.node.saved_model import PinnedModel, save_model
-from sheafmesh.node.slots import SLOT_COUNT
 from sheafmesh.storage.types import SampleSelection
 from sheafmesh.tasks.beam import task as beam_task
 from sheafmesh.tasks.beam.rotation import BeamRotations, Turn
@@ -52,7 +52,7 @@ def get_shared_model(simulation):
 def simulation(prior_weights):
     simulation = create_pair()
     run_round(simulation, FULL_ROUND)
-    assert len(get_members(simulation)) == SLOT_COUNT
+    assert len(get_members(simulation)) == MAX_SLOT_COUNT
     return simulation
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from sheafmesh.node.slots import SLOT_COUNT
+from sheafmesh.model.memory_plan import MAX_SLOT_COUNT
 from tests.node.test_readiness import wait_until_ready, wipe_hosts
 from tests.node.test_slots import FULL_ROUND, create_pair, get_members
 from tests.sync.log.support import run_round
@@ -24,7 +24,7 @@ def test_revert_removes_the_members_from_after_its_point(point_index, is_down, k
     run_round(simulation, FULL_ROUND)
     host, slot_rounds = simulation.hosts[0], list_slot_rounds(simulation.hosts[0])
     order = create_order(simulation, 1, point_index=point_index, sensor="radar")
-    assert len(slot_rounds) == SLOT_COUNT
+    assert len(slot_rounds) == MAX_SLOT_COUNT
     if is_down:
         host.kill_process()
     simulation.hosts[1].node.log_engine.add_revert_order(order)

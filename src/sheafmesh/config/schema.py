@@ -185,12 +185,14 @@ class StorageSettings(Section, frozen=True, kw_only=True):
 
 
 class ComputeSettings(Section, frozen=True, kw_only=True):
-    """Where the encoders train."""
+    """Where the encoders train, and the resources of the node."""
 
     device: Annotated[str, Meta(pattern=r"^(cpu|cuda(:[1-9]?[0-9])?)\Z")] = "cpu"
     # More threads shorten the passes of a large CNN, but take cores from the predictions, and small encoders gain
     # nothing. Raise it on a host with spare cores. See journal/devices.md.
     thread_count: Annotated[int, Meta(ge=1, le=256)] = 1
+    # For the node's three processes together. None is the limit of its cgroup or its machine (`model/memory_plan.py`).
+    memory_limit_bytes: PositiveInt | None = None
 
 
 class Settings(Section, frozen=True, kw_only=True):

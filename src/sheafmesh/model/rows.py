@@ -20,6 +20,7 @@ from sheafmesh.model.augmentation import is_color_image
 from sheafmesh.model.cost import BACKWARD_COST_RATIO, Cost, add_costs, measure_cost
 from sheafmesh.model.encoders import Encoder, get_encoder, get_prototype
 from sheafmesh.model.failures import FailedRows
+from sheafmesh.model.memory_plan import plan_memory
 from sheafmesh.model.objective import TaskTargets, limit_targets, prepare_targets
 from sheafmesh.model.parameters import LIMITS, STEPS
 from sheafmesh.model.state import RowIndices
@@ -54,6 +55,7 @@ class SensorRows:
         self.state = private.get(get_state_key(sensor))
         self.failures: FailedRows = previous.failures if previous else FailedRows(config.id, sensor)
         self._fleet, self._sensor = config.fleet, sensor
+        self._cache_bytes = plan_memory(config).cache_bytes
         self.has_user_code = has_user_code(config, sensor)
         self._readings = samples.inputs.get(sensor, np.empty((0, 1), np.float32))
         self._create_stage = partial(InputStage, config, sensor, self.state)
@@ -109,7 +111,9 @@ class SensorRows:
     def keep_normalized_readings(self) -> None:
         """Normalise each row only once from now on, if all fit in the limit. The steps load a row many times."""
         is_suitable = self.state is not None and self._stage.adapter is None and not is_ragged(self._readings)
-        is_small = self._readings.size * torch.float32.itemsize <= LIMITS.normalized_reading_bytes
+        is_small = self._readings.size * torch.float32.itemsize <= min(
+            LIMITS.normalized_reading_bytes, self._cache_bytes
+        )
         if self._normalized is None and is_suitable and is_small and not self._is_cached:
             self._normalized = torch.empty(self._readings.shape, device=self.device), np.zeros_like(self.is_usable)
 
@@ -130,7 +134,8 @@ class SensorRows:
                 features = self.get_encoder().compute_frozen_features(self._run_stage(chunk))
             rows = self.keys[chunk].tolist()
             computed.update(zip(rows, features, strict=True))
-            if (len(self._features) + len(rows)) * features[0].nbytes <= LIMITS.frozen_feature_bytes:
+            size_bytes = (len(self._features) + len(rows)) * features[0].nbytes
+            if size_bytes <= min(LIMITS.frozen_feature_bytes, self._cache_bytes):
                 self._features.update((row, computed[row]) for row in rows)
         rows = self.keys[indices].tolist()
         return torch.stack([computed[row] if row in computed else self._features[row] for row in rows])

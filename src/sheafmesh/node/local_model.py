@@ -22,6 +22,7 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.heads import HeadFit
+from sheafmesh.model.memory_plan import plan_memory
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.state import TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
@@ -139,6 +140,7 @@ class LocalModel:
         round_flops = config.fleet.round_seconds * LIMITS.nominal_flops_per_second
         self._wait_round_count = LOCAL.interval_round_range[1]
         self._is_affordable = row_flops <= LOCAL.max_forward_round_fraction * round_flops
+        self._is_affordable &= plan_memory(config).allows_idle_local
         self._trainer: Trainer | None = None
         self._withdrawn_count = state.withdrawn_count
         self._successor: _Successor | None = None

@@ -26,6 +26,7 @@ from sheafmesh.data.buffer import SampleBuffer, TrainingRows
 from sheafmesh.data.sketches import compute_row_digests
 from sheafmesh.mixture.records import decode_selection, get_slot_keys
 from sheafmesh.mixture.selection import Origin, RowBlock, Selection, Slot, Source
+from sheafmesh.model.memory_plan import plan_memory
 from sheafmesh.model.state import LogEvidence, ModelState, TrainingPlan
 from sheafmesh.model.stepped import has_stepped_weights
 from sheafmesh.node.checkpoint import ServingState, decode_serving_state
@@ -39,7 +40,6 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.progress import PARAMETERS as PROGRESS
 from sheafmesh.tasks import find_labelled_rows
 
-SLOT_COUNT = 2
 SNAPSHOT_ORIGINS = {6: Origin.FIRST_SNAPSHOT, 12: Origin.SECOND_SNAPSHOT}  # By rounds with finished local steps.
 MAX_LABEL_GROWTH = 2
 ROW_BLOCK_COUNT = 12
@@ -75,6 +75,7 @@ class SlotTable:
 
     def __init__(self, config: NodeConfig, definition: ModelDefinition, records: Mapping[str, bytes]) -> None:
         self._config, self._definition, selection = config, definition, decode_selection(records)
+        self._slot_count = plan_memory(config).slot_count
         self.models: dict[int, FrozenModel] = {}
         for key, slot in selection.slots.items():
             saved = decode_whole_slot_model(records, key)
@@ -124,7 +125,7 @@ class SlotTable:
             self.snapshot_age += 1
             origin = SNAPSHOT_ORIGINS.get(self.snapshot_age)
             # A model has no stepped weights if its encoders are costly, or if the shared ones explain its labels.
-            if origin and len(self.models) < SLOT_COUNT and has_stepped_weights(model.private):
+            if origin and len(self.models) < self._slot_count and has_stepped_weights(model.private):
                 self._freeze_model(current, origin)
 
         def rank_slot(key: int) -> tuple[bool, bool, bool, float]:
@@ -132,14 +133,14 @@ class SlotTable:
             weight = sum(sum(item.values()) for item in slot.weights.values()) if slot else np.inf
             return origin is Origin.ROLLOUT, key in restored_ids, not origin.is_snapshot, weight
 
-        self.remove_slots(sorted(self.models, key=rank_slot)[:-SLOT_COUNT])
+        self.remove_slots(sorted(self.models, key=rank_slot)[: -self._slot_count])
         for item in self.models.values():
             is_due = item.slot.is_overdue and item is not self.replaced
             item.distill_encoders(self._get_retrained_logs(item.slot, shared) if is_due else {}, shared)
 
     def freeze_local_model(self, model: ModelState, shared: SharedRound) -> None:
         """Make a snapshot of the LOCAL `model`, which is not the current one, if a slot is free."""
-        if model.private and len(self.models) < SLOT_COUNT:
+        if model.private and len(self.models) < self._slot_count:
             shared = shared._replace(plan=TrainingPlan())  # It has none of the logs' evidence.
             self._freeze_model(_Round(Source.LOCAL, model, shared, shared.buffer.get_rows()), Origin.FIRST_SNAPSHOT)
 

@@ -35,14 +35,14 @@ class LoggedRequest(Struct, gc=False):
 
 
 class RequestLog:
-    """Drops entries beyond `MAX_AGE_SECONDS` or `MAX_LOG_BYTES`. A row gets up to `prediction_size` predictions."""
+    """Drops entries beyond `MAX_AGE_SECONDS` or `limit_bytes`. A row gets up to `prediction_size` predictions."""
 
     def __init__(self, prediction_size: int) -> None:
         self._entries: OrderedDict[str, LoggedRequest] = OrderedDict()
         self.prediction_size = prediction_size
         self.beam_counts: Mapping[str, int] = {}  # Those of the served models, which each new entry records.
         self._numbers, self._boot_id = count(), secrets.token_hex(8)
-        self.size_bytes = 0
+        self.size_bytes, self.limit_bytes = 0, MAX_LOG_BYTES
 
     def add_request(self, request_id: str, inputs: Mapping[str, Readings], now: float) -> LoggedRequest:
         """Return the request's entry. A retry, or a request for another task, shares and renews an earlier one."""
@@ -58,7 +58,7 @@ class RequestLog:
         entry = LoggedRequest(next(self._numbers), now, inputs, size_bytes, self.beam_counts)
         self._entries[request_id] = entry
         self.size_bytes += size_bytes
-        while self.size_bytes > MAX_LOG_BYTES:
+        while self.size_bytes > self.limit_bytes:
             self.size_bytes -= self._entries.popitem(last=False)[1].size_bytes
         return entry
 

@@ -21,18 +21,23 @@ _WAITING_THREAD_COUNT, _MAX_THREAD_COUNT = 4, 32  # As in the default of `Thread
 _MAX_PAUSE_SECONDS = 0.1  # A pause also delays this process's datagrams.
 
 
-def read_cpu_quota(root: Path = Path("/")) -> float:
-    """Return the cores that the process's cgroup and its ancestors allow, or infinity."""
-    quotas, mount = [math.inf], root / "sys/fs/cgroup"
+def iterate_cgroups(root: Path) -> Iterator[tuple[Path, bool]]:
+    """Yield the directory of each of the process's cgroups and their ancestors, and whether it is of version 2."""
     with suppress(OSError):
         for line in (root / "proc/self/cgroup").read_text().splitlines():
             _, controllers, name = line.split(":", 2)
-            filenames = ("cpu.cfs_quota_us", "cpu.cfs_period_us") if controllers else ("cpu.max",)
             for group in (path := Path(name.lstrip("/")), *path.parents):
-                with suppress(OSError, ValueError):  # Without a limit, the quota is "max" or -1.
-                    text = " ".join((mount / controllers / group / filename).read_text() for filename in filenames)
-                    quota, period = map(int, text.split())
-                    quotas.append(quota / period if quota > 0 else math.inf)
+                yield root / "sys/fs/cgroup" / controllers / group, not controllers
+
+
+def read_cpu_quota(root: Path = Path("/")) -> float:
+    """Return the cores that the process's cgroup and its ancestors allow, or infinity."""
+    quotas = [math.inf]
+    for directory, is_unified in iterate_cgroups(root):
+        filenames = ("cpu.max",) if is_unified else ("cpu.cfs_quota_us", "cpu.cfs_period_us")
+        with suppress(OSError, ValueError):  # Without a limit, the quota is "max" or -1.
+            quota, period = map(int, " ".join((directory / filename).read_text() for filename in filenames).split())
+            quotas.append(quota / period if quota > 0 else math.inf)
     return min(quotas)
 
 

@@ -31,6 +31,7 @@ from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.migrations.site_changes import list_inferred_changes
 from sheafmesh.mixture.records import PINNED_RECORD
+from sheafmesh.model.memory_plan import plan_memory
 from sheafmesh.model.scheduling import ThreadScheduler
 from sheafmesh.model.state import UpdateResult
 from sheafmesh.node.checkpoint import list_changes, list_definitions
@@ -98,7 +99,7 @@ class NodeDriver:
         udp_socket: DatagramSocket,
         predecessor: Node | None = None,
     ) -> None:
-        self.config = config
+        self.config, self.memory_plan = config, plan_memory(config)
         self._fallback_peers: tuple[Peer, ...] = ()
         self.udp_socket = udp_socket
         self._store = store
@@ -258,12 +259,13 @@ class NodeDriver:
             await asyncio.wait([self._job_task], timeout=LATE_JOB_WAIT_SECONDS)
         deadline = read_node_seconds() + BACKPRESSURE_TIMEOUT_SECONDS + 2 * self.config.fleet.round_seconds
         limit_bytes = max(self.config.settings.storage.buffer_limit_bytes, MIN_PENDING_SAMPLE_BYTES)
+        limit_bytes = int(min(limit_bytes, self.memory_plan.queue_bytes))
 
         def write_samples(store: Store) -> tuple[ResultT, SampleBatch | None]:
             if (pending_bytes := self.node.count_pending_sample_bytes()) >= limit_bytes:
                 raise OverloadError(
                     f"{pending_bytes} bytes of samples are already waiting for the next round; the limit, which "
-                    f"storage.buffer_limit_bytes raises, is {limit_bytes}"
+                    f"storage.buffer_limit_bytes and compute.memory_limit_bytes set, is {limit_bytes}"
                 )
             return write(store)
 

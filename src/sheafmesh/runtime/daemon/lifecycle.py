@@ -25,6 +25,7 @@ from sheafmesh.node.core import Node
 from sheafmesh.runtime.daemon.cpu_quota import count_usable_cores, limit_default_executor
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
+from sheafmesh.runtime.daemon.memory_limit import apply_memory_limit
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
 from sheafmesh.runtime.daemon.priority import lower_thread_priority
 from sheafmesh.runtime.daemon.start_record import record_start
@@ -85,6 +86,7 @@ class NodeLifecycle:
         # Threads beyond the usable cores spin while they wait for each other, and use up the quota.
         torch.set_num_threads(min(config.settings.compute.thread_count, count_usable_cores()))
         verify_encoders(config)
+        config = apply_memory_limit(config)
         with ExitStack() as resources:
             store = resources.enter_context(open_store(config, self._lock_descriptor))
             link_timeout_seconds = LINK_TIMEOUT_ROUNDS * config.fleet.round_seconds

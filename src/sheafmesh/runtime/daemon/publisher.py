@@ -46,6 +46,7 @@ from sheafmesh.runtime.server.publication import (
 )
 from sheafmesh.serving.advice import describe_tasks
 from sheafmesh.serving.outliers import Matrix, select_reference_rows
+from sheafmesh.serving.request_log import MAX_LOG_BYTES
 
 logger = logging.getLogger(__name__)
 
@@ -289,6 +290,7 @@ class ModelPublisher:
             frozenset(driver.node.reservoir_sensors),
             pinned_round=self._sent_pinned_round,
             is_stopping=driver.stopped.done(),
+            request_log_bytes=int(min(MAX_LOG_BYTES, driver.memory_plan.queue_bytes)),
         )
         if self._outlives_trainer and read_node_seconds() < self._overlap_deadline:
             publish_with_previous_model(self._mailbox, publication)

@@ -48,10 +48,11 @@ class FeedbackRoutes:
         return await pending.response
 
     def _get_logged_request(self, request_id: str) -> LoggedRequest:
-        if (entry := self._state.request_log.get_request(request_id, read_node_seconds())) is None:
+        log = self._state.request_log
+        if (entry := log.get_request(request_id, read_node_seconds())) is None:
             raise web.HTTPNotFound(
                 text=f"id = {request_id!a:.80}: no recent prediction request had it; the node keeps those of the last "
-                f"{request_log.MAX_AGE_SECONDS:g} s since its start, up to {request_log.MAX_LOG_BYTES // 2**20} MiB"
+                f"{request_log.MAX_AGE_SECONDS:g} s since its start, up to {log.limit_bytes // 2**20} MiB"
             )
         if entry.is_ambiguous:
             raise web.HTTPConflict(

@@ -182,6 +182,7 @@ class ModelRepository:
         ):
             publication = publication._replace(model=None)  # A new trainer serves the stored model until it commits.
         self._latest, self.batch_interval_seconds = publication, publication.batch_interval_seconds
+        self.feedback.request_log.limit_bytes = publication.request_log_bytes
         self.feedback.request_log.remove_expired_requests(now := read_node_seconds())
         if is_first_publication and publication.previous_model:
             self._set_model(LoadedModel(publication.previous_model, descriptor))

@@ -13,6 +13,7 @@ from sheafmesh.executor.program import InputFormat, Program, ProgramCode, Signat
 from sheafmesh.runtime.server.channels import FRAME_HEADER
 from sheafmesh.serving.advice import TaskSchema
 from sheafmesh.serving.outliers import Matrix
+from sheafmesh.serving.request_log import MAX_LOG_BYTES
 from sheafmesh.storage.types import FloatArray, Readings
 
 # Several rows run in chunks of this many. A program of 16 rows adds no throughput (journal/serving-throughput.md).
@@ -67,6 +68,7 @@ class Publication(NamedTuple):
     previous_model: ModelDescription | None = None  # The model of the overlap, for a server that starts during it.
     pinned_round: int | None = None  # The store's pin, if `model` is None.
     is_stopping: bool = False  # The trainer is about to exit or to reload, and may publish no later model.
+    request_log_bytes: int = MAX_LOG_BYTES
 
     def allows_orphan(self, model: ModelDescription) -> bool:
         """Return whether the store has the round of an earlier `model`, and would still select that model."""

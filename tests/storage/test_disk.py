@@ -67,6 +67,19 @@ def test_killed_node_recovers_from_the_write_ahead_log(directories):
     assert load_state(killed)[0].round == 3
 
 
+def test_commit_writes_only_the_changed_pages_of_a_record_that_keeps_its_size(tmp_path):
+    rng = np.random.default_rng(0)
+    constant_part, log_path = rng.bytes(100_000), tmp_path / "node.sqlite-wal"
+    with open_store(tmp_path) as store:
+        store.write_commit(Commit(0, {"head": rng.bytes(100) + constant_part}, ()))
+        initial_bytes = log_path.stat().st_size
+        for round_number in range(1, 9):
+            store.write_commit(Commit(round_number, {"head": (value := rng.bytes(100) + constant_part)}, ()))
+
+        assert 0 < log_path.stat().st_size - initial_bytes < len(constant_part)
+        assert store.load_checkpoint().records["head"] == value
+
+
 @pytest.mark.parametrize("filename", ["node.sqlite", "node.sqlite-wal"])
 @pytest.mark.parametrize("kept_fraction", [None, 0, 0.1, 0.5, 0.99])
 def test_deleted_or_truncated_file_is_never_a_fresh_or_older_store(directories, filename, kept_fraction):

@@ -22,6 +22,7 @@ FORMAT_VERSION = 6
 APPLICATION_ID = 0x53484D31
 # Each transaction rewrites a few partly changed pages; this size writes 15% less than 4096 (journal/storage.md).
 PAGE_BYTES = 2048
+CHECKSUM_PADDING = 2**32
 MAX_CORRECTION_RANGE_COUNT = 64
 
 # The ids that releases before 0.6.0 gave to the names of sources. The corrections file has a copy.
@@ -217,9 +218,15 @@ def compute_checksum(key: str, value: bytes) -> int:
     return zlib.crc32(value, zlib.crc32(key.encode()))
 
 
+def compute_record_checksum(key: str, value: bytes) -> int:
+    """Return the checksum of a row of `records`. That of a large one always takes six bytes in SQLite."""
+    return compute_checksum(key, value) + CHECKSUM_PADDING * (len(value) > PAGE_BYTES)
+
+
 def verify_row(table: str, key: object, checksum: object, value: object) -> bytes:
     """Return `value` if it matches `checksum`. A damaged row may hold any SQLite type in any column."""
-    if not isinstance(value, bytes) or compute_checksum(str(key), value) != checksum:
+    crc = compute_checksum(str(key), value) if isinstance(value, bytes) else 0
+    if not isinstance(value, bytes) or checksum not in (crc, crc + CHECKSUM_PADDING):
         raise CorruptStorageError(f"checksum mismatch in table {table}, row {key!r}")
     return value
 

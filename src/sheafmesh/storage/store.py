@@ -285,7 +285,7 @@ class Store(StoreReader):
 
     def _write_record(self, key: str, value: bytes | None) -> int:
         """Write or delete a record, and return the change of the checksum sum."""
-        execute, checksum = self._connection.execute, 0 if value is None else schema.compute_checksum(key, value)
+        execute, checksum = self._connection.execute, 0 if value is None else schema.compute_record_checksum(key, value)
         query = "SELECT rowid, checksum, length(value) FROM records WHERE key = ?"
         rowid, previous_checksum, previous_size = execute(query, (key,)).fetchone() or (None, 0, 0)
         if value is None:
@@ -293,7 +293,10 @@ class Store(StoreReader):
         elif rowid is None:
             execute("INSERT INTO records VALUES (?, ?, ?)", (key, checksum, value))
         elif checksum != previous_checksum or not execute(_SELECT_EQUAL_RECORD, (rowid, value)).fetchone():
-            if previous_size > schema.PAGE_BYTES:  # Otherwise SQLite writes new pages, and then zeroes the old ones.
+            # SQLite overwrites only the changed pages of a row that keeps its size. For any other, it would write new
+            # pages and then zero the old ones.
+            has_same_size = previous_size == len(value) and previous_checksum >= schema.CHECKSUM_PADDING
+            if previous_size > schema.PAGE_BYTES and not has_same_size:
                 execute("UPDATE records SET value = x'' WHERE rowid = ?", (rowid,))
             execute("UPDATE records SET checksum = ?, value = ? WHERE rowid = ?", (checksum, value, rowid))
         return checksum - int(previous_checksum)

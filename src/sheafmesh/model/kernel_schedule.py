@@ -7,7 +7,6 @@ from the stored one in few pages. journal/node-writes.md has the measurements.
 
 from collections.abc import Mapping
 
-from sheafmesh.model.kernel import PARAMETERS as KERNELS
 from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
 from sheafmesh.model.progress import MAX_STEP_COUNT, HeadProgress, compute_scheduled_rate
 from sheafmesh.model.reuse import REFIT_TOLERANCE
@@ -15,6 +14,8 @@ from sheafmesh.storage.types import FloatArray
 
 # They are renewed once `HeadProgress.rate` sums to this. The stepped weights then lag by half of their time constant.
 MAX_HELD_RATE = 0.5
+# With 300 to 500 rows, holding lost 0.3 to 0.5 points. With 800 to 2,900 it lost under 0.2.
+MIN_ROW_COUNT = 1024
 
 
 class KernelSchedule:
@@ -27,10 +28,10 @@ class KernelSchedule:
         self._is_holding = self._was_holding = False
 
     def start_fit(self, progress: HeadProgress, row_count: int) -> None:
-        """Decide whether the fit holds. With few rows, each is a centre, so it does not."""
+        """Decide whether the fit holds."""
         is_settled = compute_scheduled_rate(progress.age_rounds) < REFIT_TOLERANCE
         rate, self._was_holding = self._held_rate + progress.rate, self._is_holding
-        self._is_holding = is_settled and row_count > KERNELS.max_centre_count and rate < MAX_HELD_RATE
+        self._is_holding = is_settled and row_count >= MIN_ROW_COUNT and rate < MAX_HELD_RATE
         self._held_rate = rate if self._is_holding else 0.0
 
     def get_step_count(self, progress: HeadProgress) -> int | None:

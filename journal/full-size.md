@@ -60,6 +60,12 @@ What follows from it:
 
 [A testbed for that size](testbed-density.md) has what was changed since.
 
+## With a near cohort
+
+The question, written before the run: how much of the gap do the near cohort and the folded updates close by round 30, where does the time go,
+and do the promises hold through the partition and the power cut? The models of learning omit the network, the engine's runs omit the learning,
+and the simulator with both would need about 2,500 GiB. The nodes' memory makes 130 hosts of 32 GiB the smallest cluster that answers it.
+
 ## How to run it
 
 **Train the references first,** on one machine, once for the seed. They do not depend on the protocol, and the run does not need them.

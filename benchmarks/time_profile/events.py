@@ -26,6 +26,8 @@ class Kind(IntEnum):
     JOB = 3  # At its end: milliseconds of waiting for a core, of running, and of the process's CPU while it ran.
     COMMIT = 4  # Whether a model is served; milliseconds of CPU and on the storage thread since the last commit.
     UPDATE = 5  # Like JOB, for a cohort member's local steps between two rounds' jobs.
+    CONTRIBUTION = 6  # Labels, hops from the sequencer, milliseconds until its sum is due, start of its entry's hash.
+    PLAN = 7  # With an APPEND: the slot in milliseconds, surveyed holders, the starts of the parent's and its hash.
 
 
 VALUE_COUNT = 4

@@ -148,6 +148,25 @@ def list_log_rows(trace: Trace, end_seconds: float) -> Iterator[Row]:
             )
 
 
+def list_cohort_rows(trace: Trace, end_seconds: float) -> Iterator[Row]:
+    """Yield how each log's members fared. The step after an entry has the updates that were trained from it."""
+    plans, contributions = (trace.select_events(kind, end_seconds) for kind in (Kind.PLAN, Kind.CONTRIBUTION))
+    for sensor_index, sensor in enumerate(trace.sensors):
+        steps = trace.select_steps(sensor_index, end_seconds)
+        step_plans = plans[np.isin(plans[:, 6], steps[:, 6])]
+        members = contributions[np.isin(contributions[:, 6], step_plans[:, 5])]
+        if len(members):
+            yield (
+                sensor,
+                format_quantiles(step_plans[:, 3] / 1000, [0.5]),
+                f"{np.median(step_plans[:, 4]) / trace.holder_counts[sensor_index]:.0%}",
+                f"{len(members) / len(steps):.0f}",
+                format_quantiles(members[:, 4], [0.5, 1], 0),
+                f"{np.mean(members[:, 5] >= 0):.0%}",
+                f"{steps[:, 4].sum() / len(members):.0%}",
+            )
+
+
 def list_score_rows(score_sets: Mapping[int, ScoreSet], round_numbers: Iterable[int]) -> Iterator[Row]:
     for round_number in round_numbers:
         scores = score_sets[round_number]
@@ -188,6 +207,8 @@ def main() -> None:
     print_table(
         (*log_header, "contributors: least, median, greatest", "bytes of a step"), list_log_rows(trace, end_seconds)
     )
+    cohort_header = "sensor", "slot, s", "surveyed", "members of a step", "their hops: median, greatest"
+    print_table((*cohort_header, "trained in time", "counted"), list_cohort_rows(trace, end_seconds))
     score_header = "round", "scored nodes", *SYSTEMS, "gap closed", "in the worst group"
     print_table(score_header, list_score_rows(score_sets, run.schedule.periodic_rounds))
 

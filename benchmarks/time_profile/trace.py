@@ -30,9 +30,11 @@ from sheafmesh.cli import main as run_command_line
 from sheafmesh.node.core import Node
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.sync.log.builder import EntryBuilder
+from sheafmesh.sync.log.contributor import Contributor
 from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.holder import Holder
-from sheafmesh.sync.log.state import LogState
+from sheafmesh.sync.log.schedule import compute_send_times
+from sheafmesh.sync.log.state import FloodPosition, LogState
 from sheafmesh.testbed.cluster import forkserver
 from sheafmesh.testbed.cluster.shard import Shard
 from sheafmesh.testbed.record.format import read_manifest
@@ -46,8 +48,8 @@ def wrap_method(owner: object, name: str, probe: Method) -> None:
     setattr(owner, name, lambda *arguments, **keywords: probe(method, *arguments, **keywords))
 
 
-def get_hash_prefix(entry: Entry) -> int:
-    return int.from_bytes(entry.hash[:4], signed=True)
+def get_hash_prefix(entry_hash: bytes) -> int:
+    return int.from_bytes(entry_hash[:4], signed=True)
 
 
 class NodeProbes:
@@ -55,6 +57,7 @@ class NodeProbes:
 
     def __init__(self, shard: Shard, node_index: int, path: Path) -> None:
         self._epoch_unix_seconds = shard.deployment.fleet.epoch_unix_seconds
+        self._round_seconds = shard.deployment.fleet.round_seconds
         self._sensors = sorted(shard.deployment.fleet.encoders)
         self._node_index, self._path = node_index, path
         self._values = array("i")
@@ -70,6 +73,7 @@ class NodeProbes:
         wrap_method(LogState, "_update_role", self._update_role)
         wrap_method(LogState, "record_append", self._record_append)
         wrap_method(EntryBuilder, "build_entry", self._build_entry)
+        wrap_method(Contributor, "_contribute_update", self._contribute_update)
         wrap_method(NodeDriver, "_train_on_leased_core", self._run_job)
         wrap_method(NodeDriver, "run_on_storage_thread", self._run_on_storage_thread)
         wrap_method(Node, "finish_job", partial(self._finish_job, Kind.JOB))
@@ -92,7 +96,7 @@ class NodeProbes:
             if self._head_hashes.get(sensor_index) != head.hash:
                 self._head_hashes[sensor_index] = head.hash
                 depth = state.position.depth
-                self._add_event(Kind.ENTRY, sensor_index, head.fields.round, depth, get_hash_prefix(head))
+                self._add_event(Kind.ENTRY, sensor_index, head.fields.round, depth, get_hash_prefix(head.hash))
 
     def _build_entry(self, method: Method, builder: EntryBuilder, *arguments: Any) -> Any:
         total = arguments[3]
@@ -100,9 +104,20 @@ class NodeProbes:
         return method(builder, *arguments)
 
     def _record_append(self, method: Method, state: LogState, entry: Entry, *arguments: Any) -> None:
-        values = self._sensor_indices[state], self._contributor_count, len(entry.fields.factor), get_hash_prefix(entry)
-        self._add_event(Kind.APPEND, *values)
+        fields, prefix = entry.fields, get_hash_prefix(entry.hash)
+        self._add_event(Kind.APPEND, self._sensor_indices[state], self._contributor_count, len(fields.factor), prefix)
+        slot_milliseconds = 1000 * fields.timing.slot_rounds * self._round_seconds
+        self._add_event(Kind.PLAN, slot_milliseconds, fields.holder_count, get_hash_prefix(fields.parent), prefix)
         method(state, entry, *arguments)
+
+    def _contribute_update(
+        self, method: Method, contributor: Contributor, base: Entry, update: Any, snr: float, position: FloodPosition
+    ) -> None:
+        due_seconds = compute_send_times(base.fields, position.path_delay).last_time * self._round_seconds
+        spare_milliseconds = 1000 * (self._epoch_unix_seconds + due_seconds - time.time())
+        values = update.label_count, position.depth, spare_milliseconds, get_hash_prefix(base.hash)
+        self._add_event(Kind.CONTRIBUTION, *values)
+        method(contributor, base, update, snr, position)
 
     def _run_job(self, method: Method, driver: NodeDriver, job: Method) -> Any:
         request_seconds = time.monotonic()

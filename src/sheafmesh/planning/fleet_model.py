@@ -12,13 +12,15 @@ from sheafmesh.model.state import count_parameters
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.limits import compute_healing_budget_bytes, verify_healing_budget
 from sheafmesh.runtime.fleet.inventory import InventoryNode
+from sheafmesh.sync.log.entry_size import compute_max_factor_bytes, compute_modality_budget_bytes
 from sheafmesh.testbed.scenario import SENSORS
 from sheafmesh.testbed.sizing import build_encoder_definitions, choose_embedding_size
 
 # The inventory has no latencies. This is the scenario's default of 20 ms, with its mean jitter.
 LATENCY_SECONDS = 0.025
-# One entry of every log, with its headers, takes about this fraction of the budget in a large fleet.
-_ENTRIES_BUDGET_FRACTION = 0.125
+# Links are chosen for entries of this fraction of their greatest size, which is usual in a city.
+_PLANNED_SIZE_FRACTION = 0.5
+_MIN_ENTRY_BYTES = 200
 
 
 def map_names(names: Iterable[str], synthetic_names: Sequence[str]) -> dict[str, str]:
@@ -54,11 +56,11 @@ class FleetModel:
         """The least budget with which `enroll` accepts a site, by its number of links."""
 
         self.uplinks_kbps = np.array([node.uplink_kbps or config.uplink_kbps for node in nodes])
-        uplink_bytes_per_second = self.uplinks_kbps * 1000 / 8
-        self.round_bytes = np.minimum(fleet.budget_bytes, uplink_bytes_per_second * fleet.round_seconds)
+        self.seconds_per_byte = 8 / (1000 * self.uplinks_kbps)
+        self.round_bytes = np.minimum(fleet.budget_bytes, self.uplinks_kbps * 1000 / 8 * fleet.round_seconds)
         self.link_limits = np.array([bisect_right(self.required_bytes, item) - 1 for item in self.round_bytes])
-        entry_bytes = _ENTRIES_BUDGET_FRACTION * fleet.budget_bytes / len(self.layouts)
-        self.transfer_seconds = entry_bytes / uplink_bytes_per_second
+        self.max_entry_bytes = max(compute_max_factor_bytes(compute_modality_budget_bytes(fleet)), _MIN_ENTRY_BYTES)
+        self.transfer_seconds = _PLANNED_SIZE_FRACTION * self.max_entry_bytes * self.seconds_per_byte
         self.max_candidate_links = config.max_candidate_links
         for node, uplink_kbps, link_limit in zip(nodes, self.uplinks_kbps, self.link_limits, strict=True):
             link_count = max(1, len(node.neighbours) + min(config.max_candidate_links, len(node.candidates or ())))

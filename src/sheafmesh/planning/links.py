@@ -29,7 +29,7 @@ from sheafmesh.planning.sites import Floats, Indices, Mask, Sites
 MAX_CHILD_COUNT = 3
 MIN_LINK_COUNT = 3
 # A child is chosen by its reach over this power of its hop's time. At 0, the paths take 7 to 37% longer.
-UPLINK_EXPONENT = 0.5
+_UPLINK_EXPONENT = 0.5
 # A site with more sites in range searches all of them only if these have none that it could link to.
 _SHORTLIST_LENGTH = 256
 _NEAREST_COUNT = 16
@@ -175,7 +175,7 @@ class _LinkChooser:
             return None
         reaches_m = self._gaps_m[others] + self._sites.ranges_m[others]
         hop_seconds = self._costs.latency_seconds + self._costs.transfer_seconds[others]
-        return int(others[(reaches_m / hop_seconds**UPLINK_EXPONENT).argmax()])
+        return int(others[(reaches_m / hop_seconds**_UPLINK_EXPONENT).argmax()])
 
     def _needs_parent(self, indices: Indices) -> Mask:
         return np.asarray(~self._is_reached[indices] & ~self._is_established[indices])

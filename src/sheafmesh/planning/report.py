@@ -34,7 +34,8 @@ class SinglePoint(Struct, frozen=True, kw_only=True):
 class SensorReport(Struct, frozen=True, kw_only=True):
     """An *island* is a set of holders that links between holders connect. Other sites relay between islands.
 
-    The depth and the times are those of the component with the most holders, from its most central one.
+    The hops and the times are those of the component with the most holders. `entry_seconds` is until 90% of them have
+    an entry, and `return_seconds` until the sums of 85% are back, without the time for training.
     """
 
     holder_count: int
@@ -140,15 +141,14 @@ def _describe_sensor(model: FleetModel, matrix: csr_array, components: list[Indi
     is_holder = np.zeros(matrix.shape[0], bool)
     is_holder[holders] = True
     connected_holders = max((component[is_holder[component]] for component in components), key=len)
-    sequencer = find_centre(matrix, connected_holders)
-    times = predict_step_times(model, matrix, sequencer, connected_holders)
+    times = predict_step_times(model, matrix, connected_holders)
     return SensorReport(
         holder_count=len(holders),
         island_count=len(island_sizes),
         largest_island_size=island_sizes[0],
         lone_holder_count=island_sizes.count(1),
         unconnected_holder_count=len(holders) - len(connected_holders),
-        mean_hops=round(float(count_hops(matrix, sequencer)[connected_holders].mean()), 1),
+        mean_hops=round(times.mean_hops, 1),
         entry_seconds=round(times.entry_seconds, 2),
         return_seconds=round(times.return_seconds, 2),
     )

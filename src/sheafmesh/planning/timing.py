@@ -1,37 +1,60 @@
-"""Predicts how long an entry takes from its sequencer to the holders, and their sums back.
+"""Predicts how long an entry takes from its sequencer to the holders, and until their sums are back.
 
-Every datagram takes the quickest path, and a hop takes the latency and a multiple of one entry's time on the sender's
-uplink. The multiples are fitted to simulations without outages; journal/planner.md has the fit and its errors.
+A time is linear in the hops and in the mean time of one entry on an uplink. The coefficients are fitted to simulations
+with a latency of 20 ms, a packet loss of 2% and no outages; journal/planner.md has the fit and its errors.
 """
 
 from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_array
-from scipy.sparse.csgraph import dijkstra
 
-from sheafmesh.planning.fleet_model import LATENCY_SECONDS, FleetModel
+from sheafmesh.planning.fleet_model import FleetModel
+from sheafmesh.planning.graphs import count_hops, find_centre, sample_sites
 from sheafmesh.planning.sites import Floats, Indices
 
-_ENTRY_TRANSFER_RATIO = 2.0
-_SUM_TRANSFER_RATIO = 1.5
+# A sequencer hands its role toward the centre while the return time leaves a job too little of the round.
+_MAX_SETTLED_RETURN_ROUNDS = 0.6
+_SAMPLED_SEQUENCER_COUNT = 31
+
+
+class _DelayModel(NamedTuple):
+    """The time for `quantile` of the holders. `queued_transfer_count` is the wait for the other logs and children."""
+
+    quantile: float
+    hop_seconds: float
+    hop_transfer_count: float
+    queued_transfer_count: float
+
+    def compute_seconds(self, hops: Floats, transfer_seconds: float) -> Floats:
+        """Return the time for each row of `hops`, which has the shape (sequencers, holders)."""
+        path_hops = np.quantile(hops, self.quantile, axis=1)
+        transfer_count = path_hops * self.hop_transfer_count + self.queued_transfer_count * (path_hops > 0)
+        return np.asarray(path_hops * self.hop_seconds + transfer_count * transfer_seconds)
+
+
+_ENTRY_MODEL = _DelayModel(quantile=0.9, hop_seconds=0.037, hop_transfer_count=0.8, queued_transfer_count=9)
+_RETURN_MODEL = _DelayModel(quantile=0.85, hop_seconds=0.062, hop_transfer_count=2.5, queued_transfer_count=16)
 
 
 class StepTimes(NamedTuple):
-    """Until 90% of the holders have an entry, and until the sums of 85% have returned without any time for training."""
+    """The holders' mean hops from the expected sequencer, and the times of `SensorReport`."""
 
+    mean_hops: float
     entry_seconds: float
     return_seconds: float
 
 
-def predict_step_times(model: FleetModel, matrix: csr_array, sequencer: int, holders: Indices) -> StepTimes:
-    """Return the times of `holders`, which are all connected to `sequencer`."""
-    senders, receivers = matrix.nonzero()
+def predict_step_times(model: FleetModel, matrix: csr_array, holders: Indices) -> StepTimes:
+    """Return the times of the connected `holders`, under the median sequencer or else one that is central enough."""
+    sequencers = [find_centre(matrix, holders), *sample_sites(holders, _SAMPLED_SEQUENCER_COUNT)]
+    hops = count_hops(matrix, sequencers)
+    transfer_seconds = float(model.transfer_seconds[np.isfinite(hops[0])].mean())
+    hops = hops[:, holders]
+    return_seconds = _RETURN_MODEL.compute_seconds(hops, transfer_seconds)
 
-    def compute_delays(transfer_seconds: Floats) -> Floats:
-        weights = csr_array((LATENCY_SECONDS + transfer_seconds, (senders, receivers)), shape=matrix.shape)
-        return np.asarray(dijkstra(weights, indices=sequencer)[holders])
-
-    down_seconds = compute_delays(_ENTRY_TRANSFER_RATIO * model.transfer_seconds[senders])
-    up_seconds = compute_delays(_SUM_TRANSFER_RATIO * model.transfer_seconds[receivers])
-    return StepTimes(float(np.quantile(down_seconds, 0.9)), float(np.quantile(down_seconds + 1.3 * up_seconds, 0.85)))
+    order = np.argsort(return_seconds, kind="stable")
+    settled_count = np.count_nonzero(return_seconds <= _MAX_SETTLED_RETURN_ROUNDS * model.fleet.round_seconds)
+    row = order[np.clip(settled_count - 1, 0, len(order) // 2)]
+    entry_seconds = _ENTRY_MODEL.compute_seconds(hops, transfer_seconds)
+    return StepTimes(float(hops[row].mean()), float(entry_seconds[row]), float(return_seconds[row]))

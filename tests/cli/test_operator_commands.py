@@ -304,6 +304,8 @@ def test_corrupt_database_stops_the_node_and_is_left_as_it_is(run_command):
 def test_enrolled_node_is_fed_watched_and_exported(run_command):
     import torch
 
+    from sheafmesh.model.onnx_export.verification import onnxruntime  # With its telemetry off.
+
     inventory = INVENTORY
     for port in (7401, 7402, 7403):
         inventory = inventory.replace(f"127.0.0.1:{port}", find_free_address())
@@ -339,6 +341,26 @@ def test_enrolled_node_is_fed_watched_and_exported(run_command):
     run_command(f"export {path} --output model.pt2")
     outputs = torch.export.load("model.pt2").module()({name: torch.tensor(x) for name, x in batch.inputs.items()})
     np.testing.assert_allclose(outputs["beam"], expected, atol=1e-4)
+    run_command(f"export {path} --output model.ONNX --input-dtype radar=float32")
+    inputs = {"radar": batch.inputs["radar"].astype(np.float32), "position": batch.inputs["position"].astype(float)}
+    np.testing.assert_allclose(onnxruntime.InferenceSession("model.ONNX").run(["beam"], inputs)[0], expected, atol=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ("--input-dtype radar=uint8", "--input-dtype 'radar=uint8' needs --format onnx"),
+        ("--format onnx --input-dtype radar=int4", "--input-dtype 'radar=int4': expected SENSOR=DTYPE"),
+        ("--format onnx --input-dtype camera=uint8", "with a sensor of radar, position"),
+        ("--format onnx", "--format onnx needs sheafmesh's extra 'onnx'"),
+    ],
+)
+def test_export_names_a_bad_option_or_the_missing_extra(run_command, monkeypatch, options, message):
+    run_command("enroll fleet inventory.csv")
+    monkeypatch.delitem(sys.modules, "sheafmesh.model.onnx_export.writer", raising=False)
+    monkeypatch.setitem(sys.modules, "onnxscript", None)
+
+    assert message in run_command(f"export fleet/nodes/roof/node.toml {options}", 2)
 
 
 def test_enroll_issues_certificates_with_which_a_node_serves_tls(run_command):

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from unittest import mock
 
 import torch
@@ -37,20 +37,40 @@ _POOLING_REDUCTIONS: dict[str, Callable[..., Tensor]] = {"max_pool1d": torch.ama
 _STRIDE_GUARD = re.compile(r"max\(1, .*\) != 1|\((\d+)\*\(.*\)\) != \1")
 
 
+class TracedModel(NamedTuple):
+    """A program, and the readings with which it was traced. `shapes` has those of one reading, in the inputs' order."""
+
+    program: torch.export.ExportedProgram
+    example: dict[str, Tensor]
+    shapes: dict[str, tuple[int, ...]]
+
+
 def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> None:
     """Write `model` for `torch.export.load(output_path).module()({sensor: readings, ...})`, at any row count.
 
     Raise `ValueError`, and write nothing, if the model has no head or an encoder cannot be traced.
     """
-    # A retained or pinned model ignores the sensors that the node has gained since.
-    shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
+    content = io.BytesIO()
+    torch.export.save(trace_model(config, model).program, content)
+    write_output_file(output_path, content.getvalue())
+
+
+def build_module(config: NodeConfig, model: ModelState) -> NodeModel:
+    """Return the module whose outputs an exported file must have. Raise `ValueError` if the model has no head."""
     config = model.config or config
     if not any(task in model.private for task in config.tasks):
         raise ValueError(f"the model has no head for {' or '.join(config.tasks)}; it needs labelled samples")
     encoders = {sensor: copy_encoder(config, sensor, model.get_weights(sensor)) for sensor in config.sensors}
     module = _ExportedModel(config, encoders, model.private, config.tasks, model.members)
     module.unlabelled_outputs = {task: find_unlabelled_outputs(model.private, task) for task in module.tasks}
-    module.eval().requires_grad_(False)
+    return module.eval().requires_grad_(False)
+
+
+def trace_model(config: NodeConfig, model: ModelState, dtypes: Mapping[str, torch.dtype] | None = None) -> TracedModel:
+    """Trace `model` with readings of `dtypes`, by default float64. Raise `ValueError` if that is not possible."""
+    # A retained or pinned model ignores the sensors that the node has gained since.
+    shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
+    module, config = build_module(config, model), model.config or config
     _wrap_script_modules(module)
     _convert_sparse_attributes(module)
     dynamic_axes = {
@@ -59,10 +79,11 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     }
     try:
         example = _create_example(config, module, shapes)
+        example |= {sensor: example[sensor].to(dtype) for sensor, dtype in (dtypes or {}).items()}
         probes = [(example, module(example))]
         with suppress(*USER_ERRORS):  # A module may refuse random values as implausible.
             inputs = example | {
-                name: _draw_readings(example[name], stage)
+                name: draw_readings(example[name].shape, stage).to(example[name].dtype)
                 for name, stage in zip(module.sensors, module.stages, strict=True)
             }
             probes.append((inputs, module(inputs)))
@@ -93,9 +114,7 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     if _needs_symbolic_lengths(module):
         _remove_size_one_guards(program, shapes)
         _check_variable_lengths(program, shapes, example)
-    content = io.BytesIO()
-    torch.export.save(program, content)
-    write_output_file(output_path, content.getvalue())
+    return TracedModel(program, example, shapes)
 
 
 def _create_example(config: NodeConfig, module: nn.Module, shapes: Mapping[str, Sequence[int]]) -> dict[str, Tensor]:
@@ -127,21 +146,22 @@ def _check_variable_lengths(
         length = example[sensor].shape[1]
         others = (example | {sensor: torch.empty(2, size, *shape[1:])} for size in (length - 1, length + 1, 2 * length))
         if shape[0] == VARIABLE_LENGTH and not any(
-            all(_evaluate_guard(code, inputs) for code in program._guards_code) for inputs in others
+            all(evaluate_guard(code, inputs) for code in program._guards_code) for inputs in others
         ):
             raise ValueError(f"the exported encoder of {sensor} would accept only readings of length {length}")
 
 
-def _evaluate_guard(code: str, inputs: Mapping[str, Tensor]) -> bool:
+def evaluate_guard(code: str, inputs: Mapping[str, Tensor]) -> bool:
+    """Return whether the sizes of `inputs` satisfy one of a program's `_guards_code`."""
     return bool(eval(code, {"L": {"inputs": inputs}, "math": math, "torch": torch}))
 
 
-def _draw_readings(example: Tensor, stage: Any) -> Tensor:
-    """Return random readings like `example`, within the frame of `stage` if that applies to them directly."""
-    values = torch.randn(example.shape, dtype=example.dtype, generator=torch.Generator().manual_seed(0))
-    return (
-        values if stage.state is None or stage.adapter is not None else values.mul(stage.state[2]).add(stage.state[0])
-    )
+def draw_readings(shape: Sequence[int], stage: Any) -> Tensor:
+    """Return random float64 readings, within the frame of `stage` if that applies to them directly."""
+    values = torch.randn(shape, dtype=torch.float64, generator=torch.Generator().manual_seed(0))
+    if stage is None or stage.state is None or stage.adapter is not None:
+        return values
+    return values.mul(stage.state[2]).add(stage.state[0])
 
 
 class _ExportedModel(NodeModel):
@@ -314,7 +334,7 @@ def _remove_size_one_guards(program: torch.export.ExportedProgram, shapes: Mappi
         inputs = {
             name: torch.empty(size, *(size if item < 0 else item for item in shape)) for name, shape in shapes.items()
         }
-        return _evaluate_guard(guard, inputs)
+        return evaluate_guard(guard, inputs)
 
     guards = (code for code in program._guards_code if not _STRIDE_GUARD.fullmatch(code))
     program._guards_code = [code for code in guards if is_satisfied(code, 1) or not is_satisfied(code, 2)]

@@ -75,7 +75,8 @@ def test_basis_keeps_its_direction_when_the_group_count_rises(next_group_count):
     basis = CODEC.derive_basis(b"", 0, TARGET_BYTES, 128)
     encoded = CODEC.encode_sum(CODEC.project(delta, basis), basis, contributor_count=32)
     next_basis = CODEC.derive_basis(encoded, 1, TARGET_BYTES, next_group_count)
-    assert np.linalg.norm(CODEC.compute_residual(delta, next_basis)) < 0.3 * np.linalg.norm(delta)
+    residual = CODEC.compute_residual(next_basis.shape.folding.fold_vector(delta), next_basis)
+    assert np.linalg.norm(residual) < 0.3 * np.linalg.norm(delta)
 
 
 def test_factor_of_another_folding_is_refused():

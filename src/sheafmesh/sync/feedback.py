@@ -8,6 +8,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from sheafmesh.model.folding import Folding
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.lowrank import Basis, FactorCodec
@@ -20,18 +21,23 @@ class ErrorFeedback:
 
     def __init__(self, codec: FactorCodec) -> None:
         self._codec = codec
+        # Both vectors are folded, since no factor can carry the rest.
         self._contribution: tuple[FloatArray, Basis] | None = None
-        self._residual: FloatArray | None = None
+        self._residual: tuple[FloatArray, Folding] | None = None
 
     def compute_residual(self) -> None:
         """Compute what the last contribution left out. This is the costly part, for the worker thread."""
         if self._contribution is not None:
-            self._residual = self._codec.compute_residual(*self._contribution)
-            self._residual *= np.float32(RESIDUAL_DECAY)
-            self._contribution = None
+            delta, basis = self._contribution
+            residual = self._codec.compute_residual(delta, basis)
+            residual *= np.float32(RESIDUAL_DECAY)
+            self._contribution, self._residual = None, (residual, basis.shape.folding)
 
     def add_residual(self, update: EncoderUpdate, basis: Basis) -> EncoderUpdate:
         """Return the update to contribute on `basis`."""
-        delta = update.delta if self._residual is None else update.delta + self._residual
-        self._contribution, self._residual = (delta, basis), None
+        delta = update.delta
+        if self._residual is not None:
+            residual, folding = self._residual
+            delta = delta + folding.unfold_vector(residual)
+        self._contribution, self._residual = (basis.shape.folding.fold_vector(delta), basis), None
         return replace(update, delta=delta)

@@ -182,15 +182,14 @@ class FactorCodec:
         return join_arrays(pieces) * np.float32(LATE_DISCOUNT ** abs(target_basis.index - source_basis.index))
 
     def compute_residual(self, delta: FloatArray, basis: Basis) -> FloatArray:
-        """Return the part of the flat `delta` within the folding of `basis` that its factor does not capture."""
-        folded = basis.shape.folding.fold_vector(delta)
-        residual = np.zeros_like(folded)
-        matrices = split_matrices(folded, basis.layout), split_matrices(residual, basis.layout)
+        """Return the part of `delta` that its factor on `basis` does not capture. Both have the basis's folding."""
+        residual = np.zeros_like(delta)
+        matrices = split_matrices(delta, basis.layout), split_matrices(residual, basis.layout)
         for matrix, output, subspace in zip(*matrices, basis.subspaces, strict=True):
             if subspace is not None:
                 left, right = _factorize_captured_part(subspace.right @ matrix.T, subspace.left @ matrix, subspace)
                 np.subtract(matrix, left.T @ right, out=output)
-        return basis.shape.folding.unfold_vector(residual)
+        return residual
 
     def encode_sum(
         self, factor: Factor, basis: Basis, contributor_count: int = 1, free_bytes: float = math.inf

@@ -6,7 +6,7 @@ import pytest
 from sheafmesh.model import stepped, steps
 from sheafmesh.model.encoders import create_initial_weights
 from sheafmesh.model.fusion import FUSION_KEY
-from sheafmesh.model.parameters import STEPS
+from sheafmesh.model.parameters import LIMITS, STEPS
 from sheafmesh.model.state import TrainingPlan, UpdatePlan, UpdateVerdict
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.testbed.deployment import Deployment
@@ -36,6 +36,31 @@ def test_only_the_sensors_of_full_cohorts_take_longer_steps(monkeypatch):
     expected = {"camera": STEPS.step_norm, "radar": STEPS.step_norm * STEPS.cohort_step_factor}
     assert norms == pytest.approx(expected, rel=1e-3)
     assert np.linalg.norm(updates["radar"].delta) <= 2 * STEPS.step_norm * STEPS.delta_scale
+
+
+@pytest.mark.parametrize(
+    ("full_cohort_sensors", "unneeded_sensors", "is_whole"),
+    [(["radar"], [], True), ([], [], False), (["radar"], ["radar"], False)],
+)
+def test_only_a_member_of_a_full_cohort_steps_a_costly_encoder_on_all_its_rows(
+    monkeypatch, full_cohort_sensors, unneeded_sensors, is_whole
+):
+    monkeypatch.setitem(vars(LIMITS), "step_flops", 1.0)
+    monkeypatch.setattr(stepped, "MAX_PARAMETER_COUNT", 0)
+    (trainer, weights), row_counts, compute_gradients = create_trainer(100), set(), steps.compute_gradients
+
+    def record_row_count(weights, batches, *arguments, **keywords):
+        row_counts.add(len(batches[0].is_present))
+        return compute_gradients(weights, batches, *arguments, **keywords)
+
+    monkeypatch.setattr(steps, "compute_gradients", record_row_count)
+    plan = TrainingPlan(
+        full_cohort_sensors=frozenset(full_cohort_sensors), unneeded_sensors=frozenset(unneeded_sensors)
+    )
+
+    trainer.train_round(weights, {}, None, plan)
+
+    assert row_counts == {len(trainer.training_set.indices) if is_whole else LIMITS.min_step_rows}
 
 
 @pytest.mark.parametrize("unneeded_sensors", [("camera",), SENSORS])

@@ -31,6 +31,7 @@ class WorkLimits:
     step_row_range: tuple[int, int] = (128, 512)
     min_step_rows: int = 32
     # A costly encoder memorises a small set that it sees whole, so the range then starts at this part of the rows.
+    # That does not apply to the plain MLPs of a full cohort, which lose 2 points by it (journal/folding.md).
     min_steps_per_epoch: int = 5
     min_fine_tuning_rows: int = 12
     # A head is fitted on as many of the newest rows as a forward pass of `head_flops` covers, within the range.

@@ -250,10 +250,10 @@ class TrainingSet:
         deadline_flops = self.config.fleet.round_seconds * LIMITS.step_deadline_rounds * LIMITS.nominal_flops_per_second
         return deadline_flops / ((1 + BACKWARD_COST_RATIO) * cost.flops)
 
-    def choose_row_count(self, cost: Cost) -> int:
-        """Return the most rows of a step, for the `cost` of one."""
+    def choose_row_count(self, cost: Cost, may_overfit: bool = False) -> int:
+        """Return the most rows of a step, for the `cost` of one. Steps `may_overfit` if a large mean cancels that."""
         low, high = LIMITS.step_row_range
-        low = min(low, len(self.indices) // LIMITS.min_steps_per_epoch)
+        low = low if may_overfit else min(low, len(self.indices) // LIMITS.min_steps_per_epoch)
         timely_count = self.count_timely_rows(cost) / STEPS.step_count
         row_count = min(max(LIMITS.step_flops / cost.flops, low), high, timely_count, cost.get_chunk_rows())
         is_fine_tuned = max(self.sensors.values(), key=lambda rows: rows.cost.flops).is_fine_tuned

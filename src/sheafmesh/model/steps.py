@@ -93,13 +93,15 @@ class LocalOptimizer:
             self._start_weights, self._weights = dict(weights), {**weights, **moved}
             self.fusion = self.fusion if moved or self._deltas else fusion
             self._samples = samples
-            self._row_count = samples.choose_row_count(samples.get_cost())
-            # A longer series than usual is not worth a later update.
-            max_step_count = max(STEPS.step_count, int(samples.count_timely_rows(samples.get_cost()) / self._row_count))
-            if not self._remaining_step_count:
-                self._remaining_step_count, self._step_scales = min(step_count, max_step_count), step_scales or {}
-                self._fixed_sensors = fixed_sensors
+            is_new_series = not self._remaining_step_count
+            if is_new_series:
+                self._step_scales, self._fixed_sensors = step_scales or {}, fixed_sensors
                 self._cohort_factors, self._foldings = _choose_cohort_factors(samples), _choose_foldings(samples)
+            self._row_count = samples.choose_row_count(samples.get_cost(), self._is_cohort_series())
+            if is_new_series:
+                # A longer series than usual is not worth a later update.
+                timely_step_count = int(samples.count_timely_rows(samples.get_cost()) / self._row_count)
+                self._remaining_step_count = min(step_count, max(STEPS.step_count, timely_step_count))
                 path_length = self._remaining_step_count * STEPS.step_norm
                 self.max_delta_norm = max(self.max_delta_norm, STEPS.delta_scale * path_length)
 
@@ -160,6 +162,12 @@ class LocalOptimizer:
         with self._lock:
             count, self._failed_step_count = self._failed_step_count, 0
         return count
+
+    def _is_cohort_series(self) -> bool:
+        """Return whether the series moves a plain MLP for a full cohort, and no other kind of encoder."""
+        moving_sensors = [sensor for sensor in self._samples.sensors if sensor not in self._fixed_sensors]
+        is_plain = len(_find_plain_mlps(self._samples, moving_sensors)) == len(moving_sensors)
+        return is_plain and any(sensor in self._cohort_factors for sensor in moving_sensors)
 
     def _compute_step(
         self, batch: Batch, weights: Mapping[str, Vector], fusion: FloatArray

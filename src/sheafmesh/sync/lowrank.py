@@ -48,8 +48,6 @@ _LEVEL_GROWTH = 1.03
 _FOLDED_MARK = 224
 # Layers of this size have ranks enough, and fewer groups learn less.
 MIN_GROUP_COUNT = 128
-# A log's first group count is that of this step, since a change of the count is not worth it for a few steps.
-_MIN_FOLDED_STEP_COUNT = 12
 # Projection on both sides and the noise of 100 requantisations can each raise a sum's norm.
 _NORM_TOLERANCE = 8.0
 _BASIS_GRID = 2.0**12
@@ -142,7 +140,7 @@ class FactorCodec:
         It is the greatest power of two for which those steps have had a value for each parameter of the folded
         encoder, and at least `min_group_count`.
         """
-        value_count = max(step_count, _MIN_FOLDED_STEP_COUNT) * target_bytes * 8 / _BITS_PER_VALUE
+        value_count = step_count * target_bytes * 8 / _BITS_PER_VALUE
         group_count, unit_count = min_group_count, count_foldable_units(self.layout)
         while group_count < unit_count:
             larger = create_folding(self.layout, 2 * group_count if 2 * group_count < unit_count else 0)

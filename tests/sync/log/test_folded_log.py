@@ -2,13 +2,11 @@ import numpy as np
 
 from sheafmesh.model.folding import create_folding
 from sheafmesh.model.steps import LocalOptimizer
-from sheafmesh.sync import lowrank
 from tests.sync.log.radar_fleet import create_star, probe_encoder, store_site_samples
 from tests.sync.log.support import count_events, get_log_weights, get_relay, is_agreed, run_round
 
 
 def test_holders_of_a_wide_encoder_step_within_its_folding_and_agree_after_it_ends(monkeypatch):
-    monkeypatch.setattr(lowrank, "_MIN_FOLDED_STEP_COUNT", 1)
     deltas, take_deltas = [], LocalOptimizer.take_deltas
     monkeypatch.setattr(LocalOptimizer, "take_deltas", lambda item: deltas.append(take_deltas(item)) or deltas[-1])
     simulation = create_star(3, {"hidden_sizes": [256, 256]}, budget_bytes=16_000)

@@ -7,10 +7,11 @@ the configured classes. A label with an id that they do not list stays stored, a
 Format versions before 6 stored a vector. Such a row is not rewritten: the migration records the ids of its positions.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from functools import lru_cache
 
 import numpy as np
+from numpy.typing import NDArray
 
 from sheafmesh.config.classes import ClassIds, collect_ids, format_index_id
 from sheafmesh.storage import sample_encoding
@@ -23,11 +24,19 @@ MigratedClassIds = Mapping[str, Mapping[int, tuple[str, ...]]]
 _CACHED_LABEL_COUNT = 1024
 
 
-def name_classes(label: StoredArray, ids: Sequence[str]) -> ClassLabel:
+def name_classes(label: StoredArray, ids: tuple[str, ...]) -> ClassLabel:
     """Return the vector `label`, whose values have `ids`, without its zeros."""
-    values = label.decode_values()
-    indices = sorted(np.flatnonzero(values).tolist(), key=ids.__getitem__)
-    return ClassLabel(tuple(ids[index] for index in indices), values[indices].astype("<f4").tobytes())
+    order, sorted_ids = _sort_ids(ids)
+    values = label.decode_values()[order]
+    is_present = values != 0
+    return ClassLabel(tuple(sorted_ids[is_present].tolist()), values[is_present].astype("<f4").tobytes())
+
+
+@lru_cache(16)
+def _sort_ids(ids: tuple[str, ...]) -> tuple[NDArray[np.intp], NDArray[np.object_]]:
+    id_array = np.array(ids, np.object_)
+    order = np.argsort(id_array)
+    return order, id_array[order]
 
 
 class ClassColumns:
@@ -38,14 +47,19 @@ class ClassColumns:
         self.first_ids = tuple(ids[0] for ids in class_ids)
         self._indices = {class_id: index for index, ids in enumerate(class_ids) for class_id in ids}
         self.expand_label = lru_cache(_CACHED_LABEL_COUNT)(self._expand_label)
+        self._find_columns = lru_cache(16)(self._compute_columns)  # Labels without zeros all have the same ids.
 
     def _expand_label(self, label: ClassLabel) -> StoredArray | None:
         """Return the vector of `label`, or None if one of its ids has no column."""
-        if not label.ids or not all(class_id in self._indices for class_id in label.ids):
+        if (columns := self._find_columns(label.ids)) is None:
             return None
-        values = np.zeros(len(self.class_ids), "<f4")
-        np.add.at(values, [self._indices[class_id] for class_id in label.ids], label.decode_values())
-        return StoredArray(values.shape, values.tobytes())
+        values = np.bincount(columns, label.decode_values(), len(self.class_ids))
+        return StoredArray(values.shape, values.astype("<f4").tobytes())
+
+    def _compute_columns(self, ids: tuple[str, ...]) -> NDArray[np.intp] | None:
+        if not ids or not all(class_id in self._indices for class_id in ids):
+            return None
+        return np.array([self._indices[class_id] for class_id in ids], np.intp)
 
 
 class LabelCodec:
@@ -97,12 +111,15 @@ class LabelCodec:
         A label with an unlisted id remains a `ClassLabel`. So does any other vector of a classification task, such as
         one from when the task was a regression: its positions get ids that include its size.
         """
-        for task in self.columns.keys() & sample.labels.keys():
-            label = sample.labels[task]
-            if isinstance(label, StoredArray):
-                label = self._name_classes(label, _list_unknown_ids(label.shape[0]))
-            sample = sample._replace(labels=sample.labels | {task: self.columns[task].expand_label(label) or label})
-        return sample
+        if not self.columns:
+            return sample
+        labels = dict(sample.labels)
+        for task, label in sample.labels.items():
+            if columns := self.columns.get(task):
+                if isinstance(label, StoredArray):
+                    label = self._name_classes(label, _list_unknown_ids(label.shape[0]))
+                labels[task] = columns.expand_label(label) or label
+        return StoredSample(sample.inputs, labels)
 
     def add_unlisted_ids(self, unlisted_ids: Mapping[str, Collection[str]]) -> "LabelCodec":
         """Return the codec of an export: each task has a further column for each of `unlisted_ids` that lacks one."""

@@ -149,8 +149,6 @@ class ClassModel:
     def resend(self):
         """Send each row again whose ids still denote one listed class."""
         indices = {key: set(map(self.find_index, ids)) for key, ids in self.rows.items()}
-        first_ids = {ids[0] for ids in self.list_classes()}
-        indices = {key: x for key, x in indices.items() if key not in self.corrections or self.rows[key] <= first_ids}
         self._send_rows({key: min(items) for key, items in indices.items() if len(items) == 1 and None not in items})
 
     def _send_rows(self, indices):

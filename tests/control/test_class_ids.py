@@ -105,6 +105,11 @@ CASES = {
         "edit car van bus; publish; edit car van coach=bus; enroll; ingest; apply; publish; apply",
         "car van car van coach",
     ),
+    "draft-published-under-another-name": (
+        FIRST,
+        "publish; edit car bus van tram; enroll; ingest; edit car bus van streetcar=tram; publish; apply",
+        f"{FIRST} {FIRST} streetcar",
+    ),
     "draft-in-own-fleet-file": (FIRST, "edit car bus; publish; enroll; edit car bus tram; copy", "car bus -"),
     "withdrawn-draft-class-is-renamed": (
         "car bus",

@@ -33,6 +33,11 @@ def format_index_id(index: int) -> str:
     return f"{INDEX_ID_PREFIX}{index}"
 
 
+def list_index_ids(class_count: int) -> tuple[str, ...]:
+    """Return the ids of the classes of a task without names."""
+    return tuple(map(format_index_id, range(class_count)))
+
+
 def format_declared_id(class_id: str) -> str:
     """Return the TOML value that declares `class_id`."""
     index_text = class_id.removeprefix(INDEX_ID_PREFIX)
@@ -109,7 +114,7 @@ def _resolve_class_ids(task: str, arguments: _ClassArguments) -> ClassIds:
         items = value if isinstance(value, tuple) else (value,)
         declared_ids[name.casefold()] = tuple(map(_normalize_id, items))
     if not names:
-        return tuple((format_index_id(index),) for index in range(arguments.class_count))
+        return tuple((class_id,) for class_id in list_index_ids(arguments.class_count))
     class_ids = tuple(declared_ids.get(name, (name,)) for name in names)
     owners: dict[str, str] = {}
     for name, ids in zip(names, class_ids, strict=True):

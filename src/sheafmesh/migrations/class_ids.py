@@ -1,51 +1,32 @@
 """Gives the classes of labels from before format version 6 their ids. No sample is rewritten for it.
 
-Those versions stored a label as a vector, and version 5 recorded a `ClassList` for each size of vector. Its renamings
-were inferred, and a fleet with a manifest recorded them in a published history. A class's id is the last name that the
-store or that history has for it, so the definition that the fleet ran before the upgrade needs no `class_ids`.
+Those versions stored a label as a vector, and version 5 recorded a `ClassList` for each size of vector. A class's id is
+the name or the index that it had at the node's upgrade, so the definition that the fleet ran then needs no `class_ids`.
+A removed class has its last name. `earlier_classes.py` has the records that relate an older list to those names.
 """
 
-import json
 import sqlite3
-from collections.abc import Mapping, Sequence
-from pathlib import Path
-from typing import NamedTuple
+from collections.abc import Hashable, Mapping, Sequence
+from functools import cache, partial
+from typing import TypeVar
 
 import msgspec
 import numpy as np
 
-from sheafmesh.config import NodeConfig, TaskDefinition, convert_table, read_toml
-from sheafmesh.config.classes import INDEX_ID_PREFIX, ClassIds, format_index_id, list_class_ids, list_class_names
-from sheafmesh.config.overlay import get_overlay_path
+from sheafmesh.config import NodeConfig, TaskDefinition
+from sheafmesh.config.classes import INDEX_ID_PREFIX, list_class_ids, list_class_names, list_index_ids
+from sheafmesh.migrations.earlier_classes import ClassList, EarlierClasses, read_earlier_classes
 from sheafmesh.storage import schema
 from sheafmesh.storage.label_codec import name_classes
 from sheafmesh.storage.sample_encoding import StoredArray, StoredLabel, decode_sample
 
-# Version 5 wrote it beside `node.toml` and beside the applied manifest.
-HISTORIES_FILENAME = "class-histories.toml"
-
-
-class ClassList(NamedTuple):
-    """The classes of a store's labels of one size. A class has the same key in all lists of one store."""
-
-    names: tuple[str, ...]
-    keys: tuple[str, ...]
-    first_keys: tuple[str, ...]
-
-
-class _PublishedList(NamedTuple):
-    """A class has the same key in all published lists of its task."""
-
-    names: tuple[str, ...]
-    keys: tuple[int, ...]
-    is_canary: bool
-
-
-_History = tuple[_PublishedList, ...]  # Oldest first.
+KeyT = TypeVar("KeyT", bound=Hashable)
+_IdsBySize = dict[int, tuple[str, ...]]
 
 
 class _OldManifest(msgspec.Struct):
-    class_lists: dict[str, list[ClassList]] = {}  # The last is the one that the node ran with.
+    class_key_id: int = 0
+    class_lists: dict[str, list[ClassList]] = {}
     # For an interrupted reordering: the earlier index of each value, or -1, for the samples after `permuted_sequence`.
     pending_permutations: dict[str, list[int]] = {}
     permuted_sequence: int = 0
@@ -62,107 +43,123 @@ def record_class_ids(
     """Set `manifest.migrated_class_ids` for a database of format `version`."""
     old = msgspec.msgpack.decode(connection.execute("SELECT value FROM manifest").fetchone()[0], type=_OldManifest)
     _finish_permutations(connection, manifest, old)
-    stored_tasks, histories = _read_stored_tasks(connection), _read_histories(config)
-    stored_names, stored_ids = list_class_names(stored_tasks), list_class_ids(stored_tasks)
-    configured_ids = list_class_ids(config.fleet.tasks)
-    for task in sorted({*old.class_lists, *stored_ids, *configured_ids}):
-        history, class_lists = histories.get(task, ()), old.class_lists.get(task)
-        if not class_lists and task in stored_names:
-            class_lists = [_build_class_list(stored_names[task])]
-        # Version 5 gave labels without names the first stable list that was published after them.
-        later_lists = history[old.unrelated_class_version_counts.get(task, 0) :]
-        first_names = next((item.names for item in later_lists if not item.is_canary), None)
-        if not class_lists and first_names:
-            class_lists = [_build_class_list(first_names)]
-        if class_lists:
-            ids_by_size = _translate_lists(class_lists, history, configured_ids.get(task, ()))
-        elif task in stored_ids or version == 5 or _has_index_ids(configured_ids[task]):
-            size = len(stored_ids.get(task) or configured_ids[task])
-            ids_by_size = {size: tuple(map(format_index_id, range(size)))}
-        else:  # Nothing but the configuration says what the labels are.
-            ids_by_size = {len(configured_ids[task]): tuple(ids[0] for ids in configured_ids[task])}
+    earlier, model_tasks = read_earlier_classes(config), _read_model_tasks(connection)
+    model_names, model_ids = list_class_names(model_tasks), list_class_ids(model_tasks)
+    for task in sorted({*old.class_lists, *model_ids, *earlier.configured_ids}):
+        translator, configured_ids = _TaskTranslator(earlier, task), earlier.configured_ids.get(task, ())
+        size = len(model_ids.get(task) or configured_ids)
+        has_index_ids = any(class_id.startswith(INDEX_ID_PREFIX) for class_id in configured_ids)
+        if class_lists := old.class_lists.get(task):
+            ids_by_size = translator.translate_new_sizes() | translator.translate_lists(class_lists, old.class_key_id)
+        elif task in model_names:
+            ids_by_size = translator.translate_names(model_names[task])
+        else:
+            # Versions before 5 recorded names only with a model, so without one the configuration has the only ones.
+            had_no_names = version == 5 or task in model_ids or has_index_ids
+            ids_by_size = {size: list_index_ids(size) if had_no_names else configured_ids}
+            ids_by_size |= translator.translate_indices(old.unrelated_class_version_counts.get(task, 0))
         manifest.migrated_class_ids[task] = ids_by_size
 
 
-def convert_record_labels(
-    config: NodeConfig, labels: Mapping[str, StoredArray], classes: Mapping[str, ClassList]
-) -> dict[str, StoredLabel]:
-    """Return the `labels` of a version 5 record of the corrections file, which have the record's `classes`."""
-    converted: dict[str, StoredLabel] = dict(labels)
-    configured_ids = list_class_ids(config.fleet.tasks)
-    for task, label in labels.items():
-        (size,) = label.shape
-        if task in classes:
-            history = _read_histories(config).get(task, ())
-            ids = _translate_lists([classes[task]], history, configured_ids.get(task, ()))[size]
-            converted[task] = name_classes(label, ids)
-        elif task in configured_ids:
-            converted[task] = name_classes(label, tuple(map(format_index_id, range(size))))
-    return converted
+class RecordLabelConverter:
+    """Converts the labels of the version 5 records in a node's corrections file. It reads no file before the first."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._read_classes = cache(partial(read_earlier_classes, config))
+        self._find_ids = cache(self._compute_ids)
+
+    def convert_labels(
+        self, labels: Mapping[str, StoredArray], classes: Mapping[str, ClassList], class_key_id: int
+    ) -> dict[str, StoredLabel]:
+        """Return the `labels` of a record that has `classes` and `class_key_id`."""
+        converted: dict[str, StoredLabel] = {}
+        for task, label in labels.items():
+            ids = self._find_ids(task, label.shape[0], classes.get(task), class_key_id)
+            converted[task] = name_classes(label, ids) if ids else label
+        return converted
+
+    def _compute_ids(self, task: str, size: int, class_list: ClassList | None, class_key_id: int) -> tuple[str, ...]:
+        """Return no ids for a task without classes."""
+        earlier = self._read_classes()
+        translator = _TaskTranslator(earlier, task)
+        if class_list:
+            return translator.translate_lists([class_list], class_key_id)[size]
+        if ids := translator.translate_indices().get(size):
+            return ids
+        return list_index_ids(size) if len(earlier.configured_ids.get(task, ())) == size else ()
 
 
-def _build_class_list(names: tuple[str, ...]) -> ClassList:
-    keys = tuple(map(str, range(len(names))))
-    return ClassList(names, keys, keys)
+class _TaskTranslator:
+    """Finds the ids of one task's earlier labels, by their size."""
+
+    def __init__(self, earlier: EarlierClasses, task: str) -> None:
+        self._history = earlier.histories.get(task, ())
+        self._latest_key_id = earlier.latest.class_key_id
+        self._latest_lists = earlier.latest.class_lists.get(task, [])
+        configured_ids = earlier.configured_ids.get(task, ())
+        self._index_count = len(configured_ids) if configured_ids == list_index_ids(len(configured_ids)) else 0
+        if configured_ids and not self._index_count:
+            self._latest_lists = _append_configured_list(self._latest_lists, configured_ids)
+
+    def translate_lists(self, class_lists: Sequence[ClassList], class_key_id: int) -> _IdsBySize:
+        """Return the ids of the `class_lists` of a store with `class_key_id`."""
+        later_lists = self._latest_lists if class_key_id == self._latest_key_id else []
+        newest_first = [*reversed(later_lists), *reversed(class_lists)]
+        published_keys, published_ids = {item.names: item.keys for item in self._history}, self._assign_published_ids()
+        ids_by_key: dict[str, str] = {}
+        indexed_list = next((item for item in newest_first if len(item.keys) == self._index_count), None)
+        if indexed_list and indexed_list.names not in published_keys:  # A task that lost its names kept their order.
+            ids_by_key = dict(zip(indexed_list.keys, list_index_ids(self._index_count), strict=True))
+        for item in newest_first:
+            ids = [published_ids[key] for key in published_keys.get(item.names, ())] or item.names
+            _assign_ids(ids_by_key, item.keys, ids)
+        return {len(item.keys): tuple(ids_by_key[key] for key in item.keys) for item in class_lists}
+
+    def translate_names(self, names: tuple[str, ...]) -> _IdsBySize:
+        """Return the ids of labels whose classes had `names`, and no keys."""
+        keys = tuple(map(str, range(len(names))))
+        return self.translate_lists([ClassList(names, keys, keys)], class_key_id=-1)
+
+    def translate_indices(self, unrelated_count: int = 0) -> _IdsBySize:
+        """Return the ids of labels without a list, which took the first names that the task was given, if any."""
+        first_list = next((item for item in self._history[unrelated_count:] if not item.is_canary), None)
+        return self.translate_new_sizes() | (self.translate_names(first_list.names) if first_list else {})
+
+    def translate_new_sizes(self) -> _IdsBySize:
+        """Return the ids of labels of a size without a list, which took the node's first later list of that size."""
+        first_lists = [ClassList(("",) * len(item.keys), item.first_keys, ()) for item in reversed(self._latest_lists)]
+        return self.translate_lists(first_lists, self._latest_key_id)
+
+    def _assign_published_ids(self) -> dict[int, str]:
+        """Return the id of each published key. The names of the last stable list take precedence."""
+        stable_lists = [item for item in self._history if not item.is_canary]
+        ids_by_key: dict[int, str] = {}
+        for item in stable_lists:
+            if len(item.keys) == self._index_count:  # The indices had the order of the last such list.
+                ids_by_key = dict(zip(item.keys, list_index_ids(self._index_count), strict=True))
+        for item in (*stable_lists[-1:], *reversed(self._history)):
+            _assign_ids(ids_by_key, item.keys, item.names)
+        return ids_by_key
 
 
-def _has_index_ids(class_ids: ClassIds) -> bool:
-    return any(class_id.startswith(INDEX_ID_PREFIX) for ids in class_ids for class_id in ids)
+def _append_configured_list(header_lists: Sequence[ClassList], names: tuple[str, ...]) -> list[ClassList]:
+    """Version 5 rewrote the header only for a new name. Return no lists if a full disk has prevented even that."""
+    keys_by_name = {name: key for item in header_lists for name, key in zip(item.names, item.keys, strict=True)}
+    keys = tuple(keys_by_name[name] for name in names if name in keys_by_name)
+    return [*header_lists, ClassList(names, keys, keys)] if len(set(keys)) == len(names) else []
 
 
-def _translate_lists(
-    class_lists: Sequence[ClassList], history: _History, configured_ids: ClassIds
-) -> dict[int, tuple[str, ...]]:
-    """Return the ids of each list, by its size."""
-    published_keys = {item.names: item.keys for item in history}
-    published_ids = _assign_published_ids(history, configured_ids)
-    ids_by_key: dict[str, str] = {}
-    for item in reversed(class_lists):
-        ids = [published_ids[key] for key in published_keys[item.names]] if item.names in published_keys else item.names
-        for key, class_id in zip(item.keys, ids, strict=True):
-            _assign_unique_id(ids_by_key, key, class_id)
-    return {len(item.keys): tuple(ids_by_key[key] for key in item.keys) for item in class_lists}
+def _assign_ids(ids_by_key: dict[KeyT, str], keys: Sequence[KeyT], ids: Sequence[str]) -> None:
+    """Give those of `keys` their `ids` that have none. A removed class must not get the id of one with its name."""
+    used_ids = set(ids_by_key.values())
+    for key, class_id in zip(keys, ids, strict=True):
+        ids_by_key.setdefault(key, f"{class_id}~{key}" if class_id in used_ids or not class_id else class_id)
 
 
-def _assign_published_ids(history: _History, configured_ids: ClassIds) -> dict[int, str]:
-    """Return the id of each published key. The names of the last stable list take precedence."""
-    stable_lists = [item for item in history if not item.is_canary]
-    ids_by_key: dict[str, str] = {}
-    if configured_ids == tuple((format_index_id(index),) for index in range(len(configured_ids))):
-        # Version 5 gave the indices of a task without names the order of the last stable list of their number.
-        for item in [item for item in stable_lists if len(item.keys) == len(configured_ids)][-1:]:
-            ids_by_key = {str(key): format_index_id(index) for index, key in enumerate(item.keys)}
-    for item in (*stable_lists[-1:], *reversed(history)):
-        for key, name in zip(item.keys, item.names, strict=True):
-            _assign_unique_id(ids_by_key, str(key), name)
-    return {int(key): class_id for key, class_id in ids_by_key.items()}
-
-
-def _assign_unique_id(ids_by_key: dict[str, str], key: str, class_id: str) -> None:
-    """Give `key` an id if it has none. A removed class must not get the id of a class that has taken its name."""
-    if key not in ids_by_key:
-        ids_by_key[key] = f"{class_id}~{key}" if class_id in ids_by_key.values() else class_id
-
-
-def _read_stored_tasks(connection: sqlite3.Connection) -> dict[str, TaskDefinition]:
+def _read_model_tasks(connection: sqlite3.Connection) -> dict[str, TaskDefinition]:
     """Return the tasks of the last commit's model."""
     row = connection.execute("SELECT key, checksum, value FROM records WHERE key = 'definition'").fetchone()
     return msgspec.msgpack.decode(schema.verify_row("records", *row), type=_StoredDefinition).tasks if row else {}
-
-
-def _read_histories(config: NodeConfig) -> dict[str, _History]:
-    """Return each task's longest published history among the node's files."""
-    overlay_path = get_overlay_path(config.identity_file)
-    directories = {overlay_path.parent, Path(config.identity_file).parent, Path(config.data_directory).parent}
-    paths = sorted(directory / HISTORIES_FILENAME for directory in directories)
-    tables = {path: read_toml(path) for path in paths if path.exists()}
-    if overlay_path.exists():
-        tables[overlay_path] = (json.loads(overlay_path.read_bytes()).get("applied") or {}).get("class_histories") or {}
-    histories: dict[str, _History] = {}
-    for path, table in tables.items():
-        for task, history in convert_table(table, dict[str, _History], path).items():
-            histories[task] = max(history, histories.get(task, ()), key=len)
-    return histories
 
 
 def _finish_permutations(connection: sqlite3.Connection, manifest: schema.Manifest, old: _OldManifest) -> None:

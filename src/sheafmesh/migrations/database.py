@@ -14,7 +14,8 @@ import msgspec
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import matches_input_shape
-from sheafmesh.migrations.class_ids import record_class_ids
+from sheafmesh.migrations.class_ids import RecordLabelConverter, record_class_ids
+from sheafmesh.migrations.earlier_classes import keep_earlier_classes
 from sheafmesh.migrations.early_databases import convert_early_database
 from sheafmesh.migrations.sample_keys import convert_sample_keys, migrate_record
 from sheafmesh.storage import schema
@@ -28,7 +29,10 @@ _MAX_READING_COUNT, _MAX_READING_BYTES = 8192, 2**24
 
 def open_store(config: NodeConfig, lock_descriptor: int | None = None) -> DiskStore:
     """Open the node's store for writing, and migrate its database if an earlier release wrote it."""
-    return DiskStore(config, partial(migrate_database, config), lock_descriptor, partial(migrate_record, config))
+    migrate_old_record = partial(migrate_record, RecordLabelConverter(config))
+    store = DiskStore(config, partial(migrate_database, config), lock_descriptor, migrate_old_record)
+    keep_earlier_classes(config, has_earlier_labels=bool(store.manifest.migrated_class_ids))
+    return store
 
 
 def open_store_reader(config: NodeConfig) -> StoreReader:

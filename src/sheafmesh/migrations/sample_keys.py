@@ -12,8 +12,8 @@ from typing import Any
 
 import msgspec
 
-from sheafmesh.config import NodeConfig
-from sheafmesh.migrations.class_ids import ClassList, convert_record_labels
+from sheafmesh.migrations.class_ids import RecordLabelConverter
+from sheafmesh.migrations.earlier_classes import ClassList
 from sheafmesh.storage import schema
 from sheafmesh.storage.fingerprints import hash_values
 from sheafmesh.storage.sample_encoding import StoredArray
@@ -69,6 +69,7 @@ class _EarlierRecord(msgspec.Struct, array_like=True):
     classes: dict[str, ClassList] = {}
     reference_readings: list[Any] = []
     removed_sensors: list[str] = []
+    class_key_id: int = 0
 
 
 def convert_sample_keys(connection: sqlite3.Connection, manifest: schema.Manifest) -> None:
@@ -143,7 +144,7 @@ def convert_history(old: EarlierHistory) -> SampleHistory:
     return history
 
 
-def migrate_record(config: NodeConfig, value: bytes) -> tuple[SampleHistory, int | None]:
+def migrate_record(converter: RecordLabelConverter, value: bytes) -> tuple[SampleHistory, int | None]:
     """The `RecordMigration` of a node's corrections file."""
     old = msgspec.msgpack.decode(value, type=_EarlierRecord)
     record = convert_history(old.history)
@@ -154,7 +155,8 @@ def migrate_record(config: NodeConfig, value: bytes) -> tuple[SampleHistory, int
             record.label_versions = {task: v for task, v in record.label_versions.items() if task in kept_tasks}
         labels = {task: label for task, label in old.labels.items() if task in record.label_versions}
         record.id_hash, record.had_digest_id = old.id_hash, True
-        record.missing_content = CorrectedContent(convert_record_labels(config, labels, old.classes), sensors)
+        converted_labels = converter.convert_labels(labels, old.classes, old.class_key_id)
+        record.missing_content = CorrectedContent(converted_labels, sensors)
     return record, old.name_hash
 
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from sheafmesh.model import stepped, steps
+from sheafmesh.model import gradients, stepped, steps
 from sheafmesh.model.encoders import create_initial_weights
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.parameters import LIMITS, STEPS
@@ -91,14 +91,39 @@ def test_stepped_weights_get_their_steps_although_no_log_needs_them():
     np.testing.assert_equal(*(dict(result.model.private) for result in results))
 
 
+def test_fixed_encoder_runs_once_in_a_series_on_one_batch_and_the_delta_is_the_same(monkeypatch):
+    compute_gradients, run_training_pass = steps.compute_gradients, gradients.run_training_pass
+    pass_counts, deltas = [], []
+
+    def count_pass(*arguments):
+        pass_counts[-1] += 1
+        return run_training_pass(*arguments)
+
+    for keywords in ({}, {"fixed_outputs": None}):
+        trainer, weights = create_trainer(40)
+        last_updates = {"radar": trainer.train_round(weights, {}, None).updates["radar"]}
+        pass_counts.append(0)
+        with monkeypatch.context() as patch:
+            patch.setattr(gradients, "run_training_pass", count_pass)
+            patch.setattr(
+                steps,
+                "compute_gradients",
+                lambda *items, extra=keywords, **keys: compute_gradients(*items, **keys | extra),
+            )
+            deltas.append(trainer.train_updates(UpdatePlan(weights, 10, last_updates, {}))["radar"].delta)
+
+    assert pass_counts[0] == pass_counts[1] // 2 + 1 > 2
+    np.testing.assert_array_equal(*deltas)
+
+
 def test_update_job_moves_only_the_encoders_that_need_a_delta(monkeypatch):
     (trainer, weights), stepped_sensors, compute_gradients = create_trainer(40), set(), steps.compute_gradients
     last_updates = {"radar": trainer.train_round(weights, {}, None).updates["radar"]}
 
     def record_sensors(*arguments, **keywords):
-        gradients = compute_gradients(*arguments, **keywords)
-        stepped_sensors.update(gradients.encoders)
-        return gradients
+        result = compute_gradients(*arguments, **keywords)
+        stepped_sensors.update(result.encoders)
+        return result
 
     monkeypatch.setattr(steps, "compute_gradients", record_sensors)
 

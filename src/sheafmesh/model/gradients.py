@@ -41,13 +41,14 @@ def compute_gradients(
     fusions: Sequence[FloatArray],
     map_sensors: Callable[[Callable[[str], Any], Iterable[str]], Iterable[Any]] = map,
     fixed_sensors: Collection[str] = (),
+    fixed_outputs: dict[str, FloatArray] | None = None,
     group_counts: Mapping[str, int] = {},
 ) -> Gradients:
     """Run one forward and backward pass. Each batch has its own heads, and its node's fusion parameters.
 
     An encoder may raise any exception, and the result may hold NaN. `map_sensors` may run the encoders in parallel.
-    The encoders of `fixed_sensors` get no backward pass and no gradient. The gradients of the plain MLPs in
-    `group_counts` are folded (`folding.py`).
+    The encoders of `fixed_sensors` get no backward pass and no gradient. `fixed_outputs` keeps their outputs for
+    further calls on the same batches. The gradients of the plain MLPs in `group_counts` are folded (`folding.py`).
     """
     row_count, embedding_size = sum(len(batch.is_present) for batch in batches), fusions[0].shape[1] - 1
     masks = [batch.is_present.numpy().T for batch in batches]
@@ -63,9 +64,12 @@ def compute_gradients(
         parts = [batches[index].sensors[sensor] for index, _ in positions[sensor]]
         return run_training_pass(weights[sensor], parts, group_counts.get(sensor, 0))
 
-    passes: dict[str, TrainingPass] = dict(zip(sensors, map_sensors(run_forward_pass, sensors), strict=True))
-    for sensor, item in passes.items():
-        rows = item.outputs
+    fixed_outputs = {} if fixed_outputs is None else fixed_outputs
+    due_sensors = [sensor for sensor in sensors if sensor not in fixed_outputs]
+    passes: dict[str, TrainingPass] = dict(zip(due_sensors, map_sensors(run_forward_pass, due_sensors), strict=True))
+    fixed_outputs |= {sensor: item.outputs for sensor, item in passes.items() if sensor in fixed_sensors}
+    for sensor in sensors:
+        rows = passes[sensor].outputs if sensor in passes else fixed_outputs[sensor]
         for index, position in positions[sensor]:
             count = np.count_nonzero(position[1])
             outputs[index][position], rows = rows[:count], rows[count:]

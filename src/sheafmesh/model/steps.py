@@ -58,6 +58,7 @@ class LocalOptimizer:
         self._samples: TrainingSet
         self._row_count = self._remaining_step_count = 0
         self._full_batch: tuple[TrainingSet, Batch | None] | None = None
+        self._fixed_outputs: tuple[Batch, dict[str, FloatArray]] | None = None  # For as long as the batch is the same.
         self._start_weights: dict[str, Vector] = {}
         self._weights: dict[str, Vector] = {}
         self._deltas: dict[str, FloatArray] = {}
@@ -174,8 +175,15 @@ class LocalOptimizer:
     ) -> tuple[dict[str, Vector], FloatArray | None]:
         """Return each encoder's step and the gradient of `fusion`. Raise `EncoderError` if a step is not finite."""
         group_counts, steps = {sensor: folding.group_count for sensor, folding in self._foldings.items()}, {}
+        if self._fixed_outputs is None or self._fixed_outputs[0] is not batch:
+            self._fixed_outputs = batch, {}
         gradients = compute_gradients(
-            weights, [batch], [fusion], fixed_sensors=self._fixed_sensors, group_counts=group_counts
+            weights,
+            [batch],
+            [fusion],
+            fixed_sensors=self._fixed_sensors,
+            fixed_outputs=self._fixed_outputs[1],
+            group_counts=group_counts,
         )
         for sensor, gradient in gradients.encoders.items():
             norm, buffer_change = float(compute_norm(gradient)), gradients.buffer_changes.get(sensor)
@@ -214,7 +222,7 @@ class LocalOptimizer:
             if np.isfinite(delta).all() and sensor not in faulty_sensors:
                 scale = STEPS.delta_scale / self._cohort_factors.get(sensor, 1.0)
                 self._deltas[sensor] = np.multiply(delta, scale, out=delta)
-        self._start_weights, self._weights, self._full_batch = {}, {}, None
+        self._start_weights, self._weights, self._full_batch, self._fixed_outputs = {}, {}, None, None
 
     def _subtract_start_weights(self) -> dict[str, Vector]:
         return {

@@ -514,7 +514,7 @@ def test_manifest_at_its_limit_omits_only_the_keys_that_the_nodes_have_without_i
         fleet.publish_fleet()
         expected, config = load_node_config(f"fleet/nodes/{last_id}/node.toml"), fleet.get_config(last_id)
         assert all(getattr(config, key) == getattr(expected, key) for key in PUBLISHED_NODE_KEYS)
-        assert fleet.get_manifest().decode_content().nodes["b"] == {"settings": LARGE}
+        assert fleet.get_overlay("b").node["settings"] == LARGE
 
 
 def test_change_of_links_that_fits_only_without_its_removed_links_is_published(offline_fleet, monkeypatch, caplog):

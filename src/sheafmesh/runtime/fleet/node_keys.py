@@ -96,9 +96,10 @@ class EnrolledNodes:
     def add_node_keys(self, manifest: FleetManifest, previous: FleetManifest) -> FleetManifest:
         """Return `manifest` with the keys of the nodes' files, and with those of `previous` for the other nodes.
 
-        A key that was once in `nodes` stays there, since a node may have been installed with that value. A node
-        that is retired may still run, so it keeps its keys too. A node whose own file may have further keys is in no
-        group, and so gets only those that have changed. Links above `MAX_LINK_BYTES` are in no group either.
+        A key that was once in `nodes` stays there, since a node may have been installed with that value, unless the
+        node's group has it. A node that is retired may still run, so it keeps its keys too. A node whose own file may
+        have further keys is in no group, and so gets only those that have changed. Links above `MAX_LINK_BYTES` are in
+        no group either.
         """
         nodes = {node_id: kept for node_id, keys in previous.nodes.items() if (kept := remove_obsolete_keys(keys))}
         default_keys, grouped = dict(previous.default_keys), previous.index_node_groups()
@@ -119,6 +120,8 @@ class EnrolledNodes:
             if tag in grouped or baseline.get(HAS_ALL_KEYS):
                 links = {key: table.get(key) for key in LINK_KEYS}
                 grouped[tag] = {key: table[key] for key in GROUPED_KEYS if key in table} | links
+                if changed_links := {key: value for key, value in nodes.pop(node_id, {}).items() if key in LINK_KEYS}:
+                    nodes[node_id] = changed_links
         if len(zlib.compress(msgspec.msgpack.encode(list(grouped.values())))) > MAX_LINK_BYTES:
             grouped = {tag: {key: keys[key] for key in GROUPED_KEYS if key in keys} for tag, keys in grouped.items()}
         _report_default_keys({i: keys for i, keys in default_keys.items() if i not in previous.default_keys})

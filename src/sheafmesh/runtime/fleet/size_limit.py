@@ -1,14 +1,13 @@
-"""Omits from a manifest that is too large what only earlier releases, or other copies of the nodes' files, need."""
+"""Omits from a manifest that is too large the keys that only other copies of the nodes' files need, and removals."""
 
 import logging
 from collections import defaultdict
 
 from msgspec.structs import replace
 
-from sheafmesh.control.manifest import FleetManifest, compute_node_tag
+from sheafmesh.control.manifest import FleetManifest
 from sheafmesh.runtime.fleet.baselines import NodeTables
 from sheafmesh.runtime.fleet.merging import is_equal
-from sheafmesh.runtime.fleet.revisions import GROUPED_KEYS
 
 _logger = logging.getLogger(__name__)
 
@@ -22,7 +21,7 @@ def shrink_manifest(manifest: FleetManifest, previous: FleetManifest, baselines:
         return manifest
     warnings = []
     ids_by_key = _index_redundant_keys(manifest, previous, baselines)
-    for (key, consequence), node_ids in sorted(ids_by_key.items(), key=lambda item: -len(item[1])):
+    for key, node_ids in sorted(ids_by_key.items(), key=lambda item: -len(item[1])):
         if not manifest.is_oversized():
             break
         nodes = {
@@ -30,7 +29,8 @@ def shrink_manifest(manifest: FleetManifest, previous: FleetManifest, baselines:
         }
         manifest = replace(manifest, nodes={node_id: keys for node_id, keys in nodes.items() if keys})
         warnings.append(
-            f"the manifest has no room for {key} under the ids of {len(node_ids):,} nodes, so {consequence}"
+            f"the manifest has no room for {key} under the ids of {len(node_ids):,} nodes, so one that was installed "
+            "with another value than its first keeps that"
         )
     if manifest.is_oversized():
         earlier_keys = {item.key for item in previous.link_removals}
@@ -48,16 +48,12 @@ def shrink_manifest(manifest: FleetManifest, previous: FleetManifest, baselines:
 
 def _index_redundant_keys(
     manifest: FleetManifest, previous: FleetManifest, baselines: NodeTables
-) -> dict[tuple[str, str], set[str]]:
-    """Return the ids by key and by the consequence of its omission, which undoes no published value."""
-    grouped, ids_by_key = manifest.index_node_groups(), defaultdict(set)
+) -> dict[str, set[str]]:
+    """Return, by key, the nodes for which it has only had its first value. Its omission undoes no published one."""
+    ids_by_key = defaultdict(set)
     for node_id in manifest.nodes.keys() & baselines.keys():
-        published, group = previous.nodes.get(node_id, {}), grouped.get(compute_node_tag(node_id))
+        published = previous.nodes.get(node_id, {})
         for key, value in manifest.nodes[node_id].items():
-            is_first_value = is_equal(value, baselines[node_id].get(key)) and is_equal(value, published.get(key, value))
-            if group is not None and key in GROUPED_KEYS:
-                if is_equal(value, group.get(key)) and (is_first_value or key not in published):
-                    ids_by_key[key, "a node of release 0.5.0 keeps its own value"].add(node_id)
-            elif is_first_value:
-                ids_by_key[key, "one that was installed with another value than its first keeps that"].add(node_id)
+            if is_equal(value, baselines[node_id].get(key)) and is_equal(value, published.get(key, value)):
+                ids_by_key[key].add(node_id)
     return ids_by_key

@@ -36,9 +36,9 @@ from sheafmesh.sync.log.messages import (
     Survey,
     decode_sum_body,
 )
-from sheafmesh.sync.log.parameters import FLOOD, ROUTES, STEP, SUMS
+from sheafmesh.sync.log.parameters import FLOOD, ROUTES, SUMS
 from sheafmesh.sync.log.route import Router
-from sheafmesh.sync.log.schedule import compute_return_rounds, compute_send_times
+from sheafmesh.sync.log.schedule import compute_send_times
 from sheafmesh.sync.log.state import FloodPosition, LogState, Role
 from sheafmesh.sync.log.store import ObjectStore, put_item
 from sheafmesh.sync.log.sums import Accumulator, Part, is_on_branch
@@ -124,11 +124,6 @@ class Echo:
         job_rounds = self._channel.training_rounds if self._state.is_at_head else 0.0
         times, ready_time = self.send_times, self._position.arrival_time + job_rounds
         return times.get_deadline(ready_time)
-
-    def estimate_survey_time(self, time: float) -> float:
-        """Return when a report that this node makes now will be at the sequencer. A late one may wait for a round."""
-        is_late = self._is_sending and time > self.send_times.last_time + STEP.arrival_margin_rounds
-        return time + compute_return_rounds(self.router.path_delay) + is_late
 
     def get_arrival_time(self) -> float:
         """Return until when a granted sum with a large part of the cohort's weight may be on its way here."""

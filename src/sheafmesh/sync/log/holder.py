@@ -82,9 +82,9 @@ class Holder(Participant):
         is_trained = self._state.is_at_head and time < self._labels_expiry_time
         labels = self._labels if is_trained else LabelSummary()
         membership = self._contributor.membership
-        membership.record_report(self._relay.echo.estimate_survey_time(time))
         return_rounds = self._estimate_return_rounds(median_low(self._arrival_delays or [0.0]))
         path_delay = self._relay.echo.router.path_delay
+        membership.record_report(time + compute_return_rounds(path_delay))
         # The points of a holder that is catching up may be those of a lost branch.
         points = self._weights.points if self._state.is_at_head else ()
         points = tuple(point for point in points if self._follower.chain.has_ancestor(point.entry_id))

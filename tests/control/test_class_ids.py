@@ -8,7 +8,7 @@ import random
 
 import pytest
 
-from tests.control.class_model import ClassModel
+from tests.control.class_model import TASK, ClassModel, parse_classes
 
 FIRST = "car bus van"
 CASES = {
@@ -203,3 +203,15 @@ def test_labels_keep_their_class_ids_through_random_steps(offline_fleet, seed):
     model = ClassModel(offline_fleet, draw_classes(rng))
     for _ in range(RANDOM_STEP_COUNT):
         model.run_steps(draw_steps(rng, model))
+
+
+@pytest.mark.parametrize(
+    ("classes", "message"),
+    [("car Car van", "'car' occurs 2 times"), ("car coach=van van", "both have the id"), ("9999999999", "class_count")],
+)
+def test_invalid_classes_are_not_published(offline_fleet, classes, message):
+    ClassModel(offline_fleet, FIRST)
+    arguments = parse_classes(classes)
+    offline_fleet.edit_fleet(tasks={TASK: {"factory": "classification", "arguments": arguments}})
+
+    assert message in offline_fleet.publish_fleet("--replace-classes", expected_status=2)

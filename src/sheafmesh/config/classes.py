@@ -5,6 +5,7 @@ of its index. Ids depend only on the task's definition, and never on an earlier 
 """
 
 import json
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Annotated
 
@@ -20,10 +21,11 @@ DeclaredId = Annotated[str, Meta(min_length=1)] | Annotated[int, Meta(ge=0)]
 DeclaredIds = DeclaredId | Annotated[tuple[DeclaredId, ...], Meta(min_length=1)]
 
 INDEX_ID_PREFIX = "#"
+MAX_CLASS_COUNT = 2**20  # A request of the largest size holds only four labels of that many values.
 
 
 class _ClassArguments(Struct):
-    class_count: int = 0
+    class_count: Annotated[int, Meta(le=MAX_CLASS_COUNT)] = 0
     classes: tuple[str, ...] = ()
     class_ids: dict[str, DeclaredIds] = {}
 
@@ -105,6 +107,9 @@ def _convert_arguments(tasks: Mapping[str, TaskDefinition]) -> dict[str, _ClassA
 def _resolve_class_ids(task: str, arguments: _ClassArguments) -> ClassIds:
     field_name = f"tasks.{task}.arguments.class_ids"
     names = [name.casefold() for name in arguments.classes]
+    for name, count in Counter(names).most_common(1):
+        if count > 1:
+            raise InputError(f"tasks.{task}.arguments.classes: {name!r:.80} occurs {count} times, in any letter case")
     declared_ids: dict[str, tuple[str, ...]] = {}
     for name, value in arguments.class_ids.items():
         if name.casefold() not in names:

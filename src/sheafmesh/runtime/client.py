@@ -242,12 +242,12 @@ class NodeClient:
         return self._send_rows("PATCH", path, arrays)["changed_count"]
 
     def _check_relabelling(self, arrays: Mapping[str, NDArray[Any]], class_order: dict[str, str]) -> None:
-        """Raise if the node would refuse any request of a relabelling. One of 0.5.0 reports no sizes."""
+        """Raise if the node would refuse any request of a relabelling."""
         path = f"/v1/samples?{urlencode({'dry_run': 'true'} | class_order)}"
         send_part = partial(self._send_part, "PATCH", path, is_stored=False)
         total_bytes = 0
         for counts in _send_in_parts(send_part, arrays, MAX_SAMPLE_ROWS):
-            total_bytes += (added_bytes := counts.get("added_bytes", 0))
+            total_bytes += (added_bytes := counts["added_bytes"])
             if added_bytes > 0 and total_bytes > counts.get("available_bytes", total_bytes):
                 raise NodeRequestError(
                     f"{self.url}: the labels would add at least {total_bytes} bytes, and storage.sample_limit_bytes "

@@ -132,8 +132,8 @@ def test_export_has_the_weights_of_the_last_complete_fit(tmp_path):
     np.testing.assert_allclose(actual["speed"], Predictor(node.config).predict(node.model, "speed", inputs), atol=1e-3)
 
 
-def test_large_encoder_waits_for_its_pass_in_place_of_storing_a_copy(monkeypatch):
-    monkeypatch.setattr("sheafmesh.model.trainer.MAX_COPIED_PARAMETER_COUNT", 1000)
+def test_large_encoder_without_a_log_waits_for_its_pass_in_place_of_storing_a_copy(monkeypatch):
+    monkeypatch.setattr("sheafmesh.model.pending_fit.MAX_COPIED_PARAMETER_COUNT", 1000)
     node = SlowNode()
     node.run_rounds(2)
     PassClock.row_rounds = 0.01

@@ -1,7 +1,8 @@
 """A fit of the heads whose passes take several rounds. The node commits and serves its last complete fit meanwhile.
 
 The weights and the rows of such a fit stay fixed, so it ends however fast entries and labels arrive. Its heads are
-stored with the weights that they were fitted on (`ModelState.get_weights`). journal/late-jobs.md has the alternatives.
+stored with a copy of the weights that they were fitted on (`ModelState.get_weights`). Large encoders have no copy: the
+commit serves the log's earlier entry instead (`sync/log/kept_entry.py`). journal/late-jobs.md has the alternatives.
 """
 
 from collections.abc import Mapping
@@ -14,10 +15,11 @@ from sheafmesh.model.progress import HeadProgress
 from sheafmesh.model.state import FITTED_KEY_PREFIX, RowIndices
 from sheafmesh.storage.types import FloatArray
 
-# A larger encoder's job waits for its pass instead. Copies of ResNet-18 would write 390 GB a day.
+# Copies of ResNet-18 would write 390 GB a day.
 MAX_COPIED_PARAMETER_COUNT = 2**19
 
 TaskRows = Mapping[str, RowIndices]
+EntryIds = Mapping[str, tuple[int, int, int]]  # By sensor, as in `LogPosition`.
 
 
 @dataclass
@@ -25,7 +27,7 @@ class PendingFit:
     """The inputs of a fit. `head_keys` and `subset_keys` identify each task's rows, as `TrainingRows.keys` do.
 
     `average` is the latest result of `stepped.average_steps`. It becomes `stepped_weights` once the pass through
-    `encoders` has ended.
+    `encoders` has ended. Those are of the entries `entry_ids`.
     """
 
     encoders: Mapping[str, FloatArray]
@@ -33,6 +35,7 @@ class PendingFit:
     subset_keys: Mapping[str, Digests]
     progress: HeadProgress
     average: Mapping[str, FloatArray] = field(default_factory=dict)
+    entry_ids: EntryIds = field(default_factory=dict)
     stepped_weights: Mapping[str, FloatArray] | None = None
 
     def locate_rows(self, keys: Digests) -> tuple[TaskRows, TaskRows]:
@@ -45,10 +48,17 @@ class PendingFit:
         return all(2 * len(head_rows[task]) >= len(task_keys) for task, task_keys in self.head_keys.items())
 
 
+def is_copied(encoders: Mapping[str, FloatArray]) -> bool:
+    """Return whether heads that trail these encoders are stored with a copy of their own weights."""
+    return sum(map(len, encoders.values())) <= MAX_COPIED_PARAMETER_COUNT
+
+
 def add_fitted_weights(
     private: Mapping[str, FloatArray], fitted: Mapping[str, FloatArray], encoders: Mapping[str, FloatArray]
 ) -> Mapping[str, FloatArray]:
     """Return `private`, whose heads are for the `fitted` weights, with those of them that differ from `encoders`."""
+    if not is_copied(encoders):
+        return private
     missing = {
         FITTED_KEY_PREFIX + sensor: weights
         for sensor, weights in fitted.items()

@@ -15,6 +15,7 @@ from sheafmesh.data.buffer import TrainingRows
 from sheafmesh.data.duplicates import locate_rows
 from sheafmesh.model.head_trainer import HeadResult
 from sheafmesh.model.heads import HeadCoupler, HeadFit
+from sheafmesh.model.pending_fit import EntryIds
 from sheafmesh.model.state import TrainingResult
 from sheafmesh.model.validation import Residuals, ScoredRows
 from sheafmesh.storage.types import FloatArray
@@ -61,6 +62,7 @@ class FittedHeads(NamedTuple):
     rows: TrainingRows
     coupler: RecordingCoupler | None
     encoders: Mapping[str, FloatArray]
+    entry_ids: EntryIds
 
 
 def renumber_rows(result: _ResultT, old: TrainingRows, new: TrainingRows) -> _ResultT:

@@ -162,13 +162,15 @@ class LogPosition(NamedTuple):
     """The entry whose weights a round serves, and a test of whether it is another entry or descends from that.
 
     In the round that first follows an operator's revert, the entries after `restored_index` are undone.
-    `order_round` is that of the latest such order on this branch, or 0.
+    `order_round` is that of the latest such order on this branch, or 0. `can_serve` tells whether the round's commit
+    may serve an earlier entry in place of this one.
     """
 
     entry_id: tuple[int, int, int]
     has_ancestor: Callable[[tuple[int, int, int]], bool]
     restored_index: int | None = None
     order_round: int = 0
+    can_serve: Callable[[tuple[int, int, int]], bool] = lambda entry_id: False
 
 
 class RetiredLog(NamedTuple):
@@ -214,6 +216,7 @@ class TrainingResult:
 
     `failed_reading_count` is the number of stored readings on which an encoder has newly failed.
     `failed_step_count` is the number of training steps that were skipped since the last result.
+    `kept_entry_ids` name the entries of the model's encoders, if those are earlier than the plan's (`pending_fit.py`).
     """
 
     model: ModelState
@@ -226,3 +229,4 @@ class TrainingResult:
     site: "SiteState | None" = None
     reliability: float = 0.0  # As in `EncoderUpdate`, also of a round without updates.
     failed_step_count: int = 0
+    kept_entry_ids: Mapping[str, tuple[int, int, int]] = field(default_factory=dict)

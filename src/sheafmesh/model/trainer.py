@@ -32,10 +32,11 @@ from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefi
 from sheafmesh.model.kernel_schedule import KernelSchedule
 from sheafmesh.model.parameters import LIMITS, SCALES
 from sheafmesh.model.pending_fit import (
-    MAX_COPIED_PARAMETER_COUNT,
+    EntryIds,
     PendingFit,
     TaskRows,
     add_fitted_weights,
+    is_copied,
     select_task_keys,
 )
 from sheafmesh.model.progress import HeadProgress, compute_scheduled_rate
@@ -186,14 +187,17 @@ class Trainer:
             )
             fusion = self._take_steps(start_weights, fusion, training_set, step_count, fixed_sensors)
         self._fusion = fusion
+        entry_ids = {sensor: position.entry_id for sensor, position in plan.positions.items()}
         urgency = self._choose_urgency(private, plan) if may_defer_fit and is_serving else PassUrgency.REQUIRED
         self._pending_fit = self._pending_fit if urgency is PassUrgency.DEFERRABLE else None
         if is_serving and plan.site is None and (fitted := self._reuse_heads(encoders, private, coupler)):
             deltas, verdicts = self._take_deltas(training_set, start_weights, plan)
             self._unfitted_fusion = fusion
+            if self._last_fit and not is_copied(encoders):
+                self._last_fit = self._last_fit._replace(encoders=encoders, entry_ids=entry_ids)
         else:
             rows = buffer.get_rows()
-            fit = self._pending_fit or self._start_fit(encoders, progress, private)
+            fit = self._pending_fit or self._start_fit(encoders, entry_ids, progress, private)
             # The rows that arrived in an earlier round of the fit still count as new.
             progress = fit.progress = max(progress, fit.progress, key=attrgetter("rate"))
             task_rows, subset_rows = fit.locate_rows(rows.keys)
@@ -239,7 +243,7 @@ class Trainer:
                 if fitted.heads:
                     fitted_private |= {FUSION_KEY: fusion, **fitted.heads}
                     private = add_fitted_weights(fitted_private, fit.encoders, encoders)
-                self._last_fit = FittedHeads(private, fitted, rows, recorder, fit.encoders)
+                self._last_fit = FittedHeads(private, fitted, rows, recorder, fit.encoders, fit.entry_ids)
                 self._pending_fit = self._unfitted_fusion = None
         novelty = self._novelty + fitted.novelty
         self._novelty = 0.0 if deltas or fixed_sensors else novelty
@@ -272,8 +276,9 @@ class Trainer:
                 updates[sensor] = self._verifier.compare_weights(
                     updates[sensor], training_set, sensor, newest_weights, good_weights
                 )
+        kept = self._last_fit if self._last_fit and not is_copied(encoders) else None
         return TrainingResult(
-            ModelState(encoders, private),
+            ModelState(kept.encoders if kept else encoders, private),
             self._create_empty_updates(unmoved) | updates,
             fitted.held_out_score,
             fitted.task_scores,
@@ -283,6 +288,7 @@ class Trainer:
             fitted.site,
             reliability=fitted.reliability,
             failed_step_count=self._optimizer.take_failed_step_count(),
+            kept_entry_ids=kept.entry_ids if kept and kept.entry_ids != entry_ids else {},
         )
 
     def _take_steps(
@@ -311,11 +317,21 @@ class Trainer:
         has_left_branch = bool(plan.retired_logs) or any(log.has_lost_fork for log in plan.evidence.values())
         has_left_branch |= any(position.restored_index is not None for position in plan.positions.values())
         has_lost_rows = pending is not None and not pending.has_most_rows(self.buffer.get_rows().keys)
-        is_large = sum(map(len, last.encoders.values())) > MAX_COPIED_PARAMETER_COUNT
-        return PassUrgency.REQUIRED if has_left_branch or has_lost_rows or is_large else PassUrgency.DEFERRABLE
+        has_weights = is_copied(last.encoders) or all(
+            sensor in plan.positions
+            and sensor in fit.entry_ids
+            and plan.positions[sensor].can_serve(fit.entry_ids[sensor])
+            for fit in (last, pending or last)
+            for sensor in last.encoders
+        )
+        return PassUrgency.REQUIRED if has_left_branch or has_lost_rows or not has_weights else PassUrgency.DEFERRABLE
 
     def _start_fit(
-        self, encoders: Mapping[str, FloatArray], progress: HeadProgress, private: Mapping[str, FloatArray]
+        self,
+        encoders: Mapping[str, FloatArray],
+        entry_ids: EntryIds,
+        progress: HeadProgress,
+        private: Mapping[str, FloatArray],
     ) -> PendingFit:
         rows, schedule = self.buffer.get_rows(), self._kernel_schedule
         average = schedule.average if self._last_fit and private is self._last_fit.private else {}
@@ -323,7 +339,7 @@ class Trainer:
         task_rows = select_head_rows(self._sensors, rows.samples.labels, rows.repeat_ranks, rows.sequences)
         subset_rows = add_sensor_rows(self._sensors, rows, task_rows)
         head_keys, subset_keys = select_task_keys(task_rows, rows.keys), select_task_keys(subset_rows, rows.keys)
-        return PendingFit(encoders, head_keys, subset_keys, progress, average)
+        return PendingFit(encoders, head_keys, subset_keys, progress, average, entry_ids)
 
     def _keep_last_fit(self, encoders: Mapping[str, FloatArray]) -> tuple[Mapping[str, FloatArray], HeadResult]:
         """Return the private parameters and the result of a round that defers its fit."""

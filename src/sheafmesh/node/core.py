@@ -465,6 +465,8 @@ class Node:
         updates = {
             name: item for name, item in result.training.updates.items() if self._readiness.may_contribute(name, now)
         }
+        if self.log_engine:
+            self.log_engine.kept_entry_ids = result.training.kept_entry_ids
         self._engine.finish_training(updates, self._advance_time(now))
         self._exchange.count_event("trained_rounds")
         self._exchange.counters["failed_readings"] += result.training.failed_reading_count

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import replace
+from functools import partial
 from math import inf
 
 from sheafmesh.model.state import (
@@ -20,7 +21,7 @@ from sheafmesh.sync.exposure import EXPOSURE_KEY_SUFFIX, ExposureTotal
 from sheafmesh.sync.log.activation import JobForecast
 from sheafmesh.sync.log.chain import Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
-from sheafmesh.sync.log.entry import Entry
+from sheafmesh.sync.log.entry import Entry, EntryId
 from sheafmesh.sync.log.holder import Holder
 from sheafmesh.sync.log.messages import RevertOrder, TransferMessage, decode_messages, encode_messages
 from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD, SUMS
@@ -64,6 +65,8 @@ class LogEngine:
         self._weights: dict[str, Replay] = {}
         self._served: dict[str, ServedState] = {}
         self._unneeded_sensors: frozenset[str] = frozenset()
+        self.kept_entry_ids: Mapping[str, EntryId] = {}
+        """The job's `TrainingResult.kept_entry_ids`. Set them before `finish_training`."""
         self._forecast = JobForecast()
         self._time = time
         self._training_start_time = time
@@ -193,7 +196,10 @@ class LogEngine:
                     holder.ledger.account.is_spent,
                 )
                 restored_index, order_round = holder.find_restored_index(item), tip.fields.checks.order_round
-                positions[sensor] = LogPosition(served.entry.id, item.chain.has_ancestor, restored_index, order_round)
+                can_serve = partial(holder.kept_entry.can_serve, served)
+                positions[sensor] = LogPosition(
+                    served.entry.id, item.chain.has_ancestor, restored_index, order_round, can_serve
+                )
         return TrainingPlan(
             weights,
             step_count,
@@ -214,6 +220,7 @@ class LogEngine:
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         self._advance_time(time)
+        kept_entry_ids, self.kept_entry_ids = self.kept_entry_ids, {}
         self._forecast.record_job(abs(time - self._training_start_time))
         training_rounds = min(abs(time - self._training_start_time), 1.0)
         self._channel.training_rounds += 0.4 * (training_rounds - self._channel.training_rounds)
@@ -227,6 +234,7 @@ class LogEngine:
                 self._restart_private_log(sensor, time)
             else:
                 holder.finish_training(self._weights[sensor], self._served[sensor], updates.get(sensor), time)
+                holder.kept_entry.select_entry(self._served[sensor], kept_entry_ids.get(sensor))
         self._uploader.send_chunks(time)
         self.snapshots.update_streams(time)
 

@@ -16,6 +16,7 @@ from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.contributor import Contributor
 from sheafmesh.sync.log.entry import GENESIS, Entry, Kind
 from sheafmesh.sync.log.handover import compute_successor_score, is_successor_needed
+from sheafmesh.sync.log.kept_entry import KeptEntry
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import ACTIVATION, STEP, SUMS
@@ -266,6 +267,11 @@ class Holder(Participant):
             self._follow_head(time)
         self._relay.wake_transfers()
         self._contribute_update(base, update, time)
+
+    @property
+    def kept_entry(self) -> KeptEntry:
+        """What the next commit serves. Select it after each `finish_training`."""
+        return self._weights.kept
 
     def _contribute_update(self, base: Entry, update: EncoderUpdate | None, time: float) -> None:
         if base.hash in self._follower.chain.offsets and self._state.is_at_head:

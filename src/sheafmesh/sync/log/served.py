@@ -82,9 +82,15 @@ def advance_served_state(
     initial_weights: FloatArray,
 ) -> ServedState:
     """Return the state for `round_number`, after a job has replayed `chain` into `trained`."""
-    history = _join_chains(previous.chain, chain.truncate_after(trained.chain.tip))
+    history = join_chains(previous.chain, chain.truncate_after(trained.chain.tip))
     previous_offset = history.offsets.get(previous.entry.hash)
-    entry = select_active_entry(history.entries[previous_offset or 0 :], round_number)
+    entries = history.entries[previous_offset or 0 :]
+    # A resumed round serves its stored entry, which may precede one without a delay (`kept_entry.py`).
+    entry = (
+        entries[0]
+        if round_number == -inf and previous_offset is not None
+        else select_active_entry(entries, round_number)
+    )
     if entry.index >= trained.chain.base.index:  # That job has already computed the snapshot.
         history = trained.chain
     start = None if trained.is_repaired else previous.replay
@@ -108,7 +114,7 @@ def _compute_switch_time(entry: Entry, round_number: float) -> float:
     return activation_round + ACTIVATION.switch_phase if activation_round <= round_number else -inf
 
 
-def _join_chains(earlier: Chain, chain: Chain) -> Chain:
+def join_chains(earlier: Chain, chain: Chain) -> Chain:
     """Return `chain` with the entries of `earlier` that precede it, unless there is a gap between both."""
     parent_offset = earlier.offsets.get(chain.base.fields.parent)
     if parent_offset is None:

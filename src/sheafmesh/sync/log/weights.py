@@ -7,6 +7,7 @@ from functools import partial
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
 from sheafmesh.sync.log.entry import GENESIS, EntryId
+from sheafmesh.sync.log.kept_entry import KeptEntry
 from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.sync.log.restore_points import (
     RestorePoints,
@@ -31,6 +32,7 @@ class HolderWeights:
         self._codec = codec
         self._initial_weights = context.initial_weights[sensor]
         self.served = self._stored = ServedState.decode(sensor, context.records)
+        self.kept = KeptEntry(self.served)
         self.committed_entry = self.served.entry
         self._stored_points = decode_points(sensor, context.records)
 
@@ -69,10 +71,10 @@ class HolderWeights:
 
     def take_records(self) -> dict[str, bytes | None]:
         """Return the record changes for the last round."""
-        stored, self._stored = self._stored, replace(self.served, replay=None)
+        stored, self._stored = self._stored, self.kept.state
         stored_points, self._stored_points = self._stored_points, self.points
         point_changes = encode_point_changes(self._sensor, self.points, stored_points)
-        return point_changes | self.served.encode_changes(self._sensor, stored)
+        return point_changes | self._stored.encode_changes(self._sensor, stored)
 
     def confirm_records(self) -> None:
         """Note that all results of `take_records` are durable."""

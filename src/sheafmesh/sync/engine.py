@@ -98,6 +98,7 @@ class EncoderStatus(Struct, frozen=True, kw_only=True):
     trained_index: int | None = None  # Of the newest entry that a job has trained from. It is served later.
     trained_hash: str | None = None
     needs_snapshot: bool = False  # The node catches up from a snapshot, or serves one that the others do not yet.
+    snapshot_fraction: float | None = None  # Of the blocks of a snapshot that the node is downloading.
     is_private: bool = False  # The node follows the log, but serves other weights. The node sets this field.
     depth: int | None = None
     holder_count: int | None = None  # The recent mean on the branch that the node follows.

@@ -20,6 +20,7 @@ def test_download_continues_after_a_kill_and_its_blocks_are_deleted_later(tmp_pa
         simulation.run_until(simulation.time + 0.001)
     (blob,) = (stream.blob for stream in host.node.log_engine.snapshots.streams.values())
     assert 12 <= blob.stored_count < blob.info.block_count
+    assert host.get_status().encoders["radar"].snapshot_fraction == blob.stored_count / blob.info.block_count
 
     host.kill_process()
     simulation.run_until(simulation.time + 0.5)

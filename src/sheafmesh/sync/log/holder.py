@@ -340,6 +340,7 @@ class Holder(Participant):
             trained_index=trained.index,
             trained_hash=trained.hash.hex(),
             needs_snapshot=self._uses_snapshot or is_serving_early,
+            snapshot_fraction=self._relay.snapshots.get_downloaded_fraction(self._relay.modality),
             depth=position.depth,
             holder_count=position.head.fields.mean_holder_count,
         )

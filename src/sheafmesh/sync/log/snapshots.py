@@ -55,6 +55,13 @@ class SnapshotTransfer(Transfer):
         stream = self.streams.get(_encode_name(modality, key))
         return stream.blob if stream else None
 
+    def get_downloaded_fraction(self, modality: int) -> float | None:
+        """Return how much of the required snapshot has arrived, or None if none is required."""
+        if not (name := self._required_names.get(modality)):
+            return None
+        blob = self.streams[name].blob
+        return blob.stored_count / blob.info.block_count if blob else 0.0
+
     def get_progress_time(self, modality: int) -> float:
         """Return when the last block of the required snapshot arrived."""
         return self.streams[name].progress_time if (name := self._required_names.get(modality)) else -inf

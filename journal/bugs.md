@@ -16,7 +16,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 1 | [One holder's deletion erases what holders with spent privacy budgets had taught](bug-deletion-erases-spent-holders.md) | fixed for those holders; open for the cases under Cost |
 | 1 | [With a copy of `node.toml`, `ingest` and `samples delete` succeed and never reach the node](bug-copied-config-hides-node.md) | fixed, except for the copies under Limit, for which no fix is possible; the rest is open |
 | 1 | [A city's served encoders stop learning after their first 16 entries](bug-city-stops-learning.md) | fixed |
-| 2 | [After a wipe, samples that return only in part can count as later than a declared change](bug-partial-return-misplaces-declaration.md) | open; fixed if the last sample of an earlier file or large batch returns |
+| 2 | [After a wipe, samples that return only in part can count as later than a declared change](bug-partial-return-misplaces-declaration.md) | fixed; with unordered ids, up to 3% of the samples still count as later |
 | 2 | [A new road beside an obstacle ends that obstacle's expert](bug-road-ends-local-expert.md) | open; fixed where the two roads' rows have their own anchors |
 | 2 | [Thousands of later labels displace those that show an obstacle](bug-history-drops-obstacle.md) | open |
 | 2 | [A drifting position overrides a better sensor](bug-drifting-position.md) | fixed for most drives in recorded order; open for two whose errors agree along the road, for some shuffled drives, and for masks with about 100 labels |

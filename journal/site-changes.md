@@ -89,7 +89,7 @@ The reference `central` uses this estimate for every move. On the six cases of `
 - The synthetic city's large drifts move the road too, and often count as another road.
 - [A road beside an obstacle](bug-road-ends-local-expert.md) can end its expert.
 - The model-based test's random histories stack four events. In 3 of the first 12 seeds, a part of the road is then under the test's accuracy; six of those seeds are in the suite. None has changed a label.
-- While an archive returns in parts after a wipe, the rows after the last returned one that a declaration names count as later ones. With 150 of 300 rows, a declared unit scored 66 against 100 until the rest had returned.
+- While an archive with unordered ids [returns in parts](bug-partial-return-misplaces-declaration.md) after a wipe, up to 3% of its rows count as later ones.
 - The experts of `blockage` are tested only on stationary labels, and are off by default.
 
 ## Reproductions that need a declared twin

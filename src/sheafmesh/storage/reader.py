@@ -176,6 +176,23 @@ class StoreReader:
             sequence: int | None = self._connection.execute(query, sample_ids).fetchone()[0]
             return sequence
 
+    def find_last_in_runs(self, runs: Sequence[tuple[str, int, int]], after_sequence: int) -> int | None:
+        """Return the largest sequence after `after_sequence` whose id is a run's prefix and a number in its range."""
+        if not runs:
+            return None
+        is_in_run = " OR ".join(["(prefix = ? AND number BETWEEN ? AND ?)"] * len(runs))
+        query = f"""
+        SELECT max(sequence) FROM (
+            SELECT sequence, prefix, CAST(substr(id, length(prefix) + 1) AS INTEGER) AS number FROM (
+                SELECT rowid AS sequence, id, rtrim(id, '0123456789') AS prefix FROM samples WHERE rowid > ?
+            ) WHERE prefix != id
+        ) WHERE {is_in_run}
+        """
+        with self._begin_transaction():
+            parameters = (after_sequence, *(value for run in runs for value in run))
+            sequence: int | None = self._connection.execute(query, parameters).fetchone()[0]
+            return sequence
+
     def list_previous_ids(self, sequence: int, max_count: int) -> list[str]:
         """Return the ids of the last `max_count` stored samples before `sequence`, oldest first."""
         with self._begin_transaction():
@@ -186,7 +203,7 @@ class StoreReader:
         """Return ids of samples before `sequence`, oldest first, that end the parts that may return after a wipe.
 
         They are the last `count` ids, the last of the `count` newest prefixes (such as files) and largest batches, and
-        one at each power of 2 as a distance.
+        one at each power of 2 as a distance, and at each of 4 * `count` equal distances.
         """
         last_row = f"SELECT max(rowid), id FROM samples WHERE rowid < ? AND {schema.IS_STORED}"
         queries = (
@@ -196,8 +213,11 @@ class StoreReader:
         )
         with self._begin_transaction():
             rows = {row for query in queries for row in self._connection.execute(query, (sequence, count))}
-            for exponent in range(sequence.bit_length()):
-                rows.update(self._connection.execute(queries[0], (sequence - 2**exponent, 1)))
+            span = sequence - (self._connection.execute("SELECT min(rowid) FROM samples").fetchone()[0] or sequence)
+            distances = {2**exponent for exponent in range(sequence.bit_length())}
+            distances.update(range(0, span, max(math.ceil(span / (4 * count)), 1)))
+            for distance in distances:
+                rows.update(self._connection.execute(queries[0], (sequence - distance, 1)))
         return [sample_id for _, sample_id in sorted(rows)]
 
     def count_known_rows(self, keys: SampleKeys, batch: SampleBatch) -> int:

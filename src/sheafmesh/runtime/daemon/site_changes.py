@@ -19,10 +19,10 @@ from sheafmesh.control.manifest import SignedManifest
 from sheafmesh.data.declared_changes import LocatedChange
 from sheafmesh.runtime.daemon.site_file import (
     Declaration,
+    DeclarationLocator,
     SiteDocument,
     create_declaration,
     list_copy_paths,
-    locate_declaration,
     read_document,
     select_latest_document,
     write_document,
@@ -53,7 +53,7 @@ class SiteChangeKeeper:
         self._lock = asyncio.Lock()
         self._manifest: SignedManifest | None = None
         self._published_changes: list[SiteChange] | None = None
-        self._sequences_by_time: dict[float, int] = {}
+        self._locator = DeclarationLocator(store)
         documents = [read_document(config, path) for path in self._paths]
         if latest := select_latest_document(documents):
             self._document = latest
@@ -61,7 +61,7 @@ class SiteChangeKeeper:
             declarations = tuple(create_declaration(store, *item) for item in list_initial_changes())
             self._document = SiteDocument(owner=describe_owner(config), revision=0, declarations=declarations)
         self._needs_write = documents != [self._document] * len(documents)
-        self.located_changes = self._locate_changes(self._document.declarations)
+        self.located_changes = self._locator.locate_declarations(self._document.declarations)
         if self._needs_write and self.declarations:  # The first commit replaces the model that has shown them.
             self._repair_copies()
 
@@ -138,7 +138,7 @@ class SiteChangeKeeper:
 
     def _has_effect(self, declaration: Declaration) -> bool:
         """A declared factor applies to the later samples. All else only relates them to the earlier ones."""
-        (located,) = self._locate_changes([declaration])
+        (located,) = self._locator.locate_declarations([declaration])
         has_earlier_samples = bool(self._store.list_previous_ids(located.first_sequence, 1))
         return has_earlier_samples or declaration.is_published or declaration.change.factor is not None
 
@@ -158,15 +158,12 @@ class SiteChangeKeeper:
             self._store_declarations(declarations)
         elif self._needs_write:
             self._repair_copies()
-        self.located_changes = self._locate_changes(self.declarations)
-
-    def _locate_changes(self, declarations: Sequence[Declaration]) -> list[LocatedChange]:
-        return [locate_declaration(self._store, item, self._sequences_by_time) for item in declarations]
+        self.located_changes = self._locator.locate_declarations(self.declarations)
 
     def _store_declarations(self, declarations: Sequence[Declaration]) -> None:
         """Raise `StorageError`, with nothing changed, unless the first copy is durable."""
         ordered = tuple(sorted(declarations, key=lambda item: item.change.time))
-        located_changes = self._locate_changes(ordered)
+        located_changes = self._locator.locate_declarations(ordered)
         document = replace(self._document, revision=self._document.revision + 1, declarations=ordered)
         try:
             write_document(self._paths[0], document)

@@ -1,8 +1,9 @@
-"""A `drift` event reaches its targets as declarations only if it `is_declared`."""
+"""A `drift` event reaches its targets as declarations only if it `is_declared`. Local experts follow any other."""
 
 import pytest
 
 from sheafmesh.testbed.scenario import parse_scenario
+from sheafmesh.testbed.scoring import score_model
 from sheafmesh.testbed.simulator.simulation import create_simulation
 
 GROUP = {
@@ -28,6 +29,26 @@ def test_node_estimates_only_a_declared_drift(is_declared):
     host = simulation.hosts[0]
     shifts = [estimate.shifts["beam"] for estimate in host.get_status().site.estimates.values()]
     assert [abs(shift) > 2 for shift in shifts] == [True] * is_declared
+
+
+def test_undeclared_drift_is_followed_and_suspected_only_where_it_happened():
+    def score_nodes(round_number):
+        simulation.run_until(round_number)
+        evaluations = (simulation.deployment.samples.get_evaluation(host.config, round_number) for host in hosts)
+        return [
+            score_model(host.config, host.node.served.model, evaluation.render_test_samples()).points
+            for host, evaluation in zip(hosts, evaluations, strict=True)
+        ]
+
+    group = GROUP | {"sample_count_range": [400, 400]}
+    groups, drift = [group, group | {"name": "pole"}], DRIFT | {"fraction": 0.5}
+    simulation = create_simulation(seed=SEED, round_count=20, group=groups, event=[drift])
+    hosts = list(simulation.hosts.values())
+    (mast_points, pole_points), (later_mast_points, later_pole_points) = score_nodes(5), score_nodes(18)
+
+    assert later_mast_points > mast_points + 30 and later_pole_points > pole_points - 2
+    assert [host.get_status().site.suspected_move is not None for host in hosts] == [True, False]
+    assert not hosts[1].get_status().site.changed_fractions.get("beam")
 
 
 def test_only_a_drift_can_be_declared():

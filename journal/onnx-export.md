@@ -14,7 +14,7 @@ The `.pt2` trace already handles users' idioms, so ONNX starts from it. `model/o
 | --- | --- | --- |
 | No `signbit`, no `cdist` | An error | Decompositions |
 | Attention gives NaN for a query whose keys are all masked, where PyTorch gives zeros | **The check**: 3 of 17 architectures | A decomposition with that rule |
-| ONNX Runtime's CPU kernels lack bfloat16, as for `Conv` | The check, on loading | float32 in its place. The 3 architectures with bfloat16 then differ from the node by 0.002 to 0.004. |
+| ONNX Runtime's CPU kernels lack bfloat16, as for `Conv` | The check, on loading | float32 in its place. The 3 architectures with bfloat16 then differ from the node by 0.002 to 0.0045. |
 | The optimiser of onnxscript 0.7.2 lost a constant of a fused bound | The check, on loading: one encoder with branches | Only constant folding runs. ONNX Runtime fuses operators when it loads a file. |
 | The converter drops assertions, which stand for the paths on which an encoder raises | Reading its source | Their condition turns the outputs to NaN. |
 | It drops the guards on sizes, so a branch on a length would take one path | Foreseen, and tested | The check evaluates the guards, and probes both sides of each boundary. |
@@ -35,7 +35,7 @@ With PyTorch 2.13, onnxscript 0.7.2 and ONNX Runtime 1.32, on one loaded core. T
 | --- | --- | --- |
 | Four default sensors, two tasks | 5e-7 | 21 |
 | 13 architectures in float32 | 9e-6 | 7 to 19 |
-| 4 in half precision | 0.0006 to 0.004 | 7 to 18 |
+| 4 in half precision | 0.0006 to 0.0045 | 7 to 18 |
 | The default CNN on 224 x 224 x 3 uint8, on its 24 training rows | 4e-6 | 26 |
 
 The existing tests of `.pt2` export served as inputs that nothing was tuned on: a wrapper converted each model that they exported. They cover adapters, imputation, mixtures, kernel,

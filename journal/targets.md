@@ -73,6 +73,16 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | `drift.toml` both ways | Only declared, at a quarter of the nodes and without references: 81 points before the drift, 66 after 70 rounds | Not run; the cost is unknown. |
 | Labels stored by class id; sample keys without content; no code for mixed fleets | | Not started. |
 
+## The planner and ONNX
+
+| target | measured | verdict |
+| --- | --- | --- |
+| `plan` takes under a minute for 12,000 sites | 14 to 21 s on one core, for three synthetic cities ([the planner](planner.md)) | Met. |
+| Its links keep the mesh shallow | 11.6 mean hops at 3,000 sites, against 26.2 for the nearest sites and 10.3 for all links in range | Met. |
+| Its predictions agree with simulation | On ten new cities of at most 1,200 sites, times are 10% short to 35% long at 5M, and 20 to 45% short at 0.1M | Met only roughly; not run at 12,000. |
+| `export` to ONNX gives the same answers | The default models and all 17 architectures, within 1e-5, or 0.005 in half precision ([ONNX](onnx-export.md)) | Met. |
+| `beam` with horizons and powers in dB | | Not started. |
+
 ## The operator's features and the release
 
 Not started.

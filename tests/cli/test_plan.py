@@ -22,10 +22,10 @@ pole-3,10.0.0.4,position,beam,48.1375,11.5775,120,400,süd,
 SPREADSHEET_SITES = """\
 Sites of 2027;;
 ID;Address;Sensors;Tasks;Lat;Lon;Range (m);Uplink kbps;Area\r
-roof;10.0.0.1;Radar, Position;Beam;48,137 N;11,575 E;300;2 000;Altstadt\r
+roof;10.0.0.1;Radar, Position;Beam;48,137 N;11,575 E;0,3 km;2 Mbps;Altstadt\r
 pole-1;10.0.0.2;position;beam;48°08'16.8"N;11,575;120,0;300;Altstadt\r
 ;;;;;;;;\r
-pole-2;10.0.0.3;radar;beam;48,1375;11,576;120;;Süd\r
+pole-2;10.0.0.3;radar;beam;48,1375;11,576;120m;;Süd\r
 pole-3;10.0.0.4;position;beam;48,1375;11,5775;120;400;süd\r
 """
 LINKS = {"roof": {"pole-1", "pole-2"}, "pole-1": {"roof", "pole-2"}, "pole-2": {"roof", "pole-1", "pole-3"}}
@@ -119,6 +119,8 @@ def test_bus_keeps_its_candidates_and_gets_no_link(run_command):
         ("", "", "--budget-bytes 900", "line 2: budget_bytes is 900"),
         ("", "", "--range-m nan", "nan is not a positive number"),
         ("", "", "--fleet fleet --parameter-count 5000", "--parameter-count 5000 conflicts"),
+        ("radar,", "r\x1b[2J,", "", "line 4: sensors"),
+        (",120,300", ",120 ft,300", "", "line 3: range_m = '120 ft'"),
         ("radar,", "sonar,", "--fleet fleet", "line 4: sensors: 'sonar' is not one of"),
     ],
 )

@@ -117,12 +117,35 @@ def test_given_links_stay_and_slow_uplink_limits_links(create_plan):
     assert 1 <= plan.graph.degrees[0] == plan.model.link_limits[0] < 3
 
 
+def test_site_without_range_gets_no_link_on_a_shared_mast(create_plan):
+    rows = [f"s{index},10.0.0.{index + 1},radar,beam,1,1,{range_m},," for index, range_m in enumerate((5, 0, 5))]
+
+    assert create_plan("\n".join([HEADER, *rows])).graph.list_links() == [(0, 2)]
+
+
 def test_distances_cross_the_antimeridian(create_plan):
     rows = ["a,10.0.0.1,radar,beam,0,179.9995,112,,", "b,10.0.0.2,radar,beam,0,-179.9995,112,,"]
     plan = create_plan("\n".join([HEADER, *rows]))
 
     assert plan.graph.list_links() == [(0, 1)]
     assert plan.sites.compute_distance_m(0, 1) == pytest.approx(METRES_PER_LONGITUDE_DEGREE / 1000, abs=0.01)
+
+
+def test_deeper_mesh_and_slower_uplinks_lengthen_the_predicted_times(create_plan):
+    def predict_times(range_m, uplink_kbps):
+        points_m = [(100 * index, 0) for index in range(80)]
+        plan = create_plan(format_rows(points_m, range_m, dict.fromkeys(range(80), uplink_kbps)))
+        report = build_report(plan.sites, plan.model, plan.graph, 0)
+        return (
+            report.sensors["radar"].entry_seconds,
+            report.sensors["radar"].return_seconds,
+            report.heal.expected_rounds,
+        )
+
+    shallow, deep, slow = predict_times(1000, 2000), predict_times(110, 2000), predict_times(110, 100)
+
+    assert np.less(shallow[:2], deep[:2]).all()
+    assert np.less(deep, slow).all()
 
 
 def test_suggestions_have_their_stated_effects(create_plan):

@@ -13,14 +13,14 @@ from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.limits import compute_healing_budget_bytes, verify_healing_budget
 from sheafmesh.runtime.fleet.inventory import InventoryNode
 from sheafmesh.sync.log.entry_size import compute_max_factor_bytes, compute_modality_budget_bytes
+from sheafmesh.sync.log.parameters import FLOOD
 from sheafmesh.testbed.scenario import SENSORS
 from sheafmesh.testbed.sizing import build_encoder_definitions, choose_embedding_size
 
 # The inventory has no latencies. This is the scenario's default of 20 ms, with its mean jitter.
 LATENCY_SECONDS = 0.025
-# Links are chosen for entries of this fraction of their greatest size, which is usual in a city.
-_PLANNED_SIZE_FRACTION = 0.5
-_MIN_ENTRY_BYTES = 200
+# With hundreds of sites, the busiest relays keep entries at about this fraction of their greatest size.
+_USUAL_SIZE_FRACTION = 0.5
 
 
 def map_names(names: Iterable[str], synthetic_names: Sequence[str]) -> dict[str, str]:
@@ -58,14 +58,19 @@ class FleetModel:
         self.uplinks_kbps = np.array([node.uplink_kbps or config.uplink_kbps for node in nodes])
         self.seconds_per_byte = 8 / (1000 * self.uplinks_kbps)
         self.round_bytes = np.minimum(fleet.budget_bytes, self.uplinks_kbps * 1000 / 8 * fleet.round_seconds)
-        self.link_limits = np.array([bisect_right(self.required_bytes, item) - 1 for item in self.round_bytes])
-        self.max_entry_bytes = max(compute_max_factor_bytes(compute_modality_budget_bytes(fleet)), _MIN_ENTRY_BYTES)
-        self.transfer_seconds = _PLANNED_SIZE_FRACTION * self.max_entry_bytes * self.seconds_per_byte
+        self.link_limits = np.array(list(map(self.compute_link_limit, self.round_bytes)))
+        max_factor_bytes = compute_max_factor_bytes(compute_modality_budget_bytes(fleet))
+        self.entry_bytes = _USUAL_SIZE_FRACTION * max_factor_bytes + FLOOD.entry_header_bytes
+        self.transfer_seconds = self.entry_bytes * self.seconds_per_byte
         self.max_candidate_links = config.max_candidate_links
         for node, uplink_kbps, link_limit in zip(nodes, self.uplinks_kbps, self.link_limits, strict=True):
             link_count = max(1, len(node.neighbours) + min(config.max_candidate_links, len(node.candidates or ())))
             if link_count > link_limit:
                 _refuse_row(node, replace(config, id=node.id, uplink_kbps=float(uplink_kbps)), link_count)
+
+    def compute_link_limit(self, round_bytes: float) -> int:
+        """Return the most links of a site that can send `round_bytes` in a round."""
+        return bisect_right(self.required_bytes, round_bytes) - 1
 
 
 def _refuse_row(node: InventoryNode, config: NodeConfig, link_count: int) -> None:

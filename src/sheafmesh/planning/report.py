@@ -1,5 +1,6 @@
 """What `sheafmesh plan` reports. docs/planning.md defines each field."""
 
+import math
 from collections.abc import Iterable
 
 import numpy as np
@@ -11,7 +12,7 @@ from sheafmesh.planning.fleet_model import FleetModel
 from sheafmesh.planning.graphs import LinkGraph, count_hops, estimate_diameter, find_centre, list_components
 from sheafmesh.planning.sites import Indices, Sites
 from sheafmesh.planning.suggestions import SuggestedLink, suggest_links
-from sheafmesh.planning.timing import predict_step_times
+from sheafmesh.planning.timing import predict_heal_rounds, predict_step_times
 from sheafmesh.sync.bound import compute_least_transfer_rounds, compute_reconvergence_bound_rounds
 
 
@@ -49,9 +50,13 @@ class SensorReport(Struct, frozen=True, kw_only=True):
 
 
 class Budget(Struct, frozen=True, kw_only=True):
-    """`required_bytes` is the least `budget_bytes` for the site with the most links."""
+    """`required_bytes` is the least `budget_bytes` for the site with the most links.
+
+    `link_limit` is how many links `budget_bytes` allows a site whose uplink can send that.
+    """
 
     budget_bytes: int
+    link_limit: int
     required_bytes: int
     busiest_id: str
     busiest_link_count: int
@@ -59,8 +64,12 @@ class Budget(Struct, frozen=True, kw_only=True):
 
 
 class Heal(Struct, frozen=True, kw_only=True):
-    """The promised bound for links without outages, and the link time of a snapshot of every encoder."""
+    """For links without outages: the usual heal of a short partition, and the promised bound for any.
 
+    `snapshot_seconds` is the time that a snapshot of every encoder takes at the whole budget.
+    """
+
+    expected_rounds: int
     bound_rounds: int
     bound_seconds: float
     snapshot_seconds: float
@@ -126,6 +135,7 @@ def build_report(sites: Sites, model: FleetModel, graph: LinkGraph, suggestion_c
         },
         budget=Budget(
             budget_bytes=model.fleet.budget_bytes,
+            link_limit=model.compute_link_limit(model.fleet.budget_bytes),
             required_bytes=model.required_bytes[graph.degrees.max()],
             busiest_id=sites.nodes[graph.degrees.argmax()].id,
             busiest_link_count=int(graph.degrees.max()),
@@ -158,6 +168,7 @@ def _predict_heal(model: FleetModel, diameter_hops: int, branch_count: int) -> H
     fleet = model.fleet
     bound_rounds = compute_reconvergence_bound_rounds(fleet, model.layouts, diameter_hops, branch_count=branch_count)
     return Heal(
+        expected_rounds=min(math.ceil(predict_heal_rounds(model, diameter_hops, branch_count)), bound_rounds),
         bound_rounds=bound_rounds,
         bound_seconds=bound_rounds * fleet.round_seconds,
         snapshot_seconds=round(compute_least_transfer_rounds(fleet, model.layouts) * fleet.round_seconds, 1),

@@ -36,8 +36,8 @@ class Sites:
         """(sites, 3): east, north and up from the sites' mean. A site that is not located is at the origin."""
 
         # Sorted along the longest axis, the sites in range of any site are within one slice.
-        located = np.flatnonzero(self.is_located)
-        self._axis = int(np.ptp(self.points_m[located], axis=0).argmax())
+        located = np.flatnonzero(self.is_located & (self.ranges_m > 0))
+        self._axis = int(np.ptp(self.points_m, axis=0).argmax())
         self._sorted_indices = located[np.argsort(self.points_m[located, self._axis], kind="stable")]
         self._sorted_points_m = np.ascontiguousarray(self.points_m[self._sorted_indices].T)
         self._sorted_ranges_m = self.ranges_m[self._sorted_indices]
@@ -47,7 +47,7 @@ class Sites:
 
     def find_in_range(self, site: int) -> tuple[Indices, Floats]:
         """Return the other sites that are in range of `site`, and their distances in metres."""
-        if not self.is_located[site]:
+        if not (self.is_located[site] and self.ranges_m[site]):
             return np.empty(0, np.intp), np.empty(0)
         point, range_m = self.points_m[site], self.ranges_m[site]
         axis_values = self._sorted_points_m[self._axis]

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from sheafmesh.planning.report import PlanReport, SinglePoint
 from sheafmesh.planning.suggestions import SuggestedLink
+from sheafmesh.planning.timing import PARTITION_ROUNDS
 
 _MAX_LISTED_COUNT = 5
 _SENSOR_HEADINGS = ("holders", "islands", "largest", "lone", "unconnected", "mean hops", "entry, s", "return, s")
@@ -20,13 +21,14 @@ def format_report(report: PlanReport) -> str:
         f"Diameter: {depth.diameter_hops} hops.",
         _format_single_points("Sites", report.cut_sites),
         _format_single_points("Links", report.cut_links),
-        f"Budget: {budget.busiest_id} needs {budget.required_bytes:,} of {budget.budget_bytes:,} bytes a round, "
-        f"with the most links ({budget.busiest_link_count}).",
+        f"Budget: {budget.budget_bytes:,} bytes a round. Links that it allows a site: {budget.link_limit}. "
+        f"{budget.busiest_id} has the most ({budget.busiest_link_count}), and needs {budget.required_bytes:,}.",
     ]
     if slow_ids := budget.slow_uplink_ids:
         lines.append(f"Uplinks below the budget, which shrink all entries ({len(slow_ids):,}): {_join(slow_ids)}.")
     lines.append(
-        f"Heal: within {heal.bound_rounds} rounds ({heal.bound_seconds:g} s) on links without outages. "
+        f"Heal: about {heal.expected_rounds} rounds after a partition of {PARTITION_ROUNDS}, and at most "
+        f"{heal.bound_rounds} ({heal.bound_seconds:g} s) after any. "
         f"A snapshot of all {report.parameter_count:,} parameters takes {heal.snapshot_seconds:g} s of budget."
     )
     lines += ["", *_format_sensors(report)]

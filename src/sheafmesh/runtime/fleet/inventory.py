@@ -19,6 +19,7 @@ REQUIRED_COLUMNS = ("id", "address", "sensors", "tasks", "neighbours")
 OPTIONAL_COLUMNS = ("candidates", "beam_count", "uplink_kbps", "http_address", "group")
 SITE_COLUMNS = ("latitude", "longitude", "area", "range_m")
 _ALL_COLUMNS = (*REQUIRED_COLUMNS, *OPTIONAL_COLUMNS, *SITE_COLUMNS)
+_UNIT_FACTORS = {"range_m": {"m": 1, "km": 1000}, "uplink_kbps": {"kbps": 1, "mbps": 1000}}
 # By heading in lower case, without spaces and punctuation.
 _COLUMNS_BY_HEADING = {
     **{column.replace("_", ""): column for column in _ALL_COLUMNS},
@@ -150,7 +151,7 @@ def _parse_row(
             raise InputError(f"{source}: {column} is empty in the row {' '.join(cells).strip()!r:.80}")
     for column in ("beam_count", "uplink_kbps", "range_m"):
         if column in table:
-            table[column] = _parse_number(f"{source}: {column}", table[column])
+            table[column] = _parse_quantity(f"{source}: {column}", table[column], _UNIT_FACTORS.get(column, {}))
     for column, other_column in (("latitude", "longitude"), ("longitude", "latitude")):
         if column in table and other_column not in table:
             raise InputError(f"{source}: {column} = {table[column]!r:.80} needs a {other_column}")
@@ -166,6 +167,14 @@ def _parse_row(
     for column in {"neighbours"} | ({"candidates"} & set(columns)):
         table[column] = _split_list(table.get(column, ""))
     return convert_table({**table, "line_number": line_number}, InventoryNode, source, strict=False)
+
+
+def _parse_quantity(source: str, cell: str, unit_factors: dict[str, int]) -> float:
+    """Accept a number with one of the column's units, in any letter case, or without a unit."""
+    match = re.fullmatch(r"(.*\d)\s*([A-Za-z]+)", cell)
+    if match and match[2].lower() in unit_factors:
+        return _parse_number(source, match[1]) * unit_factors[match[2].lower()]
+    return _parse_number(source, cell)
 
 
 def _parse_number(source: str, cell: str) -> float:
@@ -184,7 +193,7 @@ def _split_list(cell: str) -> list[str]:
 def _match_names(source: str, names: list[str], known_names: Collection[str] | None) -> list[str]:
     """Return the `known_names` that `names` holds in any letter case, in their own order. None accepts every name."""
     if known_names is None:
-        return sorted({name.lower() for name in names})
+        return sorted({convert_table(name, Name, source).lower() for name in names})
     for name in names:
         if name.lower() not in map(str.lower, known_names):
             raise InputError(f"{source}: {name!r:.80} is not one of {', '.join(known_names)}")

@@ -188,7 +188,7 @@ class Trainer:
             fusion = self._take_steps(start_weights, fusion, training_set, step_count, fixed_sensors)
         self._fusion = fusion
         entry_ids = {sensor: position.entry_id for sensor, position in plan.positions.items()}
-        urgency = self._choose_urgency(private, plan) if may_defer_fit and is_serving else PassUrgency.REQUIRED
+        urgency = self._choose_urgency(private, plan) if may_defer_fit else PassUrgency.REQUIRED
         self._pending_fit = self._pending_fit if urgency is PassUrgency.DEFERRABLE else None
         if is_serving and plan.site is None and (fitted := self._reuse_heads(encoders, private, coupler)):
             deltas, verdicts = self._take_deltas(training_set, start_weights, plan)

@@ -121,7 +121,7 @@ class Learner:
             self._sheaf,
             plan,
             job.is_serving,
-            may_defer_fit=True,
+            may_defer_fit=job.is_serving or job.served_model is not None,  # Also if it answers during a catch-up.
         )
         self._private = training.model.private
         projections = self._sheaf.build_messages(self._sheaf_budget_bytes)

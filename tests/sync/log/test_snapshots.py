@@ -1,8 +1,11 @@
 """A whole node's snapshot download, with its blocks on disk."""
 
+from dataclasses import replace
+
 from sheafmesh.mesh.blobs import BLOCK_BYTES
 from sheafmesh.mesh.transfer import TRANSFER
 from sheafmesh.runtime.daemon.blob_directory import BlobDirectory
+from sheafmesh.sync.log import builder
 from sheafmesh.sync.log.messages import TransferMessage
 from tests.sync.log.radar_fleet import create_star, store_site_samples
 from tests.sync.log.support import count_events, get_encoder_statuses, run_round
@@ -40,3 +43,22 @@ def test_download_continues_after_a_kill_and_its_blocks_are_deleted_later(tmp_pa
     source.kill_process()
     run_round(simulation, int(simulation.time) + 2 * TRANSFER.cache_lifetime_rounds)
     assert not any(tmp_path.iterdir())
+
+
+def test_wiped_holder_soon_fetches_the_snapshot_if_its_restarted_peer_lacks_the_earlier_entries(
+    monkeypatch, random_updates
+):
+    """A replay from genesis has fewer bytes than the snapshot, which takes over 30 rounds of the budget."""
+    monkeypatch.setattr(builder, "CATCH_UP", replace(builder.CATCH_UP, max_snapshot_interval=12))
+    simulation = create_star(2, {"hidden_sizes": [1000, 1000]}, budget_bytes=16_000)
+    source, host = simulation.hosts.values()
+    run_round(simulation, 17)
+    host.kill_process()
+    source.restart_process()
+    run_round(simulation, 22)
+    host.replace_disk()
+    host.start_process()
+
+    run_round(simulation, 34)
+
+    assert host.get_status().encoders["radar"].snapshot_fraction > 0

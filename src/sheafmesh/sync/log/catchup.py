@@ -60,7 +60,10 @@ class CatchUp:
         """Count a stall in heads, not in time, so that a link outage is not taken for one."""
         self._stalled_head_count += 1
         self._waiting_head_count += 1
-        if self._stalled_head_count > self._max_stalled_head_count and not self._is_rejected:
+        # A holder without any entry has no progress to lose, and restarted peers have none from before their snapshot.
+        is_empty = self.chain.tip is GENESIS
+        max_head_count = CATCH_UP.min_stalled_head_count if is_empty else self._max_stalled_head_count
+        if self._stalled_head_count > max_head_count and not self._is_rejected:
             self._min_start_index = head.fields.snapshot_index
 
     def follow_head(self, head: Entry, time: float) -> list[ObjectKey]:

@@ -1,4 +1,4 @@
-"""Times a manifest, a weights file and the fleet's summary on a scenario's topology and links.
+"""Times a manifest, a weights file, the fleet's summary and a node's history on a scenario's topology and links.
 
 The product's state machines run on the testbed's link model, with its outages, loss, latency, uplinks and moving buses.
 Nodes do not train or restart, datagrams are not encrypted, and a link is up if both ends heard a hello recently.
@@ -18,10 +18,16 @@ from pathlib import Path
 import numpy as np
 
 from sheafmesh.control.distribution import ManifestDistributor
+from sheafmesh.control.figures import SECTIONS, summarize_results
+from sheafmesh.control.fragments import compute_max_message_bytes
+from sheafmesh.control.history_queries import HistoryQueries
 from sheafmesh.control.manifest import FleetManifest, FleetRevision, sign_manifest
+from sheafmesh.control.node_states import encode_state
+from sheafmesh.control.plane import URGENT_BUDGET_FRACTION
 from sheafmesh.control.port import Lane
 from sheafmesh.control.summary import FleetSummary, RankedNode
-from sheafmesh.control.survey import Survey
+from sheafmesh.control.survey import Survey, compute_interval_rounds
+from sheafmesh.history.pages import COLUMNS, Page, encode_page
 from sheafmesh.mesh.blobs import encode_blocks
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.identity import Authority
@@ -35,6 +41,7 @@ from sheafmesh.testbed.scenario import load_scenario
 AUTHORITY = Authority(bytes(32))
 WARM_UP_ROUNDS = 3
 FILE_KBPS = 100
+FIGURE_SCALES = {"score": 100, "power_loss_db": 3, "beam_set_size": 20, "coverage": 100, "measured_beam_count": 30}
 
 
 class SharedStore:
@@ -57,7 +64,10 @@ class Member:
     def __init__(self, mesh, index):
         self.mesh, self.index, self.timer, self.heard_times = mesh, index, inf, {}
         self.store = SharedStore(mesh.blocks)
-        self.survey = Survey(str(index), self, self.summarize_node, lambda: mesh.time)
+        limits = mesh.max_message_bytes, compute_interval_rounds(mesh.city.scenario.budget_bytes)
+        self.survey = Survey(str(index), self, self.summarize_node, lambda: mesh.time, -inf, *limits)
+        self.history = HistoryQueries(str(index), self, lambda: mesh.time, mesh.max_message_bytes)
+        self.history.store = self
         round_seconds = mesh.city.scenario.round_seconds
         pace_kbps = min(1.5 * FILE_KBPS, mesh.city.nodes[index].uplink_kbps / 2) * round_seconds
         budget_bytes = int(FILE_KBPS * 125 * round_seconds)
@@ -68,9 +78,28 @@ class Member:
         rng = random.Random(self.index)
         score, encoders = rng.randrange(40, 100), rng.sample(["camera 1f3a9c02", "lidar 77be10d4", "radar 0c55e9ab"], 2)
         counts = dict.fromkeys(encoders, 1)
-        worst = (RankedNode(8, score, f"roadside-{self.index}", ""),)
+        node = self.mesh.city.nodes[self.index]
+        reason = f"it has only {rng.randrange(100)} labels; the mesh adds {rng.randrange(30)} points" * (score < 80)
+        worst = (RankedNode(14, score, node.id, "", reason),)
         points, bins = dict.fromkeys(encoders, score), {str(score // 10): 1}
-        return FleetSummary(1, {"healthy": 1}, {"0.5.0": 1}, {"3": 1}, counts, counts, points, bins, worst)
+        results = {
+            section: {
+                figure: {"mean": rng.uniform(0, scale), "margin": rng.uniform(0, scale / 3)}
+                for figure, scale in FIGURE_SCALES.items()
+                if section == "served" or figure != "measured_beam_count"
+            }
+            for section in SECTIONS
+        }
+        nodes = summarize_results(True, results)
+        sets = {"groups": {node.group.name: nodes}, "areas": {node.area: nodes}}
+        sets["node_states"] = encode_state(node.id, 14, score, rng.randrange(30))
+        return FleetSummary(1, {"healthy": 1}, {"0.6.0": 1}, {"3": 1}, counts, counts, points, bins, worst, **sets)
+
+    def read_encoded_page(self, since, until, max_bytes):
+        """A day's page, of the usual size."""
+        rng = random.Random(self.index)
+        columns = [[rng.randrange(1000) for _ in range(96)] for _ in COLUMNS]
+        return encode_page(Page(15, since, tuple(range(96)), columns))
 
     def get_live_peers(self):
         members, oldest = self.mesh.members, self.mesh.time - LINK_TIMEOUT_ROUNDS
@@ -90,16 +119,21 @@ class Member:
     def receive_frames(self, sender, frames):
         self.heard_times[sender] = self.mesh.time
         for frame_type, payload in frames:
-            handlers = {FrameType.SURVEY: self.survey, FrameType.MANIFEST: self.distributor}
+            handlers = {
+                FrameType.SURVEY: self.survey,
+                FrameType.MANIFEST: self.distributor,
+                FrameType.HISTORY: self.history,
+            }
             handlers.get(frame_type, self.distributor.transfer).receive_payload(str(sender), payload, self.mesh.time)
 
     def run_due_work(self):
         time, transfer = self.mesh.time, self.distributor.transfer
-        for machine in (self.survey, self.distributor, transfer):
+        machines = self.survey, self.history, self.distributor, transfer
+        for machine in machines:
             if time >= machine.timer:
                 machine.handle_timer(time)
         self.file_outbox.take_datagrams(time, self._seal_frames)
-        timer = max(time + 1e-5, min(self.survey.timer, self.distributor.timer, transfer.timer, self.file_outbox.timer))
+        timer = max(time + 1e-5, min(self.file_outbox.timer, *(machine.timer for machine in machines)))
         if timer < self.timer or self.timer <= time:
             self.timer = timer
             self.mesh.schedule_event(timer, self.index)
@@ -111,6 +145,7 @@ class Member:
 class Mesh:
     def __init__(self, city):
         self.city, self.links, self.time, self.blocks = city, LinkModel(city), 0.0, {}
+        self.max_message_bytes = compute_max_message_bytes(int(URGENT_BUDGET_FRACTION * city.scenario.budget_bytes))
         self.members = [Member(self, index) for index in range(len(city.nodes))]
         self.sent_bytes = np.zeros(len(self.members))
         self._events, self._sequence, self._hello_time = [], count(), 0.5
@@ -163,6 +198,19 @@ def measure_summaries(mesh, rng, round_count):
     return {"waves": list(results.values()), "mean_budget_share": shares.mean(), "max_budget_share": shares.max()}
 
 
+def measure_histories(mesh, rng, request_count):
+    """Each request is between two random nodes, and follows the end of the last. Null is a timeout."""
+    durations = []
+    for _ in range(request_count):
+        origin, target = rng.sample(mesh.members, 2)
+        request = origin.history.start_request(str(target.index), 0, 1, mesh.time)
+        origin.run_due_work()
+        while request.page is None and mesh.time < request.deadline:
+            mesh.run_until(mesh.time + 0.1)
+        durations.append(request.page and round(mesh.time - request.start_time, 1))
+    return {"rounds": durations, "mean_bytes_per_request": round(mesh.sent_bytes.mean() / request_count)}
+
+
 def measure_spread(mesh, rng, round_count, manifest_bytes, file_bytes):
     """Return the rounds until 99% and all nodes have the manifest, or with `file_bytes` its file.
 
@@ -203,9 +251,10 @@ def measure_spread(mesh, rng, round_count, manifest_bytes, file_bytes):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", type=Path)
-    parser.add_argument("measurement", choices=["summary", "manifest"])
+    parser.add_argument("measurement", choices=["summary", "history", "manifest"])
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--round-count", type=int, default=20)
+    parser.add_argument("--request-count", type=int, default=20)
     parser.add_argument("--manifest-bytes", type=int, default=700)
     parser.add_argument("--file-bytes", type=int, default=0)
     options = parser.parse_args()
@@ -213,6 +262,8 @@ def main():
     mesh.run_until(WARM_UP_ROUNDS)
     if options.measurement == "summary":
         result = measure_summaries(mesh, rng, options.round_count)
+    elif options.measurement == "history":
+        result = measure_histories(mesh, rng, options.request_count)
     else:
         result = measure_spread(mesh, rng, options.round_count, options.manifest_bytes, options.file_bytes)
     print(json.dumps({"node_count": len(mesh.members), **result}))

@@ -7,6 +7,7 @@ from itertools import count
 from math import inf
 
 from sheafmesh.control.distribution import ManifestDistributor
+from sheafmesh.control.history_queries import HistoryQueries
 from sheafmesh.control.port import Lane
 from sheafmesh.control.summary import FleetSummary
 from sheafmesh.control.survey import Survey
@@ -14,13 +15,18 @@ from sheafmesh.mesh.blobs import MemoryBlobStore
 from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES, FrameType
 from tests.support import AUTHORITY
 
+MAX_MESSAGE_BYTES = 5500
+
 
 class Member:
     def __init__(self, network, node_id, store=None):
         self.network, self.id, self.store = network, node_id, store or MemoryBlobStore()
         self.distributor = ManifestDistributor(AUTHORITY.public_key, self, self.store, 100_000)
-        summary = FleetSummary(1, releases={node_id: 1})
-        self.survey = Survey(node_id, self, lambda: summary, lambda: network.time)
+        self.summary = FleetSummary(1, releases={node_id: 1})
+        self.survey = Survey(
+            node_id, self, lambda: self.summary, lambda: network.time, max_summary_bytes=MAX_MESSAGE_BYTES
+        )
+        self.history = HistoryQueries(node_id, self, lambda: network.time, MAX_MESSAGE_BYTES)
 
     def get_live_peers(self):
         return [peer_id for peer_id in self.network.graph[self.id] if peer_id in self.network.members]
@@ -33,12 +39,16 @@ class Member:
         return -inf
 
     def receive_payload(self, peer_id, frame_type, payload):
-        handlers = {FrameType.SURVEY: self.survey, FrameType.MANIFEST: self.distributor}
+        handlers = {
+            FrameType.SURVEY: self.survey,
+            FrameType.MANIFEST: self.distributor,
+            FrameType.HISTORY: self.history,
+        }
         handlers.get(frame_type, self.distributor.transfer).receive_payload(peer_id, payload, self.network.time)
 
     def handle_timers(self, is_hello_due):
         time = self.network.time
-        for machine in (self.survey, self.distributor):
+        for machine in (self.survey, self.history, self.distributor):
             if time >= machine.timer:
                 machine.handle_timer(time)
         self.distributor.transfer.handle_timer(time)

@@ -1,6 +1,7 @@
 import networkx as nx
 import pytest
 
+from sheafmesh.control.summary import FleetSummary
 from sheafmesh.control.survey import SURVEY
 from sheafmesh.mesh.wire import FrameType
 from tests.control.network import Network
@@ -27,6 +28,19 @@ def test_each_node_counts_once(seed, loss):
     network = Network(nx.connected_watts_strogatz_graph(40, 4, 0.1, seed=seed), loss, seed)
     (summary,) = ask_nodes(network, ["7"], SURVEY.deadline_rounds + 0.2)
     assert (summary.node_count, summary.releases) == (40, dict.fromkeys(network.members, 1))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_summary_of_several_datagrams_crosses_lossy_links_to_both_askers(seed):
+    network = Network(nx.path_graph(12), 0.15, seed)
+    for member in network.members.values():
+        member.summary = FleetSummary(1, releases={network.rng.randbytes(300).hex(): 1})
+    network.members["0"].survey.request_summary(0)
+    network.run_rounds(0.5)
+    expected = {name: 1 for member in network.members.values() for name in member.summary.releases}
+    assert [summary.releases for summary in ask_nodes(network, ["0", "3"], 2 * SURVEY.deadline_rounds)] == [
+        expected
+    ] * 2
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -67,7 +81,7 @@ def test_asker_starts_a_wave_when_the_root_is_gone():
     network.members["0"].survey.request_summary(0)
     network.run_rounds(0.1)
     del network.members["0"]
-    assert ask_nodes(network, ["5"], SURVEY.interval_rounds + 1)[0].node_count == 5
+    assert ask_nodes(network, ["5"], SURVEY.interval_round_range[0] + 1)[0].node_count == 5
 
 
 def test_unknown_kind_is_skipped_and_a_short_message_is_refused():

@@ -13,6 +13,7 @@ from sheafmesh.cli import (
     enroll,
     evaluate,
     export,
+    history,
     ingest,
     init,
     models,
@@ -65,6 +66,7 @@ app.add_typer(samples.app, name="samples")
 app.add_typer(models.app, name="models")
 app.add_typer(site.app, name="site")
 app.command("status")(status.run_status_command)
+app.command("history")(history.run_history_command)
 app.command("evaluate")(evaluate.run_evaluate_command)
 app.command("backup")(backup.run_backup_command)
 app.command("export")(export.run_export_command)

@@ -3,6 +3,26 @@
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from sheafmesh.control.figures import GAIN_SIGNS, SECTIONS
+
+# The label and the digits after the point, by figure.
+_FIGURES = {
+    "score": ("score", 1),
+    "power_loss_db": ("power loss, dB", 2),
+    "measured_beam_count": ("beams measured", 1),
+    "beam_set_size": ("beams in a set", 1),
+    "coverage": ("coverage, %", 1),
+}
+# The section and the figure of each column for groups and areas, by heading.
+_SET_COLUMNS = {
+    "score": ("served", "score"),
+    "gain": ("gain", "score"),
+    "loss, dB": ("served", "power_loss_db"),
+    "gain, dB": ("gain", "power_loss_db"),
+    "beams in a set": ("served", "beam_set_size"),
+    "coverage, %": ("served", "coverage"),
+}
+
 
 def format_mesh_status(status: Mapping[str, Any]) -> str:
     """Return the body of `GET /v1/mesh` as text."""
@@ -20,14 +40,65 @@ def format_mesh_status(status: Mapping[str, Any]) -> str:
         ("quarantined", ", ".join(status["quarantined_ids"]) or "none"),
         ("links down to", ", ".join(status["unreachable_ids"]) or "none"),
     ]
-    worst = [(node["id"], _format_score(node["score"]), node["problem"] or "") for node in status["worst_nodes"]]
+    worst = [(node["id"], _format_score(node["score"]), _describe_cause(node)) for node in status["worst_nodes"]]
     sections = [
         f"{status['node_count']:,} nodes: {status['healthy_count']:,} healthy{problems}",
+        format_results(status["results"]),
+        _format_node_sets("group", status["groups"]),
+        _format_node_sets("area", status["areas"]),
         format_columns(summary),
         format_columns([("served encoder", "nodes", "live score"), *_list_encoder_rows(status["encoders"])]),
-        *([format_columns([("worst nodes", "score", "problem"), *worst])] if worst else []),
+        *([format_columns([("worst nodes", "score", "problem or cause"), *worst])] if worst else []),
     ]
-    return "\n\n".join(sections)
+    return "\n\n".join(filter(None, sections))
+
+
+def format_results(results: Mapping[str, Any] | None) -> str:
+    """Return the `results` of a node or of the fleet as a table with 95% margins, or nothing if it has no figure."""
+    rows = [
+        (label, _format_estimate(results, "served", figure, has_count=True), *_format_comparison(results, figure))
+        for figure, (label, _) in _FIGURES.items()
+        if results and any(figure in results[section] for section in SECTIONS)
+    ]
+    return format_columns([("result", "now", "compared: mesh", "alone", "gain"), *rows]) if rows else ""
+
+
+def _format_comparison(results: Mapping[str, Any], figure: str) -> tuple[str, str, str]:
+    """The comparison covers a longer time than the served figure, so its own mean for the mesh is shown too."""
+    if not ((alone := results["alone"].get(figure)) and (gain := results["gain"].get(figure))):
+        return "-", "-", "-"
+    mesh_mean, digits = alone["mean"] + GAIN_SIGNS[figure] * gain["mean"], _FIGURES[figure][1]
+    return f"{mesh_mean:.{digits}f}", f"{alone['mean']:.{digits}f}", _format_estimate(results, "gain", figure, True)
+
+
+def _format_node_sets(heading: str, sets: Mapping[str, Mapping[str, Any]]) -> str:
+    rows = [
+        (
+            name,
+            f"{nodes['healthy_count']:,} of {nodes['node_count']:,}",
+            *(_format_estimate(nodes["results"], *column) for column in _SET_COLUMNS.values()),
+        )
+        for name, nodes in sets.items()
+    ]
+    return format_columns([(heading, "healthy", *_SET_COLUMNS), *rows]) if rows else ""
+
+
+def _format_estimate(results: Mapping[str, Any], section: str, figure: str, has_count: bool = False) -> str:
+    if (estimate := results[section].get(figure)) is None:
+        return "-"
+    digits, sign = _FIGURES[figure][1], "+" if section == "gain" else ""
+    count = f" on {estimate['node_count']:,} nodes" if has_count and "node_count" in estimate else ""
+    return f"{estimate['mean']:{sign}.{digits}f} +/-{estimate['margin']:.{digits}f}{count}"
+
+
+def _describe_cause(node: Mapping[str, Any]) -> str:
+    problem, reason = node["problem"] or "", node["reason"] or ""
+    return problem if reason in problem else "; ".join(filter(None, (problem, reason)))
+
+
+def escape_text(text: str) -> str:
+    """Return another node's `text` without the control characters that a terminal would execute."""
+    return "".join(item if item.isprintable() else ascii(item)[1:-1] for item in text)
 
 
 def format_rollout(rollout: Mapping[str, Any]) -> str:
@@ -45,6 +116,7 @@ def format_rollout(rollout: Mapping[str, Any]) -> str:
 
 def format_columns(rows: Sequence[Sequence[str]]) -> str:
     """Return `rows` with their cells aligned."""
+    rows = [list(map(escape_text, row)) for row in rows]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
 

@@ -14,8 +14,9 @@ import typer
 from sheafmesh.cli.evaluate import format_metrics
 from sheafmesh.cli.exits import exit_with_error, get_exit_status
 from sheafmesh.cli.fleet_status import format_fleet_table, format_gain
-from sheafmesh.cli.mesh_status import format_mesh_status
+from sheafmesh.cli.mesh_status import format_mesh_status, format_results
 from sheafmesh.config import InputError, load_node_config
+from sheafmesh.node.problems import explain_low_score, list_node_problems
 
 if TYPE_CHECKING:
     from rich.console import RenderableType
@@ -48,7 +49,7 @@ def run_status_command(
     fetch_status: Callable[[], Any]
     render_status: Callable[[Any], RenderableType]
     if node is not None and fleet_directory is None:
-        create_client = partial(_create_node_client, node, token_file, ca_file)
+        create_client = partial(create_node_client, node, token_file, ca_file)
         create_client()  # Bad input ends the command, also in a watch.
         fetch_status = partial(_fetch_status, create_client, is_mesh, is_watching)
         render_status = format_mesh_status if is_mesh else _render_status
@@ -75,7 +76,8 @@ def run_status_command(
             time.sleep(WATCH_INTERVAL_SECONDS)
 
 
-def _create_node_client(node: str, token_file: Path | None, ca_file: Path | None) -> "NodeClient":
+def create_node_client(node: str, token_file: Path | None, ca_file: Path | None) -> "NodeClient":
+    """Return the client of a `node` that is given by its `node.toml` or its URL."""
     from sheafmesh.runtime.client import NodeClient, create_client
     from sheafmesh.runtime.keys import load_token
     from sheafmesh.runtime.tls import create_client_context
@@ -142,6 +144,8 @@ def _render_status(status: dict[str, Any]) -> "RenderableType":
         ("  95% margin", _format_value(status.get("held_out_score_margin"))),
         *((f"  {task}", _format_task_score(score)) for task, score in status.get("task_scores", {}).items()),
         ("gain over training alone", format_gain(status.get("mesh_gain"))),
+        ("problems", "; ".join(f"{name} ({detail})" for name, detail in list_node_problems(status).items()) or "none"),
+        *(("cause of a low score", reason) for reason in [explain_low_score(status)] if reason),
         ("budget use", f"{status['window_bytes']:,} of {status['budget_bytes']:,} bytes ({budget_share:.0%})"),
         ("refusals", ", ".join(f"{reason} {count}" for reason, count in status["refusals"].items()) or "none"),
         ("faults", "; ".join(_describe_faults(status.get("faults", {}))) or "none"),
@@ -154,7 +158,8 @@ def _render_status(status: dict[str, Any]) -> "RenderableType":
     links = Table("peer", "address", "up", "sheaf weight", box=None, pad_edge=False)
     for link in status["links"]:
         links.add_row(*(_format_value(link[key]) for key in ("peer_id", "address", "is_up", "sheaf_weight")))
-    return Group(summary, "", encoders, "", links if status["links"] else "no peers")
+    results = [text, ""] if (text := format_results(status.get("results"))) else []
+    return Group(summary, "", *results, encoders, "", links if status["links"] else "no peers")
 
 
 def _describe_manifest(manifest: dict[str, Any] | None) -> str:

@@ -227,6 +227,9 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     tasks: tuple[Name, ...]
     beam_count: PositiveInt = 32
     uplink_kbps: PositiveFloat = 500.0
+    # The inventory's columns, by which the fleet's summary divides the results.
+    group: str | None = None
+    area: str | None = None
     peers: tuple[Peer, ...] = ()
     candidates: tuple[Peer, ...] = ()
     # Whether the node moves. None means that it does if it has `candidates`.

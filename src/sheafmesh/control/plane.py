@@ -1,4 +1,4 @@
-"""Connects the manifest's distribution and the survey to a node's transport."""
+"""Connects the manifest's distribution, the survey and the queries for histories to a node's transport."""
 
 from collections.abc import Callable, Collection
 from contextlib import suppress
@@ -6,22 +6,24 @@ from math import inf
 
 from sheafmesh.config import InputError, NodeConfig, Peer
 from sheafmesh.control.distribution import ManifestDistributor, get_notice_entries
+from sheafmesh.control.fragments import compute_max_message_bytes
+from sheafmesh.control.history_queries import HistoryQueries, HistoryRequest
 from sheafmesh.control.manifest import LinkRemoval, SignedManifest, get_log_notice_key
 from sheafmesh.control.notices import NoticeTable
 from sheafmesh.control.port import Lane
 from sheafmesh.control.summary import FleetSummary
-from sheafmesh.control.survey import Survey
+from sheafmesh.control.survey import Survey, compute_interval_rounds
 from sheafmesh.mesh.blobs import BlobStore
 from sheafmesh.mesh.budget import BudgetWindow, Priority
 from sheafmesh.mesh.clock import MeshClock
 from sheafmesh.mesh.transport import Transport
 from sheafmesh.mesh.wire import MAX_DATAGRAM_BYTES, PAYLOAD_OVERHEAD_BYTES, Frame, FrameType
 
-# The most that manifests and surveys take from training, whatever the peers send.
-_URGENT_BUDGET_FRACTION = 0.4
+# The most that manifests, surveys and histories take from training, whatever the peers send.
+URGENT_BUDGET_FRACTION = 0.4
 # A node that has just begun to send has no links, and its neighbours may be reloading the same manifest.
 _SURVEY_DELAY_ROUNDS = 3.0
-CONTROL_FRAME_TYPES = (FrameType.MANIFEST, FrameType.BLOB, FrameType.SURVEY)
+CONTROL_FRAME_TYPES = (FrameType.MANIFEST, FrameType.BLOB, FrameType.SURVEY, FrameType.HISTORY)
 
 
 class ControlPlane:
@@ -41,7 +43,7 @@ class ControlPlane:
         self._transport = transport
         self._clock = clock
         self._round_seconds = config.fleet.round_seconds
-        urgent_bytes = max(int(_URGENT_BUDGET_FRACTION * config.fleet.budget_bytes), 2 * MAX_DATAGRAM_BYTES)
+        urgent_bytes = max(int(URGENT_BUDGET_FRACTION * config.fleet.budget_bytes), 2 * MAX_DATAGRAM_BYTES)
         self._urgent_window = BudgetWindow(urgent_bytes, self._round_seconds)
         self._now = -inf
         self._node_id, self.public_key = config.id, transport.link_table.public_key
@@ -52,17 +54,24 @@ class ControlPlane:
         self.distributor = ManifestDistributor(
             config.fleet.authority_key, self, store, config.fleet.file_budget_bytes or config.fleet.budget_bytes
         )
+        max_message_bytes = compute_max_message_bytes(urgent_bytes)
         self._survey = Survey(
             config.id,
             self,
             lambda: summarize_node(self._now),
             lambda: clock.get_time(self._now),
             transport.silent_until / self._round_seconds,
+            max_message_bytes,
+            compute_interval_rounds(config.fleet.budget_bytes),
         )
+        self.history = HistoryQueries(config.id, self, lambda: clock.get_time(self._now), max_message_bytes)
+
+    def get_mesh_time(self, now: float) -> float:
+        return self._clock.get_time(now)
 
     def get_timer(self) -> float:
         """Return when `handle_timer` next has work."""
-        rounds = min(self.distributor.timer, self.distributor.transfer.timer, self._survey.timer)
+        rounds = min(self.distributor.timer, self.distributor.transfer.timer, self._survey.timer, self.history.timer)
         return rounds * self._round_seconds + 1e-6  # The division in `_advance_time` may round down.
 
     def handle_timer(self, now: float) -> None:
@@ -71,6 +80,8 @@ class ControlPlane:
             self.distributor.handle_timer(time)
         if time >= self._survey.timer:
             self._survey.handle_timer(time)
+        if time >= self.history.timer:
+            self.history.handle_timer(time)
         if time >= self.distributor.transfer.timer:
             self.distributor.transfer.handle_timer(time)
 
@@ -80,6 +91,7 @@ class ControlPlane:
             FrameType.MANIFEST: self.distributor.receive_payload,
             FrameType.BLOB: self.distributor.transfer.receive_payload,
             FrameType.SURVEY: self._survey.receive_payload,
+            FrameType.HISTORY: self.history.receive_payload,
         }[frame[0]]
         handler(peer_id, frame[1], time := self._advance_time(now))
         self._read_new_manifest()
@@ -134,6 +146,10 @@ class ControlPlane:
         if now >= self._transport.silent_until + _SURVEY_DELAY_ROUNDS * self._round_seconds:
             self._survey.request_summary(time)
         return (result.summary, max(0.0, time - result.start_time)) if (result := self._survey.result) else None
+
+    def request_history(self, node_id: str, since: int, until: int, now: float) -> HistoryRequest | None:
+        """Return the result of `HistoryQueries.start_request`."""
+        return self.history.start_request(node_id, since, until, self._advance_time(now))
 
     def get_live_peers(self) -> list[str]:
         return self._transport.get_live_peers(self._now)

@@ -5,12 +5,13 @@
     OFFER     the sender has a part for any lower neighbour. A neighbour that is not lower answers with a WAVE.
     ACCEPT    the answer to a JOIN or an OFFER, which shows that the link works in both directions
     PART      a summary of nodes that no other part counts. It is repeated to one neighbour until its ACK.
+    ACK       the fragments of that part that have arrived. An empty PART asks for it.
     WANT      the sender wants the wave's total, since a second wave would cost the whole fleet
     TOTAL     the answer to that
 
 A node's height starts as its depth. If no lower neighbour answers, it rises, so its part finds a way around the outage.
 If a node gives up on a child, the root cannot tell when the last part has arrived. It then waits for `min_coverage` of
-the previous total's nodes, or until its deadline.
+the previous totals' nodes, or until its deadline.
 
 Invariant: a node is in at most one part, so loss can lower the count but never raise it.
 """
@@ -22,6 +23,7 @@ from enum import IntEnum
 from math import inf
 from typing import NamedTuple
 
+from sheafmesh.control.fragments import FRAGMENT_BYTES, Reassembly, split_message
 from sheafmesh.control.port import ControlPort
 from sheafmesh.control.summary import FleetSummary, decode_summary, encode_summary, merge_summaries
 from sheafmesh.mesh.wire import FrameType, compute_sender_tag
@@ -31,10 +33,15 @@ from sheafmesh.mesh.wire import FrameType, compute_sender_tag
 class SurveyParameters:
     """journal/fleet-summary.md gives the reasons for the values."""
 
-    interval_rounds: float = 5.0
-    """No wave starts sooner after another."""
+    interval_round_range: tuple[float, float] = (5.0, 8.0)
+    """No wave starts sooner after another. Within the range, constant waves take `budget_fraction` of the budget."""
+    budget_fraction: float = 0.01
+    wave_bytes: int = 2_200
+    """What a node sends for one wave, on average over a city with all figures, and with some slack."""
     deadline_rounds: float = 8.0
     min_coverage: float = 0.98
+    compared_wave_count: int = 3
+    """The coverage is of the largest of these totals, or one short total would end the next wave early too."""
     attempt_count: int = 2
     """A node rises after this many unanswered offers to each lower neighbour."""
     max_rise: int = 2
@@ -51,8 +58,17 @@ class SurveyParameters:
 SURVEY = SurveyParameters()
 _HEADER = struct.Struct("!BI4sH")
 _MAX_HEIGHT = 2**16 - 1
+_COMPLETE_MASK = 0xFF
+# A repetition of a larger part is empty, since the link is probably down.
+_MAX_REPEATED_BYTES = 300
 _TICKS_PER_ROUND = 32
 _TICK_MODULUS = 2**32
+
+
+def compute_interval_rounds(budget_bytes: int) -> float:
+    """Return the least time between two waves."""
+    min_rounds, max_rounds = SURVEY.interval_round_range
+    return min(max(SURVEY.wave_bytes / (SURVEY.budget_fraction * budget_bytes), min_rounds), max_rounds)
 
 
 class _Kind(IntEnum):
@@ -87,6 +103,15 @@ class _Retry:
 
 
 @dataclass
+class _Part:
+    """A summary on its way to `peer_id`. The fragments in `due_mask` have not been sent since that asked for them."""
+
+    peer_id: str
+    fragments: list[bytes]
+    due_mask: int = _COMPLETE_MASK
+
+
+@dataclass
 class _Wave:
     """One node's state in a wave. `height` is None until a parent has accepted the node, and 0 at the root."""
 
@@ -107,7 +132,8 @@ class _Wave:
     is_collecting: bool = True
     has_timed_out: bool = False
     part_index: int = 0
-    part: tuple[str, bytes] | None = None
+    part: _Part | None = None
+    reassemblies: dict[tuple[str, int], Reassembly] = field(default_factory=dict)  # By sender and part, or -1.
     is_total_wanted: bool = False
     subscriber_ids: set[str] = field(default_factory=set)
     total: FleetSummary | None = None
@@ -128,8 +154,11 @@ class Survey:
         summarize_node: Callable[[], FleetSummary],
         get_mesh_time: Callable[[], float],
         first_time: float = -inf,
+        max_summary_bytes: int = FRAGMENT_BYTES,
+        interval_rounds: float = SURVEY.interval_round_range[0],
     ) -> None:
-        self._first_time = first_time
+        self._interval_rounds = interval_rounds
+        self._first_time, self._max_summary_bytes = first_time, max_summary_bytes
         self._node_id = node_id
         self._tag = compute_sender_tag(node_id)
         self._port = port
@@ -137,6 +166,7 @@ class Survey:
         self._get_mesh_time = get_mesh_time
         self._waves: list[_Wave] = []  # The latest, after at most one that is still collecting late parts.
         self.result: SurveyResult | None = None
+        self._recent_counts: dict[int, int] = {}  # The nodes in the latest totals, by their waves' start.
 
     @property
     def timer(self) -> float:
@@ -145,7 +175,7 @@ class Survey:
 
     def request_summary(self, time: float) -> None:
         """Make `result` that of a recent wave. Call it again until it is."""
-        if not self._waves or time >= self._waves[-1].start_time + SURVEY.interval_rounds:
+        if not self._waves or time >= self._waves[-1].start_time + self._interval_rounds:
             self._add_wave(_Wave(self._get_tick(), self._tag, time))
             self._join_wave(self._waves[-1], None, time)
         self._waves[-1].is_total_wanted = True
@@ -174,12 +204,13 @@ class Survey:
 
     def _add_wave(self, wave: _Wave) -> None:
         """A wave replaces one that started at about the same time."""
-        earlier = [item for item in self._waves if item.start_time < wave.start_time - SURVEY.interval_rounds / 2]
+        earlier = [item for item in self._waves if item.start_time < wave.start_time - self._interval_rounds / 2]
         self._waves = [*earlier[-1:], wave]
 
     def _is_total_ready(self, wave: _Wave) -> bool:
         """Return whether the root need not wait for late parts."""
-        if self.result and wave.collected.node_count >= SURVEY.min_coverage * self.result.summary.node_count:
+        earlier_counts = [count for tick, count in self._recent_counts.items() if tick != wave.start_tick]
+        if earlier_counts and wave.collected.node_count >= SURVEY.min_coverage * max(earlier_counts):
             return not wave.is_collecting and (wave.collected.node_count > 1 or not wave.has_timed_out)
         return not (wave.is_collecting or wave.has_timed_out)
 
@@ -210,22 +241,20 @@ class Survey:
                 if wave.height is None:
                     self._join_wave(wave, peer_id, time)
                 elif wave.part is None and not wave.is_collecting and wave.collected.node_count:
-                    body = bytes([wave.has_timed_out]) + encode_summary(wave.collected)
-                    wave.part, wave.collected = (peer_id, body), FleetSummary()
+                    body = bytes([wave.has_timed_out]) + encode_summary(wave.collected, self._max_summary_bytes - 1)
+                    wave.part, wave.collected = _Part(peer_id, split_message(body)), FleetSummary()
             case _Kind.PART if wave.height is not None:
-                if (peer_id, number) not in wave.received_parts:
-                    wave.collected = merge_summaries(wave.collected, decode_summary(body[1:]))
-                    wave.has_timed_out |= bool(body[0])
-                    wave.received_parts.add((peer_id, number))
-                wave.child_times.pop(peer_id, None)
-                self._send_message(wave, peer_id, _Kind.ACK, number)
-            case _Kind.ACK if wave.part and (peer_id, number) == (wave.part[0], wave.part_index % _MAX_HEIGHT):
-                wave.part, wave.part_index, wave.upstream_retry = None, wave.part_index + 1, _Retry()
+                self._receive_part(wave, peer_id, number, body)
+            case _Kind.ACK if wave.part and (peer_id, number) == (wave.part.peer_id, wave.part_index % _MAX_HEIGHT):
+                wave.part.due_mask, wave.upstream_retry = _COMPLETE_MASK & ~int.from_bytes(body), _Retry()
+                if not wave.part.due_mask:
+                    wave.part, wave.part_index = None, wave.part_index + 1
             case _Kind.WANT:
                 wave.subscriber_ids.add(peer_id)
                 wave.is_total_wanted = True
             case _Kind.TOTAL if wave.height != 0:
-                wave.total = decode_summary(body)
+                if message := wave.reassemblies.setdefault((peer_id, -1), Reassembly()).add_fragment(body):
+                    wave.total = decode_summary(message)
 
     def _join_wave(self, wave: _Wave, parent_id: str | None, time: float) -> None:
         wave.height = 0 if parent_id is None else min(wave.peer_heights[parent_id] + 1, _MAX_HEIGHT)
@@ -267,8 +296,12 @@ class Survey:
         if wave.total:
             if self.result is None or wave.start_time >= self.result.start_time:
                 self.result = SurveyResult(wave.total, wave.start_time)
+                counts = self._recent_counts | {wave.start_tick: wave.total.node_count}
+                self._recent_counts = dict(list(counts.items())[-SURVEY.compared_wave_count :])
             while wave.subscriber_ids:
-                self._send_message(wave, wave.subscriber_ids.pop(), _Kind.TOTAL, body=encode_summary(wave.total))
+                peer_id = wave.subscriber_ids.pop()
+                for fragment in split_message(encode_summary(wave.total, self._max_summary_bytes)):
+                    self._send_message(wave, peer_id, _Kind.TOTAL, body=fragment)
         wave.timer = min(*wake_times, wave.upstream_retry.time)
 
     def _send_upstream(self, wave: _Wave, time: float) -> None:
@@ -276,7 +309,7 @@ class Survey:
         if time < wave.upstream_retry.time < inf:
             return
         if wave.part:
-            self._send_message(wave, wave.part[0], _Kind.PART, wave.part_index % _MAX_HEIGHT, wave.part[1])
+            self._send_part(wave, wave.part)
         elif wave.height is None:
             self._send_message(wave, self._select_upstream_peer(wave), _Kind.JOIN)
         elif not wave.is_collecting and wave.collected.node_count:
@@ -288,6 +321,28 @@ class Survey:
             wave.upstream_retry = _Retry()
             return
         wave.upstream_retry.schedule_next(time)
+
+    def _send_part(self, wave: _Wave, part: _Part) -> None:
+        fragments = [item for index, item in enumerate(part.fragments) if part.due_mask >> index & 1]
+        for fragment in fragments or [b""]:
+            self._send_message(wave, part.peer_id, _Kind.PART, wave.part_index % _MAX_HEIGHT, fragment)
+        if sum(map(len, fragments)) > _MAX_REPEATED_BYTES:
+            part.due_mask = 0
+
+    def _receive_part(self, wave: _Wave, peer_id: str, number: int, fragment: bytes) -> None:
+        """A fragment of an incomplete part gets no ACK, since the others are probably on their way."""
+        if (key := (peer_id, number)) not in wave.received_parts:
+            reassembly = wave.reassemblies.setdefault(key, Reassembly())
+            if not fragment:
+                return self._send_message(wave, peer_id, _Kind.ACK, number, bytes([reassembly.received_mask]))
+            if (message := reassembly.add_fragment(fragment)) is None:
+                return None
+            del wave.reassemblies[key]
+            wave.collected = merge_summaries(wave.collected, decode_summary(message[1:]))
+            wave.has_timed_out |= bool(message[0])
+            wave.received_parts.add(key)
+        wave.child_times.pop(peer_id, None)
+        return self._send_message(wave, peer_id, _Kind.ACK, number, bytes([_COMPLETE_MASK]))
 
     def _select_upstream_peer(self, wave: _Wave, may_rise: bool = False) -> str:
         """Return the lower neighbour with the fewest attempts: the parent first, and then the lowest."""

@@ -188,6 +188,11 @@ class SampleBuffer:
             index.uncounted_row_count, index.removed_row_count = changed_counts
         return index.distinct_count
 
+    def get_reading_digests(self, sensor: str) -> tuple[Digests, NDArray[np.bool_]]:
+        """Return the digest of each buffered row's reading of `sensor`, and whether the row has one."""
+        self.get_rows()
+        return self._indexes[sensor].digests.values, self._indexes[sensor].find_present_rows()
+
     def get_scene_clusters(self, sensor: str) -> SceneClusters:
         """Return the scenes behind `count_distinct_samples`."""
         self.count_distinct_samples(sensor)

@@ -86,6 +86,7 @@ class FrameType(IntEnum):
     MTU = 11
     FRAGMENT = 12
     PADDING = 13
+    HISTORY = 14
 
 
 Frame = tuple[FrameType, bytes]

@@ -126,6 +126,17 @@ class Trainer:
         if batch.is_replacement:
             self.reservoir.clear_rows()
 
+    def share_inputs(self, other: "Trainer") -> None:
+        """Use the inputs that `other` has prepared in its round on the same buffer, with their frozen features."""
+        self._follow_unit_conversions()
+        self._sensors, self._input_states = other._sensors, other._input_states
+        self._loaded_samples, self._surplus = other._loaded_samples, {}
+
+    @property
+    def has_sufficient_embeddings(self) -> bool:
+        """Whether no time limit has cut the embedding passes of the latest fit short."""
+        return self._embeddings.is_sufficient and self._stepped.is_sufficient
+
     def count_scenes(self, task: str, rows: slice) -> float:
         """Return the number of distinct scenes in a slice of the rows on which this round fits the task's head."""
         return self._scene_counter.count_slice(self.buffer.get_rows(), task, self._head_rows[task], rows)

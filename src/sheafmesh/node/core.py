@@ -71,13 +71,14 @@ from sheafmesh.node.live_score import LIVE_SCORE_RECORD, decode_live_scores
 from sheafmesh.node.peer_exposures import PeerExposures
 from sheafmesh.node.readiness import READINESS, Readiness
 from sheafmesh.node.reports import Claim, ReportTable, add_exposures, add_lead_end_round
+from sheafmesh.node.results.ledger import ResultLedger, compute_live_estimate
 from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, decode_mesh_round, encode_round_records
 from sheafmesh.node.saved_model import PinnedModel
 from sheafmesh.node.selector import Selector
 from sheafmesh.node.site_status import SiteStatus
 from sheafmesh.node.slot_backup import SavedSlot
 from sheafmesh.node.snapshot_search import SnapshotSearch
-from sheafmesh.node.status import LinkStatus, ManifestStatus, NodeStatus, ServedModel
+from sheafmesh.node.status import LinkStatus, ManifestStatus, MeshGain, NodeStatus, ServedModel
 from sheafmesh.node.stored_logs import StoredLogs
 from sheafmesh.node.summary import summarize_status
 from sheafmesh.sheaf.records import SHEAF_RECORD
@@ -87,6 +88,7 @@ from sheafmesh.sync.exposure import merge_exposure_records
 from sheafmesh.sync.log.engine import LogEngine
 from sheafmesh.sync.log.tracker_backup import restore_trackers, update_tracker_backups
 from sheafmesh.sync.records import get_engine_key, get_engine_records
+from sheafmesh.tasks import SCORE_METRIC
 
 __all__ = ["JobResult", "Node"]
 
@@ -197,6 +199,7 @@ class Node:
         )
         self._live_score_record = stored.get(LIVE_SCORE_RECORD)
         self._stored_live_scores = decode_live_scores(config, self._live_score_record)
+        self.results = ResultLedger()
         self._learner = Learner(
             config,
             private,
@@ -450,6 +453,8 @@ class Node:
 
     def finish_job(self, result: JobResult, now: float) -> None:
         """Take the result of the function from `take_job`."""
+        if self._phase is not _Phase.EARLY:  # Its result passes here twice.
+            self.results.add_round(result.round, result.measurements)
         self._result = result
         if self._resumed_model:
             self._suspended_phase = _Phase.EARLY
@@ -684,6 +689,8 @@ class Node:
         served = self.served
         unavailable_tasks = tuple(task for task in self._config.tasks if not (served and served.has_task(task)))
         is_catching_up = self._readiness.is_catching_up or self._selector.selection.awaits_local
+        results = self.results.get_results(compute_live_estimate(live, len(self._config.tasks)))
+        gain, held_out_gain = results.gain.get(SCORE_METRIC), self._selector.get_mesh_gain() if is_consistent else None
         return NodeStatus(
             id=self._config.id,
             round=self._rounds.durable_round if result or self.served else None,
@@ -725,7 +732,9 @@ class Node:
             rollout=self._selector.get_rollout_status(),
             pinned_round=self._selector.selection.pinned_round,
             late_round_fraction=self._lateness.compute_late_fraction(now),
-            mesh_gain=self._selector.get_mesh_gain() if is_consistent else None,
+            mesh_gain=MeshGain(points=gain.mean, margin=gain.margin) if gain else held_out_gain,
+            results=results,
+            sensor_faults=dict(self.results.measurements.sensor_faults),
             live_score=compute_mean_score(live.scores.values()),
             live_score_margin=compute_mean_margin(live.scores.values(), len(self._config.tasks)),
             live_score_drop=live.compute_drop(estimates),

@@ -24,6 +24,7 @@ from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
 from sheafmesh.node.engines import STALKS
 from sheafmesh.node.live_score import LiveScorer, LiveScores
 from sheafmesh.node.local_model import LabelCoupler, SharedRound
+from sheafmesh.node.results.measurement import ResultMeter, RoundMeasurements
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.node.site_status import SiteStatus, describe_site
 from sheafmesh.node.slots import is_distant
@@ -70,6 +71,7 @@ class JobResult:
     reading_sketches: Sequence[NDArray[np.float64]] = ()  # `TrainingRows.sketches`
     is_converged: bool = False  # `TrainingPlan.is_converged`
     site: SiteStatus = field(default_factory=SiteStatus)
+    measurements: RoundMeasurements = field(default_factory=RoundMeasurements)
 
     def get_candidates(self) -> RoundCandidates:
         """Return `fitted`, or SHARED alone if the job had no other candidates."""
@@ -90,6 +92,7 @@ class Learner:
         held_out_record: bytes | None = None,
     ) -> None:
         self._live_scorer = LiveScorer(config, live_score_record)
+        self._result_meter = ResultMeter(config)
         self._trainer = Trainer(
             config, seed, scheduler, SampleBuffer(config, HeldOutState.decode_record(held_out_record))
         )
@@ -157,6 +160,10 @@ class Learner:
             training = replace(training, updates=updates)
         link_weights, snapshots = self._sheaf.get_link_weights(), job.create_snapshots()
         sketches = buffer.get_rows().sketches
+        is_busy = self._trainer.is_late() or self._is_machine_busy()
+        measurements = self._result_meter.measure_round(
+            job.round, self._trainer, job.served_model, live_scores, is_busy
+        )
         return JobResult(
             job.round,
             training,
@@ -169,6 +176,7 @@ class Learner:
             sketches,
             is_converged=plan.is_converged,
             site=describe_site(rows, training.site),
+            measurements=measurements,
         )
 
     def run_update_job(self, get_plan: Callable[[], UpdatePlan | None]) -> UpdateResult:

@@ -58,13 +58,15 @@ _MAX_STEP = 1e6  # Its sums fit in a float32.
 class LiveScores(NamedTuple):
     """Each task's live score, and the mean of its earlier ones. `record` is the value of `LIVE_SCORE_RECORD`.
 
-    The newest readings of `shifted_tasks` are unlike those behind a held-out score.
+    The newest readings of `shifted_tasks` are unlike those behind a held-out score. `new_predictions` has the
+    predictions of the round's new rows, and their labels.
     """
 
     scores: Mapping[str, TaskScore] = {}
     references: Mapping[str, TaskScore] = {}
     record: bytes = b""
     shifted_tasks: frozenset[str] = frozenset()
+    new_predictions: Mapping[str, tuple[FloatArray, FloatArray]] = {}
 
     def select_consistent_scores(self, estimates: Mapping[str, TaskScore]) -> dict[str, TaskScore]:
         """Return the `estimates` that neither their task's live score nor an input shift contradicts."""
@@ -124,12 +126,15 @@ class LiveScorer:
         Its held-out `estimates` are the first references, since faulty new rows lower the later ones too.
         """
         outputs_by_rows: dict[bytes, dict[str, FloatArray]] = {}  # Tasks with the same new rows share one pass.
+        predicted_rows = {}
         for name, previous in self._windows.items():
             window = _discard_withdrawn_reference(previous, rows, name)
             if model is not None and window.first_round is None:
                 window = replace(window, first_round=round_number)
             lifetime = int(np.clip(round_number - (window.first_round or 0), *LIFETIME_ROUND_RANGE))
             new_predictions = self._predict_new_rows(name, rows, model, round_number + lifetime, outputs_by_rows)
+            if new_predictions:
+                predicted_rows[name] = _join_labels(new_predictions, rows.buffered, name)
             if new_predictions and not window.predictions:
                 window = _start_reference(window, estimates.get(name), round_number)
             if window.unchecked_row_count and new_predictions:
@@ -154,7 +159,7 @@ class LiveScorer:
                     window = replace(window, reference=reference, reference_round=round_number)
             self._windows[name] = window
         self._rows = rows
-        return _collect_scores(self._windows)
+        return _collect_scores(self._windows)._replace(new_predictions=predicted_rows)
 
     def _predict_new_rows(
         self,
@@ -166,7 +171,7 @@ class LiveScorer:
     ) -> list[_Prediction]:
         if model is None or self._rows is None or rows is self._rows:
             return []
-        indices = _find_new_rows(task, self._rows, rows)
+        indices = find_new_rows(task, self._rows, rows)
         if not len(indices):
             return []
         samples, keys, _ = rows.buffered
@@ -393,7 +398,8 @@ def _collect_scores(windows: Mapping[str, _Window]) -> LiveScores:
     )
 
 
-def _find_new_rows(task: str, previous: TrainingRows, rows: TrainingRows) -> RowIndices:
+def find_new_rows(task: str, previous: TrainingRows, rows: TrainingRows) -> RowIndices:
+    """Return the buffered rows with a label of `task` that follow all those of `previous`."""
     samples, keys, is_copy = rows.buffered
     indices = np.flatnonzero(find_labelled_rows(samples.labels[task]) & ~is_copy)
     known_keys = previous.buffered.keys[find_labelled_rows(previous.buffered.samples.labels[task])]
@@ -403,15 +409,18 @@ def _find_new_rows(task: str, previous: TrainingRows, rows: TrainingRows) -> Row
     return indices if rows.replaced_row_count == previous.replaced_row_count else known
 
 
+def _join_labels(predictions: Sequence[_Prediction], rows: BufferedRows, name: str) -> tuple[FloatArray, FloatArray]:
+    """Return the values and the labels of those `predictions` whose rows have a label, in the order of the rows."""
+    labels, values = rows.samples.labels[name], {item.key: item.values for item in predictions}
+    indices = np.flatnonzero(find_labelled_rows(labels) & np.isin(rows.keys, np.array(list(values), np.uint64)))
+    return np.array([np.frombuffer(values[key], "<f4") for key in rows.keys[indices].tolist()]), labels[indices]
+
+
 def _score_window(
     task: Task, window: _Window, rows: BufferedRows, training_labels: FloatArray, name: str
 ) -> TaskScore | None:
-    keys, labels = rows.keys, rows.samples.labels[name]
-    values = {item.key: item.values for item in window.predictions}
-    is_labelled = find_labelled_rows(labels)
-    indices = np.flatnonzero(is_labelled & np.isin(keys, np.array(list(values), np.uint64)))
-    if not len(indices):
+    predictions, labels = _join_labels(window.predictions, rows, name)
+    if not len(labels):
         return None
-    predictions = np.stack([np.frombuffer(values[key], "<f4") for key in keys[indices].tolist()])
     population = training_labels[find_labelled_rows(training_labels)]  # A parked vehicle's repeats would dominate.
-    return score_predictions(task, predictions, labels[indices], population if len(population) else labels[indices])
+    return score_predictions(task, predictions, labels, population if len(population) else labels)

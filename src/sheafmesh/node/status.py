@@ -9,6 +9,7 @@ from msgspec import Struct
 from sheafmesh.mixture.selection import Source
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import TaskScore
+from sheafmesh.node.results.status import Results, SensorFault
 from sheafmesh.node.site_status import SiteStatus
 from sheafmesh.sync.engine import EncoderStatus, FaultStatus
 
@@ -81,7 +82,7 @@ class RolloutStatus(Struct, frozen=True, kw_only=True):
 
 
 class MeshGain(Struct, frozen=True, kw_only=True):
-    """The node's held-out score minus that of a model trained on its samples alone, and the 95% margin of that."""
+    """The node's score minus that of a model trained on its samples alone, and the 95% margin of that."""
 
     points: float
     margin: float
@@ -127,6 +128,8 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     round_lead: int = 0
     late_round_fraction: float = 0.0
     mesh_gain: MeshGain | None = None
+    results: Results = Results()
+    sensor_faults: dict[str, SensorFault] = {}
     live_score: float | None = None
     live_score_margin: float | None = None
     live_score_drop: float | None = None

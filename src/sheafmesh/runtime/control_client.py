@@ -2,7 +2,9 @@
 
 import base64
 import logging
+from math import ceil
 from typing import Any
+from urllib.parse import urlencode
 
 import msgspec
 
@@ -33,6 +35,12 @@ class ControlClient:
     def get_mesh_status(self) -> Any:
         """Return the parsed body of `GET /v1/mesh`."""
         return self._client.request_json("GET", "/v1/mesh")
+
+    def get_history(self, node_id: str | None, since: float, until: float | None, max_row_count: int) -> Any:
+        """Return the parsed body of `GET /v1/history` for the node `node_id`, or for the client's own."""
+        query = {"node": node_id, "since": int(since), "until": until and ceil(until), "max_row_count": max_row_count}
+        given = {name: value for name, value in query.items() if value is not None}
+        return self._client.request_json("GET", f"/v1/history?{urlencode(given)}")
 
     def is_cut_off(self) -> bool:
         """Return whether the node has links, of which none is up."""

@@ -66,6 +66,7 @@ class CalibrationSnapshot(Struct, frozen=True, gc=False):
     row_count: int
     request_count: int
     calibrator: "BeamSetCalibrator"
+    latest_target: CoverageTarget | None = None  # That of the request itself, if it asked for a set.
 
 
 def compute_nonconformities(scores: FloatArray) -> FloatArray:
@@ -130,12 +131,13 @@ class BeamSetCalibrator:
         self._row_count = self._request_count = self._labelled_request_count = 0
         self._delay = self._feedback_interval = self._inverse_step_limit = 1.0
         self._thresholds: Mapping[CoverageTarget, float] | None = None
+        self._latest_target: CoverageTarget | None = None
 
     def get_snapshot(self) -> CalibrationSnapshot:
         """Return what `add_rows` needs to know about a request that is served now."""
         if self._thresholds is None:
             self._thresholds = {target: tracker.threshold for target, tracker in self._trackers.items()}
-        return CalibrationSnapshot(self._thresholds, self._row_count, self._request_count, self)
+        return CalibrationSnapshot(self._thresholds, self._row_count, self._request_count, self, self._latest_target)
 
     def add_rows(self, scores: FloatArray, labels: FloatArray, snapshot: CalibrationSnapshot | None = None) -> None:
         """Take the `scores` that were served at `snapshot`, and the labels of rows whose best beam was measured.
@@ -168,7 +170,7 @@ class BeamSetCalibrator:
             self._trackers[target], self._thresholds = _ThresholdTracker(target), None
             if self._rows:
                 self._trackers[target].add_rows(self._rows)
-        self._request_count += 1
+        self._request_count, self._latest_target = self._request_count + 1, target
         return self._trackers[target].threshold
 
     def _limit_step(self, step: float, row_count: int) -> float:

@@ -3,14 +3,12 @@
 from collections.abc import Mapping
 
 import numpy as np
-from numpy.typing import NDArray
 
 from sheafmesh.serving.advice import TaskSchema
 from sheafmesh.serving.beam_sets import BeamSetCalibrator
+from sheafmesh.serving.outcomes import OutcomeLog, find_calibrating_rows
 from sheafmesh.serving.request_log import LoggedRequest, RequestLog
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks import find_labelled_rows
-from sheafmesh.tasks.beam.task import find_flat_rows
 
 
 class FeedbackState:
@@ -19,6 +17,7 @@ class FeedbackState:
     def __init__(self) -> None:
         self.request_log = RequestLog(0)
         self.calibrators: dict[str, BeamSetCalibrator] = {}
+        self.outcomes = OutcomeLog()
 
     def apply_tasks(self, tasks: Mapping[str, TaskSchema]) -> None:
         """Keep the calibrator of each task whose beam count stays."""
@@ -35,6 +34,11 @@ class FeedbackState:
             entry.predictions[task] = scores.copy()  # A view would keep the whole batch in memory.
             entry.snapshots[task] = self.calibrators[task].get_snapshot()
 
+    def record_outcomes(self, entry: LoggedRequest, task: str, labels: FloatArray, includes_best_beam: bool) -> None:
+        """Count any feedback for a beam task in `outcomes`. Call it before `calibrate_beam_sets`."""
+        if (scores := entry.predictions.get(task)) is not None and scores.shape == labels.shape:
+            self.outcomes.add_feedback(scores, labels, entry.snapshots[task], includes_best_beam)
+
     def calibrate_beam_sets(
         self, entry: LoggedRequest, task: str, labels: FloatArray, includes_best_beam: bool
     ) -> None:
@@ -45,9 +49,3 @@ class FeedbackState:
         if len(rows := np.flatnonzero(find_calibrating_rows(labels, includes_best_beam) & ~np.isnan(scores[:, 0]))):
             self.calibrators[task].add_rows(scores[rows], labels[rows], entry.snapshots.get(task))
             scores[rows] = np.nan
-
-
-def find_calibrating_rows(labels: FloatArray, includes_best_beam: bool) -> NDArray[np.bool_]:
-    """Neither an outage nor a partial sweep that may lack the best beam can show a miss."""
-    has_best_beam = find_labelled_rows(labels) if includes_best_beam else ~np.isnan(labels).any(axis=1)
-    return np.asarray(has_best_beam & ~find_flat_rows(labels))

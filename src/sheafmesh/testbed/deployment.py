@@ -115,6 +115,8 @@ class Deployment:
             sensors=node.sensors,
             tasks=node.tasks,
             uplink_kbps=node.uplink_kbps * self.speed,
+            group=node.group.name,
+            area=None if node.group.is_bus else node.area,
             peers=peers,
             settings=self.settings,
         )

@@ -24,6 +24,7 @@ from sheafmesh.model.encoders import verify_encoders
 from sheafmesh.node.core import Node
 from sheafmesh.runtime.daemon.cpu_quota import count_usable_cores, limit_default_executor
 from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.daemon.history_recorder import HistoryRecorder
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
 from sheafmesh.runtime.daemon.memory_limit import apply_memory_limit
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
@@ -58,6 +59,7 @@ class NodeLifecycle:
         self._identity = identity
         self._channels = channels
         self._trials = OverlayTrials(config, config_path)
+        self._history = HistoryRecorder(config)
         self._http_resources = AsyncExitStack()
         self._api: TrainerApi | None = None
         self._driver: NodeDriver | None = None
@@ -108,9 +110,9 @@ class NodeLifecycle:
                 *(config.id, driver.manifest.round, driver.manifest.sample_count),
                 *(config.listen_address, config.http_address),
             )
-            tasks = [
-                asyncio.create_task(item) for item in (agent.run_until_stopped(), self._collect_stopped_nodes(driver))
-            ]
+            recording = self._history.record_until_stopped(driver)
+            loops = agent.run_until_stopped(), self._collect_stopped_nodes(driver), recording
+            tasks = list(map(asyncio.create_task, loops))
             for task in tasks:
                 task.add_done_callback(partial(_stop_on_error, driver))
             try:

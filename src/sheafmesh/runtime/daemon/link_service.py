@@ -14,13 +14,21 @@ from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.errors import PredictionError
 from sheafmesh.runtime.server.channels import FRAME_HEADER, ConnectionQueue, encode_frame
-from sheafmesh.runtime.server.link import ModelUnavailableError, PredictionCall, ProgramDemand, RequestSample
+from sheafmesh.runtime.server.link import (
+    ModelUnavailableError,
+    OutcomeReport,
+    PredictionCall,
+    ProgramDemand,
+    RequestSample,
+)
+
+LinkMessage = ProgramDemand | RequestSample | OutcomeReport
 
 
 class LinkService:
     """Answers calls with PyTorch from `published`, and gives the other messages to `on_message`, on its thread."""
 
-    def __init__(self, queue: ConnectionQueue, on_message: Callable[[ProgramDemand | RequestSample], object]) -> None:
+    def __init__(self, queue: ConnectionQueue, on_message: Callable[[LinkMessage], object]) -> None:
         self._queue, self._on_message = queue, on_message
         self.published: tuple[Predictor, ServedModel] | None = None
         self._executors = [ThreadPoolExecutor(1, name) for name in ("prediction", "large-prediction")]

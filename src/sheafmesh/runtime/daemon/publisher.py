@@ -31,11 +31,11 @@ from sheafmesh.model.subset_heads import list_trained_sensors
 from sheafmesh.model.unlabelled_outputs import find_unlabelled_outputs
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.driver import POLL_INTERVAL_SECONDS, NodeDriver
-from sheafmesh.runtime.daemon.link_service import LinkService
+from sheafmesh.runtime.daemon.link_service import LinkMessage, LinkService
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.priority import lower_thread_priority
 from sheafmesh.runtime.server.channels import Channels, Mailbox
-from sheafmesh.runtime.server.link import ProgramDemand, RequestSample
+from sheafmesh.runtime.server.link import OutcomeReport, RequestSample
 from sheafmesh.runtime.server.publication import (
     ModelDescription,
     ProgramCodes,
@@ -186,9 +186,11 @@ class ModelPublisher:
         end_time = min(self._overlap_deadline, self._mailbox.read_withdrawal_deadline()[1])
         return read_node_seconds() + self._driver.config.fleet.round_seconds >= end_time
 
-    def _handle_message(self, message: ProgramDemand | RequestSample) -> None:
+    def _handle_message(self, message: LinkMessage) -> None:
         if isinstance(message, RequestSample):
             self._driver.node.add_request_readings(message.inputs)
+        elif isinstance(message, OutcomeReport):
+            self._driver.node.results.add_server_report(message.tallies)
         elif message.signatures != self._demand:
             self._demand = message.signatures
             self._needs_compilation.set()

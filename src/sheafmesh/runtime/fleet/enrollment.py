@@ -374,6 +374,8 @@ def _build_node_table(
         "tasks": node.tasks,
         "beam_count": node.beam_count,
         "uplink_kbps": node.uplink_kbps,
+        "group": node.group,
+        "area": node.area,
         "listen_address": inventory.get_listen_address(node_id),
         "http_address": node.http_address,
         "peers": [peer for peer in inventory.list_peers(node_id) if peer.id not in excluded_ids],

@@ -19,7 +19,7 @@ FIXED_FLEET_KEYS = ("name", "authority_key", "epoch_unix_seconds", "round_second
 LINK_KEYS = ("listen_address", "peers", "candidates")
 GROUPED_KEYS = (
     *("sensors", "tasks", "beam_count", "adapters", "settings", "uplink_kbps"),
-    *("is_mobile", "max_candidate_links", "max_guest_links", "shared_antenna_peer_ids"),
+    *("is_mobile", "max_candidate_links", "max_guest_links", "shared_antenna_peer_ids", "group", "area"),
 )
 # The other keys of `node.toml` describe the node's host.
 PUBLISHED_NODE_KEYS = (*GROUPED_KEYS, *LINK_KEYS)

@@ -9,7 +9,7 @@ from aiohttp import web
 
 from sheafmesh.config import convert_table
 from sheafmesh.control.manifest import HEADER_BYTES, MAX_CONTENT_BYTES
-from sheafmesh.control.survey import SURVEY
+from sheafmesh.control.survey import SURVEY, compute_interval_rounds
 from sheafmesh.mesh.identity import MANIFEST_FORMAT
 from sheafmesh.runtime.daemon.driver import POLL_INTERVAL_SECONDS, NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
@@ -17,6 +17,7 @@ from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.runtime.fleet.revisions import describe_revision
 from sheafmesh.runtime.http.bodies import read_body
+from sheafmesh.runtime.http.history_routes import HistoryRoutes
 from sheafmesh.runtime.http.keep_alive import wait_with_keep_alive
 from sheafmesh.runtime.http.middleware import build_json_response
 from sheafmesh.runtime.http.tensors import KEEP_ALIVE_HEADER
@@ -34,6 +35,7 @@ def list_control_routes(driver: NodeDriver, agent: ManifestAgent | None) -> list
     routes = [
         web.get("/v1/mesh", mesh.get_status, name="mesh.status"),
         web.get("/v1/mesh/metrics", mesh.get_metrics, name="mesh.metrics"),
+        web.get("/v1/history", HistoryRoutes(driver).get_history, name="history"),
     ]
     if agent is not None:
         manifests = _ManifestRoutes(driver, agent)
@@ -56,11 +58,12 @@ class _MeshRoutes:
         return build_json_response(await (wait_with_keep_alive(request, summary) if is_kept_alive else summary))
 
     async def _wait_for_status(self) -> dict[str, Any]:
-        """Return a summary from within `interval_rounds` before the call."""
+        """Return a summary from within the waves' interval before the call."""
+        interval_rounds = compute_interval_rounds(self._driver.config.fleet.budget_bytes)
         round_seconds, start_seconds = self._driver.config.fleet.round_seconds, read_node_seconds()
         while (waited_rounds := (read_node_seconds() - start_seconds) / round_seconds) < 2 * SURVEY.lifetime_rounds:
             status = await self._driver.run_on_node_loop(self._request_status())
-            if status and status["age_rounds"] <= SURVEY.interval_rounds + waited_rounds:
+            if status and status["age_rounds"] <= interval_rounds + waited_rounds:
                 return status
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         raise web.HTTPServiceUnavailable(text=f"no survey of the mesh has ended in {waited_rounds:.0f} rounds")

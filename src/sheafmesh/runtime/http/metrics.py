@@ -2,12 +2,14 @@
 
 from collections.abc import Iterator, Mapping
 
+import msgspec
 from prometheus_client import CollectorRegistry, Metric, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from sheafmesh.node.status import NodeStatus
 from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.monitoring.mesh_status import list_result_metrics
 from sheafmesh.sync.engine import FaultStatus
 
 _ALERTED_COUNTS = {"failed_commits": 0, "reverts": 0}
@@ -42,11 +44,13 @@ class NodeMetrics(Collector):
             ("link_up", "1 if the peer was heard recently.", "peer", link_states),
             ("sheaf_weight", "Coupling weight.", "peer", {link.peer_id: link.sheaf_weight for link in links}),
             ("encoder_in_sync", "1 if the encoder is caught up.", "sensor", {s: e.is_in_sync for s, e in encoders}),
+            ("sensor_fault", "1 while stuck or silent.", "sensor", dict.fromkeys(status.sensor_faults, 1)),
             ("encoder_term", "Term of the encoder's sequencer.", "sensor", {s: e.term for s, e in encoders}),
             ("encoder_entry_index", "Served log entry.", "sensor", {s: e.entry_index for s, e in encoders}),
         ):
             yield _build_family(GaugeMetricFamily, name, description, label, values)
         yield from _list_fault_metrics(status.faults)
+        yield from list_result_metrics("sheafmesh_result", [], {(): msgspec.to_builtins(status.results)})
         task_metrics = GaugeMetricFamily("sheafmesh_task_metric", "Held-out metrics.", labels=["task", "metric"])
         for task, score in status.task_scores.items():
             for name, value in score.metrics.items():
@@ -75,7 +79,7 @@ class NodeMetrics(Collector):
             ("suspected_move", "1 if the labels show an undeclared move.", status.site.suspected_move is not None),
             ("held_out_score", "Score on the node's held-out labels.", status.held_out_score),
             ("held_out_score_margin", "Its 95% margin of error.", status.held_out_score_margin),
-            ("mesh_gain", "Held-out score minus that of training alone.", gain.points if gain else None),
+            ("mesh_gain", "Score minus that of training alone.", gain.points if gain else None),
             ("mesh_gain_margin", "Its 95% margin of error.", gain.margin if gain else None),
             ("late_round_fraction", "Late fraction of the last 20 rounds.", status.late_round_fraction),
             ("manifest_version", "Version of the applied manifest; 0 for none.", status.manifest.applied_version),

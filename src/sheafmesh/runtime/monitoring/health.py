@@ -12,6 +12,7 @@ from sheafmesh.node.problems import (
     MAX_SCORE_DEFICIT_POINTS,
     PROBLEMS,
     Status,
+    explain_low_score,
     find_own_problems,
     get_score_and_margin,
     sort_problems,
@@ -138,4 +139,5 @@ class _FleetView:
             score, margin = estimate
             median_score, median_margin = self._median_scores[frozenset(status["tasks"])]
             if median_score - score > max(limits.max_score_deficit_points, math.hypot(margin, median_margin)):
-                yield "scoring badly", f"the median for its tasks is {median_score:.0f}"
+                reasons = [f"the median for its tasks is {median_score:.0f}", explain_low_score(status)]
+                yield "scoring badly", ", and ".join(filter(None, reasons))

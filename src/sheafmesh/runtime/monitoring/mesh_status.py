@@ -1,14 +1,25 @@
 """The body of `GET /v1/mesh`, and its Prometheus metrics."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from prometheus_client import CollectorRegistry, Metric, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
+from sheafmesh.control.figures import SECTIONS, NodeSet, describe_results
 from sheafmesh.control.manifest import SignedManifest
-from sheafmesh.control.summary import SCORE_BIN_COUNT, FleetSummary, name_encoder
+from sheafmesh.control.node_states import MAX_STATE_COUNT, decode_states, select_worst_states
+from sheafmesh.control.summary import (
+    MAX_LISTED_COUNT,
+    SCORE_BIN_COUNT,
+    FleetSummary,
+    RankedNode,
+    name_encoder,
+    select_worst_nodes,
+    sum_node_sets,
+)
+from sheafmesh.node.problems import PROBLEMS
 
 
 def describe_summary(summary: FleetSummary, age_rounds: float, round_seconds: float) -> dict[str, Any]:
@@ -27,14 +38,28 @@ def describe_summary(summary: FleetSummary, age_rounds: float, round_seconds: fl
         "manifest_versions": dict(sorted(summary.manifest_versions.items())),
         "encoders": encoders,
         "live_score_histogram": [summary.score_bins.get(str(index), 0) for index in range(SCORE_BIN_COUNT)],
-        "worst_nodes": [
-            {"id": node.id, "score": node.score, "problem": node.problem or None} for node in summary.worst_nodes
-        ],
+        "results": describe_results(sum_node_sets(summary.groups)),
+        "groups": {name: _describe_node_set(nodes) for name, nodes in sorted(summary.groups.items()) if name},
+        "areas": {name: _describe_node_set(nodes) for name, nodes in sorted(summary.areas.items())},
+        "worst_nodes": list(map(_describe_node, select_worst_nodes(summary.worst_nodes, MAX_LISTED_COUNT))),
+        "ranked_nodes": list(map(_describe_node, summary.worst_nodes)),
+        "node_states": {
+            state.tag.hex(): (PROBLEMS[state.rank] if state.rank < len(PROBLEMS) else None, state.score, state.gain)
+            for state in decode_states(select_worst_states(summary.node_states, MAX_STATE_COUNT))
+        },
         "quarantined_ids": summary.quarantined_ids,
         "unreachable_ids": summary.unreachable_ids,
         "age_rounds": round(age_rounds, 2),
         "age_seconds": round(age_rounds * round_seconds, 1),
     }
+
+
+def _describe_node_set(nodes: NodeSet) -> dict[str, Any]:
+    return {"node_count": nodes.node_count, "healthy_count": nodes.healthy_count, "results": describe_results(nodes)}
+
+
+def _describe_node(node: RankedNode) -> dict[str, Any]:
+    return {"id": node.id, "score": node.score, "problem": node.problem or None, "reason": node.reason or None}
 
 
 def describe_rollout(signed: SignedManifest | None, mesh: dict[str, Any]) -> dict[str, Any]:
@@ -89,6 +114,25 @@ class _MeshCollector(Collector):
                 if value is not None:
                     family.add_metric([key], value)
             yield family
+        node_sets = {("", ""): status} | {(name, ""): item for name, item in status["groups"].items()}
+        node_sets |= {("", name): item for name, item in status["areas"].items()}
+        results: dict[tuple[str, ...], Any] = {labels: item["results"] for labels, item in node_sets.items()}
+        yield from list_result_metrics("sheafmesh_mesh_result", ["group", "area"], results)
+
+
+def list_result_metrics(
+    name: str, label_names: Sequence[str], results: Mapping[tuple[str, ...], Mapping[str, Any]]
+) -> list[Metric]:
+    """Return the families of the means and of the margins in `results`, whose keys are the values of `label_names`."""
+    label_names = [*label_names, "section", "figure"]
+    means = GaugeMetricFamily(name, "A figure as served, alone, or as the gain over that.", labels=label_names)
+    margins = GaugeMetricFamily(f"{name}_margin", "Its 95% margin of error.", labels=label_names)
+    for labels, sections in results.items():
+        for section in SECTIONS:
+            for figure, estimate in sections[section].items():
+                means.add_metric([*labels, section, figure], estimate["mean"])
+                margins.add_metric([*labels, section, figure], estimate["margin"])
+    return [means, margins]
 
 
 def render_mesh_metrics(status: dict[str, Any] | None) -> bytes:

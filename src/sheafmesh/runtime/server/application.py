@@ -29,7 +29,7 @@ from sheafmesh.runtime.server.connection import PredictionEndpoint
 from sheafmesh.runtime.server.demand import EXPIRY_INTERVAL_SECONDS, DemandTracker
 from sheafmesh.runtime.server.feedback import FeedbackRoutes
 from sheafmesh.runtime.server.inference_routes import InferenceRoutes
-from sheafmesh.runtime.server.link import TrainerLink, probe_trainer
+from sheafmesh.runtime.server.link import OutcomeReport, TrainerLink, probe_trainer
 from sheafmesh.runtime.server.listener import ConnectionLimits, HttpListener, Port, bind_socket
 from sheafmesh.runtime.server.metrics import ServerMetrics
 from sheafmesh.runtime.server.models import ModelRepository
@@ -38,13 +38,15 @@ from sheafmesh.runtime.server.proxy import ManagementProxy
 from sheafmesh.runtime.server.status import get_status
 from sheafmesh.runtime.server.watchdog import feed_watchdog, notify_watchdog
 from sheafmesh.runtime.tls import ServerCertificate
+from sheafmesh.serving.outcomes import OutcomeLog
 
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 0.25
+OUTCOME_INTERVAL_SECONDS = 1.0
 # The first part of a path under /v1, which is also its label in the metrics.
-MANAGEMENT_RESOURCES = ("status", "models", "peers", "revocations", "mesh", "manifest", "site-changes")
+MANAGEMENT_RESOURCES = ("status", "models", "peers", "revocations", "mesh", "history", "manifest", "site-changes")
 
 
 class Server:
@@ -130,6 +132,7 @@ class Server:
                         link.run_until_cancelled(),
                         feed_watchdog(self.channels.management, notify),
                         _expire_demand(demand),
+                        _report_outcomes(models.feedback.outcomes, link),
                         _probe_during_withdrawals(self.channels.management, models),
                     )
                     tasks = list(map(group.create_task, loops))
@@ -173,6 +176,13 @@ async def _probe_during_withdrawals(queue: ConnectionQueue, models: ModelReposit
             await probe_trainer(queue)
             models.record_trainer_response()
         await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+
+
+async def _report_outcomes(outcomes: OutcomeLog, link: TrainerLink) -> None:
+    while True:
+        await asyncio.sleep(OUTCOME_INTERVAL_SECONDS)
+        if tallies := outcomes.take_tallies():
+            link.send_sample(OutcomeReport(tallies))
 
 
 async def _expire_demand(demand: DemandTracker) -> None:

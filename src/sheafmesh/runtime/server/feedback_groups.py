@@ -25,7 +25,8 @@ from numpy.typing import NDArray
 from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.http.middleware import build_json_response
 from sheafmesh.runtime.server.proxy import ManagementProxy, TrainerAbsentError
-from sheafmesh.serving.feedback_state import FeedbackState, find_calibrating_rows
+from sheafmesh.serving.feedback_state import FeedbackState
+from sheafmesh.serving.outcomes import find_calibrating_rows
 from sheafmesh.serving.request_log import LoggedRequest
 from sheafmesh.storage.errors import StorageFullError
 from sheafmesh.storage.types import FloatArray
@@ -155,6 +156,7 @@ class FeedbackGrouper:
             is_calibrating, stop = find_calibrating_rows(labels[task], includes_best_beam).tolist(), 0
             for feedback in group:
                 rows = slice(stop, stop := stop + len(feedback.sample_ids))
+                self._state.record_outcomes(feedback.entry, task, labels[task][rows], includes_best_beam)
                 if any(is_calibrating[rows]):
                     self._state.calibrate_beam_sets(feedback.entry, task, labels[task][rows], includes_best_beam)
 

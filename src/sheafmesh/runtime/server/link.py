@@ -13,6 +13,7 @@ from aiohttp import web
 from sheafmesh.executor.program import Signature
 from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.server.channels import FRAME_HEADER, ConnectionQueue, encode_frame
+from sheafmesh.serving.outcomes import Tallies
 from sheafmesh.storage.types import FloatArray, Readings
 
 TRAINER_TIMEOUT_SECONDS = 30.0  # How long a request waits for a trainer that is starting or answers nothing.
@@ -45,6 +46,12 @@ class RequestSample(NamedTuple):
     """One row of a prediction request, as an unlabelled sample."""
 
     inputs: Mapping[str, Readings]
+
+
+class OutcomeReport(NamedTuple):
+    """The figures of the answers and the feedback since the last report."""
+
+    tallies: Tallies
 
 
 class ModelUnavailableError(Exception):
@@ -175,7 +182,7 @@ class TrainerLink:
         self._demand = ProgramDemand(signatures)
         self._send_message(self._demand)
 
-    def send_sample(self, sample: RequestSample) -> None:
+    def send_sample(self, sample: RequestSample | OutcomeReport) -> None:
         """Send `sample`, unless the trainer is not reading."""
         if self._writer and not self._writer.is_closing() and not self._writer.transport.get_write_buffer_size():
             self._send_message(sample)

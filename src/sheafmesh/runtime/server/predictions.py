@@ -123,6 +123,7 @@ class PredictionService:
         if options := request.advice_request:
             config, references = row_format.config, self._select_references(model, request)
             outputs = advice.compute_advice(config, options, threshold, references, inputs, scores, is_complete=True)
+            self._feedback.outcomes.add_advice(outputs)
         bodies, is_in_sync = [item.body for item in submissions], now <= model.description.in_sync_deadline
         bodies, headers = row_format.encode_responses(bodies, scores, outputs, is_in_sync)
         return [Reply(200, body, headers) for body in bodies]
@@ -193,6 +194,7 @@ class PredictionService:
         def encode_reply(outputs: advice.AdviceOutputs | Exception | None) -> Reply | BaseException:
             if isinstance(outputs, Exception):
                 return outputs
+            self._feedback.outcomes.add_advice(outputs or {})
             try:
                 encoded = tensors.encode_inference_response(request, scores, description.round, is_in_sync, outputs)
             except Exception as error:  # The other requests of the batch still need their replies.

@@ -1,0 +1,151 @@
+"""The baseline: the model that the node would have without the mesh, trained on a small part of its CPU.
+
+It takes the updates of a node that has no peers, and is fitted once in `interval_rounds` after its first ones. It never
+serves, sends or stores anything. Pretrained encoders that are too costly to train twice keep their weights.
+journal/operator-results.md compares it with nodes that really run alone.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from math import ceil
+from typing import TypeVar
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.model.cost import BACKWARD_COST_RATIO
+from sheafmesh.model.parameters import LIMITS, STEPS
+from sheafmesh.model.rows import TrainingSet
+from sheafmesh.model.scheduling import StepFunction
+from sheafmesh.model.state import ModelState
+from sheafmesh.model.trainer import Trainer
+from sheafmesh.node import checkpoint
+from sheafmesh.node.private_logs import PrivateLogs
+from sheafmesh.node.results.status import BaselineState
+from sheafmesh.storage.types import FloatArray
+
+ResultT = TypeVar("ResultT")
+
+
+@dataclass(frozen=True)
+class BaselineParameters:
+    """journal/operator-results.md gives the reasons for the values."""
+
+    start_round_count: int = 32
+    """It leaves the first rounds after a start to the node's own training and catch-up."""
+    min_new_row_count: int = 4
+    """A fit waits for this many new rows, without which nothing could be compared."""
+    first_update_count: int = 16
+    interval_rounds: int = 8
+    busy_interval_rounds: int = 4
+    """Between the first updates, on a machine whose jobs wait for a core or are late."""
+    max_round_fraction: float = 0.1
+    """Of a round at the nominal speed, for the steps of one job, and again for its embedding passes."""
+    mean_round_fraction: float = 0.02
+    """The same for all jobs together, after the first updates."""
+    max_update_round_count: int = 4
+    """Pretrained encoders stay frozen if one update would take more jobs."""
+    restart_fraction: float = 0.2
+    """Of the rows. It starts anew once this many have been deleted or relabelled."""
+
+
+BASELINE = BaselineParameters()
+
+
+class _BudgetScheduler:
+    """A `Scheduler` that gives each job `budget_flops` for its steps, and as many for its embedding passes."""
+
+    def __init__(self, budget_flops: float) -> None:
+        self._budget_flops = budget_flops
+        self.step_flops = self.pass_flops = 0.0
+
+    def start_job(self) -> None:
+        self.step_flops = self.pass_flops = 0.0
+
+    def limit_step_count(self, step_count: int) -> int:
+        return step_count
+
+    def run_steps(self, take_step: StepFunction) -> None:
+        while self.step_flops < self._budget_flops and (flops := take_step()) is not None:
+            self.step_flops += flops
+
+    def record_work(self, flops: float) -> None:
+        self.pass_flops += flops
+
+    def run_training_passes(self, function: Callable[[], ResultT]) -> ResultT | None:
+        return function()
+
+    def get_time(self) -> float:
+        """A pass that a head depends on ends at `first_embedding_deadline_rounds`."""
+        return LIMITS.first_embedding_deadline_rounds * self.pass_flops / self._budget_flops
+
+    def is_machine_busy(self) -> bool:
+        return False
+
+
+class Baseline:
+    """Only the worker thread calls it."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._config = config
+        self._round_flops = config.fleet.round_seconds * LIMITS.nominal_flops_per_second
+        self._scheduler = _BudgetScheduler(BASELINE.max_round_fraction * self._round_flops)
+        self._wait_round_count, self._fit_count = BASELINE.start_round_count, 0
+        self._fitted_row_count: int | None = None
+        self._restart_training(0)
+
+    def _restart_training(self, withdrawn_count: int) -> None:
+        self.state, self._withdrawn_count = BaselineState.WAITING, withdrawn_count
+        self._logs, self._update_count = PrivateLogs(self._config), 0
+        self._weights: Mapping[str, FloatArray] = {}
+        self._private: Mapping[str, FloatArray] = {}
+        self._trainer: Trainer | None = None
+
+    def train_round(self, shared: Trainer, is_busy: bool) -> ModelState | None:
+        """Do the work that is due after the round of the `shared` trainer.
+
+        Return the baseline if this round has fitted it on the same rows, and it has had its first updates.
+        """
+        buffer, samples = shared.buffer, shared.training_set
+        if buffer.withdrawn_row_count - self._withdrawn_count >= BASELINE.restart_fraction * len(buffer.samples):
+            self._restart_training(buffer.withdrawn_row_count)
+        if self._fitted_row_count is None:
+            self._fitted_row_count = buffer.added_row_count
+        self._wait_round_count -= 1
+        has_new_rows = buffer.added_row_count - self._fitted_row_count >= BASELINE.min_new_row_count
+        is_due = self._wait_round_count <= (1 - BASELINE.busy_interval_rounds if is_busy else 0)
+        if samples is None or not is_due or not (has_new_rows or self._trainer):
+            return None
+        is_frozen = self._is_too_costly(samples)
+        model, is_complete = self._fit_model(shared, is_frozen)
+        self._fitted_row_count, self._wait_round_count = buffer.added_row_count, 1
+        if not is_complete or not (is_frozen or self._update_count > BASELINE.first_update_count):
+            self.state = BaselineState.TRAINING if self.state is BaselineState.WAITING else self.state
+            return None
+        self.state = BaselineState.PRETRAINED if is_frozen else BaselineState.TRAINED
+        if not is_frozen:  # A frozen one needs its embeddings again, and is fitted in every round.
+            self._trainer = None  # It would keep rows in memory that the buffer has dropped.
+            round_fraction = (self._scheduler.step_flops + self._scheduler.pass_flops) / self._round_flops
+            self._wait_round_count = max(BASELINE.interval_rounds, ceil(round_fraction / BASELINE.mean_round_fraction))
+        return model
+
+    def _is_too_costly(self, samples: TrainingSet) -> bool:
+        cost = samples.get_cost()
+        update_flops = STEPS.step_count * samples.choose_row_count(cost) * (1 + BACKWARD_COST_RATIO) * cost.flops
+        max_flops = BASELINE.max_update_round_count * BASELINE.max_round_fraction * self._round_flops
+        return update_flops > max_flops and max(samples.sensors.values(), key=lambda rows: rows.cost).is_fine_tuned
+
+    def _fit_model(self, shared: Trainer, is_frozen: bool) -> tuple[ModelState, bool]:
+        """Fit the heads, and continue the next update. Also return whether no part of either is left."""
+        self._fit_count += 1
+        is_resumed = self._trainer is not None and not self._trainer.has_sufficient_embeddings
+        trainer = self._trainer = self._trainer or Trainer(
+            self._config, self._fit_count, self._scheduler, shared.buffer
+        )
+        trainer.share_inputs(shared)
+        self._weights = self._weights or checkpoint.get_initial_weights(self._config)
+        plan = self._logs.create_plan(self._weights, () if is_frozen else self._config.sensors, is_frozen or is_resumed)
+        result = trainer.train_round(self._weights, self._private, None, plan)
+        self._private = result.model.private
+        if result.updates:
+            self._weights = self._logs.apply_updates(self._weights, result.updates, len(shared.buffer.samples))
+            self._update_count += 1
+        return result.model, trainer.has_sufficient_embeddings and (plan.is_frozen or bool(result.updates))

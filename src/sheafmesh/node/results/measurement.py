@@ -1,0 +1,82 @@
+"""The part of the results that a round's job computes."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.data.buffer import TrainingRows
+from sheafmesh.model.cost import add_costs
+from sheafmesh.model.parameters import LIMITS
+from sheafmesh.model.state import ModelState
+from sheafmesh.model.trainer import Trainer
+from sheafmesh.node.live_score import LiveScores, find_new_rows
+from sheafmesh.node.results.baseline import BASELINE, Baseline
+from sheafmesh.node.results.comparison import MAX_ROUND_ROW_COUNT, Comparison, ComparisonWindow, select_comparable_rows
+from sheafmesh.node.results.sensors import find_sensor_faults
+from sheafmesh.node.results.status import BaselineState, SensorFault
+from sheafmesh.serving.outcomes import BeamSetReplay, Tallies, Tally, add_tallies, tally_rows
+from sheafmesh.tasks import get_tasks
+from sheafmesh.tasks.beam.task import BeamTask
+
+
+class RoundMeasurements(NamedTuple):
+    """`tallies` are of the round's new rows, as the served model would have answered them."""
+
+    tallies: Mapping[str, Tally] = {}
+    comparison: Comparison = Comparison()
+    baseline_state: BaselineState = BaselineState.WAITING
+    sensor_faults: Mapping[str, SensorFault] = {}
+    new_row_count: int = 0
+
+
+class ResultMeter:
+    """Only the worker thread calls it."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._config, self._tasks = config, get_tasks(config)
+        self._replays = {name: BeamSetReplay() for name, task in self._tasks.items() if isinstance(task, BeamTask)}
+        self._baseline, self._window = Baseline(config), ComparisonWindow(config)
+        self._unpaired_model: ModelState | None = None
+        self._rows: TrainingRows | None = None
+        self._comparison, self._comparison_round = Comparison(), 0
+        self._sensor_faults: Mapping[str, SensorFault] = {}
+
+    def measure_round(
+        self, round_number: int, trainer: Trainer, served_model: ModelState | None, live: LiveScores, is_busy: bool
+    ) -> RoundMeasurements:
+        """Call it after the round of `trainer`. `served_model` is from the previous one, and has predicted `live`."""
+        previous, rows = self._rows, trainer.buffer.get_rows()
+        self._rows, new_row_count = rows, 0
+        if previous and rows.withdrawn_row_count != previous.withdrawn_row_count:
+            self._window, self._comparison, self._unpaired_model = ComparisonWindow(self._config), Comparison(), None
+        if self._unpaired_model and served_model:
+            self._window.models = served_model, self._unpaired_model
+        if rows is not previous:
+            self._sensor_faults = find_sensor_faults(self._config, trainer.buffer)
+        if previous and rows is not previous:
+            new_rows = {name: find_new_rows(name, previous, rows) for name in self._tasks}
+            new_row_count = max(map(len, new_rows.values()))
+            self._window.add_rows(round_number, rows, new_rows, self._choose_row_count(trainer))
+        is_comparable = served_model is not None and not trainer.is_user_code_slow()
+        self._unpaired_model = self._baseline.train_round(trainer, is_busy) if is_comparable else None
+        if abs(round_number - self._comparison_round) >= BASELINE.interval_rounds and self._window.has_rows:
+            self._comparison, self._comparison_round = self._window.compare_models(round_number), round_number
+        tallies = self._replay_predictions(live)
+        return RoundMeasurements(tallies, self._comparison, self._baseline.state, self._sensor_faults, new_row_count)
+
+    def _choose_row_count(self, trainer: Trainer) -> int:
+        """Return how many rows both models can predict in the baseline's part of a round."""
+        if trainer.training_set is None:
+            return 0
+        row_flops = add_costs(rows.uncached_cost for rows in trainer.training_set.sensors.values()).flops
+        round_flops = self._config.fleet.round_seconds * LIMITS.nominal_flops_per_second
+        return min(max(int(BASELINE.mean_round_fraction * round_flops / row_flops), 1), MAX_ROUND_ROW_COUNT)
+
+    def _replay_predictions(self, live: LiveScores) -> Tallies:
+        tallies: Tallies = {}
+        for name in sorted(self._replays.keys() & live.new_predictions.keys()):
+            scores, labels = live.new_predictions[name]
+            if (is_sweep := select_comparable_rows(self._tasks[name], labels)).any():
+                figures = self._replays[name].replay_rows(scores[is_sweep], labels[is_sweep])
+                tallies = add_tallies(tallies, tally_rows(figures))
+        return tallies

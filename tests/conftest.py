@@ -10,7 +10,9 @@ from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
 os.environ.update(SINGLE_THREAD_ENVIRONMENT)
 
-pytest_plugins = [f"tests.suite.{name}" for name in ("markers", "reduced_training", "scheduling", "shared_results")]
+pytest_plugins = [
+    f"tests.suite.{name}" for name in ("browser", "markers", "reduced_training", "scheduling", "shared_results")
+]
 
 ROUNDING_ERROR = 2e-7
 

@@ -1,12 +1,10 @@
 """`report.html` in Chromium."""
 
-import os
 import re
-import shutil
 from itertools import combinations
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from sheafmesh.testbed.report.build import build_report
 from sheafmesh.testbed.report.page import render_page
@@ -15,17 +13,6 @@ from tests.report.support import TWO_GROUPS, SyntheticRun, create_event, create_
 
 READ_MAP_PIXELS = "document.getElementById('map').toDataURL()"
 BUSES = {"name": "buses", "node_count": 2, "areas": ["north", "south"], "move_interval_rounds": 5}
-
-
-@pytest.fixture(scope="module")
-def browser():
-    executable_path = shutil.which("chromium")
-    if executable_path is None:
-        if os.environ.get("CI"):
-            pytest.fail("chromium is not on PATH; CI must install it")
-        pytest.skip("chromium is not on PATH")
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable_path)
 
 
 @pytest.fixture

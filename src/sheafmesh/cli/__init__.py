@@ -9,6 +9,7 @@ import typer
 from sheafmesh.cli import (
     backup,
     cluster,
+    dashboard,
     demo,
     enroll,
     evaluate,
@@ -67,6 +68,7 @@ app.add_typer(models.app, name="models")
 app.add_typer(site.app, name="site")
 app.command("status")(status.run_status_command)
 app.command("history")(history.run_history_command)
+app.command("dashboard")(dashboard.run_dashboard_command)
 app.command("evaluate")(evaluate.run_evaluate_command)
 app.command("backup")(backup.run_backup_command)
 app.command("export")(export.run_export_command)

@@ -42,6 +42,7 @@ class NodeList:
             {
                 "id": node.id,
                 "group": node.group.name,
+                "area": None if node.group.is_bus else node.area,
                 "pid": process_id or None,
                 "url": shard.get_url(node.index),
                 "data_directory": str(shard.get_data_directory(node.index)),

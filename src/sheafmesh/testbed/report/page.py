@@ -1,18 +1,15 @@
 """`report.html`: one offline file that holds its style, its scripts and its data."""
 
-import base64
-import hashlib
 from collections.abc import Mapping
-from importlib import resources
-from string import Template
 
+from sheafmesh.pages.rendering import assemble_page
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.report.city_map import build_city_map
 from sheafmesh.testbed.report.measurements import measure_round_latency
 from sheafmesh.testbed.report.schema import Report, encode_json
 from sheafmesh.testbed.report.scores import ScoredNode, ScoreSet
 
-SCRIPT_NAMES = ("elements.js", "charts.js", "city.js", "colors.js", "viewport.js", "map.js", "nodes.js", "page.js")
+SCRIPT_NAMES = ("city.js", "colors.js", "map.js", "nodes.js", "page.js")
 
 
 def render_page(run: Run, report: Report, score_sets: Mapping[int, ScoreSet]) -> str:
@@ -27,13 +24,7 @@ def render_page(run: Run, report: Report, score_sets: Mapping[int, ScoreSet]) ->
         "probed_rounds": sorted(run.schedule.probed_rounds),
         "disagreement_threshold": run.deployment.fleet.disagreement_threshold,
     }
-    script = "\n".join(_read_asset(name) for name in SCRIPT_NAMES)
-    return Template(_read_asset("page.html")).substitute(
-        style=_read_asset("page.css"),
-        script=script,
-        script_hash=base64.b64encode(hashlib.sha256(script.encode()).digest()).decode(),
-        data=encode_json(data).decode().replace("<", "\\u003c"),
-    )
+    return assemble_page(__package__, SCRIPT_NAMES, data=encode_json(data).decode().replace("<", "\\u003c"))
 
 
 def _build_score_curve(score_sets: Mapping[int, ScoreSet]) -> list[dict[str, float]]:
@@ -47,7 +38,3 @@ def _build_score_curve(score_sets: Mapping[int, ScoreSet]) -> list[dict[str, flo
         last_scores |= {node.index: node for node in scores.nodes}
         curve.append({"round": round_number, **(ScoreSet(list(last_scores.values())).compute_means() or {})})
     return curve
-
-
-def _read_asset(name: str) -> str:
-    return (resources.files(__package__) / "assets" / name).read_text(encoding="utf-8")

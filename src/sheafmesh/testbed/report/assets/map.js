@@ -1,34 +1,35 @@
-// The city map over time. It is drawn on a canvas, with one path per colour, to stay fast with 12,000 nodes.
+// The city map over time.
 
-const AREA_COLOR = "#8b95a516";
 const LINK_COLOR = "#8b95a555";
 const BRIDGE_COLOR = "#8b95a5cc";
-const CUT_COLOR = "#e5484d";
-const SELECTION_COLOR = "#ef8a17";
 const FRAME_INTERVAL_MS = 350;
-const MAP_PADDING = 18;
-const HOVER_RADIUS = 12;
-const TAP_RADIUS = 24;
-const ZOOM_STEP = 1.6;
-const ARROW_DIRECTIONS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
 
-class CityMap {
+class CityMap extends NodeMap {
   constructor(city, events) {
-    Object.assign(this, { city, events, canvas: getElement("map"), modes: createColorModes(city) });
+    super();
+    Object.assign(this, { city, events, modes: createColorModes(city) });
     this.modeSelect = getElement("map-mode");
     this.modeSelect.append(...Object.keys(this.modes).map((name) => new Option(name)));
     // In a large fleet only a sample has test scores, but every node reports its own score.
     if (Object.keys(city.frame.scores).length < city.ids.length / 2) this.modeSelect.value = "status score";
-    const selectNode = (x, y) => city.updateView({ selectedIndex: this.findNode([x, y], TAP_RADIUS) });
-    this.viewport = new Viewport(this.canvas, () => this.drawFrame(), selectNode);
     this.bindControls();
-    this.bindCanvas();
     city.addEventListener("change", () => {
       this.drawFrame();
       this.updateCaptions();
       if (city.selectedIndex >= 0) this.viewport.revealPoint(this.points[city.selectedIndex]);
     });
-    new ResizeObserver(() => this.viewport.panBy([0, 0])).observe(this.canvas);
+  }
+
+  get selectedIndex() {
+    return this.city.selectedIndex;
+  }
+
+  selectNode(selectedIndex) {
+    this.city.updateView({ selectedIndex });
+  }
+
+  describeNode(index) {
+    return this.city.describeNode(index);
   }
 
   bindControls() {
@@ -38,9 +39,6 @@ class CityMap {
     slider.oninput = () => city.updateView({ frameIndex: slider.valueAsNumber });
     this.modeSelect.oninput = () => city.updateView({});
     getElement("map-search").oninput = ({ target }) => city.searchNodes(target.value);
-    getElement("map-zoom-in").onclick = () => this.viewport.zoomBy(ZOOM_STEP);
-    getElement("map-zoom-out").onclick = () => this.viewport.zoomBy(1 / ZOOM_STEP);
-    getElement("map-reset").onclick = this.canvas.ondblclick = () => this.viewport.zoomBy(0);
     const stopPlaying = () => {
       this.timer = clearInterval(this.timer);
       button.textContent = "Play";
@@ -57,64 +55,23 @@ class CityMap {
     };
   }
 
-  bindCanvas() {
-    const { canvas, city } = this;
-    canvas.onpointerleave = hideTooltip;
-    canvas.onpointermove = (event) => {
-      const index = event.buttons ? -1 : this.findNode([event.offsetX, event.offsetY], HOVER_RADIUS);
-      if (index >= 0) showTooltip(event, city.describeNode(index));
-      else hideTooltip();
-    };
-    canvas.onkeydown = (event) => {
-      if (event.key === "Escape") city.updateView({ selectedIndex: -1 });
-      if (!(event.key in ARROW_DIRECTIONS)) return;
-      event.preventDefault();
-      city.updateView({ selectedIndex: this.findNextNode(ARROW_DIRECTIONS[event.key]) });
-    };
-  }
-
-  // Returns the index of the node that is nearest to `point`, or -1 if none is within `radius`.
-  findNode(point, radius) {
-    const index = findMinimumIndex(this.points.map((other) => computeDistance(point, other)));
-    return computeDistance(point, this.points[index]) <= radius ? index : -1;
-  }
-
-  // Returns the nearest node in `direction` from the selected one, or the most central node if none is selected.
-  findNextNode(direction) {
-    const origin = this.points[this.city.selectedIndex];
-    if (!origin) return this.findNode(this.viewport.size.map((pixels) => pixels / 2), Infinity);
-    const costs = this.points.map((point) => {
-      const advance = (point[0] - origin[0]) * direction[0] + (point[1] - origin[1]) * direction[1];
-      return advance > 0 ? computeDistance(point, origin) ** 2 / advance : Infinity;
-    });
-    const index = findMinimumIndex(costs);
-    return costs[index] < Infinity ? index : this.city.selectedIndex;
-  }
-
   // Returns the function from map coordinates to CSS pixels, and the side of an area in pixels.
-  createProjection() {
+  projectAreas() {
     const corners = Object.values(this.city.areas);
     const extent = [0, 1].map((axis) => Math.max(...corners.map((corner) => corner[axis])) + 1);
-    const { size, zoom } = this.viewport;
-    const side = Math.min(...size.map((pixels, axis) => (pixels - 2 * MAP_PADDING) / extent[axis]));
-    const center = (point) => point.map((value, axis) => size[axis] / 2 + (value - extent[axis] / 2) * side);
-    return [(point) => this.viewport.transformPoint(center(point)), side * zoom];
+    return this.createProjection(extent);
   }
 
-  drawFrame() {
-    const { canvas, city } = this;
-    canvas.width = canvas.clientWidth * devicePixelRatio;
-    canvas.height = canvas.clientHeight * devicePixelRatio;
-    const context = canvas.getContext("2d");
-    context.scale(devicePixelRatio, devicePixelRatio);
-    const [project, side] = this.createProjection();
+  drawPicture(context) {
+    const { city } = this;
+    const [project, side] = this.projectAreas();
     this.points = city.positions.map(project);
     for (const [bus, position] of city.frame.buses) this.points[bus] = project(position);
     const spacing = side / Math.sqrt(city.ids.length / Object.keys(city.areas).length);
     const radius = clampValue(spacing * 0.22, 1.4, 6);
     this.drawAreas(context, project, side);
     this.drawLinks(context, radius);
-    this.drawNodes(context, radius);
+    this.drawStates(context, radius);
     this.drawMarkers(context, radius);
   }
 
@@ -150,43 +107,17 @@ class CityMap {
     strokeLinks(listIntact(selectedLinks), SELECTION_COLOR, 3);
   }
 
-  drawNodes(context, radius) {
+  drawStates(context, radius) {
     const { frame } = this.city;
     const mode = this.modes[this.modeSelect.value];
     const buses = new Set(frame.buses.map(([bus]) => bus));
-    const paths = new Map();
-    const downPath = new Path2D();
-    this.points.forEach(([x, y], index) => {
-      if (frame.states[index] & NODE_STATE.DOWN) {
-        for (const sign of [1, -1]) {
-          downPath.moveTo(x - radius, y - sign * radius);
-          downPath.lineTo(x + radius, y + sign * radius);
-        }
-        return;
-      }
-      const color = mode.getColor(index);
-      if (!paths.has(color)) paths.set(color, new Path2D());
-      const path = paths.get(color);
-      path.moveTo(x + radius, y);
-      if (buses.has(index)) path.rect(x - radius, y - radius, 2 * radius, 2 * radius);
-      else path.arc(x, y, radius, 0, 2 * Math.PI);
-    });
-    for (const [color, path] of paths) {
-      context.fillStyle = color;
-      context.fill(path);
-    }
-    Object.assign(context, { strokeStyle: CUT_COLOR, lineWidth: Math.min(radius / 2, 2) });
-    context.stroke(downPath);
+    const getShape = (index) => (frame.states[index] & NODE_STATE.DOWN ? "cross" : buses.has(index) ? "square" : "disc");
+    this.drawNodes(context, this.points.keys(), radius, mode.getColor, getShape);
   }
 
   drawMarkers(context, radius) {
     const { city } = this;
-    const drawRing = (index, color, margin) => {
-      Object.assign(context, { strokeStyle: color, lineWidth: 1.75 });
-      context.beginPath();
-      context.arc(...this.points[index], radius + margin, 0, 2 * Math.PI);
-      context.stroke();
-    };
+    const drawRing = (index, color, margin) => this.drawRing(context, index, color, radius + margin);
     for (const [index] of city.frame.sequencers) drawRing(index, getComputedStyle(this.canvas).color, 3.5);
     if (city.query) for (const index of city.listMatches()) drawRing(index, SELECTION_COLOR, 2);
     if (city.selectedIndex >= 0) drawRing(city.selectedIndex, SELECTION_COLOR, 7);

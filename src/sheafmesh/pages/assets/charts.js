@@ -1,4 +1,5 @@
 // Line charts over rounds. A series is {label, color, points: [[round, value]], isDashed}.
+// For another unit of time, the options have `formatTick` and `formatRound`, and may have `tickStep`.
 
 const CHART_HEIGHT = 190;
 const CHART_MARGIN = { left: 42, right: 12, top: 6, bottom: 22 };
@@ -45,7 +46,7 @@ function drawEventBands(svg, { events, roundCount }, scaleX, width) {
 }
 
 // Lets a pointer or the arrow keys move a cursor over the first series' rounds, and shows their values in `readout`.
-function bindCursor(svg, readout, series, { events, digits, notes }, scaleX) {
+function bindCursor(svg, readout, series, { events, digits, notes, formatRound = (round) => `Round ${round}` }, scaleX) {
   const cursor = createSvgElement("line", { class: "cursor", x1: -1, x2: -1, y1: 0, y2: CHART_HEIGHT - CHART_MARGIN.bottom });
   svg.append(cursor);
   const rounds = series[0].points.map((point) => point[0]);
@@ -57,7 +58,7 @@ function bindCursor(svg, readout, series, { events, digits, notes }, scaleX) {
     const lines = values.filter((pair) => pair[1] !== undefined).map(([k, v]) => `${k}: ${formatNumber(v, digits)}`);
     const active = events.filter(({ round_range: [low, high] }) => low <= round && round <= high);
     for (const name of ["x1", "x2"]) cursor.setAttribute(name, scaleX(round));
-    readout.textContent = [`Round ${round}`, ...lines, notes?.[round], ...active.map(({ kind }) => formatName(kind))].filter(Boolean).join(" · ");
+    readout.textContent = [formatRound(round), ...lines, notes?.[round], ...active.map(({ kind }) => formatName(kind))].filter(Boolean).join(" · ");
   };
   svg.onpointermove = svg.onpointerdown = (event) => {
     const x = event.clientX - svg.getBoundingClientRect().left;
@@ -74,12 +75,12 @@ function bindCursor(svg, readout, series, { events, digits, notes }, scaleX) {
 
 function drawChart(width, readout, series, options) {
   const { left, right, top, bottom } = CHART_MARGIN;
-  const { roundCount } = options;
+  const { roundCount, tickStep, formatTick = (tick) => (tick ? String(tick) : "round 0") } = options;
   const axis = createValueAxis(series, options);
   const scaleX = (round) => left + (round / roundCount) * (width - left - right);
   const scaleY = (value) => top + (1 - axis.normalize(value)) * (CHART_HEIGHT - top - bottom);
   const svg = createSvgElement("svg", { role: "img", tabindex: 0 });
-  svg.setAttribute("aria-label", `${series.map(({ label }) => label).join(", ")} by round; the arrow keys read values`);
+  svg.setAttribute("aria-label", `${series.map(({ label }) => label).join(", ")} over time; the arrow keys read values`);
   const lanesHeight = drawEventBands(svg, options, scaleX, width);
   svg.setAttribute("viewBox", `0 ${-lanesHeight} ${width} ${CHART_HEIGHT + lanesHeight}`);
   svg.setAttribute("height", CHART_HEIGHT + lanesHeight);
@@ -88,9 +89,10 @@ function drawChart(width, readout, series, options) {
     svg.append(createSvgElement("line", { class: "grid", x1: left, x2: width - right, y1: y, y2: y }));
     svg.append(createSvgElement("text", { x: left - 6, y: y + 4, "text-anchor": "end" }, String(tick)));
   }
-  for (const tick of listLinearTicks(0, roundCount, 8).filter((n) => n <= roundCount && Number.isInteger(n))) {
+  const ticks = tickStep ? Array.from({ length: roundCount / tickStep + 1 }, (_, n) => n * tickStep) : listLinearTicks(0, roundCount, 8);
+  for (const tick of ticks.filter((n) => n <= roundCount && Number.isInteger(n))) {
     const position = { x: scaleX(tick), y: CHART_HEIGHT - 6, "text-anchor": "middle" };
-    svg.append(createSvgElement("text", position, tick ? String(tick) : "round 0"));
+    svg.append(createSvgElement("text", position, formatTick(tick)));
   }
   for (const { points, color, isDashed, segments = [points] } of [...series].reverse()) {
     const style = `stroke: ${color}; stroke-dasharray: ${isDashed ? "4 5" : "none"}`;

@@ -63,6 +63,7 @@ def main():
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--round-count", type=int, default=120)
+    parser.add_argument("--list-nodes", dest="lists_nodes", action="store_true", help="print each node's figures too")
     options = parser.parse_args()
     torch.set_num_threads(1)
     scenario = load_scenario(options.scenario, options.seed)
@@ -79,6 +80,14 @@ def main():
         for figure, gain in results.gain.items():
             true_gain = GAIN_SIGNS[figure] * (mesh[figure] - alone[figure])
             rows[figure].append((true_gain, gain.mean, gain.margin))
+            if options.lists_nodes:
+                print(
+                    figure,
+                    config.id,
+                    statuses[index].sample_count,
+                    gain.row_count,
+                    *np.round([alone[figure], *rows[figure][-1]], 2),
+                )
     for figure, gain in describe_results(reduce(merge_node_sets, node_sets))["gain"].items():
         true_gains, gains, margins = np.array(rows[figure], float).T
         errors = gains - true_gains

@@ -422,10 +422,7 @@ def test_first_manifest_without_a_baseline_adds_the_values_that_a_nodes_own_file
         storage = config.settings.storage
         assert (storage.sample_limit_bytes, storage.sample_overflow) == (2**30, "evict_oldest")
         assert (config.uplink_kbps, config.max_guest_links) == (900.0, 1)
-    assert (
-        caplog.text.count("keeps the values of its own node.toml for group, max_guest_links, settings, uplink_kbps")
-        == 1
-    )
+    assert caplog.text.count("its own node.toml for group, max_guest_links, settings, uplink_kbps") == 1
 
     for uplink_kbps in (700.0, 800.0):
         fleet.edit_node("b", uplink_kbps=uplink_kbps)

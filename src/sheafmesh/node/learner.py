@@ -160,7 +160,8 @@ class Learner:
             training = replace(training, updates=updates)
         link_weights, snapshots = self._sheaf.get_link_weights(), job.create_snapshots()
         sketches = buffer.get_rows().sketches
-        is_busy = self._trainer.is_late() or self._is_machine_busy()
+        # A large fleet's steps wait for the jobs that queue for a core.
+        is_busy = self._trainer.is_late() or (bool(plan.full_cohort_sensors) and self._is_machine_busy())
         measurements = self._result_meter.measure_round(
             job.round, self._trainer, job.served_model, live_scores, is_busy
         )

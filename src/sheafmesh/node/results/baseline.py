@@ -1,6 +1,6 @@
 """The baseline: the model that the node would have without the mesh, trained on a small part of its CPU.
 
-It takes the updates of a node that has no peers, and is fitted once in `interval_rounds` after its first ones. It never
+It takes the updates of a node that has no peers, and after its first ones is fitted only in some rounds. It never
 serves, sends or stores anything. Pretrained encoders that are too costly to train twice keep their weights.
 journal/operator-results.md compares it with nodes that really run alone.
 """
@@ -32,11 +32,12 @@ class BaselineParameters:
     start_round_count: int = 32
     """It leaves the first rounds after a start to the node's own training and catch-up."""
     min_new_row_count: int = 4
-    """A fit waits for this many new rows, without which nothing could be compared."""
+    """The first fit waits for this many new rows, without which nothing could be compared."""
     first_update_count: int = 16
     interval_rounds: int = 8
-    busy_interval_rounds: int = 4
-    """Between the first updates, on a machine whose jobs wait for a core or are late."""
+    """The most between the later fits. A busy node postpones any fit by less than this."""
+    rows_per_interval_round: int = 50
+    """A node with few rows changes with each new one, and its fits are cheap. So it waits one round for this many."""
     max_round_fraction: float = 0.1
     """Of a round at the nominal speed, for the steps of one job, and again for its embedding passes."""
     mean_round_fraction: float = 0.02
@@ -110,8 +111,9 @@ class Baseline:
         if self._fitted_row_count is None:
             self._fitted_row_count = buffer.added_row_count
         self._wait_round_count -= 1
-        has_new_rows = buffer.added_row_count - self._fitted_row_count >= BASELINE.min_new_row_count
-        is_due = self._wait_round_count <= (1 - BASELINE.busy_interval_rounds if is_busy else 0)
+        min_row_count = BASELINE.min_new_row_count if self.state is BaselineState.WAITING else 1
+        has_new_rows = buffer.added_row_count - self._fitted_row_count >= min_row_count
+        is_due = self._wait_round_count <= (1 - BASELINE.interval_rounds if is_busy else 0)
         if samples is None or not is_due or not (has_new_rows or self._trainer):
             return None
         is_frozen = self._is_too_costly(samples)
@@ -124,7 +126,8 @@ class Baseline:
         if not is_frozen:  # A frozen one needs its embeddings again, and is fitted in every round.
             self._trainer = None  # It would keep rows in memory that the buffer has dropped.
             round_fraction = (self._scheduler.step_flops + self._scheduler.pass_flops) / self._round_flops
-            self._wait_round_count = max(BASELINE.interval_rounds, ceil(round_fraction / BASELINE.mean_round_fraction))
+            interval_rounds = min(len(buffer.samples) / BASELINE.rows_per_interval_round, BASELINE.interval_rounds)
+            self._wait_round_count = ceil(max(interval_rounds, round_fraction / BASELINE.mean_round_fraction))
         return model
 
     def _is_too_costly(self, samples: TrainingSet) -> bool:

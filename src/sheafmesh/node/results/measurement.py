@@ -12,6 +12,7 @@ from sheafmesh.model.trainer import Trainer
 from sheafmesh.node.live_score import LiveScores, find_new_rows
 from sheafmesh.node.results.baseline import BASELINE, Baseline
 from sheafmesh.node.results.comparison import MAX_ROUND_ROW_COUNT, Comparison, ComparisonWindow, select_comparable_rows
+from sheafmesh.node.results.estimates import MIN_GROUP_COUNT
 from sheafmesh.node.results.sensors import find_sensor_faults
 from sheafmesh.node.results.status import BaselineState, SensorFault
 from sheafmesh.serving.outcomes import BeamSetReplay, Tallies, Tally, add_tallies, tally_rows
@@ -59,7 +60,8 @@ class ResultMeter:
             self._window.add_rows(round_number, rows, new_rows, self._choose_row_count(trainer))
         is_comparable = served_model is not None and not trainer.is_user_code_slow()
         self._unpaired_model = self._baseline.train_round(trainer, is_busy) if is_comparable else None
-        if abs(round_number - self._comparison_round) >= BASELINE.interval_rounds and self._window.has_rows:
+        interval_rounds = BASELINE.interval_rounds if self._comparison.gain else MIN_GROUP_COUNT
+        if abs(round_number - self._comparison_round) >= interval_rounds and self._window.has_rows:
             self._comparison, self._comparison_round = self._window.compare_models(round_number), round_number
         tallies = self._replay_predictions(live)
         return RoundMeasurements(tallies, self._comparison, self._baseline.state, self._sensor_faults, new_row_count)

@@ -15,8 +15,8 @@ _START_PROBLEMS = frozenset({"not ready", "cut off", "behind"})
 START_ROUNDS = 6.0
 # A log's holders have changed if they are fewer than this fraction of their earlier number, or the reverse.
 MIN_HOLDER_RATIO = 0.6
-# The live score has fallen if it is this far below its recent mean, and further than its margin. Unlike the alert on
-# `live_score_drop`, this needs no proof: an event wakes nobody.
+# The live score has fallen if it is this far below its recent mean, and half as far beyond its margin. Unlike the alert
+# on `live_score_drop`, this needs no proof: an event wakes nobody.
 MIN_SCORE_FALL_POINTS = 30.0
 SCORE_AVERAGING_ROUNDS = 120.0
 
@@ -67,7 +67,9 @@ class EventDetector:
             return None
         mean_score, self._score_rounds = self._mean_score, self._score_rounds + elapsed_rounds
         self._mean_score += elapsed_rounds / min(self._score_rounds, SCORE_AVERAGING_ROUNDS) * (score - mean_score)
-        has_fallen = mean_score - score > max(MIN_SCORE_FALL_POINTS, status["live_score_margin"])
+        has_fallen = mean_score - score > max(
+            MIN_SCORE_FALL_POINTS, status["live_score_margin"] + MIN_SCORE_FALL_POINTS / 2
+        )
         return f"from {mean_score:.0f} to {score:.0f} points" if has_fallen else None
 
     def _observe_conditions(self, details: Mapping[tuple[str, str], str], time: float) -> Iterator[Event]:

@@ -2,6 +2,7 @@
 
 const HEALTH_COLORS = { healthy: "#17a589", "low score": "#ef8a17", problem: "#d62839" };
 const LOW_SCORE = 60;
+const MAX_LABELLED_SITE_COUNT = 80;
 const MAX_MARKED_MATCH_COUNT = 300;
 
 function createFleetModes(fleet) {
@@ -92,12 +93,17 @@ class FleetMap extends NodeMap {
   // A label that would overlap an earlier one appears only at a higher zoom.
   drawLabels(context, project, radius) {
     const style = getComputedStyle(this.canvas);
-    Object.assign(context, { font: "12px system-ui, sans-serif", lineWidth: 3, lineJoin: "round", fillStyle: style.color });
+    Object.assign(context, { lineWidth: 3, lineJoin: "round", fillStyle: style.color });
     context.strokeStyle = style.getPropertyValue("--card");
     const boxes = [];
-    for (const { text, point, isCorner } of this.fleet.labels) {
+    const isVisible = (point) => point.every((value, axis) => value >= 0 && value <= this.viewport.size[axis]);
+    const visibleSites = this.fleet.sites.filter((_, index) => isVisible(this.points[index]));
+    const siteLabels = visibleSites.length > MAX_LABELLED_SITE_COUNT ? [] : visibleSites.map(({ id, point }) => ({ text: id, point, isSite: true }));
+    for (const { text, point, isCorner, isSite } of [...this.fleet.labels, ...siteLabels]) {
+      context.font = `${isSite ? "11px" : "600 12px"} system-ui, sans-serif`;
       const [[x, y], width] = [project(point), context.measureText(text).width];
-      const box = { left: isCorner ? x - radius : x - width / 2, bottom: y - radius - 4, width };
+      const box = { left: isCorner ? x - radius : x - width / 2, bottom: isSite ? y + radius + 12 : y - radius - 4, width };
+      if (isVisible([x, y])) box.left = clampValue(box.left, 0, this.viewport.size[0] - width);
       const overlaps = (other) => Math.abs(other.bottom - box.bottom) < 14 && other.left < box.left + width && box.left < other.left + other.width;
       if (boxes.some(overlaps)) continue;
       boxes.push(box);

@@ -34,8 +34,9 @@ class BaselineParameters:
     min_new_row_count: int = 4
     """The first fit waits for this many new rows, without which nothing could be compared."""
     first_update_count: int = 16
-    interval_rounds: int = 8
-    """The most between the later fits. A busy node postpones any fit by less than this."""
+    max_interval_rounds: int = 16
+    max_postponed_round_count: int = 7
+    """Of any fit, while the node is busy."""
     rows_per_interval_round: int = 50
     """A node with few rows changes with each new one, and its fits are cheap. So it waits one round for this many."""
     max_round_fraction: float = 0.1
@@ -113,7 +114,7 @@ class Baseline:
         self._wait_round_count -= 1
         min_row_count = BASELINE.min_new_row_count if self.state is BaselineState.WAITING else 1
         has_new_rows = buffer.added_row_count - self._fitted_row_count >= min_row_count
-        is_due = self._wait_round_count <= (1 - BASELINE.interval_rounds if is_busy else 0)
+        is_due = self._wait_round_count <= (-BASELINE.max_postponed_round_count if is_busy else 0)
         if samples is None or not is_due or not (has_new_rows or self._trainer):
             return None
         is_frozen = self._is_too_costly(samples)
@@ -126,7 +127,7 @@ class Baseline:
         if not is_frozen:  # A frozen one needs its embeddings again, and is fitted in every round.
             self._trainer = None  # It would keep rows in memory that the buffer has dropped.
             round_fraction = (self._scheduler.step_flops + self._scheduler.pass_flops) / self._round_flops
-            interval_rounds = min(len(buffer.samples) / BASELINE.rows_per_interval_round, BASELINE.interval_rounds)
+            interval_rounds = min(len(buffer.samples) / BASELINE.rows_per_interval_round, BASELINE.max_interval_rounds)
             self._wait_round_count = ceil(max(interval_rounds, round_fraction / BASELINE.mean_round_fraction))
         return model
 

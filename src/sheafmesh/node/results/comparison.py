@@ -2,7 +2,7 @@
 
 The baseline is fitted only in some rounds, and a model that has seen a drive's latest frames predicts the next ones
 better. So each baseline is paired with the served model that was fitted on the same rows, and both predict the later
-rows until the next pair.
+rows, up to a limit, until the next pair.
 """
 
 from collections import deque
@@ -36,6 +36,7 @@ from sheafmesh.tasks import SCORE_METRIC, Task, find_labelled_rows, get_tasks
 from sheafmesh.tasks.beam.task import BeamTask
 
 MAX_ROUND_ROW_COUNT = 16
+MAX_PAIR_ROW_COUNT = 64
 MAX_WINDOW_ROW_COUNT = 512
 MAX_WINDOW_ROUNDS = 2_160
 MIN_WINDOW_ROW_COUNT = 8
@@ -71,7 +72,12 @@ class ComparisonWindow:
         self._blocks = {name: deque[_Block]() for name in self._tasks}
         beam_tasks = [name for name, task in self._tasks.items() if isinstance(task, BeamTask)]
         self._replays = {name: (BeamSetReplay(), BeamSetReplay()) for name in beam_tasks}
-        self.models: tuple[ModelState, ModelState] | None = None
+        self._models: tuple[ModelState, ModelState] | None = None
+        self._predicted_row_count = 0
+
+    def set_models(self, served: ModelState, baseline: ModelState) -> None:
+        """Predict the next rows with this pair."""
+        self._models, self._predicted_row_count = (served, baseline), 0
 
     @property
     def has_rows(self) -> bool:
@@ -80,26 +86,29 @@ class ComparisonWindow:
     def add_rows(
         self, round_number: int, rows: TrainingRows, new_rows: Mapping[str, RowIndices], max_row_count: int
     ) -> None:
-        """Predict up to `max_row_count` of each task's `new_rows`, which index the buffer, with both `models`."""
+        """Predict up to `max_row_count` of each task's `new_rows`, which index the buffer, with both models."""
         samples, keys, _ = rows.buffered
         selected = {}
         for name, indices in new_rows.items():
             indices = indices[select_comparable_rows(self._tasks[name], samples.labels[name][indices])]
             if len(indices):  # The keys are pseudo-random.
                 selected[name] = np.sort(indices[keys[indices].argsort()[:max_row_count]])
-        if not (self.models and selected):
+        if not (self._models and selected):
             return
         all_indices = np.unique(np.concatenate(list(selected.values())))
         inputs = samples.select_rows(all_indices).inputs
         with suppress(EncoderError, ValueError):  # Such a model would not answer a request for these rows either.
             served, baseline = (
                 predictor.predict_rows(model, inputs)
-                for predictor, model in zip(self._predictors, self.models, strict=True)
+                for predictor, model in zip(self._predictors, self._models, strict=True)
             )
             for name in sorted(selected.keys() & served.keys() & baseline.keys()):
                 positions = all_indices.searchsorted(selected[name])
                 predictions = served[name][positions], baseline[name][positions]
                 self._add_block(name, round_number, samples.labels[name][selected[name]], predictions)
+        self._predicted_row_count += len(all_indices)
+        if self._predicted_row_count >= MAX_PAIR_ROW_COUNT:
+            self._models = None
 
     def _add_block(
         self, name: str, round_number: int, labels: FloatArray, predictions: tuple[FloatArray, FloatArray]

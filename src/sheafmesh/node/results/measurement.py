@@ -19,6 +19,8 @@ from sheafmesh.serving.outcomes import BeamSetReplay, Tallies, Tally, add_tallie
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.beam.task import BeamTask
 
+COMPARISON_INTERVAL_ROUNDS = 8
+
 
 class RoundMeasurements(NamedTuple):
     """`tallies` are of the round's new rows, as the served model would have answered them."""
@@ -51,7 +53,7 @@ class ResultMeter:
         if previous and rows.withdrawn_row_count != previous.withdrawn_row_count:
             self._window, self._comparison, self._unpaired_model = ComparisonWindow(self._config), Comparison(), None
         if self._unpaired_model and served_model:
-            self._window.models = served_model, self._unpaired_model
+            self._window.set_models(served_model, self._unpaired_model)
         if rows is not previous:
             self._sensor_faults = find_sensor_faults(self._config, trainer.buffer)
         if previous and rows is not previous:
@@ -60,7 +62,7 @@ class ResultMeter:
             self._window.add_rows(round_number, rows, new_rows, self._choose_row_count(trainer))
         is_comparable = served_model is not None and not trainer.is_user_code_slow()
         self._unpaired_model = self._baseline.train_round(trainer, is_busy) if is_comparable else None
-        interval_rounds = BASELINE.interval_rounds if self._comparison.gain else MIN_GROUP_COUNT
+        interval_rounds = COMPARISON_INTERVAL_ROUNDS if self._comparison.gain else MIN_GROUP_COUNT
         if abs(round_number - self._comparison_round) >= interval_rounds and self._window.has_rows:
             self._comparison, self._comparison_round = self._window.compare_models(round_number), round_number
         tallies = self._replay_predictions(live)

@@ -71,7 +71,7 @@ def test_margin_of_a_mean_shrinks_with_the_nodes_down_to_the_bias_of_the_baselin
 
 
 def test_later_fields_are_skipped_and_invalid_data_is_refused():
-    fields = msgspec.to_builtins(FleetSummary(3))
+    fields = msgspec.to_builtins(FleetSummary(3), builtin_types=[bytes])
     assert decode_summary(zlib.compress(msgspec.msgpack.encode([*fields, "later"]), wbits=-15)).node_count == 3
     for data in (b"\xff", zlib.compress(msgspec.msgpack.encode([-1]), wbits=-15)):
         with pytest.raises(ValueError, match="the summary is invalid"):

@@ -13,6 +13,7 @@ from sheafmesh.data.declared_changes import LocatedChange
 from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
 from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.data.merging import merge_batches
+from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult, UpdatePlan, UpdateResult
 from sheafmesh.model.stepped import continue_steps
@@ -104,6 +105,7 @@ class Learner:
         self._encoders: Mapping[str, FloatArray] = {}
         self._cache = IdentityCache()
         self._is_machine_busy: Callable[[], bool] = scheduler.is_machine_busy if scheduler else bool
+        self._get_job_time: Callable[[], float] = scheduler.get_time if scheduler else float
         self._sheaf_budget_bytes = int(SHEAF_BUDGET_SHARE * config.fleet.budget_bytes)
 
     def run_round(self, job: JobInput) -> JobResult:
@@ -160,8 +162,9 @@ class Learner:
             training = replace(training, updates=updates)
         link_weights, snapshots = self._sheaf.get_link_weights(), job.create_snapshots()
         sketches = buffer.get_rows().sketches
-        # A large fleet's steps wait for the jobs that queue for a core.
-        is_busy = self._trainer.is_late() or (bool(plan.full_cohort_sensors) and self._is_machine_busy())
+        # In a small fleet a step waits for every job, so the baseline cannot yield to that.
+        delays_large_fleet = bool(plan.full_cohort_sensors) and (self._trainer.is_late() or self._is_machine_busy())
+        is_busy = delays_large_fleet or self._get_job_time() > LIMITS.optional_fit_deadline_rounds
         measurements = self._result_meter.measure_round(
             job.round, self._trainer, job.served_model, live_scores, is_busy
         )

@@ -114,7 +114,7 @@ class OutcomeLog:
 
     def add_advice(self, outputs: AdviceOutputs) -> None:
         if (beam_sets := outputs.get(BEAM_SET)) is not None:
-            self._set_tallies.append(Tally(len(beam_sets), np.count_nonzero(beam_sets)))
+            self._set_tallies.append(Tally(len(beam_sets), int(np.count_nonzero(beam_sets))))
 
     def add_feedback(
         self, scores: FloatArray, labels: FloatArray, snapshot: CalibrationSnapshot, includes_best_beam: bool

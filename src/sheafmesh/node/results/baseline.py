@@ -5,24 +5,21 @@ serves, sends or stores anything. Pretrained encoders that are too costly to tra
 journal/operator-results.md compares it with nodes that really run alone.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from math import ceil
-from typing import TypeVar
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.cost import BACKWARD_COST_RATIO
 from sheafmesh.model.parameters import LIMITS, STEPS
 from sheafmesh.model.rows import TrainingSet
-from sheafmesh.model.scheduling import StepFunction
+from sheafmesh.model.scheduling import NominalScheduler, StepFunction
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
 from sheafmesh.node.private_logs import PrivateLogs
 from sheafmesh.node.results.status import BaselineState
 from sheafmesh.storage.types import FloatArray
-
-ResultT = TypeVar("ResultT")
 
 
 @dataclass(frozen=True)
@@ -52,18 +49,16 @@ class BaselineParameters:
 BASELINE = BaselineParameters()
 
 
-class _BudgetScheduler:
-    """A `Scheduler` that gives each job `budget_flops` for its steps, and as many for its embedding passes."""
+class _BudgetScheduler(NominalScheduler):
+    """Gives each job `max_round_fraction` for its steps, and as much for its embedding passes."""
 
-    def __init__(self, budget_flops: float) -> None:
-        self._budget_flops = budget_flops
+    def __init__(self, round_seconds: float) -> None:
+        super().__init__(round_seconds)
+        self._budget_flops = BASELINE.max_round_fraction * self._round_flops
         self.step_flops = self.pass_flops = 0.0
 
     def start_job(self) -> None:
         self.step_flops = self.pass_flops = 0.0
-
-    def limit_step_count(self, step_count: int) -> int:
-        return step_count
 
     def run_steps(self, take_step: StepFunction) -> None:
         while self.step_flops < self._budget_flops and (flops := take_step()) is not None:
@@ -72,15 +67,9 @@ class _BudgetScheduler:
     def record_work(self, flops: float) -> None:
         self.pass_flops += flops
 
-    def run_training_passes(self, function: Callable[[], ResultT]) -> ResultT | None:
-        return function()
-
     def get_time(self) -> float:
         """A pass that a head depends on ends at `first_embedding_deadline_rounds`."""
         return LIMITS.first_embedding_deadline_rounds * self.pass_flops / self._budget_flops
-
-    def is_machine_busy(self) -> bool:
-        return False
 
 
 class Baseline:
@@ -89,7 +78,7 @@ class Baseline:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
         self._round_flops = config.fleet.round_seconds * LIMITS.nominal_flops_per_second
-        self._scheduler = _BudgetScheduler(BASELINE.max_round_fraction * self._round_flops)
+        self._scheduler = _BudgetScheduler(config.fleet.round_seconds)
         self._wait_round_count, self._fit_count = BASELINE.start_round_count, 0
         self._fitted_row_count: int | None = None
         self._restart_training(0)

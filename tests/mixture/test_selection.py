@@ -273,6 +273,15 @@ def test_prior_of_a_lost_branch_fades_once_the_winner_has_far_more_evidence(evid
     assert run_rounds(observation)[0].slots[1].weights["beam"][""] == pytest.approx(expected, abs=0.001)
 
 
+@pytest.mark.parametrize(("frozen_position_evidence", "expected"), [(1000, 0.5), (32, 0)])
+def test_prior_of_a_local_model_fades_once_a_late_log_has_outgrown_it(frozen_position_evidence, expected):
+    observation = observe(0, 1, NEW, NEW, origin=Origin.DISCONTINUITY, evidence={"radar": 4000, "position": 2500})
+    slot = replace(observation.slots[1], evidence={"radar": 1500, "position": frozen_position_evidence})
+    observation = replace(observation, slots={1: slot})
+
+    assert run_rounds(observation)[0].slots[1].weights["beam"][""] == pytest.approx(expected, abs=0.001)
+
+
 @pytest.mark.parametrize(
     ("row_count", "source", "is_reported"),
     [(5, Source.SHARED, True), (4, Source.SHARED, False), (50, Source.LOCAL, False)],

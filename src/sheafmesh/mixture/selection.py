@@ -11,6 +11,7 @@ Invariants:
 - A return to an earlier definition withdraws the later encoders: they leave whatever they score.
 """
 
+import statistics
 from collections.abc import Mapping, Sequence
 from enum import StrEnum
 from typing import NamedTuple
@@ -577,16 +578,28 @@ def _compute_prior(slot: Slot, observation: Observation) -> float:
     """Return the prior of `slot`, where that of the current model is 1. It fades as the logs learn from more labels."""
     if slot.origin is Origin.ROLLOUT:
         return 1.0
+    if not slot.origin.is_snapshot:
+        return min(OUTGROWN_EVIDENCE_RATIO / _compute_evidence_growth(slot, observation), 1) ** 2
     evidence, own_evidence = (float(np.mean([*item.evidence.values()] or [0])) for item in (observation, slot))
-    limit = OUTGROWN_EVIDENCE_RATIO * max(own_evidence, slot.label_count, 1)
-    if slot.origin.is_snapshot and slot.is_shared:
+    limit = min(OUTGROWN_EVIDENCE_RATIO * max(own_evidence, slot.label_count, 1), FADING_EVIDENCE)
+    if slot.is_shared:
         limit, evidence = FADING_EVIDENCE, max(evidence, observation.expected_evidence)
-    elif slot.origin.is_snapshot:
-        limit = min(limit, FADING_EVIDENCE)
     prior = min(limit / max(evidence, 1), 1) ** 2
-    if slot.origin.is_snapshot and slot.is_shared and 0 < slot.stored_weight < observation.stored_weight:
+    if slot.is_shared and 0 < slot.stored_weight < observation.stored_weight:
         prior *= (slot.stored_weight / observation.stored_weight) ** LABEL_GROWTH_EXPONENT
     return prior
+
+
+def _compute_evidence_growth(slot: Slot, observation: Observation) -> float:
+    """Return the geometric mean of each log's evidence over that behind the slot's encoder.
+
+    A ratio of sums would hide that one encoder was nearly untrained, as in a LOCAL that waited for a late log.
+    """
+    ratios = [
+        max(evidence, 1) / max(slot.evidence.get(sensor, 0), slot.label_count, 1)
+        for sensor, evidence in observation.evidence.items()
+    ]
+    return statistics.geometric_mean(ratios or [1])
 
 
 def _list_changed_sensors(slot: Slot, digests: Digests) -> list[str]:

@@ -12,17 +12,19 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
+from unittest import mock
 
 import numpy as np
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition, NodeConfig, Peer
 from sheafmesh.config.schema import EncoderSettings, Settings
 from sheafmesh.mesh.identity import Authority
+from sheafmesh.model.folding import Folding
 from sheafmesh.model.state import split_matrices
 from sheafmesh.node.core import Node
 from sheafmesh.sheaf.messages import Projection, decode_message
 from sheafmesh.storage.types import Checkpoint, FloatArray, SampleBatch
-from sheafmesh.sync.lowrank import Subspace
+from sheafmesh.sync.lowrank import MIN_GROUP_COUNT, FactorCodec, Subspace
 from sheafmesh.sync.privacy import add_noise
 from sheafmesh.testbed.scenes import INPUT_SHAPES, draw_sites, render_samples
 
@@ -40,6 +42,7 @@ class Case:
 
     With `arrival_interval`, one more sample arrives every so many rounds, and only the arrivals are scored.
     `stream_rate`, `frame_noise` and `frame_count` are for the situations of `situations.py`.
+    A `hidden_size` above `MIN_GROUP_COUNT` stays folded into that many groups, which gives the highest ranks.
     """
 
     sensor: str
@@ -55,6 +58,7 @@ class Case:
     stream_rate: float = 5.0  # Samples a round.
     frame_noise: float = 0.05  # A fifth of the synthetic camera's and radar's own noise.
     frame_count: int = 500
+    hidden_size: int = 64
 
 
 @dataclass(frozen=True)
@@ -65,6 +69,7 @@ class Observation:
     subspaces: tuple[Subspace | None, ...]
     parts: list[tuple[FloatArray, ...]]
     snr: float = math.inf
+    folding: Folding | None = None
 
 
 @dataclass(frozen=True)
@@ -178,7 +183,8 @@ def record_contributions(node: Node, sensor: str, observations: list[Observation
             factor = codec.decode_factor(codec.encode_sum(factor, basis), basis)
             weights = split_matrices(holder._weights.trained.replica.weights, codec.layout)
             parts = codec.split_factor(factor, basis.shape)
-            observations.append(Observation(weights, basis.subspaces, parts, part.snr))
+            folding = basis.shape.folding if basis.shape.folding.group_count else None
+            observations.append(Observation(weights, basis.subspaces, parts, part.snr, folding))
         add_part(part)
 
     accumulator.add_part = record_part
@@ -199,14 +205,23 @@ def record_sections(node: Node, sensor: str, messages: list[SectionMessage]) -> 
 
 
 def capture_transcript(case: Case) -> Transcript:
-    """Run the two nodes with the default encoders of all four sensors."""
+    """Run the two nodes with the default encoders of all four sensors, at the case's `hidden_size`."""
+    group_count = MIN_GROUP_COUNT if case.hidden_size > MIN_GROUP_COUNT else 0
+    with mock.patch.object(FactorCodec, "choose_group_count", return_value=group_count):
+        return _run_nodes(case)
+
+
+def _run_nodes(case: Case) -> Transcript:
+    arguments = {"hidden_sizes": [case.hidden_size] * 2}
     rng, authority, peer_ids = np.random.default_rng(case.seed), Authority(bytes(32)), {"hub": "leaf", "leaf": "hub"}
     fleet = FleetDefinition(
         name="privacy",
         authority_key=authority.public_key,
         epoch_unix_seconds=0,
         budget_bytes=case.budget_bytes,
-        encoders={name: EncoderDefinition(input_shape=shape) for name, shape in INPUT_SHAPES.items()},
+        encoders={
+            name: EncoderDefinition(input_shape=shape, arguments=arguments) for name, shape in INPUT_SHAPES.items()
+        },
     )
     configs = {
         name: NodeConfig(

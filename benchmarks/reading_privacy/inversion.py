@@ -1,5 +1,6 @@
 """Gradient inversion (Geiping et al., 2020) on all matrices of all observed rounds of the default MLP encoder."""
 
+import functools
 from collections import defaultdict
 
 import numpy as np
@@ -10,6 +11,7 @@ from torch.nn import functional
 from benchmarks.reading_privacy.capture import Observation, Transcript
 from benchmarks.reading_privacy.unmixing import Matrix
 from sheafmesh.model import harmonics
+from sheafmesh.model.folding import Folding
 from sheafmesh.model.fusion import BIAS_FEATURE
 from sheafmesh.model.heads import solve_ridge
 from sheafmesh.model.objective import compute_ridge
@@ -56,7 +58,10 @@ def compute_section_loss(embeddings: Tensor, targets: Tensor, public_labels: Mat
 def compute_layer_gradients(
     transcript: Transcript, weights: list[Tensor], readings: Tensor, labels: dict[str, Tensor]
 ) -> list[tuple[Tensor, Tensor]]:
-    """Return each layer's output gradients and inputs, (rounds, samples, size), under the node's training loss."""
+    """Return each layer's output gradients and inputs, (rounds, samples, size), under the node's training loss.
+
+    Both are folded as the observations are.
+    """
     values, layer_inputs, masks = readings.expand(len(weights[0]), -1, -1), [], []
     for matrix in weights:
         if layer_inputs:
@@ -75,7 +80,20 @@ def compute_layer_gradients(
     gradients = list(torch.autograd.grad(loss, values, create_graph=True))
     for matrix, mask in zip(weights[:0:-1], masks[::-1], strict=True):
         gradients.insert(0, gradients[0] @ matrix[..., :-1] * mask)
-    return list(zip(gradients, layer_inputs, strict=True))
+    layers = list(zip(gradients, layer_inputs, strict=True))
+    if (folding := transcript.observations[0].folding) is None:
+        return layers
+    pairs = zip(layers, create_folding_matrices(folding), strict=True)
+    return [(gradient @ rows.T, inputs @ columns.T) for (gradient, inputs), (rows, columns) in pairs]
+
+
+@functools.cache
+def create_folding_matrices(folding: Folding) -> list[list[Tensor]]:
+    """Return the matrices that fold the rows and the columns of each layer."""
+    return [
+        [torch.from_numpy(axis.fold_rows(np.eye(axis.size, dtype=np.float32))) for axis in axes]
+        for axes in folding.axes
+    ]
 
 
 def compute_whitenings(observations: list[Observation]) -> dict[tuple[int, bool], Tensor]:

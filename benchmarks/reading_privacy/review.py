@@ -12,7 +12,7 @@ from dataclasses import replace
 import numpy as np
 import torch
 
-from benchmarks.reading_privacy import unmixing
+from benchmarks.reading_privacy import unmixing, unrolling
 from benchmarks.reading_privacy.__main__ import build_parser, print_table
 from benchmarks.reading_privacy.capture import Case, Transcript
 from benchmarks.reading_privacy.decoding import decode_images
@@ -21,7 +21,9 @@ from benchmarks.reading_privacy.sections import invert_sections
 from benchmarks.reading_privacy.situations import SITUATIONS
 from benchmarks.reading_privacy.unmixing import Matrix, normalize_rows
 from benchmarks.reading_privacy.unrolling import invert_local_steps
+from sheafmesh.model.parameters import STEPS
 from sheafmesh.sheaf import quorum
+from sheafmesh.sync import cohort
 from sheafmesh.sync.log import contributor
 
 
@@ -58,6 +60,9 @@ def run_case(case: Case, options: argparse.Namespace) -> tuple[int, AttackResult
         quorum.PARAMETERS = replace(quorum.PARAMETERS, min_site_count=1)
     if options.spending_fraction:
         contributor.compute_spending_fraction = lambda probability: options.spending_fraction
+    if options.full_cohort:
+        cohort.CohortRule.is_cohort_full = True
+        unrolling.STEPS = replace(STEPS, step_norm=STEPS.step_norm * STEPS.cohort_step_factor)
     transcript, results = SITUATIONS[options.situation](case), AttackResults({}, 0.5)
     if options.sections:
         return len(transcript.sections), score_estimates(
@@ -76,4 +81,5 @@ if __name__ == "__main__":
     parser.add_argument("--situation", choices=list(SITUATIONS), default="plain")
     parser.add_argument("--sections", action="store_true", help="attack the sheaf sections in place of the updates")
     parser.add_argument("--spending-fraction", type=float, help="of each update, as at a rare member of a cohort")
+    parser.add_argument("--full-cohort", action="store_true", help="the leaf takes the local steps of a member of one")
     sys.exit(print_table(run_case, parser.parse_args()))

@@ -18,6 +18,7 @@ from benchmarks.reading_privacy.inversion import (
     GaussianPrior,
     compute_layer_gradients,
     compute_whitenings,
+    create_folding_matrices,
 )
 from benchmarks.reading_privacy.unmixing import Matrix
 from sheafmesh.model.parameters import STEPS
@@ -58,10 +59,16 @@ class UnrolledModel:
     def compute_deltas(self, batch: Sequence[Observation], readings: Tensor, labels: dict[str, Tensor]) -> list[Tensor]:
         """Return each matrix's (rounds, rows, columns) change. The weights between steps count as constants."""
         weights = [torch.from_numpy(np.stack(item)) for item in zip(*(item.weights for item in batch), strict=True)]
-        deltas = [torch.zeros_like(matrix) for matrix in weights]
+        folding = batch[0].folding
+        layout = folding.folded_layout if folding else [matrix.shape[1:] for matrix in weights]
+        deltas = [torch.zeros(len(batch), *shape) for shape in layout]
         momenta = list(deltas)
         for _ in range(self._parameters.step_count):
-            moved = [matrix + delta.detach() for matrix, delta in zip(weights, deltas, strict=True)]
+            changes = [delta.detach() for delta in deltas]
+            if folding:
+                pairs = zip(changes, create_folding_matrices(folding), strict=True)
+                changes = [rows.T @ change @ columns for change, (rows, columns) in pairs]
+            moved = [matrix + change for matrix, change in zip(weights, changes, strict=True)]
             layers = compute_layer_gradients(self._transcript, moved, readings, labels)
             gradients = [gradient.mT @ inputs for gradient, inputs in layers]
             gradients = normalize_matrices(gradients)

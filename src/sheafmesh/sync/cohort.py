@@ -58,6 +58,10 @@ class CohortParameters:
     # A rare member spends what it has saved since its last turn, up to this fraction of its remaining budget.
     max_spending_fraction: float = 0.6
     max_weight_factor: float = 8.0
+    # A restart spends the charge that a holder has reserved. So it reserves one only if it would be a member after one
+    # of this many entries from its head on, at this multiple of its probability.
+    reserved_entry_count: int = 3
+    reserved_probability_ratio: float = 2.0
 
     # The entry's survey is assumed to have one of the holder's last `report_count` reports.
     report_count: int = 3
@@ -184,6 +188,12 @@ def compute_probability(rule: CohortRule, candidate: Candidate, hop_count: int) 
 def is_member(probability: float, node_id: str, entry_index: int) -> bool:
     """Return whether the holder contributes after that entry. A restart or a fork repeats the same draw."""
     return _draw_uniform(f"member/{node_id}/{entry_index}") < probability
+
+
+def may_become_member(probability: float, node_id: str, entry_index: int) -> bool:
+    """Return whether a holder whose head has `entry_index` must reserve the privacy charge of a contribution."""
+    indices = range(entry_index, entry_index + PARAMETERS.reserved_entry_count)
+    return any(is_member(PARAMETERS.reserved_probability_ratio * probability, node_id, index) for index in indices)
 
 
 def compute_spending_fraction(probability: float) -> float:

@@ -69,12 +69,14 @@ class PrivacyAccount:
     a constant budget the charges sum to that budget, and a stream can spend the fraction `p` of what its budget grows.
 
     A contribution leaves before its round's commit. So each commit stores the exposure including the next charge, and
-    `limit_snr` allows only what is stored. A start counts all that is stored as spent.
+    `limit_snr` allows only what is stored. A start counts all that is stored as spent, so a holder whose turn in a
+    cohort is far off clears `needs_reservation`.
     """
 
     def __init__(self, exposure: float = 0.0) -> None:
         self.exposure = self._durable_exposure = self._reserved_exposure = exposure
         self._next_charge, self._budget = 0.0, math.inf
+        self.needs_reservation = True
 
     @property
     def has_budget(self) -> bool:
@@ -90,7 +92,7 @@ class PrivacyAccount:
         """Return the exposure for a commit to store. Call `confirm_reservation` if that commit succeeds."""
         # A new node contributes twice before its second commit, since it trains before the log's first entry.
         charge = self._next_charge if self.exposure else min(2 * self._next_charge, self._budget)
-        self._reserved_exposure = self._add_charge(charge)
+        self._reserved_exposure = self._add_charge(charge if self.needs_reservation else 0.0)
         self._durable_exposure = min(self._durable_exposure, self._reserved_exposure)
         return self._reserved_exposure
 

@@ -1,7 +1,11 @@
 """What the privacy budget does to a running log."""
 
+from dataclasses import replace
+
 import numpy as np
 
+from sheafmesh.sync import cohort
+from sheafmesh.sync.privacy import PrivacyAccount
 from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.sync.log.support import get_log_weights, is_agreed, run_round
 
@@ -27,6 +31,27 @@ def test_holders_with_few_samples_agree_and_serve_without_changing_the_encoder()
     simulation = create_fleet(10, 20)
     assert measure_movement(simulation, 1, 12) == 0
     assert is_agreed(simulation)
+
+
+def test_rare_members_reserve_a_charge_only_before_their_turns(monkeypatch):
+    monkeypatch.setattr(cohort, "PARAMETERS", replace(cohort.PARAMETERS, member_count=2))
+    simulation, allowed_snrs, limit_snr = create_fleet(*[60] * 12), [], PrivacyAccount.limit_snr
+    run_round(simulation, 5)
+
+    def record_snr(*arguments):
+        allowed_snrs.append(limit_snr(*arguments))
+        return allowed_snrs[-1]
+
+    monkeypatch.setattr(PrivacyAccount, "limit_snr", record_snr)
+    accounts = [host.node.log_engine._holders["camera"].ledger.account for host in simulation.hosts.values()]
+    has_reservation = []
+    for round_number in range(6, 12):
+        run_round(simulation, round_number)
+        has_reservation += [account.reserve_exposure() > account.exposure for account in accounts]
+
+    assert np.mean(has_reservation) < 0.9
+    assert len(allowed_snrs) >= 3
+    assert all(allowed_snrs)
 
 
 def test_wiped_holder_still_reports_the_weight_on_which_it_has_spent_its_budget():

@@ -58,6 +58,12 @@ class Membership:
         """Return whether the holder contributes to the step after the head of `position`."""
         return cohort.is_member(self.compute_probability(position), self._node_id, position.head.index)
 
+    def may_become_member(self, position: FloodPosition) -> bool:
+        """Return whether the holder may contribute soon. Its distance and its return time can change by then."""
+        head = position.head
+        probability = cohort.compute_probability(head.fields.cohort, self._earlier.record_level(self.level), 0)
+        return cohort.may_become_member(probability, self._node_id, head.index)
+
     def scale_weight(self, update: EncoderUpdate, position: FloodPosition) -> EncoderUpdate:
         """Return `update` with the weight factor of the holder's task."""
         factor = cohort.get_weight_factor(position.head.fields.cohort, self._earlier.task_index)

@@ -2,12 +2,13 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.storage.disk import DiskStore
-from sheafmesh.storage.reserve import RESERVE_BYTES, RESERVE_FILENAME
+from sheafmesh.storage.reserve import RESERVE_BYTES, RESERVE_FILENAME, Reserve
 from sheafmesh.storage.types import Commit
 from tests.storage.full_disk import START_COUNT
 from tests.support import CONFIG
@@ -25,6 +26,17 @@ def test_space_is_reserved_before_and_after_the_first_commit(tmp_path):
         assert (tmp_path / RESERVE_FILENAME).stat().st_blocks * 512 >= RESERVE_BYTES
         store.write_commit(Commit(1, {"a": b"1"}, ()))
         assert (tmp_path / RESERVE_FILENAME).stat().st_blocks * 512 >= RESERVE_BYTES
+
+
+def test_reserve_leaves_the_last_free_space_to_the_commits(tmp_path, monkeypatch):
+    (tmp_path / "node.sqlite").touch()
+    reserve, sizes = Reserve(tmp_path), []
+    for free_bytes in (4 * 2**20, 6 * 2**20, 2**30):
+        monkeypatch.setattr(shutil, "disk_usage", Mock(return_value=Mock(free=free_bytes)))
+        reserve.cover_commit(2**20)
+        sizes.append(reserve.size_bytes - RESERVE_BYTES)
+
+    assert sizes == [0, 2 * 2**20, 4 * 2**20]
 
 
 @pytest.mark.parametrize("head_bytes", [30_000, 600_000])

@@ -4,6 +4,7 @@ Another program takes whatever is free. So the space is released only after a wr
 """
 
 import os
+import shutil
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -33,8 +34,16 @@ class Reserve:
         return self._path.stat().st_size if self._path.exists() else 0
 
     def cover_commit(self, commit_bytes: int) -> None:
-        """Make room for such a commit: the log holds its new and its erased pages, and the database may grow."""
-        self.size_bytes = max(self.size_bytes, RESERVE_BYTES * (1 + round(4 * commit_bytes / RESERVE_BYTES)))
+        """Make room for such a commit: the log holds its new and its erased pages, and the database may grow.
+
+        A serving node's commits may not use the reserve, so its growth leaves them as much. Later calls complete it.
+        """
+        needed_bytes = RESERVE_BYTES * round(4 * commit_bytes / RESERVE_BYTES)
+        if self.size_bytes < RESERVE_BYTES + needed_bytes:
+            with suppress(OSError):
+                spare_bytes = self.get_allocated_bytes() + shutil.disk_usage(self._path.parent).free - needed_bytes
+                target_bytes = min(RESERVE_BYTES + needed_bytes, spare_bytes // RESERVE_BYTES * RESERVE_BYTES)
+                self.size_bytes = max(self.size_bytes, target_bytes)
         self.allocate_space()
 
     def allocate_space(self, start_offset: int | None = None) -> None:

@@ -24,5 +24,36 @@ which that release had read from the corrections file's header. A node now keeps
 
 ## Checks
 
-- `tests/control/test_class_ids.py` runs a plain model beside the real commands, manifests and store: 40 cases of earlier bugs, and random steps. The seven cases that were expected to fail pass, with their renamings declared.
+- `tests/control/test_class_ids.py` runs a plain model beside the real commands, manifests and store: 41 cases of earlier bugs, and random steps. The seven cases that were expected to fail pass, with their renamings declared.
 - `tests/compatibility/test_class_stores.py` opens 13 nodes whose classes release 0.5.1 has changed, and compares the trained classes with that release's: as stored, after a restore, and after a wipe.
+- Three planted bugs fail 28, 16 and 26 of the model's then 48 tests: ignoring `class_ids`, omitting the refusal, and reading an unlisted id as the first class.
+- The same comparison with 0.5.1 ran on random sequences of changes (`create_class_stores.py ARCHIVE 500`), with five outcomes each. Seeds 0 to 199 showed one gap, labels of a size that had no list, which is fixed.
+  On seeds 200 to 499, 1,492 of 1,500 outcomes were equal. In the other 8, release 0.5.1 disagreed with its own store after the restore or the wipe, and this release agrees with that store.
+- `benchmarks.fleet_upgrade.areas` upgraded four real nodes of 0.5.1 in two areas, with a renaming before and one during the upgrade, and then restored a backup from before both. With seed 1, all samples and labels stayed, and no node lost over 0.3 points.
+
+## Reproductions
+
+None needs a declared twin. `missed_manifest_renames_removed_class`, `added_class_restores_deleted_samples`, `new_classes_discard_earlier_samples`, `upgrade_step_loses_samples` and the three `old_client_*` pass unchanged.
+`equal_rows_of_two_files_are_merged` stops at its setup, [as it has since 0.5.0](release-0.5.0.md).
+
+## Code for old programs and mixed fleets
+
+No link comes up between protocol versions, so only the operator's commands can meet a node of another release.
+
+| code | verdict |
+| --- | --- |
+| The report's separate field for rollbacks, a manifest's `is_promoted`, and the copy of each grouped key under the node's id | Deleted. Only 0.5.0 read them. A stored manifest that has them is still read. |
+| The client's and the commands' fallbacks for fields that 0.5.0 lacks | Deleted. `publish` and `rollout` refuse a `--via` node of another manifest format. |
+| Old clients' digest ids, and the return to 0.5.0 | Deleted with the old sample identity. |
+| The status 410 for a client of 0.4.0 | Kept, at 4 lines. It keeps no program running: without it, that client silently loses rows. |
+| Status fields that `status --fleet` does not require | Kept. The command polls both releases during an upgrade. |
+| `Tally.restorable_order` | Kept. It was added for 0.5.0, but also applies if a holder on another branch names a later target. Its removal was not tried. |
+
+Manifests are now signed under another prefix, which 0.5.1 refuses. Signatures under the first prefix stay valid, since nodes and fleet directories have stored them.
+
+## What remains
+
+- The review expected a net saving of 600 lines for classes and 400 for old programs. Classes saved about 220, since the migration takes 320. The deletions for old programs outside the storage saved about as much as the new manifest format added.
+- A node that misses the last renaming of 0.5.1 and is then upgraded keeps the earlier name as the id. Its labels of that class stop training until `class_ids` lists it, or train as another class if that name was reused. The changelog has the step.
+- A store from before 0.5.0 that has never committed a model records no classes, so its labels get those of the node's configuration at the upgrade.
+- Only the node's log and `samples list` show unlisted labels. The status and the fleet's summary could count them.

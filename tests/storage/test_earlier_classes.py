@@ -1,4 +1,4 @@
-"""A row that was deleted under format version 3 is recognised after classes were inserted."""
+"""A file from before classes were inserted under format version 3 is recognised, and undoes no correction."""
 
 import numpy as np
 import pytest
@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from sheafmesh.migrations.database import open_store
 from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.types import SampleSelection
 from tests.storage.old_formats import (
     convert_to_version_3,
     validate_old_samples,
@@ -38,3 +39,28 @@ def test_deleted_rows_are_recognised_after_insertions_in_two_tasks(tmp_path, has
     with open_store(config) as store:
         samples = validate_repeated_samples(config, {name: array[:3] for name, array in arrays.items()})
         assert [store.add_samples(*samples).previously_deleted_count for _ in range(2)] == [3, 3]
+
+
+def list_class_names(store):
+    summaries = store.list_samples(SampleSelection())
+    return [NEW_CLASSES[item.labels["kind"].argmax()] if item.labels else None for item in summaries]
+
+
+@id_modes
+@pytest.mark.parametrize("are_classes_known", [True, False])
+def test_file_gives_its_classes_only_to_uncorrected_labels_without_any(tmp_path, has_ids, are_classes_known):
+    """Rows 0 to 2 are deleted, and row 4 is relabelled from bus to van. The last model may have the inserted class."""
+    sample_ids, batch = validate_old_samples(config := build_class_config(tmp_path, CLASSES), create_file(has_ids))
+    batch.labels["kind"][4] = 0, 0, 1
+    new_config = build_class_config(tmp_path, NEW_CLASSES)
+    with DiskStore(config) as store:
+        store.add_samples(sample_ids[3:], batch.select_rows(slice(3, None)))
+        tombstone_ids = [sample_ids[row] for row in (0, 1, 2, 4)]
+        convert_to_version_3(store, config if are_classes_known else new_config, tombstone_ids)
+    expected = ["car", "van" if are_classes_known else None, "van", *CLASSES * 3]
+
+    with open_store(new_config) as store:
+        assert list_class_names(store) == (expected if are_classes_known else [None] * 12)
+        for _ in range(2):
+            store.add_samples(*validate_repeated_samples(new_config, create_file(has_ids)))
+            assert list_class_names(store) == expected

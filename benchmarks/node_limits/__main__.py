@@ -18,6 +18,7 @@ import uvloop
 
 from benchmarks.node_limits.fleet import Workload, read_memory_bytes, read_totals, run_fleet
 from benchmarks.node_limits.load import RadioLoad
+from sheafmesh.config.schema import ComputeSettings
 
 SECONDS_PER_DAY = 86_400
 WARM_UP_SECONDS = 10
@@ -88,7 +89,7 @@ def measure_advice(node, workload, options):
 
 
 def measure_writes(node, workload, options):
-    Phase(node, workload, 10, 3 * WARM_UP_SECONDS, options.connection_count)
+    Phase(node, workload, 10, options.write_warm_up_seconds, options.connection_count)
     phase = Phase(node, workload, 10, 2 * options.seconds, options.connection_count)
     return {
         "GB written a day at 10 labels a second": phase.written_bytes / (2 * options.seconds) * SECONDS_PER_DAY / 1e9
@@ -130,7 +131,10 @@ CASES = {
 
 def run_case(name, options):
     workload = Workload(options.seed, has_frames=name == "frames")
-    with run_fleet(workload, options.node_cores, options.other_cores) as node:
+    # An earlier release has no such setting.
+    has_limit = options.memory_limit_mib and "memory_limit_bytes" in ComputeSettings.__struct_fields__
+    settings = [f"compute.memory_limit_bytes={options.memory_limit_mib * 2**20}"] if has_limit else []
+    with run_fleet(workload, options.node_cores, options.other_cores, settings) as node:
         return CASES[name](node, workload, options)
 
 
@@ -166,6 +170,8 @@ def main():
     )
     parser.add_argument("--advice-rate", type=int, default=5000)
     parser.add_argument("--seconds", type=float, default=60, help="of the feedback case; the others are in proportion")
+    parser.add_argument("--write-warm-up-seconds", type=float, default=30, help="the heads settle in about 25 rounds")
+    parser.add_argument("--memory-limit-mib", type=int, default=1024, help="the node's setting; 0 is its default")
     parser.add_argument("--repeat-count", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--run-case", choices=list(CASES), help="run it in this process, and print JSON")

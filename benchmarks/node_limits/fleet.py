@@ -39,8 +39,8 @@ class Workload:
 
 
 @contextmanager
-def run_fleet(workload, node_cores, other_cores):
-    """Yield the measured `NodeProcess` once it serves."""
+def run_fleet(workload, node_cores, other_cores, node_settings=()):
+    """Yield the measured `NodeProcess` once it serves. `node_settings` are as for `--set`."""
     authority, frame_encoders = Authority.generate(), {"camera": EncoderDefinition(input_shape=FRAME_SHAPE)}
     fleet = FleetDefinition(
         name="limits",
@@ -65,7 +65,7 @@ def run_fleet(workload, node_cores, other_cores):
                 listen_address=peer.address,
                 http_address=peer.address,
                 data_directory=str(Path(directory, peer.id, "data")),
-                settings=apply_overrides(Settings(), ["storage.sample_overflow=evict_oldest", limit]),
+                settings=apply_overrides(Settings(), ["storage.sample_overflow=evict_oldest", limit, *node_settings]),
             )
             nodes.append(node := NodeProcess(config, authority.issue_identity(peer.id), samples, cores))
             node.start_process()

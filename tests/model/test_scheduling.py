@@ -108,7 +108,7 @@ def test_heads_of_a_heavy_encoder_follow_a_change_of_weights(is_serving, monkeyp
     for _ in range(6 if is_serving else 1):
         pass_row_counts.clear()
         result = trainer.train_round(
-            model.encoders, result.model.private, None, is_serving=is_serving, may_defer_fit=True
+            model.encoders, result.model.private, None, is_serving=is_serving, may_defer_fit=is_serving
         )
         assert sum(pass_row_counts) <= 250 or not is_serving
         points = score_model(config, result.model, test_samples).points

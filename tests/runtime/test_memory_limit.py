@@ -6,9 +6,10 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.config import InputError, apply_overrides
+from sheafmesh.config import EncoderDefinition, InputError, apply_overrides
 from sheafmesh.model.memory_plan import MemoryPlan, plan_memory
 from sheafmesh.model.parameters import MEBIBYTE
+from sheafmesh.model.rows import get_row_cost
 from sheafmesh.runtime.daemon import memory_limit
 from sheafmesh.runtime.daemon.memory_limit import apply_memory_limit, read_cgroup_memory_limit
 from sheafmesh.testbed.deployment import Deployment
@@ -66,3 +67,15 @@ def test_optional_models_give_way_as_the_limit_falls():
     assert [(plan.slot_count, plan.allows_idle_local) for plan in plans] == [(2, True), (2, False), (1, False)]
     assert plans[0].buffer_bytes > plans[1].buffer_bytes > plans[2].buffer_bytes
     assert plan_memory(build_config()) == MemoryPlan()
+
+
+def test_passes_of_a_cnn_have_fewer_rows_under_a_small_limit():
+    row_counts = []
+    for limit_mib in (None, 8192, 1024):
+        config = build_config(limit_mib)
+        fleet = replace(config.fleet, encoders={"camera": EncoderDefinition(input_shape=(224, 224, 3))})
+        row_counts.append(
+            get_row_cost(replace(config, fleet=fleet, sensors=("camera",)), "camera", 224).get_chunk_rows()
+        )
+
+    assert row_counts[0] == row_counts[1] > 2 * row_counts[2]

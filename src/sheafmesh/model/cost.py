@@ -15,7 +15,7 @@ BACKWARD_COST_RATIO = 2  # To a forward pass.
 # Writing an activation takes about as long as this many operations of a matrix product.
 _FLOPS_PER_BYTE = 4
 _DECOMPOSITION_COST_RATIO = 10  # Of a matrix decomposition to a product of such matrices.
-_MIN_CHUNK_ROWS = 2  # Batch normalisation needs a second row.
+MIN_CHUNK_ROWS = 2  # Batch normalisation needs a second row.
 
 
 class Cost(NamedTuple):
@@ -28,10 +28,14 @@ class Cost(NamedTuple):
         """Return the cost of a row that is `factor` times as long."""
         return Cost(self.flops * factor, self.activation_bytes * factor)
 
+    def shrink_chunks(self, fraction: float) -> "Cost":
+        """Return the cost with which a pass has only `fraction` of the usual activations."""
+        return self._replace(activation_bytes=self.activation_bytes / fraction)
+
     def get_chunk_rows(self) -> int:
         """Return the most rows that one pass may have."""
         row_count = min(LIMITS.chunk_activation_bytes / self.activation_bytes, LIMITS.chunk_flops / self.flops)
-        return max(int(row_count), _MIN_CHUNK_ROWS)
+        return max(int(row_count), MIN_CHUNK_ROWS)
 
 
 def add_costs(costs: Iterable[Cost]) -> Cost:

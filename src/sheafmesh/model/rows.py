@@ -55,7 +55,8 @@ class SensorRows:
         self.state = private.get(get_state_key(sensor))
         self.failures: FailedRows = previous.failures if previous else FailedRows(config.id, sensor)
         self._fleet, self._sensor = config.fleet, sensor
-        self._cache_bytes = plan_memory(config).cache_bytes
+        memory = plan_memory(config)
+        self._cache_bytes = memory.cache_bytes
         self.has_user_code = has_user_code(config, sensor)
         self._readings = samples.inputs.get(sensor, np.empty((0, 1), np.float32))
         self._create_stage = partial(InputStage, config, sensor, self.state)
@@ -67,8 +68,9 @@ class SensorRows:
         self.lengths = get_lengths(self._readings) if sensor in samples.inputs else np.zeros(len(samples), np.intp)
         self._mean_length = max(float(self.lengths.sum(where=self.is_usable)) / max(self.is_usable.sum(), 1), 1)
         self._stage_cost, length_factor = _get_stage_cost(config, sensor, self._mean_length)
-        self.cost = self._prototype.resumed_cost.scale_rows(length_factor)
-        self.uncached_cost = add_costs([self._prototype.cost.scale_rows(length_factor), self._stage_cost])
+        self.cost = self._prototype.resumed_cost.scale_rows(length_factor).shrink_chunks(memory.chunk_fraction)
+        uncached_cost = add_costs([self._prototype.cost.scale_rows(length_factor), self._stage_cost])
+        self.uncached_cost = uncached_cost.shrink_chunks(memory.chunk_fraction)
         # The results of an adapter are cached unless they are larger than the readings, or of variable length.
         adapted_size = math.prod(config.fleet.encoders[sensor].input_shape)
         reading_size = self._mean_length * math.prod(config.get_input_shape(sensor)[1:])
@@ -311,7 +313,8 @@ class TrainingSet:
 def get_row_cost(config: NodeConfig, sensor: str, length: float) -> Cost:
     """Return the cost of the adapter and the whole encoder, for a reading of `length` along axis 0."""
     stage_cost, length_factor = _get_stage_cost(config, sensor, length)
-    return add_costs([get_prototype(config.fleet, sensor).cost.scale_rows(length_factor), stage_cost])
+    cost = add_costs([get_prototype(config.fleet, sensor).cost.scale_rows(length_factor), stage_cost])
+    return cost.shrink_chunks(plan_memory(config).chunk_fraction)
 
 
 def _get_stage_cost(config: NodeConfig, sensor: str, length: float) -> tuple[Cost, float]:

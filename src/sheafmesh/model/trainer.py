@@ -165,9 +165,8 @@ class Trainer:
         """Fit heads for `encoders`, given the previous round's `private` parameters, which may be empty.
 
         The updates are changes to `plan.encoders`, or to `encoders` for a sensor that is not in it. A sensor has none
-        if no series of steps has ended since the last round. Unless `is_serving`, good heads matter more than a timely
-        round.
-        If it `may_defer_fit`, a round whose passes take too long keeps the heads of `private` (`pending_fit.py`).
+        if no series of steps has ended since the last round. Only a node that `is_serving` reuses heads. If it
+        `may_defer_fit`, a round whose passes take too long keeps the heads of `private` (`pending_fit.py`).
         """
         config, buffer, plan = self._config, self.buffer, plan or TrainingPlan()
         if not len(buffer.samples):

@@ -23,7 +23,7 @@ from sheafmesh.storage.sample_ids import (
 )
 from sheafmesh.storage.source_names import find_source_id, find_unnamed_source_id
 from sheafmesh.storage.sources import SampleKeys, Source
-from sheafmesh.storage.statements import MAX_ROW_COUNT
+from sheafmesh.storage.statements import MAX_ROW_COUNT, format_placeholders
 from sheafmesh.storage.types import SampleBatch
 
 MAX_STEP_BYTES = 2**20
@@ -91,8 +91,9 @@ class RowLookup:
         for rows in self.iterate_steps():
             if self.are_rows_new(rows):
                 continue
+            repeated_ids = self.find_repeated_ids(rows)
             for row in rows:
-                if self.find_history(row) is None:
+                if row.sample_id not in repeated_ids and self.find_history(row) is None:
                     self.is_skipped(row)
 
     def check_first_index(self) -> None:
@@ -136,6 +137,14 @@ class RowLookup:
             if manifest.digest_layouts or self._index.has_any_reading(readings, self.source_id):
                 return False
         return len(set(sample_ids)) == len(sample_ids) and not self._histories.has_any_id(sample_ids)
+
+    def find_repeated_ids(self, rows: Sequence[Row]) -> set[str]:
+        """Return the ids of the rows that are stored byte for byte, as most of a grown log's are, in one statement."""
+        values = {row.sample_id: row.value for row in rows}
+        if len(values) < len(rows):
+            return set()
+        query = f"SELECT id, value FROM samples WHERE id IN {format_placeholders(len(values))} AND {schema.IS_STORED}"
+        return {key for key, value in self._connection.execute(query, list(values)) if value == values[key]}
 
     def find_history(self, row: Row) -> SampleHistory | None:
         """Return the sample that the row's key names, or None for a free key. Raise if it names other content.

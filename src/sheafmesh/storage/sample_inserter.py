@@ -64,8 +64,10 @@ class SampleInserter(SampleWriter):
                 enforce_limit()
                 yield [Outcome.ADDED] * len(rows)
                 continue
+            repeated_ids, evicted_count = self._lookup.find_repeated_ids(rows), self.evicted_count
             for row in rows:
-                outcome = self._insert_row(row)
+                is_repeated = row.sample_id in repeated_ids and self.evicted_count == evicted_count
+                outcome = Outcome.DUPLICATE if is_repeated else self._insert_row(row)
                 if outcome in (Outcome.ADDED, Outcome.RESTORED, Outcome.EXTENDED):
                     enforce_limit()
                 yield [outcome]

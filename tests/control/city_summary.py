@@ -9,7 +9,7 @@ from sheafmesh.control.figures import summarize_results
 from sheafmesh.control.node_states import encode_state
 from sheafmesh.control.summary import FleetSummary, RankedNode, decode_summary, encode_summary, merge_summaries
 from sheafmesh.node.problems import PROBLEMS
-from sheafmesh.runtime.fleet.enrollment import CELLS_FILENAME
+from sheafmesh.runtime.fleet.enrolled_cells import CELLS_FILENAME
 from sheafmesh.runtime.monitoring.mesh_status import describe_summary
 
 STUCK_SENSOR = "sensor fault: position is stuck: one reading for 140 changing labels"

@@ -26,7 +26,7 @@ from sheafmesh.runtime.daemon.start_record import (
     find_other_directory,
     has_loopback_address,
 )
-from sheafmesh.runtime.fleet.enrollment import read_enrolled_cells
+from sheafmesh.runtime.fleet.enrolled_cells import read_enrolled_cells
 from sheafmesh.storage.files import lock_directory
 from sheafmesh.storage.schema import DATABASE_FILENAME
 

@@ -7,7 +7,8 @@ import msgspec
 from sheafmesh.config import InputError, load_fleet_definition
 from sheafmesh.control.summary import MAX_SET_NAME_LENGTH
 from sheafmesh.mesh.wire import compute_sender_tag
-from sheafmesh.runtime.fleet.enrollment import FLEET_FILENAME, read_enrolled_cells, read_registry
+from sheafmesh.runtime.fleet.enrolled_cells import read_enrolled_cells
+from sheafmesh.runtime.fleet.enrollment import FLEET_FILENAME, read_registry
 from sheafmesh.runtime.monitoring.polling import CLUSTER_FILENAME
 
 

@@ -37,6 +37,7 @@ from sheafmesh.runtime.fleet.baselines import (
 from sheafmesh.runtime.fleet.certificates import CertificateAuthority
 from sheafmesh.runtime.fleet.changes import describe_changes
 from sheafmesh.runtime.fleet.earlier_fleets import keep_earlier_fleets
+from sheafmesh.runtime.fleet.enrolled_cells import CELLS_FILENAME, EnrolledCells, read_enrolled_cells
 from sheafmesh.runtime.fleet.inventory import Inventory
 from sheafmesh.runtime.fleet.merging import is_equal, merge_node_key
 from sheafmesh.runtime.fleet.revisions import LINK_KEYS
@@ -49,7 +50,6 @@ AUTHORITY_FILENAME = "authority.key"
 REGISTRY_FILENAME = "registry.toml"
 MANIFEST_FILENAME = "published.manifest"
 NODE_FILENAME = "node.toml"
-CELLS_FILENAME = "enrolled-cells.toml"
 IDENTITY_FILENAME = "identity.key"
 TOKEN_FILENAME = "http.token"
 ROOT_CERTIFICATE_FILENAME = "ca.crt"
@@ -74,21 +74,6 @@ class Registry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, omit_de
     def list_retired_ids(self) -> set[str]:
         """Return the nodes that are revoked or have left the inventory."""
         return self.list_revoked_ids() | set(self.removed_ids)
-
-
-class EnrolledCells(msgspec.Struct, kw_only=True):
-    """A node's inventory cells. They distinguish the inventory's values in `node.toml` from the operator's."""
-
-    address: str
-    beam_count: int | None = None
-    uplink_kbps: float | None = None
-    http_address: str | None = None
-    group: str | None = None
-    latitude: float | None = None
-    longitude: float | None = None
-    area: str | None = None
-    public_key: str | None = None  # For a registry that is restored from before its issue.
-    earlier_http_addresses: list[str] | None = None  # Replaced defaults, at which the node may still listen.
 
 
 @dataclass(frozen=True)
@@ -250,12 +235,6 @@ def _enroll_nodes(
     _write_toml(directory / CELLS_FILENAME, cells)
     sync_path(directory)
     return result
-
-
-def read_enrolled_cells(directory: Path) -> dict[str, EnrolledCells]:
-    """Return the cells with which each node was last enrolled."""
-    path = directory / CELLS_FILENAME
-    return convert_table(read_toml(path), dict[str, EnrolledCells], path) if path.exists() else {}
 
 
 def read_registry(directory: Path) -> Registry:

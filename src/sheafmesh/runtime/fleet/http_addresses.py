@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from sheafmesh.config import InputError, NodeConfig, format_toml, load_node_config, read_toml
 from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.fleet import enrollment
+from sheafmesh.runtime.fleet.enrolled_cells import CELLS_FILENAME, read_enrolled_cells
 from sheafmesh.storage.files import replace_file
 
 _logger = logging.getLogger(__name__)
@@ -21,7 +22,7 @@ _logger = logging.getLogger(__name__)
 def restore_http_addresses(directory: Path) -> None:
     """Give each such node's file the address at which the node answers. One that is silent is asked again next time."""
     with enrollment.lock_fleet_directory(directory):
-        cells, found_ids = enrollment.read_enrolled_cells(directory), []
+        cells, found_ids = read_enrolled_cells(directory), []
         ids_by_address: dict[str, str | None] = {}  # The nodes of many machines have one default.
         for node_id, item in cells.items():
             path = directory / "nodes" / node_id / enrollment.NODE_FILENAME
@@ -42,7 +43,7 @@ def restore_http_addresses(directory: Path) -> None:
                         found_ids.append(node_id)
         if found_ids:
             cells |= {node_id: replace(cells[node_id], earlier_http_addresses=None) for node_id in found_ids}
-            replace_file(directory / enrollment.CELLS_FILENAME, format_toml(cells).encode())
+            replace_file(directory / CELLS_FILENAME, format_toml(cells).encode())
 
 
 def _request_node_id(config: NodeConfig) -> str | None:

@@ -27,6 +27,7 @@ from sheafmesh.model.encoders import verify_declarations
 from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.control_client import ControlClient
 from sheafmesh.runtime.fleet import enrollment, transitions
+from sheafmesh.runtime.fleet.enrolled_cells import read_enrolled_cells
 from sheafmesh.runtime.fleet.link_removals import limit_link_removals, list_link_removals
 from sheafmesh.runtime.fleet.merging import list_undone_keys
 from sheafmesh.runtime.fleet.node_keys import (
@@ -298,7 +299,7 @@ def _decode_manifest(signed: SignedManifest | None) -> FleetManifest | None:
 
 def _resolve_groups(directory: Path, groups: Sequence[str]) -> tuple[list[str], list[str]]:
     """Return the enrolled names of `groups`, and their nodes' ids."""
-    groups_by_id = {i: cells.group for i, cells in enrollment.read_enrolled_cells(directory).items() if cells.group}
+    groups_by_id = {i: cells.group for i, cells in read_enrolled_cells(directory).items() if cells.group}
     known_groups = {group.lower(): group for group in groups_by_id.values()}
     for group in groups:
         if group.lower() not in known_groups:

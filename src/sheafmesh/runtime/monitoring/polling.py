@@ -17,12 +17,12 @@ import msgspec
 import uvloop
 
 from sheafmesh.config import InputError, Peer, TlsFiles, convert_table, load_fleet_definition, parse_address, read_toml
+from sheafmesh.runtime.fleet.enrolled_cells import read_enrolled_cells
 from sheafmesh.runtime.fleet.enrollment import (
     FLEET_FILENAME,
     ISSUED_TLS_FILES,
     NODE_FILENAME,
     ROOT_CERTIFICATE_FILENAME,
-    read_enrolled_cells,
     read_registry,
 )
 from sheafmesh.runtime.keys import load_token

@@ -24,6 +24,8 @@ cohort in steps of 18.7 s, against 13% in 10 s. Without the quorum it counted 32
 
 ## Measurements
 
+The *contributors* below include late sums, which later proved nearly worthless.
+
 All are simulated, with the production engine and no training (`benchmarks.log_protocol --engine-only`), on one seed. The *test mesh* has one log with
 4,900-byte factors, 1,850 holders of which 150 are rich, a central sequencer, jobs of 0.7 s and rounds of 7 s. Its members are 22 hops deep.
 *Share* is the part of the contributed weight that counts in its own step.
@@ -76,7 +78,7 @@ The old protocol has no run of this scenario. Lockstep closes 85 to 92% with 20 
 - The chosen surveys had from a tenth to all of the holders, so the cohort's thresholds varied from step to step.
 - Position's log took 18 steps, none before round 10, with a median of 12 contributors.
 
-Repeat this run first. The longer local steps were chosen without late sums, and failed under a delay in the earlier study.
+With the longer local steps and the repaired budget, it closed 76%. [The near cohort](near-cohort.md) has the cause and what followed.
 
 ### Routes
 
@@ -152,10 +154,6 @@ crashes. It finds each of three planted bugs. The fault search checks the weight
 ## Open
 
 - **Slices** (sending a sum's chunks before all inputs are complete) are not built. Transfers are a quarter of a step.
-- **Overlapping steps** are the first thing to try. The earlier study rejected them for steps of one round, since a delay of one step needs 1.3 times the steps, and a delay of two 1.6 times.
-  Steps take two rounds here, so an entry in every round would be worth about 20 steps, not 15. It doubles the bytes, which the mean node has and the busiest may not, and it
-  spends privacy budgets faster. Longer local steps failed under a delay in that study. Sums that miss their entry already count in the next.
-- Smaller factors are no way to more steps: at 5M, 2,000 bytes cost 14% of the gap against 4,900.
+- [Overlapping steps](near-cohort.md#overlapping-steps) were built, and lose.
 - A log that starts in an outer area takes three or four poor steps before a survey shows the centre.
 - A node whose job takes over half a round has no time for an update job, so its sum is often one entry late.
-- An update job takes steps for all of a node's encoders, although it needs only one delta.

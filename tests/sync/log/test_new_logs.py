@@ -1,7 +1,11 @@
+from dataclasses import replace
+
 import pytest
 
+from sheafmesh.sync import cohort
+from sheafmesh.sync.log.order import BranchOrder
 from tests.sync.log.radar_fleet import create_star, store_site_samples
-from tests.sync.log.support import cut_link, get_relay, run_round
+from tests.sync.log.support import create_line, cut_link, get_relay, run_round
 
 
 @pytest.mark.parametrize("heal_round", [14, 17])
@@ -21,3 +25,19 @@ def test_trained_log_wins_against_an_older_log_without_labels(heal_round):
     simulation.blocked_links.clear()
     run_round(simulation, heal_round + 6)
     assert get_relay(simulation, 0, "radar").state.position.head.fields.log_nonce == head.fields.log_nonce
+
+
+def test_log_with_a_sampled_cohort_outranks_a_pair_that_has_more_entries_and_less_evidence(request, monkeypatch):
+    pair = create_star(2)
+    store_site_samples(pair.hosts[0], 100)
+    run_round(pair, 7)
+    pair_head = get_relay(pair, 0, "radar").state.position.head
+    request.getfixturevalue("random_updates")
+    monkeypatch.setattr(cohort, "PARAMETERS", replace(cohort.PARAMETERS, member_count=8))
+    city = create_line(["camera"] * 12)
+    run_round(city, 4)
+    head = get_relay(city, 0).state.position.head
+
+    assert head.index < pair_head.index
+    assert head.fields.progress.evidence > pair_head.fields.progress.evidence > 0
+    assert BranchOrder().is_preferred(head.summary, pair_head.summary)

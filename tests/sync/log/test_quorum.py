@@ -165,6 +165,19 @@ def test_sampled_cohort_waits_for_a_stalled_trunk_and_drops_a_sum_that_misses_it
     assert all(fields.weight == punctual_weight for fields, punctual_weight in steps if fields.round >= 8)
 
 
+def test_role_moves_to_the_middle_before_the_holders_of_a_sampled_cohort_can_contribute(monkeypatch, steps):
+    monkeypatch.setattr(cohort, "PARAMETERS", dataclasses.replace(cohort.PARAMETERS, member_count=8))
+    monkeypatch.setattr(Contributor, "compute_snr", lambda *_: 0.0)
+    simulation = create_deep_line()
+    simulation.run_until(-0.5)
+    for index, host in simulation.hosts.items():
+        host.node._engine._holders["camera"].restart_timeout(3 if index else -2)
+    run_round(simulation, 16)
+
+    assert not any(fields.weight for fields, _ in steps)
+    assert 6 <= simulation.deployment.city.index_by_id[steps[-1][0].sequencer] < 18
+
+
 def test_evidence_of_long_steps_grows_as_fast_as_that_of_a_side_with_quick_steps(steps):
     """The evidence orders the branches after a partition, and its growth is limited in both fleets."""
     roots = []

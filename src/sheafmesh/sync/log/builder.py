@@ -178,10 +178,15 @@ class EntryBuilder:
         return ledger
 
     def _choose_origin(self, head: Entry, time: float) -> int:
-        """The random part orders logs that start in the same thousandth of a round."""
+        """The random part orders logs that start in the same thousandth of a round.
+
+        An established log outranks every new one. A city's steps are slower than those of a few isolated holders, so
+        its log is established as soon as its cohort is sampled.
+        """
         if head is GENESIS:
             return int(time * FRACTION_UNITS) * _ORIGIN_DRAW_COUNT + self._generator.randrange(1, _ORIGIN_DRAW_COUNT)
-        return head.fields.origin if head.index < ENTRIES.new_log_entry_count else 0
+        is_new = head.index < ENTRIES.new_log_entry_count and not head.fields.cohort.is_cohort_sampled
+        return head.fields.origin if is_new else 0
 
     def _is_snapshot_due(self, parent: EntryFields, statistics: SubtreeStatistics, is_new_term: bool) -> bool:
         """A new term often loses to another, and a holder cannot revert past a snapshot, so it takes one late."""

@@ -13,7 +13,8 @@ from sheafmesh.sync.log.parameters import ELECTION
 def is_successor_needed(head: EntryFields) -> bool:
     """Return whether the holders report their scores for `head`."""
     is_settled = head.index >= head.term_start_index + ELECTION.min_handover_term_length
-    is_slow = head.timing.slot_rounds > ELECTION.min_handover_slot_rounds
+    # A sampled cohort's sums also wait for the relays' budgets, which the slot does not show.
+    is_slow = head.timing.slot_rounds > ELECTION.min_handover_slot_rounds or head.cohort.is_cohort_sampled
     return head.successor is None and (head.is_resigning or (is_slow and is_settled))
 
 

@@ -97,7 +97,9 @@ class Holder(Participant):
             tally=self.voter.create_tally(points, time),
             labels=labels if self._follower.chain.has_ancestor(self._labels_entry_id) else labels.remove_deletions(),
             cohort=membership.summarize_holder(position, is_trained),
-            return_times=ReturnTimes.create(return_rounds, path_delay, membership.value * is_trained),
+            return_times=ReturnTimes.create(
+                return_rounds, path_delay, membership.get_schedule_value(position.head) * is_trained
+            ),
         )
         return statistics.merge(own_statistics)
 
@@ -110,7 +112,9 @@ class Holder(Participant):
         is_candidate = self._state.role is Role.FOLLOWER and is_successor_needed(position.head.fields)
         if not is_candidate or relay.quarantine.get_fault(time):
             return None
-        subtree_value = relay.echo.surveys.compute_total_value() + self._contributor.membership.value
+        subtree_value = relay.echo.surveys.compute_total_value() + self._contributor.membership.get_schedule_value(
+            position.head
+        )
         link_count = len(relay.channel.port.get_live_peers())
         score = compute_successor_score(position.head.fields, subtree_value, position.path_delay, link_count)
         return (score, self._node_id) if score else None

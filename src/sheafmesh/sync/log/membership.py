@@ -31,6 +31,13 @@ class Membership:
         """The holder's value, to which its odds of being a member are in proportion."""
         return int(2**self.level) if self.level and self.weight else 0
 
+    def get_schedule_value(self, head: Entry) -> int:
+        """Return the holder's weight in the choice of the slot and of a successor.
+
+        In a sampled cohort it is at least 1. A log whose holders cannot contribute yet is then ready when they can.
+        """
+        return max(self.value, int(head.fields.cohort.is_cohort_sampled))
+
     def start_entry(self, head: Entry, return_rounds: float) -> None:
         """Note that the holder has a new head, and that it has reported its level for the previous one.
 

@@ -90,7 +90,7 @@ def test_restart_within_a_round_applies_each_stored_entry_once(monkeypatch):
     applied_indices, apply_entry = [], chain.apply_entry
 
     def record_entry(*arguments):
-        applied_indices.append(arguments[-1])
+        applied_indices.append(arguments[4])
         return apply_entry(*arguments)
 
     monkeypatch.setattr(chain, "apply_entry", record_entry)

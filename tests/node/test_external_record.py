@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from sheafmesh.node.external_record import CommitHistory, HostTime
 from sheafmesh.node.ledger import MARKS_RECORD, select_marks
+from sheafmesh.sync.log import chain
 from sheafmesh.testbed.simulator.host import CrashPoint
 from tests.node.test_readiness import HOUR_SECONDS, TIMEOUT_ROUNDS, list_served_models, wait_until_ready
 from tests.sync.log.support import block_downloads, create_line, cut_link
@@ -227,6 +228,22 @@ def test_restarted_node_answers_within_a_round_whatever_its_first_job_takes(job_
     )
     host.start_process()
     wait_until_ready(simulation, [host], 1)
+
+
+def test_stored_model_and_a_slow_first_job_share_one_replay_without_restore_points(monkeypatch):
+    simulation, host, _ = stop_second_node(1.25)
+    simulation.hosts[0].kill_process()
+    simulation.timing = Mock(draw_job_times=lambda time, _: (time, time + 2), draw_commit_time=lambda time, _: time)
+    monkeypatch.setattr(chain, "apply_entry", apply_entry := Mock(wraps=chain.apply_entry))
+    monkeypatch.setattr(chain, "encode_snapshot", encode_snapshot := Mock(wraps=chain.encode_snapshot))
+
+    host.start_process()
+    wait_until_ready(simulation, [host], 0.5)
+    simulation.run_until(simulation.time + 1.4)
+
+    factors = [call.args[2] for call in apply_entry.call_args_list]
+    assert len(factors) == len(set(factors)) > 3
+    encode_snapshot.assert_not_called()
 
 
 def restart_inside_commit(job_rounds, commit_rounds=0):

@@ -2,11 +2,13 @@ import os
 import subprocess
 import sys
 from fractions import Fraction
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from sheafmesh.model.state import EncoderUpdate, split_matrices
+from sheafmesh.sync import outer
 from sheafmesh.sync.lowrank import MAX_DELTA_RMS, FactorCodec
 from sheafmesh.sync.outer import (
     MAX_CONTRIBUTION_WEIGHT,
@@ -63,6 +65,25 @@ def train_log(steps):
         replicas.append(apply_entry(replicas[-1], CODEC, factors[-1], basis, progress))
         basis = CODEC.derive_basis(factors[-1], index, TARGET_BYTES)
     return replicas, factors
+
+
+def test_entries_give_the_same_bits_in_place_and_in_small_blocks(monkeypatch):
+    _, factors = train_log([(draw_weights(1), 1000)] * 6)
+
+    def replay_factors(is_in_place):
+        replica = Replica.create(draw_weights(0))
+        for index, factor in enumerate(factors):
+            basis = CODEC.derive_basis(factors[index - 1] if index else b"", index, TARGET_BYTES)
+            progress = create_progress(400, index + 1)
+            with mock.patch.object(Progress, "training_fraction", 0.5 if 2 <= index <= 4 else 1.0):
+                replica = apply_entry(replica, CODEC, factor, basis, progress, is_in_place and index > 0)
+        return [array.tobytes() for array in (replica.weights, replica.momentum, replica.served_weights)]
+
+    expected = replay_factors(is_in_place=False)
+    monkeypatch.setattr("sheafmesh.sync.outer._BLOCK_SIZE", 100)
+    monkeypatch.setattr("sheafmesh.sync.outer._list_blocks", outer._list_blocks.__wrapped__)
+
+    assert replay_factors(is_in_place=True) == expected
 
 
 def minimize_distance(optimum, entry_count):

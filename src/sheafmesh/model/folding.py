@@ -55,7 +55,9 @@ class AxisFolding:
 
     def unfold_columns(self, folded: FloatArray) -> FloatArray:
         """Return `folded S`."""
-        return self.unfold_rows(folded.T).T
+        output = np.empty_like(folded, shape=(len(folded), self.size), order="C")
+        self.unfold_rows(folded.T, output.T)
+        return output
 
 
 class Folding:

@@ -94,8 +94,8 @@ __all__ = ["JobResult", "Node"]
 
 # A served model that no commit has replaced for this long, as on a full disk, is no longer in sync.
 _IN_SYNC_LIFETIME_ROUNDS = 2.0
-# The stored model serves once the first job has taken this long. Restoring it replays the logs a second time.
-_FIRST_JOB_TIMEOUT_ROUNDS = 0.6
+# The stored model serves once the first job has taken this long. Both use one replay of the stored logs.
+_FIRST_JOB_TIMEOUT_ROUNDS = 0.4
 # Once a job has taken this long, a pin gets a commit of its own. Each such commit uses one of those rounds' numbers.
 _PIN_TIMEOUT_ROUNDS = 2.0
 
@@ -580,7 +580,7 @@ class Node:
             if self._stored_records is None or not self._readiness.may_serve_stored_model(now):
                 return None
             stored = {**self._stored_records, **changed}
-            return self._restore_model(stored, records.restore_encoders(self._config, self._digests, stored))
+            return self._restore_model(stored, self._restore_encoders(stored))
 
         self._pin_deadline = now + self._config.fleet.round_seconds
         if now >= self._readiness.get_first_commit_time() and (
@@ -665,7 +665,7 @@ class Node:
         needs_commit, stored = not self._history.is_disk_latest, self._fallback.records
         if needs_commit and (self._has_commit_failed or now < self._readiness.get_first_commit_time()):
             return
-        model = self._restore_model(stored, records.restore_encoders(self._config, self._digests, stored))
+        model = self._restore_model(stored, self._restore_encoders(stored))
         if model and needs_commit:
             self._resumed_model, self._suspended_phase, self._phase = model, self._phase, _Phase.TRAINED
         elif model:
@@ -773,6 +773,11 @@ class Node:
 
     def _may_serve(self) -> bool:
         return self._readiness.may_serve(self._selector.selection)
+
+    def _restore_encoders(self, stored: Mapping[str, bytes]) -> dict[str, FloatArray]:
+        """Return the engine's weights in `stored`, which has the logs of the start."""
+        weights = self.log_engine.compute_stored_weights() if self.log_engine else {}
+        return weights or records.restore_encoders(self._config, self._digests, stored)
 
     def _restore_model(self, stored: Mapping[str, bytes], encoders: Mapping[str, FloatArray]) -> ModelState | None:
         """Return the stored model if it may serve. `Selector` has logged why a pinned one cannot."""

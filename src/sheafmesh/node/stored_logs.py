@@ -92,7 +92,7 @@ class StoredLogs:
                 continue
             if sensor in fleet.encoders and get_private_log_key(sensor) not in log_records:
                 codec, weights = create_codec(get_encoder_layout(fleet, sensor)), create_initial_weights(fleet, sensor)
-                replay = replay_chain(decode_served_chain(sensor, log_records), None, codec, weights)
+                replay = replay_chain(decode_served_chain(sensor, log_records), None, codec, weights, adds_points=False)
                 evidence = replay.chain.tip.fields.ledger.label_count
                 data = encode_snapshot(replay.replica, codec.layout, replay.chain.snapshot)
                 return LogSnapshot(msgspec.msgpack.encode((data, self._encode_sections(records, log_id))), evidence)

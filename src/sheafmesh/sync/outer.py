@@ -21,7 +21,7 @@ import zlib
 from bisect import bisect_left
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property
 
 import numpy as np
 from msgspec.structs import replace
@@ -67,6 +67,8 @@ _MOMENTUM = 0.7
 # Anchored weights return to their average at this rate. It would otherwise follow them, and lose 2 points to noise.
 _SETTLING_RATE = 0.25
 _FIXED_POINT_BITS = 24
+# All operations on a block of this many weights run in a core's cache.
+_BLOCK_SIZE = 2**15
 
 
 @dataclass(frozen=True, eq=False)
@@ -155,10 +157,16 @@ def compute_step_alignment(codec: FactorCodec, step: Factor, inputs: Sequence[Fa
 
 
 def apply_entry(
-    replica: Replica, codec: FactorCodec, encoded_factor: bytes, basis: Basis, progress: Progress
+    replica: Replica,
+    codec: FactorCodec,
+    encoded_factor: bytes,
+    basis: Basis,
+    progress: Progress,
+    is_in_place: bool = False,
 ) -> Replica:
     """Return the state after an entry with `progress`, whose factor is on `basis`. An empty factor changes nothing.
 
+    If it `is_in_place`, the result overwrites the arrays of `replica`, which must be an earlier result.
     Raise `ValueError` for a factor that is malformed, or far larger than `build_entry_factor` can produce.
     """
     if not encoded_factor:
@@ -167,19 +175,31 @@ def apply_entry(
     anchor_fraction, anchor = 1 - progress.training_fraction, None
     if anchor_fraction:
         anchor = replica.served_weights if replica.anchor is None or progress.anchoring.is_renewed else replica.anchor
+    result = Replica(replica.weights, replica.momentum, replica.served_weights, anchor)
+    if not is_in_place or anchor is replica.served_weights:
+        result = Replica(np.empty_like(step), np.empty_like(step), step, anchor)
     decay = _WEIGHT_DECAYS[get_tag(encoded_factor)]
-    weights = _decay_weights(replica.weights, codec.layout, decay, anchor, anchor_fraction)
-    if anchor is not None:
-        weights += (replica.served_weights - replica.weights) * np.float32(_SETTLING_RATE * anchor_fraction)
-    momentum = replica.momentum * np.float32(_MOMENTUM)
-    momentum += step
-    weights += step
-    weights += np.multiply(momentum, np.float32(_MOMENTUM), out=step)
-    served_weights = np.subtract(weights, replica.served_weights, out=step)
     plan = compute_step_plan(progress, entry_capacity=compute_entry_capacity(basis))
-    served_weights *= np.float32(plan.averaging_rate)
-    served_weights += replica.served_weights
-    return Replica(weights, momentum, served_weights, anchor)
+    for block, is_vector in _list_blocks(codec.layout):
+        old_weights, old_served_weights = replica.weights[block], replica.served_weights[block]
+        weights, momentum, step_block = result.weights[block], result.momentum[block], step[block]
+        # Matrices decay toward `anchor_fraction * anchor`, and vectors toward `anchor`. Unlike a product with
+        # `1 - rate`, this form has no rounding error where the weights equal their target.
+        rate = np.float32(_VECTOR_STEP_SIZE * anchor_fraction if is_vector else decay)
+        if anchor is None:
+            np.subtract(old_weights, old_weights * rate, out=weights)
+        else:
+            target = anchor[block] * np.float32(1 if is_vector else anchor_fraction)
+            settling = (old_served_weights - old_weights) * np.float32(_SETTLING_RATE * anchor_fraction)
+            np.add(old_weights + (target - old_weights) * rate, settling, out=weights)
+        np.multiply(replica.momentum[block], np.float32(_MOMENTUM), out=momentum)
+        momentum += step_block
+        weights += step_block
+        weights += np.multiply(momentum, np.float32(_MOMENTUM), out=step_block)
+        change = np.subtract(weights, old_served_weights, out=step_block)
+        change *= np.float32(plan.averaging_rate)
+        np.add(change, old_served_weights, out=result.served_weights[block])
+    return result
 
 
 def expand_factor(codec: FactorCodec, encoded_factor: bytes, basis: Basis) -> FloatArray:
@@ -192,19 +212,15 @@ def expand_factor(codec: FactorCodec, encoded_factor: bytes, basis: Basis) -> Fl
     return basis.shape.folding.unfold_vector(step)
 
 
-def _decay_weights(
-    weights: FloatArray, layout: EncoderLayout, decay: float, anchor: FloatArray | None, anchor_fraction: float
-) -> FloatArray:
-    """Return `weights` with the matrices decayed toward `anchor_fraction * anchor`, and the vectors toward `anchor`."""
-    weights = weights.copy()
-    anchors = [None] * len(layout) if anchor is None else split_matrices(anchor, layout)
-    for matrix, anchor_matrix in zip(split_matrices(weights, layout), anchors, strict=True):
-        is_vector = min(matrix.shape) == 1
-        rate = _VECTOR_STEP_SIZE * anchor_fraction if is_vector else decay
-        # Unlike a product with `1 - rate`, this form has no rounding error where `matrix` equals its target.
-        target = 0 if anchor_matrix is None else anchor_matrix * np.float32(1 if is_vector else anchor_fraction)
-        matrix += (target - matrix) * np.float32(rate)
-    return weights
+@cache
+def _list_blocks(layout: EncoderLayout) -> list[tuple[slice, bool]]:
+    """Return slices of the flat vector, each with whether its matrix has a single row or column."""
+    blocks, stop = [], 0
+    for rows, columns in layout:
+        start, stop = stop, stop + rows * columns
+        slices = (slice(index, min(index + _BLOCK_SIZE, stop)) for index in range(start, stop, _BLOCK_SIZE))
+        blocks += [(block, min(rows, columns) == 1) for block in slices]
+    return blocks
 
 
 def compute_entry_capacity(basis: Basis) -> float:

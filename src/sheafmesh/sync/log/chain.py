@@ -126,11 +126,13 @@ def replay_chain(
     initial_weights: FloatArray,
     points: RestorePoints = (),
     adds_points: bool = True,
+    first_verified_index: int = 0,
 ) -> Replay:
     """Compute the state at the tip of `chain`, continuing from `previous` if that is on it.
 
     The returned chain starts at the latest snapshot entry, and ends before an entry that does not fit the state.
     A revert takes its weights from `points`. Unless it `adds_points`, the replay encodes no further ones.
+    It ignores the digests in the entries before `first_verified_index`.
     """
     offset = chain.offsets.get(previous.chain.tip.hash) if previous and previous.rejected is None else None
     if previous is not None and offset is not None:
@@ -142,18 +144,19 @@ def replay_chain(
         replica = decode_snapshot(chain.snapshot, codec.layout) if chain.snapshot else Replica.create(initial_weights)
     points = tuple(point for point in points if chain.has_ancestor(point.entry_id))
     points = select_current_points(points, chain.entries[offset])
+    intermediate: Replica | None = None  # Nothing else refers to its arrays.
     for parent, entry in zip(chain.entries[offset:], chain.entries[offset + 1 :], strict=False):
         checks = entry.fields.checks
         restored = find_point(points, checks.restored_index)
         try:
-            if entry.fields.parent_digest not in (None, replica.digest):
+            if entry.index >= first_verified_index and entry.fields.parent_digest not in (None, replica.digest):
                 raise ValueError("a quorum of holders computed other weights for the parent")
             is_confirmed |= entry.fields.parent_digest is not None
             if checks.restored_index and restored is None:
                 raise ValueError(f"this holder lacks restore point {checks.restored_index}")
-            replica = apply_entry(
-                replica, codec, entry.fields.factor, derive_basis(codec, parent), entry.fields.progress
-            )
+            if factor := entry.fields.factor:
+                basis, is_in_place = derive_basis(codec, parent), replica is intermediate
+                replica = intermediate = apply_entry(replica, codec, factor, basis, entry.fields.progress, is_in_place)
         except ValueError:
             return Replay(chain.truncate_after(parent), replica, entry, points, is_confirmed)
         if restored is not None:

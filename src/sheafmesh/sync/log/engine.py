@@ -19,7 +19,7 @@ from sheafmesh.sync.bound import compute_backlog_bytes
 from sheafmesh.sync.engine import EncoderStatus, FaultStatus, SyncContext
 from sheafmesh.sync.exposure import EXPOSURE_KEY_SUFFIX, ExposureTotal
 from sheafmesh.sync.log.activation import JobForecast
-from sheafmesh.sync.log.chain import Replay, replay_chain
+from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry, EntryId
 from sheafmesh.sync.log.holder import Holder
@@ -27,7 +27,7 @@ from sheafmesh.sync.log.messages import RevertOrder, TransferMessage, decode_mes
 from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD, SUMS
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.restore_points import RevertState
-from sheafmesh.sync.log.served import ServedState, decode_served_chain
+from sheafmesh.sync.log.served import ServedState, StoredReplay, decode_served_chain
 from sheafmesh.sync.log.snapshots import SnapshotTransfer
 from sheafmesh.sync.log.store import create_codec, put_item
 from sheafmesh.sync.log.update_jobs import UpdateJobs
@@ -58,6 +58,7 @@ class LogEngine:
             for sensor, relay in zip(sensors, self._relays, strict=True)
             if sensor in context.config.sensors
         }
+        self._stored_replays = {name: item.stored_replay for name, item in self._holders.items() if item.stored_replay}
         self._update_jobs = UpdateJobs(self._holders, self._channel)
         self._empty_context = replace(context, records={})
         self._retired_logs: dict[str, RetiredLog] = {}
@@ -79,10 +80,13 @@ class LogEngine:
         """Return the weights that were served when `records` were committed."""
         restored = {}
         for sensor, weights in initial_weights.items():
-            codec = create_codec(layouts[sensor])
-            replay = replay_chain(decode_served_chain(sensor, records), None, codec, weights)
-            restored[sensor] = replay.replica.served_weights
+            stored = StoredReplay(decode_served_chain(sensor, records), create_codec(layouts[sensor]), weights)
+            restored[sensor] = stored.compute_replay().replica.served_weights
         return restored
+
+    def compute_stored_weights(self) -> dict[str, FloatArray]:
+        """Return `restore_weights` for the records of the start, from the first job's replay. Empty after a commit."""
+        return {sensor: item.compute_replay().replica.served_weights for sensor, item in self._stored_replays.items()}
 
     @staticmethod
     def get_minimum_budget_bytes(layouts: Mapping[str, EncoderLayout]) -> int:
@@ -254,6 +258,7 @@ class LogEngine:
         return records
 
     def confirm_records(self) -> None:
+        self._stored_replays = {}
         for holder in self._holders.values():
             holder.confirm_records()
 

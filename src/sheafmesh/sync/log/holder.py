@@ -25,7 +25,7 @@ from sheafmesh.sync.log.restore_points import PointSummary, RevertState, select_
 from sheafmesh.sync.log.return_times import ReturnTimes
 from sheafmesh.sync.log.schedule import compute_return_rounds
 from sheafmesh.sync.log.sequencer import Sequencer
-from sheafmesh.sync.log.served import ServedState
+from sheafmesh.sync.log.served import ServedState, StoredReplay
 from sheafmesh.sync.log.state import Role
 from sheafmesh.sync.log.voter import Voter
 from sheafmesh.sync.log.weights import HolderWeights
@@ -276,6 +276,11 @@ class Holder(Participant):
     def kept_entry(self) -> KeptEntry:
         """What the next commit serves. Select it after each `finish_training`."""
         return self._weights.kept
+
+    @property
+    def stored_replay(self) -> StoredReplay | None:
+        """The replay of the disk's served chain, until the first commit."""
+        return self._weights.stored_replay
 
     def _contribute_update(self, base: Entry, update: EncoderUpdate | None, time: float) -> None:
         if base.hash in self._follower.chain.offsets and self._state.is_at_head:

@@ -6,7 +6,9 @@ index. The served weights are a second replay of that chain, so their memory doe
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import partial
 from math import inf
+from threading import Lock
 
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.log.activation import get_activation_round, select_active_entry
@@ -65,6 +67,28 @@ class ServedState:
         chain = Chain.decode(sensor, records)
         index = int(records.get(_get_index_key(sensor), chain.tip.index))
         return cls(chain, chain.entries[index - chain.base.index])
+
+
+class StoredReplay:
+    """The replay of a stored served chain. The first job and the event loop share one computation of it.
+
+    Its entries passed their checks before they were stored, so it compares only the last digest unless that differs.
+    """
+
+    def __init__(self, chain: Chain, codec: FactorCodec, initial_weights: FloatArray) -> None:
+        self._replay_chain = partial(replay_chain, chain, None, codec, initial_weights, adds_points=False)
+        indices = (entry.index for entry in chain.entries if entry.fields.parent_digest is not None)
+        self._last_digest_index = max(indices, default=0)
+        self._replay: Replay | None = None
+        self._lock = Lock()
+
+    def compute_replay(self) -> Replay:
+        """Return the state at the chain's tip, without restore points."""
+        with self._lock:
+            if self._replay is None:
+                replay = self._replay_chain(first_verified_index=self._last_digest_index)
+                self._replay = self._replay_chain() if replay.rejected else replay
+            return self._replay
 
 
 def decode_served_chain(sensor: str, records: Mapping[str, bytes]) -> Chain:

@@ -16,7 +16,7 @@ from sheafmesh.sync.log.restore_points import (
     find_point,
     select_current_points,
 )
-from sheafmesh.sync.log.served import ServedState, advance_served_state
+from sheafmesh.sync.log.served import ServedState, StoredReplay, advance_served_state
 from sheafmesh.sync.lowrank import FactorCodec
 
 
@@ -35,6 +35,9 @@ class HolderWeights:
         self.kept = KeptEntry(self.served)
         self.committed_entry = self.served.entry
         self._stored_points = decode_points(sensor, context.records)
+        served_chain = self.served.chain.truncate_after(self.served.entry)
+        self.stored_replay: StoredReplay | None = StoredReplay(served_chain, codec, self._initial_weights)
+        """That of the disk at the start. It is None after the first commit."""
 
     @property
     def points(self) -> RestorePoints:
@@ -78,20 +81,20 @@ class HolderWeights:
 
     def confirm_records(self) -> None:
         """Note that all results of `take_records` are durable."""
-        self.committed_entry = self._stored.entry
+        self.committed_entry, self.stored_replay = self._stored.entry, None
 
     def take_deletion_records(self) -> dict[str, bytes | None]:
         """Return the record changes that leave the genesis chain."""
         point_changes = encode_point_changes(self._sensor, (), self._stored_points)
         return ServedState(Chain(), GENESIS).encode_changes(self._sensor, self._stored) | point_changes
 
-    def _replay_stored_entry(self, chain: Chain, points: RestorePoints) -> Replay | None:
+    def _replay_stored_entry(self, chain: Chain) -> Replay | None:
         """Replay up to the stored served entry, from which both replays of the first round then continue."""
-        if self.served.entry.hash not in chain.offsets or not self.served.pending_entries:
+        if self.served.entry.hash not in chain.offsets or self.stored_replay is None:
             return None
-        served_chain = chain.truncate_after(self.served.entry)
-        replay = replay_chain(served_chain, None, self._codec, self._initial_weights, points, adds_points=False)
-        self.served = replace(self.served, replay=replay)
+        replay = self.stored_replay.compute_replay()
+        if self.served.pending_entries:
+            self.served = replace(self.served, replay=replay)
         return replay
 
     def _replay_chain(self, chain: Chain, previous: Replay | None, points: RestorePoints) -> Replay:
@@ -99,7 +102,7 @@ class HolderWeights:
 
         A holder has miscomputed if it still differs from a quorum, or in a dispute, without one, from itself.
         """
-        previous = previous or self._replay_stored_entry(chain, points)
+        previous = previous or self._replay_stored_entry(chain)
         replay = replay_chain(chain, previous, self._codec, self._initial_weights, points)
         tip = replay.chain.tip
         is_disputed = tip.fields.checks.is_disputed and tip.index % CHECKS.vote_interval == 0

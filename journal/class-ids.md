@@ -16,6 +16,7 @@ A label names its classes by id, and [a renaming is declared](../docs/classes.md
 | Earlier rows | Not rewritten. The manifest records the ids of each size of vector. | Rewriting them needs room for all samples in the write-ahead log. |
 | The id of a class that was renamed before the upgrade | Its name at the upgrade | Its first published name, which `upgrade` would write into `class_ids`. That also suits a node that has missed a manifest, but each such fleet needs a step on every machine, and stored manifests need the entry added when they are read. |
 | A forgotten declaration | A class can have several ids | One id: the labels from before and after the mistake could never train together. Several ids also merge classes. |
+| The id of a merged class's new labels | A compound of all its ids | The first id, which was built first. An independent test showed that undoing the merge then made all those labels, and every export's, that one class. A column for each id in exports would still mislabel new rows. |
 | Classes without names | The id is the index | An id that includes the count. It would keep the old rule, that labels stop training when the count changes, but appending one class would need a declaration for every other. |
 | Where `class_ids` stands | In the task's `arguments` | A field of the task. As an argument it refits the heads like any other, and release 0.5.1 refuses it. |
 

@@ -42,19 +42,31 @@ def parse_classes(text):
 
 
 def resolve_ids(arguments):
-    """Return the list of the ids of each class."""
+    """Return the set of the ids of each class. A label has the set of the class that it arrived as."""
     if "classes" not in arguments:
-        return [[index] for index in range(arguments["class_count"])]
+        return [frozenset([index]) for index in range(arguments["class_count"])]
     declared = [arguments.get("class_ids", {}).get(name, name) for name in arguments["classes"]]
-    return [list(ids) if isinstance(ids, list | tuple) else [ids] for ids in declared]
+    return [frozenset(ids if isinstance(ids, list | tuple) else [ids]) for ids in declared]
 
 
 def is_replacement(earlier_lists, classes):
     """Return whether the command must refuse `classes` until the operator confirms them."""
-    listed_ids, earlier_sets = set().union(*classes), [set().union(*item) for item in earlier_lists]
-    if listed_ids in earlier_sets:
+
+    def describe_ids(class_list):
+        return {*class_list, *(frozenset([item]) for ids in class_list for item in ids)}
+
+    if describe_ids(classes) in map(describe_ids, earlier_lists):
         return False
-    return any(earlier - listed_ids and any(ids[0] not in earlier for ids in classes) for earlier in earlier_sets)
+    listed_ids, earlier_sets = set().union(*classes), [set().union(*item) for item in earlier_lists]
+    return any(earlier - listed_ids and any(ids.isdisjoint(earlier) for ids in classes) for earlier in earlier_sets)
+
+
+def find_class(classes, label_ids):
+    return next((index for index, ids in enumerate(classes) if label_ids <= ids), None)
+
+
+def format_ids(ids):
+    return "|".join(sorted(item if isinstance(item, str) else f"#{item}" for item in ids))
 
 
 class ClassModel:
@@ -159,8 +171,8 @@ class ClassModel:
                 node.add_samples(*validate_samples(config, arrays))
         for key, index in indices.items():
             if key not in self.stored and self.corrections.get(key, "") is not DELETED:
-                self.rows.setdefault(key, set()).add(classes[index][0])
-                self.stored[key] = self.corrections.get(key, classes[index][0])
+                self.rows.setdefault(key, set()).add(classes[index])
+                self.stored[key] = self.corrections.get(key, classes[index])
 
     def relabel(self, text):
         """Give a sample the class at an index, as in `0 2`."""
@@ -169,7 +181,7 @@ class ClassModel:
             changed_count = node.relabel_samples([str(key)], {TASK: np.array([index])})
         assert changed_count == (self.find_index(self.stored[key]) != index)
         if changed_count:
-            self.stored[key] = self.corrections[key] = self.list_classes()[index][0]
+            self.stored[key] = self.corrections[key] = self.list_classes()[index]
 
     def delete(self, text):
         with open_node(load_node_config(self.path)) as node:
@@ -207,7 +219,7 @@ class ClassModel:
         return resolve_ids(load_node_config(self.path).fleet.tasks[TASK].arguments)
 
     def find_index(self, class_id):
-        return next((index for index, ids in enumerate(self.list_classes()) if class_id in ids), None)
+        return find_class(self.list_classes(), class_id)
 
     def read_values(self):
         with closing(sqlite3.connect("b/data/node.sqlite")) as connection:
@@ -226,8 +238,8 @@ class ClassModel:
 
     def check_labels(self, step):
         config, classes = load_node_config(self.path), self.list_classes()
-        indices = {class_id: index for index, ids in enumerate(classes) for class_id in ids}
-        expected = {key: indices[class_id] for key, class_id in self.stored.items() if class_id in indices}
+        indices = {key: find_class(classes, class_id) for key, class_id in self.stored.items()}
+        expected = {key: index for key, index in indices.items() if index is not None}
         with open_node(config):  # As at a start, it applies the corrections that the store lacks.
             pass
         assert self._load_trained_indices(config) == expected, step
@@ -238,8 +250,7 @@ class ClassModel:
                 if key in expected:
                     assert item.labels[TASK].tolist() == np.eye(len(classes))[expected[key]].tolist(), step
                 else:
-                    class_id = self.stored[key] if isinstance(self.stored[key], str) else f"#{self.stored[key]}"
-                    assert (item.labels, item.unlisted_labels) == ({}, {TASK: {class_id: 1}}), step
+                    assert (item.labels, item.unlisted_labels) == ({}, {TASK: {format_ids(self.stored[key]): 1}}), step
             if expected:
                 assert _export_classes(config, reader, expected) == expected, step
             if expected.keys() != self.stored.keys():

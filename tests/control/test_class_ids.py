@@ -22,6 +22,11 @@ CASES = {
         "car coach van car coach van",
     ),
     "merged-classes-split-again": (FIRST, "edit car large=bus+van; enroll; resend; edit car bus van; enroll", FIRST),
+    "labels-of-a-merged-class-after-its-split": (
+        FIRST,
+        "edit car bus=bus+van; enroll; ingest; edit car all=bus+van+tram; enroll; edit car bus van; enroll",
+        f"{FIRST} car -",
+    ),
     "unrelated-classes-take-labels": (FIRST, "edit day night; enroll; edit day night dusk dawn; publish", "- - -"),
     "added-class-inherits-labels": (
         FIRST,

@@ -12,6 +12,7 @@ from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.runtime.samples.batches import decode_samples, encode_export, validate_samples
 from sheafmesh.runtime.samples.class_order import check_class_order, encode_class_order
 from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.types import SampleSelection
 from tests.runtime.support import NodeProcess, build_config
 from tests.storage.old_formats import (
     convert_to_version_3,
@@ -148,3 +149,42 @@ def test_labels_of_another_kind_of_task_are_no_classes(tmp_path):
 def test_invalid_class_ids_are_refused(tmp_path, class_ids, message):
     with pytest.raises(InputError, match=message):
         validate_fleet(build_class_config(tmp_path, CLASSES, **class_ids).fleet)
+
+
+def test_export_of_merged_classes_is_read_only_while_they_are_merged(tmp_path):
+    ingest_rows(build_class_config(tmp_path, CLASSES))
+    with DiskStore(config := build_class_config(tmp_path, ["car", "bus"], bus=["bus", "van"])) as store:
+        body = encode_export(config, *store.export_samples(SampleSelection()))
+    larger = build_class_config(tmp_path, ["large", "car"], large=["tram", "van", "bus"])
+
+    assert decode_samples(larger, body)[1].labels["kind"].argmax(axis=1).tolist() == [1, 0, 0]
+    with pytest.raises(InputError, match=r"row 1: column 1 of the export .* has split since"):
+        decode_samples(build_class_config(tmp_path, CLASSES), body)
+
+
+@pytest.mark.parametrize(
+    ("classes", "class_ids", "expected"),
+    [
+        (["coach", "car", "van"], {"coach": "bus"}, [1, 0, 2, 0]),
+        (["coach", "car"], {"coach": ["bus", "van"]}, [1, 0, 0, 0]),
+    ],
+)
+def test_growing_log_may_keep_the_earlier_names_of_its_classes(tmp_path, classes, class_ids, expected):
+    path, rows = tmp_path / "log.csv", "position_0,position_1,kind\n0,1,car\n2,3,Bus\n4,5,van\n"
+    configs = build_class_config(tmp_path, CLASSES), build_class_config(tmp_path, classes, **class_ids)
+    for config, text in zip(configs, (rows, rows + "6,7,coach\n"), strict=True):
+        path.write_text(text)
+        with DiskStore(config) as store:
+            (file,) = read_sample_files(config, [path])
+            store.add_samples(file.sample_ids, file.batch)
+            indices = store.load_samples().labels["kind"].argmax(axis=1).tolist()
+    assert indices == expected
+
+
+@pytest.mark.parametrize("earlier_names", [("none", "bus"), ("no", "yes"), ("1", "2")])
+def test_earlier_name_that_reads_as_a_number_or_as_no_label_is_its_class(tmp_path, earlier_names):
+    config = build_class_config(tmp_path, ["second", "first"], first=earlier_names[0], second=earlier_names[1])
+    path = tmp_path / "log.csv"
+    path.write_text("position_0,position_1,kind\n0,1,{}\n2,3,{}\n".format(*earlier_names))
+
+    assert read_sample_files(config, [path])[0].batch.labels["kind"].tolist() == [[0, 1], [1, 0]]

@@ -2,6 +2,9 @@
 
 A class's id is its case-folded name, unless the task's `class_ids` declares others. A class without a name has the id
 of its index. Ids depend only on the task's definition, and never on an earlier one.
+
+A class with several declared ids merges those classes. Its new labels may be of any of them, so they get a compound id
+such as `bus|van`, which belongs only to a class that has all its parts.
 """
 
 import json
@@ -21,6 +24,7 @@ DeclaredId = Annotated[str, Meta(min_length=1)] | Annotated[int, Meta(ge=0)]
 DeclaredIds = DeclaredId | Annotated[tuple[DeclaredId, ...], Meta(min_length=1)]
 
 INDEX_ID_PREFIX = "#"
+COMPOUND_SEPARATOR = "|"
 MAX_CLASS_COUNT = 2**20  # A request of the largest size holds only four labels of that many values.
 
 
@@ -57,9 +61,17 @@ def list_class_ids(tasks: Mapping[str, TaskDefinition]) -> dict[str, ClassIds]:
     return {task: _resolve_class_ids(task, arguments) for task, arguments in _convert_arguments(tasks).items()}
 
 
-def collect_ids(class_ids: ClassIds) -> set[str]:
-    """Return the ids of all classes."""
-    return {class_id for ids in class_ids for class_id in ids}
+def index_class_ids(class_ids: ClassIds) -> dict[str, int]:
+    """Return the index of each id's class."""
+    return {class_id: index for index, ids in enumerate(class_ids) for class_id in ids}
+
+
+def find_class_index(indices: Mapping[str, int], class_id: str) -> int | None:
+    """Return the class of `class_id` in a result of `index_class_ids`, or None if the id is unlisted."""
+    if class_id in indices:
+        return indices[class_id]
+    part_indices = {indices.get(part) for part in class_id.split(COMPOUND_SEPARATOR)}
+    return part_indices.pop() if len(part_indices) == 1 else None
 
 
 def check_class_replacement(
@@ -73,15 +85,16 @@ def check_class_replacement(
     arguments = _convert_arguments(tasks)
     for task, class_ids in list_class_ids(tasks).items():
         earlier_lists = [ids[task] for ids in earlier_ids if task in ids]
-        if collect_ids(class_ids) not in map(collect_ids, earlier_lists):
+        if index_class_ids(class_ids).keys() not in [index_class_ids(item).keys() for item in earlier_lists]:
             for earlier in earlier_lists:
                 _check_task_ids(task, earlier, class_ids, arguments[task].classes)
 
 
 def _check_task_ids(task: str, earlier: ClassIds, class_ids: ClassIds, names: Sequence[str]) -> None:
-    earlier_ids, listed_ids = collect_ids(earlier), collect_ids(class_ids)
-    dropped_ids = [format_declared_id(item) for ids in earlier for item in ids if item not in listed_ids]
-    added_indices = [index for index, ids in enumerate(class_ids) if ids[0] not in earlier_ids]
+    earlier_indices, indices = index_class_ids(earlier), index_class_ids(class_ids)
+    single_ids = [item for ids in earlier for item in ids[1:] or ids]
+    dropped_ids = [format_declared_id(item) for item in single_ids if find_class_index(indices, item) is None]
+    added_indices = [index for index, ids in enumerate(class_ids) if earlier_indices.keys().isdisjoint(ids)]
     if not (dropped_ids and added_indices):
         return
     added_names = [_quote_text(names[index]) for index in added_indices] if names else []
@@ -117,7 +130,8 @@ def _resolve_class_ids(task: str, arguments: _ClassArguments) -> ClassIds:
         if name.casefold() in declared_ids:
             raise InputError(f"{field_name}: the class {name!r:.80} occurs twice")
         items = value if isinstance(value, tuple) else (value,)
-        declared_ids[name.casefold()] = tuple(map(_normalize_id, items))
+        ids = tuple(sorted(set(map(_normalize_id, items))))
+        declared_ids[name.casefold()] = (COMPOUND_SEPARATOR.join(ids), *ids) if len(ids) > 1 else ids
     if not names:
         return tuple((class_id,) for class_id in list_index_ids(arguments.class_count))
     class_ids = tuple(declared_ids.get(name, (name,)) for name in names)

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
-from sheafmesh.config.classes import collect_ids, format_declared_id, list_class_ids
+from sheafmesh.config.classes import find_class_index, format_declared_id, index_class_ids, list_class_ids
 from sheafmesh.data import retention
 from sheafmesh.data.buffer import MAX_BUFFERED_ROWS
 from sheafmesh.data.duplicates import rank_rows
@@ -81,10 +81,10 @@ def load_extended_samples(config: NodeConfig, store: StoreReader, sequences: lis
 
 
 def _log_unlisted_labels(config: NodeConfig, labels: Mapping[tuple[int, str], ClassLabel]) -> None:
-    listed_ids = {task: collect_ids(ids) for task, ids in list_class_ids(config.fleet.tasks).items()}
+    indices = {task: index_class_ids(ids) for task, ids in list_class_ids(config.fleet.tasks).items()}
     counts = Counter((task, class_id) for (_, task), label in labels.items() for class_id in label.ids)
     for (task, class_id), count in sorted(counts.items()):
-        if class_id not in listed_ids.get(task, ()):
+        if find_class_index(indices.get(task, {}), class_id) is None:
             message = (
                 "%d stored samples have labels of task %s with the class id %s, which no class has: they are kept but "
                 "not used for training; if the class was renamed, declare that id in tasks.%s.arguments.class_ids"

@@ -13,7 +13,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from sheafmesh.config.classes import ClassIds, collect_ids, format_index_id
+from sheafmesh.config.classes import ClassIds, find_class_index, format_index_id, index_class_ids
 from sheafmesh.storage import sample_encoding
 from sheafmesh.storage.sample_encoding import ClassLabel, StoredArray, StoredLabel, StoredSample
 from sheafmesh.storage.types import FloatArray, SampleBatch
@@ -45,7 +45,7 @@ class ClassColumns:
     def __init__(self, class_ids: ClassIds) -> None:
         self.class_ids = class_ids
         self.first_ids = tuple(ids[0] for ids in class_ids)
-        self._indices = {class_id: index for index, ids in enumerate(class_ids) for class_id in ids}
+        self._indices = index_class_ids(class_ids)
         self.expand_label = lru_cache(_CACHED_LABEL_COUNT)(self._expand_label)
         self._find_columns = lru_cache(16)(self._compute_columns)  # Labels without zeros all have the same ids.
 
@@ -57,9 +57,8 @@ class ClassColumns:
         return StoredArray(values.shape, values.astype("<f4").tobytes())
 
     def _compute_columns(self, ids: tuple[str, ...]) -> NDArray[np.intp] | None:
-        if not ids or not all(class_id in self._indices for class_id in ids):
-            return None
-        return np.array([self._indices[class_id] for class_id in ids], np.intp)
+        columns = [find_class_index(self._indices, class_id) for class_id in ids]
+        return np.array(columns, np.intp) if ids and None not in columns else None
 
 
 class LabelCodec:
@@ -125,8 +124,9 @@ class LabelCodec:
         """Return the codec of an export: each task has a further column for each of `unlisted_ids` that lacks one."""
         class_ids = {task: columns.class_ids for task, columns in self.columns.items()}
         for task, ids in unlisted_ids.items():
-            listed = class_ids.get(task, ())
-            class_ids[task] = (*listed, *((class_id,) for class_id in sorted(set(ids) - collect_ids(listed))))
+            indices = index_class_ids(class_ids.get(task, ()))
+            new_ids = sorted(class_id for class_id in set(ids) if find_class_index(indices, class_id) is None)
+            class_ids[task] = (*class_ids.get(task, ()), *((class_id,) for class_id in new_ids))
         return LabelCodec(class_ids)
 
     def widen_labels(self, sample: StoredSample) -> StoredSample:

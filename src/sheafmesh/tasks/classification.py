@@ -1,7 +1,7 @@
 """The classification task: the probability of each of a fixed set of classes."""
 
 import unicodedata
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
@@ -94,27 +94,41 @@ class ClassificationTask(Task):
             return array
         names, inverse = np.unique(array.astype(str), return_inverse=True)
         indices = np.array([self._find_index(name) for name in names.tolist()], np.float64)[inverse.ravel()]
-        expected = f"one of {', '.join(self.classes):.200}, or an empty string for no label"
+        expected = (
+            f"one of {', '.join(self.classes):.200}, an earlier name in class_ids, or an empty string for no label"
+        )
         check_values(array.ravel(), np.isnan(indices), expected)
         return indices
 
     def _find_index(self, text: str) -> float | None:
-        """Find a class by its name in any letter case, by its name's value, such as 1.0 or true, or by its index."""
+        """Find a class by its name or an earlier one in any letter case, by its name's value, or by its index."""
         names, text = [name.casefold() for name in self.classes], text.strip().casefold()
         if text in names:
             return names.index(text)
         if (text := unicodedata.normalize("NFC", text)) in (names := [unicodedata.normalize("NFC", x) for x in names]):
             return names.index(text)
+        if text in (earlier_names := self._index_earlier_names()):
+            return earlier_names[text]
         value = parse_number(text)
         if value is None or np.isnan(value):
             return value and MISSING_INDEX
         for index, name in enumerate(names):
             if parse_number(name) == value and (name in BOOLEAN_WORDS) == (text in BOOLEAN_WORDS):
                 return index
-        is_index = value in range(len(names)) and not self._has_misleading_name()
+        is_index = value in range(len(names)) and not self._has_misleading_name(earlier_names=earlier_names)
         return value if is_index or value == MISSING_INDEX else None
 
-    def _has_misleading_name(self, ignored_names: Container[str] = ()) -> bool:
+    def _index_earlier_names(self) -> dict[str, int]:
+        """Return the class of each id that is declared as text. A growing log has such names in its first rows."""
+        names, indices = [name.casefold() for name in self.classes], {}
+        for name, value in self.class_ids.items():
+            for item in value if isinstance(value, tuple) else (value,):
+                if isinstance(item, str):
+                    indices[unicodedata.normalize("NFC", item.casefold())] = names.index(name.casefold())
+        return indices
+
+    def _has_misleading_name(self, ignored_names: Container[str] = (), earlier_names: Mapping[str, int] = {}) -> bool:
         """Return whether a class name has a numeric value other than its index, as `yes` in `["yes", "no"]`."""
-        values = [None if name.casefold() in ignored_names else parse_number(name) for name in self.classes]
-        return any(value is not None and np.isfinite(value) and value != index for index, value in enumerate(values))
+        indices = {**earlier_names, **{name.casefold(): index for index, name in enumerate(self.classes)}}
+        values = [(parse_number(name), index) for name, index in indices.items() if name not in ignored_names]
+        return any(value is not None and np.isfinite(value) and value != index for value, index in values)

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError
-from sheafmesh.config.classes import ClassIds, format_index_id
+from sheafmesh.config.classes import COMPOUND_SEPARATOR, ClassIds, find_class_index, format_index_id, index_class_ids
 
 _COMMENT_PREFIX = "sheafmesh classes of "
 _HASH_PREFIX = "\0"  # Of a class id of which only the hash is known.
@@ -33,8 +33,8 @@ def read_column_ids(archive_file: IO[bytes], class_ids: Mapping[str, ClassIds]) 
     for line in lines:
         if line.startswith(_COMMENT_PREFIX):
             task, _, hashes = line.removeprefix(_COMMENT_PREFIX).partition(":")
-            known_ids = {_hash_id(class_id): class_id for ids in class_ids.get(task, ()) for class_id in ids}
-            column_ids[task] = tuple(known_ids.get(item, _HASH_PREFIX + item) for item in hashes.split(","))
+            known_ids = _index_hashes(class_ids.get(task, ()))
+            column_ids[task] = tuple(_resolve_hash(item, known_ids) for item in hashes.split(","))
     return column_ids
 
 
@@ -56,25 +56,42 @@ def _is_positional(column_ids: Sequence[str], class_ids: ClassIds) -> bool:
     """Return whether only one of the export and the task has names, and no declared id relates the two."""
     index_hashes = [_hash_id(format_index_id(index)) for index in range(len(column_ids))]
     has_indices = index_hashes in (list(map(_hash_id, column_ids)), [_hash_id(ids[0]) for ids in class_ids])
-    return has_indices and all(class_id.startswith(_HASH_PREFIX) for class_id in column_ids)
+    parts = COMPOUND_SEPARATOR.join(column_ids).split(COMPOUND_SEPARATOR)
+    return has_indices and all(part.startswith(_HASH_PREFIX) for part in parts)
 
 
 def _convert_columns(task: str, labels: NDArray[Any], column_ids: Sequence[str], class_ids: ClassIds) -> NDArray[Any]:
-    indices = {class_id: index for index, ids in enumerate(class_ids) for class_id in ids}
+    indices = index_class_ids(class_ids)
     converted = np.zeros((len(labels), len(class_ids)), labels.dtype)
     for column, class_id in enumerate(column_ids):
-        if class_id in indices:
-            converted[:, indices[class_id]] += np.nan_to_num(labels[:, column], posinf=np.inf, neginf=-np.inf)
+        if (index := find_class_index(indices, class_id)) is not None:
+            converted[:, index] += np.nan_to_num(labels[:, column], posinf=np.inf, neginf=-np.inf)
         elif len(rows := np.flatnonzero(labels[:, column] > 0)):
             raise InputError(
-                f"{task}: row {rows[0]}: column {column} of the export is a class whose id the task does not list; if "
-                f"it was renamed, declare its earlier name in tasks.{task}.arguments.class_ids"
+                f"{task}: row {rows[0]}: column {column} of the export is a class that the task does not list, or that "
+                f"it has split since. If the class was renamed, declare its earlier name in tasks.{task}.arguments."
+                "class_ids; otherwise export the samples again without those of that class"
             )
     converted[np.isnan(labels).all(axis=1)] = np.nan
     return converted
 
 
+def _index_hashes(class_ids: ClassIds) -> dict[str, str]:
+    """Release 0.5.1 hashed a name as a whole, also if it had `COMPOUND_SEPARATOR`."""
+    return {hash_text(item): item for item in index_class_ids(class_ids) for hash_text in (_hash_part, _hash_id)}
+
+
+def _resolve_hash(id_hash: str, known_ids: Mapping[str, str]) -> str:
+    parts = (known_ids.get(part, _HASH_PREFIX + part) for part in id_hash.split(COMPOUND_SEPARATOR))
+    return known_ids.get(id_hash) or COMPOUND_SEPARATOR.join(parts)
+
+
 def _hash_id(class_id: str) -> str:
-    if class_id.startswith(_HASH_PREFIX):
-        return class_id.removeprefix(_HASH_PREFIX)
-    return f"{zlib.crc32(class_id.encode()):x}"
+    """The parts of a compound id are hashed separately, since a later class may merge further ones."""
+    return COMPOUND_SEPARATOR.join(map(_hash_part, class_id.split(COMPOUND_SEPARATOR)))
+
+
+def _hash_part(text: str) -> str:
+    if text.startswith(_HASH_PREFIX):
+        return text.removeprefix(_HASH_PREFIX)
+    return f"{zlib.crc32(text.encode()):x}"

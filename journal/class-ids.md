@@ -25,12 +25,28 @@ which that release had read from the corrections file's header. A node now keeps
 
 ## Checks
 
-- `tests/control/test_class_ids.py` runs a plain model beside the real commands, manifests and store: 41 cases of earlier bugs, and random steps. The seven cases that were expected to fail pass, with their renamings declared.
+- `tests/control/test_class_ids.py` runs a plain model beside the real commands, manifests and store: 42 cases of earlier bugs, and random steps. The seven cases that were expected to fail pass, with their renamings declared.
 - `tests/compatibility/test_class_stores.py` opens 13 nodes whose classes release 0.5.1 has changed, and compares the trained classes with that release's: as stored, after a restore, and after a wipe.
 - Three planted bugs fail 28, 16 and 26 of the model's then 48 tests: ignoring `class_ids`, omitting the refusal, and reading an unlisted id as the first class.
 - The same comparison with 0.5.1 ran on random sequences of changes (`create_class_stores.py ARCHIVE 500`), with five outcomes each. Seeds 0 to 199 showed one gap, labels of a size that had no list, which is fixed.
   On seeds 200 to 499, 1,492 of 1,500 outcomes were equal. In the other 8, release 0.5.1 disagreed with its own store after the restore or the wipe, and this release agrees with that store.
 - `benchmarks.fleet_upgrade.areas` upgraded four real nodes of 0.5.1 in two areas, with a renaming before and one during the upgrade, and then restored a backup from before both. With seed 1, all samples and labels stayed, and no node lost over 0.3 points.
+
+## Cost
+
+`benchmarks/class_changes.py`, seeds 1 to 3, alternately with 0.5.1, on two cores of a busy machine. The seconds are those of whole commands, which include the interpreter's start. The new sample keys contribute to the ingests and the sizes.
+
+| store | release | MiB | ingest | repeated ingest | list | export | export over HTTP | export after a reordering | ready after a reordering |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 100,000 rows, 10 classes | 0.5.1 | 29.8 | 10.5 to 10.9 | 12.2 to 12.6 | 6.5 to 8.4 | 8.2 to 8.6 | 8.0 to 8.4 | 11.8 to 13.1 | 11.9 to 12.2 |
+|  | now | 24.4 | 8.3 to 8.6 | 12.1 to 14.5 | 7.1 to 8.3 | 8.5 to 9.6 | 6.9 to 9.2 | 8.2 to 9.4 | 7.6 to 9.1 |
+| 20,000 rows, 1,000 classes | 0.5.1 | 85.5 | 10.8 to 12.1 | 11.4 to 11.5 | 8.3 to 9.3 | 5.2 to 5.5 | 5.1 to 6.2 | 11.3 to 12.5 | 13.6 to 16.9 |
+|  | now | 4.9 | 5.3 to 5.6 | 5.7 to 6.9 | 8.5 to 8.9 | 5.1 to 5.3 | 4.7 to 5.6 | 5.2 to 5.5 | 12.3 to 13.2 |
+| 20,000 rows of 200 probabilities | 0.5.1 | 22.0 | 7.0 to 7.9 | 6.9 to 7.8 | 4.8 to 5.4 | 4.5 to 5.1 | 4.9 to 5.0 | 7.1 to 7.6 | 10.5 to 11.1 |
+|  | now | 60.3 | 6.4 to 6.5 | 7.6 to 8.3 | 6.6 to 6.9 | 8.1 to 8.9 | 7.5 to 9.2 | 7.4 to 8.8 | 11.3 to 12.6 |
+
+Labels with many probabilities above 0 are the loss: they take 2.7 times the space, which counts against `storage.sample_limit_bytes`, and their export is 1.6 to 1.8 times slower.
+Caching each set of ids' order cut that export from about 10 s. Compressing a label's ids would recover part of the space, and was not built.
 
 ## Reproductions
 

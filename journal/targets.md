@@ -71,7 +71,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | A new lane or road costs at most 3 more than no correction | 1.2 each on average; 16 and 27 at worst | Met. |
 | An unchanged site loses under 0.5 | 0.0 | Met. |
 | `drift.toml` both ways | Only declared, at a quarter of the nodes and without references: 81 points before the drift, 66 after 70 rounds | Not run; the cost is unknown. |
-| Labels are stored by class id, and no change of configuration rewrites one | 41 cases of earlier bugs and random steps agree with a model; the five known issues are gone. On 300 random histories of 0.5.1 that were not tuned on, every store trains the same classes ([class ids](class-ids.md)) | Met. It saved about 220 lines, not 600. |
+| Labels are stored by class id, and no change of configuration rewrites one | 42 cases of earlier bugs and random steps agree with a model; the five known issues are gone. On 300 random histories of 0.5.1 that were not tuned on, every store trains the same classes ([class ids](class-ids.md)) | Met. It saved about 220 lines, not 600. |
 | No code only for old programs and mixed fleets; old nodes misread no manifest | Four real nodes of 0.5.1 upgraded in two areas without a loss, and refused the new manifest | Met, except for three small parts that [the entry](class-ids.md#code-for-old-programs-and-mixed-fleets) names. |
 | Sample keys without content | | |
 

@@ -31,7 +31,7 @@ the same model a later round number, and heal nothing.
 
 ## Cost
 
-A second replay of the logs, on the event loop, in a start whose first job is late.
+A second replay of the logs, on the event loop, in a start whose first job is late. [Both now share one](node-cpu.md#a-restart), and the timeout is 0.4 rounds.
 
 ## Attempts that failed
 

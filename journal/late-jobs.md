@@ -50,11 +50,12 @@ A node now skips it if a whole pass through user code, at its best measured spee
 
 - A slow node learns later: the table's mean scores are 4 to 6 points lower than with an unchecked map, and never fall.
 - Its answers come from weights that trail the log by up to two passes. Its replica of the log is the same as every other holder's, and that is what the checkers of agreement compare.
-- Each such fit writes one copy of the encoder's weights. A node that fine-tuned ResNet-18 on 49 frames wrote 180 MB every four rounds, or 390 GB a day. So an encoder of over 2¹⁹ parameters makes no copy:
-  its job waits for accurate embeddings, and it commits less often than before. `backbone_holder_stops_committing` still fails.
+- Each such fit writes one copy of the encoder's weights. A node that fine-tuned ResNet-18 on 49 frames wrote 180 MB every four rounds, or 390 GB a day. So an encoder of over 2¹⁹ parameters makes no copy.
+  Its commits name the log entry that the heads were fitted to (`sync/log/kept_entry.py`), and the stored chain reaches back to that entry. Without a log, its job waits for accurate embeddings.
+- With 800 frames on one core, a holder of ResNet-18 then went 1.5 rounds without a commit, in place of 9 to 10 (a copy of `backbone_holder_stops_committing`, 14 rounds, one run).
+  With 300 frames it also trained `local` and compared a frozen model. Those passes are not spread, and the gap was 6 rounds.
 
 ## Next steps
 
-- Store the index of a log entry in place of the copy. Large encoders can then spread their passes too.
 - Rows that arrive in a round without a fit get no novelty weight.
-- Spread the passes after a start and a lost fork, and those of frozen models, over rounds too.
+- Spread the passes after a start and a lost fork, and those of `local` and of frozen models, over rounds too.

@@ -43,8 +43,27 @@ One real node with 49 frames of 224 x 224 on two cores of a busy machine, for 16
 | and no fit is deferred | 1,199 | 22 |
 
 That misses 1 GiB. By our count from the code, the peak holds about 18 vectors: five for a local step, six while an entry is applied, five for a delta, its verification and its error feedback, and two modules.
-Applying entries in place, and accumulating gradients in the flat vector, are the next steps. No setting limits the memory yet.
+Applying a round's entry in place, and accumulating gradients in the flat vector, are the next steps. With 800 frames, the trainer's RSS was 1.2 to 1.5 GiB.
+
+## One limit
+
+`model/memory_plan.py` derives every size from one limit, which defaults to the cgroup's or the machine's. Its copy counts come from the figures above and from reading the code. A node that fine-tunes ResNet-18 under 1 GiB is now refused at its start.
+
+`benchmarks.node_limits --cases frames`, seed 11, one run each. The neighbour shared the two cores. The figures include about 130 MiB of mapped libraries, which a cgroup can reclaim.
+
+| limit | MiB at 10 and 100 frames a second | frames stored a second, of 100 |
+| --- | --- | --- |
+| None, at an earlier commit | 1,030; 1,254 | 68 |
+| 1,024 MiB, with the default passes of 96 MB | 1,064; 1,327 | 13 to 25 |
+| The same with passes of 32 MB | 929; 1,135 | 13 to 25 |
+| 1,024 MiB, with the passes that the plan chooses | 1,029; 1,214 | 11 |
+
+**The limit is not met, and it costs most of the rate.** We expected the samples to dominate. But a buffer of a third of the size gained nothing, and only shorter passes did, so the peak is in the activations and the heap that they fragment.
+The rate falls because a request waits once a round's samples fill their tenth. No run had an enforced cgroup limit, or lasted an hour.
 
 ## Open
 
 The summed RSS misses 1 GiB. Each thread copies the weights of a user's module, since that may write to them; sharing those is the next step.
+
+- A frozen model and an idle `local` keep the buffer's arrays of their last fit. At 10 labels a second, the trainer's RSS grew from 550 to 1,030 MiB in 20 rounds, and to 1,350 by round 47.
+- Samples that the buffer would drop anyway need not wait in memory for their round. The store could then accept them at any rate.

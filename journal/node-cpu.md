@@ -56,14 +56,27 @@ So the trial matters from somewhere between 195 and 300 samples, and the limit i
 Position readings have no privacy budget under 64 rows, so their log cannot step until the first rooftops have that many. Its holders train `local` meanwhile, for about 12 rounds, and write its 4 MB in each.
 That is most of the writes and the peak of the CPU time. It gains 2.7 points on the same twenty nodes (53.4 to 56.1), so it stays.
 
+## A restart
+
+At full size, a rooftop answered 1.5 rounds after its restart, with about 50 entries in each of four logs. The first job and the stored model each replayed them, and each replay encoded every restore point again.
+
+| one replay of a rooftop's 232 stored entries, on one core | CPU seconds |
+| --- | --- |
+| Before: 1.6 for restore points, 0.5 for digests, 1.9 for the passes over the weights and 1.5 for the steps, under a profiler | 5.2 |
+| No restore points, only the last digest, and entries in place, in blocks of 128 kB | 2.1 |
+
+The weights have the same bits. Both users now share that replay, so the stored model can serve after 0.4 rounds. A real node on that disk, without peers, was ready 3.4 s after its boot in place of 10.7 (one run each, rounds of 5.6 s).
+The time still grows with the entries since the last snapshot. Storing the weights would avoid that, for 5 MB a sensor in each such write.
+
 ## What failed
 
 - **Steps on the factors of the gradients.** A wide MLP's series can be kept as `W + sum c_t G_t^T A_t`, which needs no pass over the weight vector. It gave the same delta to 1e-5.
   An update job with 30 and 100 rows took 72 and 166 ms in place of 90 and 208, and with 400 rows 705 in place of 502. We had expected a factor of 2.5: products with 32 rows are bound by reading the matrix. Not kept.
-- **Applying an entry in blocks of 128 kB,** bit for bit: 15.1 ms in place of 17.6 for 1.3M weights. About 5 ms of either are page faults after `malloc_trim`. Not kept.
+- **Applying an entry in blocks of 128 kB,** bit for bit: 15.1 ms in place of 17.6 for 1.3M weights. About 5 ms of either are page faults after `malloc_trim`. It pays only for several entries in place, as above.
 
 ## Next steps
 
 1. Memory: a holder keeps about ten vectors for each sensor. Two or three are deltas that old job results hold, and up to four belong to a `local` that no longer serves.
 2. A restore point costs 70 ms to encode and 30 to decode for each vote, on every holder. The served weights replay each entry a second time.
 3. The event loop has no hot spot.
+4. A rooftop's round takes 1.4 to 2.2 s at full size. It has not been profiled alone.

@@ -101,6 +101,5 @@ Assigning nodes to workers by position, so that a flood's jobs spread evenly, ga
 ## Next steps
 
 1. Train the full-size references once, and time the daily city on 32 idle cores with one and two workers a core.
-2. Let non-members skip the local steps if they lose nothing by it, and spread or drop the first trial of `local` in a large fleet. Together those are nearly half of a node's CPU time.
+2. Continue with [a node's CPU time](node-cpu.md#next-steps), which has since fallen to 0.37 s.
 3. While a log has too little evidence, as position's has in the first rounds, each holder trains `local` and writes its 4 MB in every round. That is probably most of the disk writes.
-4. Measure one host's memory through all 80 rounds, with the partition's forks and the power cut.

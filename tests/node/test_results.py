@@ -5,9 +5,12 @@ import dataclasses
 import msgspec
 import numpy as np
 import pytest
+import safetensors.torch
+import torch
 from msgspec.structs import replace
 
 from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.model.encoders import get_encoder
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState, TrainingPlan
 from sheafmesh.model.trainer import Trainer
@@ -20,7 +23,7 @@ from sheafmesh.node.results.measurement import ResultMeter
 from sheafmesh.node.results.sensors import find_sensor_faults
 from sheafmesh.serving.outcomes import Tally
 from sheafmesh.storage.types import SampleBatch
-from tests.node.lone_node import LONE_CONFIG, LoneNode, create_noisy_samples
+from tests.node.lone_node import LONE_CONFIG, LoneNode, change_encoder, change_fleet, create_noisy_samples
 from tests.support import CONFIG, create_samples
 
 
@@ -97,7 +100,7 @@ def test_baseline_does_no_work_without_new_labels():
 
 
 def test_costly_baseline_spreads_its_work_over_rounds():
-    node = MeteredTrainer(replace(LONE_CONFIG, fleet=replace(LONE_CONFIG.fleet, round_seconds=5e-4)))
+    node = MeteredTrainer(change_fleet(LONE_CONFIG, round_seconds=5e-4))
     assert node.run_rounds(12).baseline_state.value == "training"
 
 
@@ -146,3 +149,22 @@ def test_sensor_faults(case, expected_kind):
 def test_cause_of_a_low_score(fields, expected_text):
     status = {"is_ready": True, "encoders": {}, "sensors": ["radar"], "sample_count": 5000, "live_score": 40.0}
     assert expected_text in str(explain_low_score(status | fields))
+
+
+def test_costly_pretrained_encoder_keeps_its_weights_in_the_baseline(tmp_path):
+    config = LONE_CONFIG
+    encoder = get_encoder(config.fleet, "position")
+    encoder.bind(checkpoint.get_initial_weights(config)["position"])
+    state = {
+        name: tensor.clone(memory_format=torch.contiguous_format)
+        for name, tensor in encoder.module.state_dict().items()
+    }
+    safetensors.torch.save_file(state, tmp_path / "weights")
+    for sensor in config.sensors:
+        config = change_encoder(config, sensor, pretrained_modules=("",), pretrained_weights=str(tmp_path / "weights"))
+    node = MeteredTrainer(change_fleet(config, round_seconds=2e-5))
+
+    result = node.run_rounds(25)
+
+    assert result.baseline_state.value == "pretrained"
+    assert abs(result.comparison.gain["score"].mean) <= result.comparison.gain["score"].margin

@@ -53,6 +53,8 @@ class SurveyParameters:
     min_retry_rounds: float = 0.03
     max_retry_rounds: float = 0.3
     lifetime_rounds: float = 10.0
+    part_bytes_per_round: int = 3_000
+    """A node's next part waits until the last has left at this rate, so late parts merge before they cross a bridge."""
 
 
 SURVEY = SurveyParameters()
@@ -132,6 +134,7 @@ class _Wave:
     is_collecting: bool = True
     has_timed_out: bool = False
     part_index: int = 0
+    next_part_time: float = -inf
     part: _Part | None = None
     reassemblies: dict[tuple[str, int], Reassembly] = field(default_factory=dict)  # By sender and part, or -1.
     is_total_wanted: bool = False
@@ -243,6 +246,7 @@ class Survey:
                 elif wave.part is None and not wave.is_collecting and wave.collected.node_count:
                     body = bytes([wave.has_timed_out]) + encode_summary(wave.collected, self._max_summary_bytes - 1)
                     wave.part, wave.collected = _Part(peer_id, split_message(body)), FleetSummary()
+                    wave.next_part_time = time + len(body) / SURVEY.part_bytes_per_round
             case _Kind.PART if wave.height is not None:
                 self._receive_part(wave, peer_id, number, body)
             case _Kind.ACK if wave.part and (peer_id, number) == (wave.part.peer_id, wave.part_index % _MAX_HEIGHT):
@@ -312,6 +316,9 @@ class Survey:
             self._send_part(wave, wave.part)
         elif wave.height is None:
             self._send_message(wave, self._select_upstream_peer(wave), _Kind.JOIN)
+        elif not wave.is_collecting and wave.collected.node_count and time < wave.next_part_time:
+            wave.upstream_retry = _Retry(wave.next_part_time)
+            return
         elif not wave.is_collecting and wave.collected.node_count:
             peer_id = self._select_upstream_peer(wave, may_rise=True)
             self._send_message(wave, peer_id, _Kind.OFFER, wave.height)

@@ -96,6 +96,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} gets readings unlike those that it has learned, so its live score may be too high. If a sensor has a new unit, run `sheafmesh site unit-changed`."
+      - alert: SheafmeshSensorFault
+        expr: sheafmesh_sensor_fault == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.sensor }} of {{ $labels.instance }} repeats one reading, or gives none. `sheafmesh history` shows since when."
       - alert: SheafmeshAntennaMoveSuspected
         expr: sheafmesh_suspected_move == 1
         for: 2m

@@ -15,6 +15,7 @@ from sheafmesh.control.summary import (
     decode_summary,
     encode_summary,
     merge_summaries,
+    omit_displaced_nodes,
     select_worst_nodes,
     sum_node_sets,
 )
@@ -60,6 +61,15 @@ def test_summary_of_unlike_nodes_fits_a_datagram_with_its_totals():
     assert next(decode_states(decoded.node_states))[2:] == (0, 0)
     assert decoded.node_states and total.node_states.startswith(decoded.node_states)
     assert decoded.worst_nodes[0] == total.worst_nodes[0]
+
+
+def test_late_part_omits_only_nodes_that_the_total_would_drop():
+    rng = random.Random(2)
+    early, late = (reduce(merge_summaries, [summarize_node(rng, 8) for _ in range(count)]) for count in (300, 40))
+    trimmed = omit_displaced_nodes(late, total := merge_summaries(early, late))
+    assert merge_summaries(early, trimmed) == total
+    assert len(trimmed.worst_nodes) < len(late.worst_nodes) / 2
+    assert len(trimmed.node_states) < len(late.node_states) / 2
 
 
 def test_margin_of_a_mean_shrinks_with_the_nodes_down_to_the_bias_of_the_baseline():

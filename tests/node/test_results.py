@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 import safetensors.torch
 import torch
-from msgspec.structs import replace
 
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.encoders import get_encoder
@@ -144,6 +143,7 @@ def test_sensor_faults(case, expected_kind):
         ({"sample_count": 30, "mesh_gain": {"points": 12.0, "margin": 5.0}}, "only 30 labels; the mesh adds 12"),
         ({}, "radar may not explain its 5,000 labels"),
         ({"live_score": 95.0}, "None"),
+        ({"live_score": 70.0, "live_score_margin": 15.0}, "None"),
     ],
 )
 def test_cause_of_a_low_score(fields, expected_text):

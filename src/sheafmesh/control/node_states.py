@@ -12,6 +12,8 @@ from typing import NamedTuple
 from sheafmesh.mesh.wire import compute_sender_tag
 
 MAX_STATE_COUNT = 256
+# Of more nodes than that. Their parts cross the bridges, and the states would be half of their bytes.
+PARTIAL_STATE_COUNT = 64
 _STATE = struct.Struct("!BBb4s")
 _NO_SCORE, _NO_GAIN = 255, 127
 
@@ -34,8 +36,16 @@ def encode_state(node_id: str, rank: int, score: float | None, gain: float | Non
 
 def select_worst_states(states: bytes, count: int) -> bytes:
     """Return the first `count` of the concatenated `states` in sorted order."""
-    starts = range(0, len(states) - _STATE.size + 1, _STATE.size)
-    return b"".join(sorted(states[start : start + _STATE.size] for start in starts)[:count])
+    return b"".join(sorted(_split_states(states))[:count])
+
+
+def intersect_states(left: bytes, right: bytes) -> bytes:
+    """Return the states that are in both, in sorted order."""
+    return b"".join(sorted(set(_split_states(left)) & set(_split_states(right))))
+
+
+def _split_states(states: bytes) -> list[bytes]:
+    return [states[start : start + _STATE.size] for start in range(0, len(states) - _STATE.size + 1, _STATE.size)]
 
 
 def decode_states(states: bytes) -> Iterator[NodeState]:

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from sheafmesh.control.figures import Count, NodeSet, keep_main_figures, merge_node_sets
-from sheafmesh.control.node_states import MAX_STATE_COUNT, select_worst_states
+from sheafmesh.control.node_states import MAX_STATE_COUNT, PARTIAL_STATE_COUNT, intersect_states, select_worst_states
 
 SCORE_BIN_COUNT = 10
 MAX_LISTED_COUNT = 8
@@ -77,16 +77,28 @@ def name_encoder(sensor: str, digest: str) -> str:
 def merge_summaries(left: FleetSummary, right: FleetSummary) -> FleetSummary:
     """Return the summary of the nodes of both."""
     counts = [_add_counts(getattr(left, name), getattr(right, name)) for name in _COUNT_FIELDS]
+    node_count = left.node_count + right.node_count
+    state_count = MAX_STATE_COUNT if node_count <= MAX_STATE_COUNT else PARTIAL_STATE_COUNT
     merged = FleetSummary(
-        left.node_count + right.node_count,
+        node_count,
         worst_nodes=select_worst_nodes({*left.worst_nodes, *right.worst_nodes}, MAX_SITE_COUNT),
         quarantined_ids=tuple(sorted({*left.quarantined_ids, *right.quarantined_ids})[:MAX_LISTED_COUNT]),
         unreachable_ids=tuple(sorted({*left.unreachable_ids, *right.unreachable_ids})[:MAX_SITE_COUNT]),
         groups=_add_sets([*left.groups.items(), *right.groups.items()]),
         areas=_add_sets([*left.areas.items(), *right.areas.items()]),
-        node_states=select_worst_states(left.node_states + right.node_states, MAX_STATE_COUNT),
+        node_states=select_worst_states(left.node_states + right.node_states, state_count),
     )
     return replace(merged, **dict(zip(_COUNT_FIELDS, counts, strict=True)))
+
+
+def omit_displaced_nodes(part: FleetSummary, total: FleetSummary) -> FleetSummary:
+    """Return `part` without the entries of its lists that are not in those of `total`, which includes it."""
+    return replace(
+        part,
+        worst_nodes=tuple(node for node in part.worst_nodes if node in total.worst_nodes),
+        unreachable_ids=tuple(node_id for node_id in part.unreachable_ids if node_id in total.unreachable_ids),
+        node_states=intersect_states(part.node_states, total.node_states),
+    )
 
 
 def encode_summary(summary: FleetSummary, max_bytes: int) -> bytes:

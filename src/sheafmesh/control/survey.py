@@ -25,7 +25,13 @@ from typing import NamedTuple
 
 from sheafmesh.control.fragments import FRAGMENT_BYTES, Reassembly, split_message
 from sheafmesh.control.port import ControlPort
-from sheafmesh.control.summary import FleetSummary, decode_summary, encode_summary, merge_summaries
+from sheafmesh.control.summary import (
+    FleetSummary,
+    decode_summary,
+    encode_summary,
+    merge_summaries,
+    omit_displaced_nodes,
+)
 from sheafmesh.mesh.wire import FrameType, compute_sender_tag
 
 
@@ -36,7 +42,7 @@ class SurveyParameters:
     interval_round_range: tuple[float, float] = (5.0, 8.0)
     """No wave starts sooner after another. Within the range, constant waves take `budget_fraction` of the budget."""
     budget_fraction: float = 0.01
-    wave_bytes: int = 2_200
+    wave_bytes: int = 2_400
     """What a node sends for one wave, on average over a city with all figures, and with some slack."""
     deadline_rounds: float = 8.0
     min_coverage: float = 0.98
@@ -53,8 +59,6 @@ class SurveyParameters:
     min_retry_rounds: float = 0.03
     max_retry_rounds: float = 0.3
     lifetime_rounds: float = 10.0
-    part_bytes_per_round: int = 3_000
-    """A node's next part waits until the last has left at this rate, so late parts merge before they cross a bridge."""
 
 
 SURVEY = SurveyParameters()
@@ -131,10 +135,10 @@ class _Wave:
     tried_ids: list[str] = field(default_factory=list)
     received_parts: set[tuple[str, int]] = field(default_factory=set)
     collected: FleetSummary = field(default_factory=FleetSummary)
+    sent: FleetSummary = field(default_factory=FleetSummary)  # The sum of the node's parts so far.
     is_collecting: bool = True
     has_timed_out: bool = False
     part_index: int = 0
-    next_part_time: float = -inf
     part: _Part | None = None
     reassemblies: dict[tuple[str, int], Reassembly] = field(default_factory=dict)  # By sender and part, or -1.
     is_total_wanted: bool = False
@@ -244,9 +248,10 @@ class Survey:
                 if wave.height is None:
                     self._join_wave(wave, peer_id, time)
                 elif wave.part is None and not wave.is_collecting and wave.collected.node_count:
-                    body = bytes([wave.has_timed_out]) + encode_summary(wave.collected, self._max_summary_bytes - 1)
+                    wave.sent = merge_summaries(wave.sent, wave.collected)
+                    summary = omit_displaced_nodes(wave.collected, wave.sent)
+                    body = bytes([wave.has_timed_out]) + encode_summary(summary, self._max_summary_bytes - 1)
                     wave.part, wave.collected = _Part(peer_id, split_message(body)), FleetSummary()
-                    wave.next_part_time = time + len(body) / SURVEY.part_bytes_per_round
             case _Kind.PART if wave.height is not None:
                 self._receive_part(wave, peer_id, number, body)
             case _Kind.ACK if wave.part and (peer_id, number) == (wave.part.peer_id, wave.part_index % _MAX_HEIGHT):
@@ -316,9 +321,6 @@ class Survey:
             self._send_part(wave, wave.part)
         elif wave.height is None:
             self._send_message(wave, self._select_upstream_peer(wave), _Kind.JOIN)
-        elif not wave.is_collecting and wave.collected.node_count and time < wave.next_part_time:
-            wave.upstream_retry = _Retry(wave.next_part_time)
-            return
         elif not wave.is_collecting and wave.collected.node_count:
             peer_id = self._select_upstream_peer(wave, may_rise=True)
             self._send_message(wave, peer_id, _Kind.OFFER, wave.height)

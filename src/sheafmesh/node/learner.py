@@ -93,7 +93,6 @@ class Learner:
         held_out_record: bytes | None = None,
     ) -> None:
         self._live_scorer = LiveScorer(config, live_score_record)
-        self._result_meter = ResultMeter(config)
         self._trainer = Trainer(
             config, seed, scheduler, SampleBuffer(config, HeldOutState.decode_record(held_out_record))
         )
@@ -106,6 +105,7 @@ class Learner:
         self._cache = IdentityCache()
         self._is_machine_busy: Callable[[], bool] = scheduler.is_machine_busy if scheduler else bool
         self._get_job_time: Callable[[], float] = scheduler.get_time if scheduler else float
+        self._result_meter = ResultMeter(config, self._get_job_time)
         self._sheaf_budget_bytes = int(SHEAF_BUDGET_SHARE * config.fleet.budget_bytes)
 
     def run_round(self, job: JobInput) -> JobResult:

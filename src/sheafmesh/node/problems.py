@@ -81,6 +81,8 @@ def explain_low_score(status: Status) -> str | None:
     suffix = f"; the mesh adds {gain['points']:.0f} points" if gain and is_gain_significant else ""
     if status["sample_count"] < MIN_SUFFICIENT_SAMPLE_COUNT:
         return f"it has only {status['sample_count']} labels{suffix}"
+    if estimate is None or sum(estimate) >= MAX_EXPLAINED_SCORE:  # Within its margin, the score may not be low.
+        return None
     return f"{'+'.join(status['sensors'])} may not explain its {status['sample_count']:,} labels{suffix}"
 
 

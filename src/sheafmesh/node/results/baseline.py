@@ -5,7 +5,7 @@ serves, sends or stores anything. Pretrained encoders that are too costly to tra
 journal/operator-results.md compares it with nodes that really run alone.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from math import ceil
 
@@ -42,6 +42,8 @@ class BaselineParameters:
     """The same for all jobs together, after the first updates."""
     max_update_round_count: int = 4
     """Pretrained encoders stay frozen if one update would take more jobs."""
+    max_slow_chunk_rows: int = 32
+    """A pass stops only between chunks. Slow user code whose counted cost allows larger ones gets no baseline."""
     restart_fraction: float = 0.2
     """Of the rows. It starts anew once this many have been deleted or relabelled."""
 
@@ -50,35 +52,46 @@ BASELINE = BaselineParameters()
 
 
 class _BudgetScheduler(NominalScheduler):
-    """Gives each job `max_round_fraction` for its steps, and as much for its embedding passes."""
+    """Gives each job `max_round_fraction` for its steps, and as much for its embedding passes.
 
-    def __init__(self, round_seconds: float) -> None:
+    Work counts by its FLOPs, or by the clock `get_job_time` if that shows more. Both are in rounds.
+    """
+
+    def __init__(self, round_seconds: float, get_job_time: Callable[[], float]) -> None:
         super().__init__(round_seconds)
-        self._budget_flops = BASELINE.max_round_fraction * self._round_flops
-        self.step_flops = self.pass_flops = 0.0
+        self._get_job_time = get_job_time
+        self.start_job()
 
     def start_job(self) -> None:
-        self.step_flops = self.pass_flops = 0.0
+        self.counted_rounds = 0.0
+        self._start_phase()
 
     def run_steps(self, take_step: StepFunction) -> None:
-        while self.step_flops < self._budget_flops and (flops := take_step()) is not None:
-            self.step_flops += flops
+        while self._measure_phase() < BASELINE.max_round_fraction and (flops := take_step()) is not None:
+            self.record_work(flops)
+        self._start_phase()
 
     def record_work(self, flops: float) -> None:
-        self.pass_flops += flops
+        self.counted_rounds += flops / self._round_flops
 
     def get_time(self) -> float:
         """A pass that a head depends on ends at `first_embedding_deadline_rounds`."""
-        return LIMITS.first_embedding_deadline_rounds * self.pass_flops / self._budget_flops
+        return LIMITS.first_embedding_deadline_rounds * self._measure_phase() / BASELINE.max_round_fraction
+
+    def _start_phase(self) -> None:
+        self._phase_start = self.counted_rounds, self._get_job_time()
+
+    def _measure_phase(self) -> float:
+        return max(self.counted_rounds - self._phase_start[0], self._get_job_time() - self._phase_start[1])
 
 
 class Baseline:
     """Only the worker thread calls it."""
 
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, get_job_time: Callable[[], float]) -> None:
         self._config = config
         self._round_flops = config.fleet.round_seconds * LIMITS.nominal_flops_per_second
-        self._scheduler = _BudgetScheduler(config.fleet.round_seconds)
+        self._scheduler = _BudgetScheduler(config.fleet.round_seconds, get_job_time)
         self._wait_round_count, self._fit_count = BASELINE.start_round_count, 0
         self._fitted_row_count: int | None = None
         self._restart_training(0)
@@ -106,6 +119,8 @@ class Baseline:
         is_due = self._wait_round_count <= (-BASELINE.max_postponed_round_count if is_busy else 0)
         if samples is None or not is_due or not (has_new_rows or self._trainer):
             return None
+        if shared.is_user_code_slow() and samples.get_cost().get_chunk_rows() > BASELINE.max_slow_chunk_rows:
+            return None
         is_frozen = self._is_too_costly(samples)
         model, is_complete = self._fit_model(shared, is_frozen)
         self._fitted_row_count, self._wait_round_count = buffer.added_row_count, 1
@@ -115,9 +130,9 @@ class Baseline:
         self.state = BaselineState.PRETRAINED if is_frozen else BaselineState.TRAINED
         if not is_frozen:  # A frozen one needs its embeddings again, and is fitted in every round.
             self._trainer = None  # It would keep rows in memory that the buffer has dropped.
-            round_fraction = (self._scheduler.step_flops + self._scheduler.pass_flops) / self._round_flops
+            affordable_rounds = self._scheduler.counted_rounds / BASELINE.mean_round_fraction
             interval_rounds = min(len(buffer.samples) / BASELINE.rows_per_interval_round, BASELINE.max_interval_rounds)
-            self._wait_round_count = ceil(max(interval_rounds, round_fraction / BASELINE.mean_round_fraction))
+            self._wait_round_count = ceil(max(interval_rounds, affordable_rounds))
         return model
 
     def _is_too_costly(self, samples: TrainingSet) -> bool:

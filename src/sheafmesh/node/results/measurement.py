@@ -1,6 +1,6 @@
 """The part of the results that a round's job computes."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from sheafmesh.config import NodeConfig
@@ -33,12 +33,12 @@ class RoundMeasurements(NamedTuple):
 
 
 class ResultMeter:
-    """Only the worker thread calls it."""
+    """Only the worker thread calls it. `get_job_time` is `Scheduler.get_time` of the round's job."""
 
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, get_job_time: Callable[[], float] = float) -> None:
         self._config, self._tasks = config, get_tasks(config)
         self._replays = {name: BeamSetReplay() for name, task in self._tasks.items() if isinstance(task, BeamTask)}
-        self._baseline, self._window = Baseline(config), ComparisonWindow(config)
+        self._baseline, self._window = Baseline(config, get_job_time), ComparisonWindow(config)
         self._unpaired_model: ModelState | None = None
         self._rows: TrainingRows | None = None
         self._comparison, self._comparison_round = Comparison(), 0
@@ -60,8 +60,7 @@ class ResultMeter:
             new_rows = {name: find_new_rows(name, previous, rows) for name in self._tasks}
             new_row_count = max(map(len, new_rows.values()))
             self._window.add_rows(round_number, rows, new_rows, self._choose_row_count(trainer))
-        is_comparable = served_model is not None and not trainer.is_user_code_slow()
-        self._unpaired_model = self._baseline.train_round(trainer, is_busy) if is_comparable else None
+        self._unpaired_model = self._baseline.train_round(trainer, is_busy) if served_model else None
         interval_rounds = COMPARISON_INTERVAL_ROUNDS if self._comparison.gain else MIN_GROUP_COUNT
         if abs(round_number - self._comparison_round) >= interval_rounds and self._window.has_rows:
             self._comparison, self._comparison_round = self._window.compare_models(round_number), round_number

@@ -17,6 +17,7 @@ from sheafmesh.node import checkpoint
 from sheafmesh.node.live_score import LiveScores
 from sheafmesh.node.problems import explain_low_score
 from sheafmesh.node.results import baseline
+from sheafmesh.node.results.comparison import ComparisonWindow
 from sheafmesh.node.results.estimates import TallyWindow
 from sheafmesh.node.results.measurement import ResultMeter
 from sheafmesh.node.results.sensors import find_sensor_faults
@@ -43,17 +44,17 @@ class MeteredTrainer:
 
     def __init__(self, config=LONE_CONFIG):
         self.trainer, self.meter = Trainer(config, 0), ResultMeter(config)
-        self.model, self._round = ModelState(checkpoint.get_initial_weights(config), {}), 0
+        self.model, self.round = ModelState(checkpoint.get_initial_weights(config), {}), 0
         self.trainer.add_samples(create_sweeps(200, seed=0))
 
     def run_rounds(self, round_count, create_batch=lambda seed: create_sweeps(16, seed)):
         for _ in range(round_count):
-            self._round += 1
-            self.trainer.add_samples(create_batch(self._round))
+            self.round += 1
+            self.trainer.add_samples(create_batch(self.round))
             served = self.model if self.model.private else None
             plan = TrainingPlan(is_frozen=True)
             self.model = self.trainer.train_round(self.model.encoders, self.model.private, None, plan).model
-            result = self.meter.measure_round(self._round, self.trainer, served, LiveScores(), is_busy=False)
+            result = self.meter.measure_round(self.round, self.trainer, served, LiveScores(), is_busy=False)
         return result
 
 
@@ -82,6 +83,17 @@ def test_worse_served_model_has_negative_gains_until_its_labels_are_withdrawn():
     result = node.run_rounds(1, lambda seed: replacement)
     assert not result.comparison.gain
     assert result.baseline_state.value in ("waiting", "training")
+
+
+def test_fit_of_several_rounds_is_paired_with_the_baseline_of_its_first_round(monkeypatch):
+    node, pairs = MeteredTrainer(), []
+    monkeypatch.setattr(baseline.Baseline, "train_round", lambda *_: ModelState({}, {"round": node.round}))
+    monkeypatch.setattr(Trainer, "has_pending_fit", property(lambda _: node.round in (3, 4)))
+    monkeypatch.setattr(
+        ComparisonWindow, "set_models", lambda _, served, model: pairs.append((node.round, model.private["round"]))
+    )
+    node.run_rounds(7)
+    assert pairs == [(3, 2), (6, 3), (7, 6)]
 
 
 def test_partial_sweeps_are_not_compared():

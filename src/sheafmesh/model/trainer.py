@@ -133,6 +133,11 @@ class Trainer:
         self._loaded_samples, self._surplus = other._loaded_samples, {}
 
     @property
+    def has_pending_fit(self) -> bool:
+        """Whether the latest round has kept earlier heads, and the next continues a fit on the rows of its start."""
+        return self._pending_fit is not None
+
+    @property
     def has_sufficient_embeddings(self) -> bool:
         """Whether no time limit has cut the embedding passes of the latest fit short."""
         return self._embeddings.is_sufficient and self._stepped.is_sufficient

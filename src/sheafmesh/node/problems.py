@@ -51,7 +51,8 @@ def find_own_problems(status: Status) -> Iterator[tuple[str, str]]:
         yield "scoring badly", f"its live score dropped by {drop:.0f} points"
     if status.get("has_input_shift"):
         yield "shifted", "its newest readings are unlike those that it has learned"
-    if (gain := status.get("mesh_gain")) and gain["points"] < -gain["margin"]:
+    is_baseline_frozen = status.get("results", {}).get("baseline") == "pretrained"  # Alone, it would fine-tune too.
+    if (gain := status.get("mesh_gain")) and gain["points"] < -gain["margin"] and not is_baseline_frozen:
         yield "better alone", f"by {-gain['points']:.0f} points"
 
 

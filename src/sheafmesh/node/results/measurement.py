@@ -40,6 +40,7 @@ class ResultMeter:
         self._replays = {name: BeamSetReplay() for name, task in self._tasks.items() if isinstance(task, BeamTask)}
         self._baseline, self._window = Baseline(config, get_job_time), ComparisonWindow(config)
         self._unpaired_model: ModelState | None = None
+        self._is_fit_pending = False
         self._rows: TrainingRows | None = None
         self._comparison, self._comparison_round = Comparison(), 0
         self._sensor_faults: Mapping[str, SensorFault] = {}
@@ -52,7 +53,7 @@ class ResultMeter:
         self._rows, new_row_count = rows, 0
         if previous and rows.withdrawn_row_count != previous.withdrawn_row_count:
             self._window, self._comparison, self._unpaired_model = ComparisonWindow(self._config), Comparison(), None
-        if self._unpaired_model and served_model:
+        if self._unpaired_model and served_model and not self._is_fit_pending:
             self._window.set_models(served_model, self._unpaired_model)
         if rows is not previous:
             self._sensor_faults = find_sensor_faults(self._config, trainer.buffer)
@@ -60,7 +61,10 @@ class ResultMeter:
             new_rows = {name: find_new_rows(name, previous, rows) for name in self._tasks}
             new_row_count = max(map(len, new_rows.values()))
             self._window.add_rows(round_number, rows, new_rows, self._choose_row_count(trainer))
-        self._unpaired_model = self._baseline.train_round(trainer, is_busy) if served_model else None
+        baseline = self._baseline.train_round(trainer, is_busy) if served_model else None
+        if not self._is_fit_pending:  # A fit that takes several rounds has the rows of its first.
+            self._unpaired_model = baseline
+        self._is_fit_pending = trainer.has_pending_fit
         interval_rounds = COMPARISON_INTERVAL_ROUNDS if self._comparison.gain else MIN_GROUP_COUNT
         if abs(round_number - self._comparison_round) >= interval_rounds and self._window.has_rows:
             self._comparison, self._comparison_round = self._window.compare_models(round_number), round_number

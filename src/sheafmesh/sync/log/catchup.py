@@ -10,7 +10,7 @@ from math import inf
 from typing import NamedTuple
 
 from sheafmesh.mesh.blobs import Blob
-from sheafmesh.sync.log.activation import is_within_delay
+from sheafmesh.sync.log.activation import get_activation_round, is_within_delay
 from sheafmesh.sync.log.chain import Chain, Replay
 from sheafmesh.sync.log.channel import estimate_message_bytes
 from sheafmesh.sync.log.entry import GENESIS, Entry, Kind, ObjectKey, get_hash_key
@@ -70,9 +70,7 @@ class CatchUp:
         """Move the chain toward `head` over the cached objects, and return the objects to fetch."""
         plan = _Plan(0, [], []) if head == self.chain.tip else self._choose_plan(head)
         chain = self._build_chain(plan)
-        if chain is not None and (
-            chain.tip == head or self._store.order.is_preferred(chain.tip.summary, self.chain.tip.summary)
-        ):
+        if chain is not None and (chain.tip == head or self._is_improvement(chain, time)):
             self.chain, self._is_rejected = chain, False
         if self.chain.tip == head:
             self.behind_since = inf
@@ -101,6 +99,18 @@ class CatchUp:
             self._store.add_snapshot(get_snapshot_key(base), replay.chain.snapshot)
         if self.chain.offsets.get(served_chain.base.hash):
             self.chain = self.chain.replace_base(served_chain.base, served_chain.snapshot)
+
+    def _is_improvement(self, chain: Chain, time: float) -> bool:
+        """Return whether to follow `chain`, which does not reach the head yet.
+
+        It need not outrank a fork of which no entry is active. Its own entries would otherwise be served too late.
+        """
+        if self._store.order.is_preferred(chain.tip.summary, self.chain.tip.summary):
+            return True
+        if chain.tip.hash in self.chain.offsets or chain.base != self.chain.base:
+            return False
+        fork_entries = (entry for entry in self.chain.entries if entry.hash not in chain.offsets)
+        return all(get_activation_round(entry) > time for entry in fork_entries)
 
     def _must_replay(self, head: Entry) -> bool:
         """Return whether a snapshot would replace entries that this holder can still serve in time."""

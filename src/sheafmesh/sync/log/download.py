@@ -180,12 +180,20 @@ class Downloader:
             self._due_peers.setdefault(receiver_id, False)
         self._was_snapshot_needed = needs_snapshot
         for peer_id in dict.fromkeys([*masks, *self._requested_keys, *self._due_peers]):
-            if peer_id in self._due_peers or masks[peer_id].keys() != self._requested_keys.get(peer_id, set()):
+            if peer_id in self._due_peers or self._is_request_outdated(peer_id, masks[peer_id]):
                 self._send_request(peer_id, masks[peer_id], time)
             if not masks[peer_id]:
                 self._requested_keys.pop(peer_id, None)
         self.timer = min(self.timer, inf if source is None else self._backlog_time)
         return self.timer
+
+    def _is_request_outdated(self, peer_id: str, masks: dict[ObjectKey, int]) -> bool:
+        """A backlog that has only shrunk waits for the next poll. Children change their sources several times a round."""
+        requested_keys = self._requested_keys.get(peer_id, set())
+        is_head_source = self._head_request is not None and self._head_request[0] == peer_id
+        if peer_id == self._backlog_source and masks and not is_head_source:
+            return not masks.keys() <= requested_keys
+        return masks.keys() != requested_keys
 
     def _collect_demand(self, time: float) -> tuple[dict[ObjectKey, int], set[ObjectKey]]:
         """Return the chunks that this node or a child needs and that are not here, and the children's standing keys."""

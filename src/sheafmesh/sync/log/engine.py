@@ -231,7 +231,8 @@ class LogEngine:
         is_congested = self._uploader.update_congestion(time) > 0
         # If most holders are beyond its neighbours, a busy node's delays add to those of other relays.
         holder_count = max(relay.state.position.head.fields.mean_holder_count for relay in self._relays)
-        is_congested |= holder_count > 2 * (1 + len(self._channel.port.get_live_peers())) and self._channel.is_busy()
+        is_on_long_paths = holder_count > 2 * (1 + len(self._channel.port.get_live_peers()))
+        is_congested |= self._channel.is_busy() and (is_on_long_paths or self._uploader.has_backlog(time))
         self._channel.port.set_projection_fraction(1 / CATCH_UP.congested_interval if is_congested else 1.0)
         for sensor, holder in self._holders.items():
             if self._retired_logs.pop(sensor, None):

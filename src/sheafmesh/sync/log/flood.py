@@ -216,7 +216,11 @@ class Flood:
         # Chunks that wait for the budget are the answer. Answers that took it from them would cause more polls.
         is_idle = self._channel.has_spare_bytes(0, time)
         is_blocked = bool(upload.pending) and upload.credit_bytes <= 0
-        if request.needs_answer and position.is_flooded and (is_blocked or (is_idle and upload.find_chunk() is None)):
+        if (
+            request.needs_answer
+            and position.is_flooded
+            and (is_blocked or (is_idle and upload.find_chunk(time) is None))
+        ):
             self._channel.send_message(peer_id, self.create_announcement(peer_id), time)
         head_key = next((other for other in (key, (Kind.HEADER, *key[1:])) if other in upload.pending), None)
         if head_key is None and was_pending:

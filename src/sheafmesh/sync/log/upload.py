@@ -2,8 +2,9 @@
 
 A request replaces the neighbour's previous one and stays open, so a chunk is sent as soon as it is here. It carries
 credit for a few chunks, which bounds what a link that has failed can waste. Chunks of an admitted head go first, and so
-do those of a head that is still arriving, if its request needs no admission. All others are *backlog*, of which each
-chunk is sent once before any is sent twice, since neighbours pass it on.
+do those of a head that is still arriving, if its request needs no admission. All others are *backlog*, which leaves in
+the order of its activations. Among chunks that are due together, each is sent once before any is sent twice, since
+neighbours pass it on.
 """
 
 from collections import Counter, deque
@@ -15,6 +16,7 @@ from typing import NamedTuple
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.wire import MAX_DATAGRAM_BYTES
 from sheafmesh.sync.bound import BRANCH_HELLO_BYTES, SPARE_BUDGET_SHARE
+from sheafmesh.sync.log.activation import get_activation_round
 from sheafmesh.sync.log.blob import Blob, get_first_index
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry, Kind, ObjectKey
@@ -34,6 +36,14 @@ class Backlog(NamedTuple):
     peer_id: str
     request_time: float
     byte_count: int
+
+
+class ChunkRank(NamedTuple):
+    """Chunks leave in the order of their ranks. `due_time` is when a chunk's entry becomes active, or the present."""
+
+    is_backlog: bool = False
+    due_time: float = -inf
+    is_copy: bool = False
 
 
 @dataclass(slots=True)
@@ -82,9 +92,9 @@ class Upload:
         """Return whether the request is recent. One that is not yet answered lasts through an outage of its link."""
         return time < self.request_time + (FLOOD.standing_entry_count if self.pending else 1)
 
-    def get_waiting_time(self, chunk_class: int) -> float:
+    def get_waiting_time(self, rank: ChunkRank) -> float:
         """Return since when a chunk waits. Heads leave in the order of their requests, and backlog in turns."""
-        return self.backlog_time if chunk_class else self.request_time
+        return self.backlog_time if rank.is_backlog else self.request_time
 
     def count_backlog_bytes(self) -> int:
         """Return the size of the requested backlog that is here, or of the snapshot for which the neighbour waits."""
@@ -92,8 +102,8 @@ class Upload:
         byte_count = sum(blob.count_bytes(mask) for blob, mask in blobs if blob)
         return max(byte_count, self.request.needs_snapshot * self.store.snapshot_bytes)
 
-    def find_chunk(self) -> tuple[int, ObjectKey, Blob, int] | None:
-        """Return the next chunk's class (0 admitted, 1 first copy, 2 further copy), key, object and index."""
+    def find_chunk(self, time: float) -> tuple[ChunkRank, ObjectKey, Blob, int] | None:
+        """Return the next chunk's rank, key, object and index."""
         best = None
         for key, mask in list(self.pending.items()):
             if (blob := self.store.get_blob(key)) is None:
@@ -101,10 +111,12 @@ class Upload:
             if mask := mask & blob.mask:
                 is_streamed = self.request.is_essential and not blob.is_complete and key in self.standing_keys
                 if key == self.admitted_key or key[0] is Kind.HEADER or is_streamed:
-                    return 0, key, blob, get_first_index(mask)
-                unsent_mask = mask & ~blob.sent_mask
-                choice = (1 if unsent_mask else 2, key, blob, get_first_index(unsent_mask or mask))
-                best = choice if best is None or choice[0] < best[0] else best
+                    return ChunkRank(), key, blob, get_first_index(mask)
+                unsent_mask, entry = mask & ~blob.sent_mask, self.store.find_entry(key)
+                due_time = max(time, get_activation_round(entry)) if entry else time
+                rank = ChunkRank(is_backlog=True, due_time=due_time, is_copy=not unsent_mask)
+                if best is None or rank < best[0]:
+                    best = rank, key, blob, get_first_index(unsent_mask or mask)
             elif blob.is_complete:
                 del self.pending[key]
         return best
@@ -146,6 +158,10 @@ class Uploader:
         if time <= self._block_overload_time + FLOOD.overload_phase:
             peer_ids.update(item.peer_id for item in self.list_snapshot_backlogs() if item.byte_count)
         return len(peer_ids)
+
+    def has_backlog(self, time: float) -> bool:
+        """Return whether the neighbours wait for more backlog than the budget's reserve holds."""
+        return self._count_backlog_bytes(time).total() > self._channel.reserved_bytes
 
     def update_congestion(self, time: float) -> int:
         """Return how many neighbours wait for backlog if the node is *congested*, and otherwise 0.
@@ -265,17 +281,18 @@ class Uploader:
                 (chunk[0], upload.get_waiting_time(chunk[0]), peer_id, upload, chunk)
                 for uploads in self.uploads.values()
                 for peer_id, upload in uploads.items()
-                if upload.pending and upload.credit_bytes > 0 and (chunk := upload.find_chunk())
+                if upload.pending and upload.credit_bytes > 0 and (chunk := upload.find_chunk(time))
             ]
             if not choices:
                 self.timer = inf
                 return
             # A head that waits for the budget must not hold back the backlog, whose reserved share it cannot use.
-            backlog = [choice for choice in choices if choice[0]]
+            backlog = [choice for choice in choices if choice[0].is_backlog]
             eligible = backlog if backlog and self._has_only_backlog_budget(time) else choices
-            _, _, peer_id, upload, (chunk_class, key, blob, index) = min(eligible, key=lambda choice: choice[:2])
-            priority = Priority.BULK if chunk_class else Priority.CONTROL if key[0] is Kind.HEADER else Priority.ENTRY
-            data, copy_time = blob.chunks[index], self._copy_time if chunk_class > 1 else -inf
+            _, _, peer_id, upload, (rank, key, blob, index) = min(eligible, key=lambda choice: choice[:2])
+            head_priority = Priority.CONTROL if key[0] is Kind.HEADER else Priority.ENTRY
+            priority = Priority.BULK if rank.is_backlog else head_priority
+            data, copy_time = blob.chunks[index], self._copy_time if rank.is_copy else -inf
             send_time = max(self._channel.port.get_send_time(priority, len(data)), copy_time)
             self.timer = min(send_time, time + FLOOD.budget_poll_rounds)
             # The window releases the last round's bytes late, so a wait early in a round is no overload.
@@ -293,7 +310,7 @@ class Uploader:
                 upload.pending[key] &= ~(1 << index)
                 upload.credit_bytes -= len(data)
                 upload.in_flight.append((time, key, index))
-                blob.sent_mask |= 1 << index
-                if chunk_class:
+                if rank.is_backlog:
+                    blob.sent_mask |= 1 << index
                     upload.backlog_time = time
                     self.record_backlog(len(data), time)

@@ -43,7 +43,7 @@ class OutboxPort:
 def create_upload(is_head):
     """Return an open request for an object that the budget of the whole test cannot carry."""
     blob = Blob.split_data(bytes(2 * ROUND_COUNT * BUDGET_BYTES))
-    store = SimpleNamespace(get_blob=lambda key: blob, snapshot_bytes=0)
+    store = SimpleNamespace(get_blob=lambda key: blob, find_entry=lambda key: None, snapshot_bytes=0)
     admitted_key = OBJECT_KEY if is_head else None
     return Upload(store, Request(1, ()), pending={OBJECT_KEY: -1}, credit_bytes=1e9, admitted_key=admitted_key)
 

@@ -9,7 +9,7 @@ from sheafmesh.sync.log.messages import CHUNK_BYTES, Chunk
 
 @dataclass(slots=True)
 class Blob:
-    """`mask` has the chunks that are here, and `sent_mask` those that this node has sent to a neighbour as backlog."""
+    """`mask` has the chunks that are here, and `sent_mask` those that this node has sent to some neighbour."""
 
     checksum: int
     chunk_count: int

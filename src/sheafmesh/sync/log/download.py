@@ -188,7 +188,7 @@ class Downloader:
         return self.timer
 
     def _is_request_outdated(self, peer_id: str, masks: dict[ObjectKey, int]) -> bool:
-        """A backlog that has only shrunk waits for the next poll. Children change their sources several times a round."""
+        """A backlog that has only shrunk waits for the next poll, since children often change their sources."""
         requested_keys = self._requested_keys.get(peer_id, set())
         is_head_source = self._head_request is not None and self._head_request[0] == peer_id
         if peer_id == self._backlog_source and masks and not is_head_source:

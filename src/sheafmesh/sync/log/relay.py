@@ -201,7 +201,7 @@ class Relay:
         self.inspector.finish_trace(time)
         statistics = SubtreeStatistics(
             needs_snapshot=self.downloader.is_snapshot_needed(time),
-            overloaded_count=self._uploader.count_overloaded_peers(time),
+            overloaded_count=self._uploader.count_delayed_peers(time),
             max_factor_bytes=self._uploader.compute_max_factor_bytes(self._greatest_factor_bytes, time),
             waiting_count=self._uploader.update_congestion(time),
             flapping_count=int(self.state.is_holder and self._outages.is_flapping(time)),

@@ -159,6 +159,14 @@ class Uploader:
             peer_ids.update(item.peer_id for item in self.list_snapshot_backlogs() if item.byte_count)
         return len(peer_ids)
 
+    def count_delayed_peers(self, time: float) -> int:
+        """Return for how many overloaded neighbours the entries should shrink.
+
+        In a district's catch-up each node waits at several relays, so the sum would be a multiple of that district.
+        """
+        peer_count = self.count_overloaded_peers(time)
+        return peer_count if peer_count and (self._are_many_holders(peer_count) or not self.has_backlog(time)) else 0
+
     def has_backlog(self, time: float) -> bool:
         """Return whether the neighbours wait for more backlog than the budget's reserve holds."""
         return self._count_backlog_bytes(time).total() > self._channel.reserved_bytes
@@ -310,7 +318,7 @@ class Uploader:
                 upload.pending[key] &= ~(1 << index)
                 upload.credit_bytes -= len(data)
                 upload.in_flight.append((time, key, index))
+                blob.sent_mask |= 1 << index
                 if rank.is_backlog:
-                    blob.sent_mask |= 1 << index
                     upload.backlog_time = time
                     self.record_backlog(len(data), time)

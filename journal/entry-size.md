@@ -21,9 +21,12 @@ All figures are of the production engine without training, on one seed each unle
 **Wrong guess: that the mean node's spare budget could carry larger entries.** The trunk's relays carry all four logs. At 4,900 bytes and 600 nodes, the busiest tenth sends 106 kB: 50 of entries, 43 of sums and 13 of everything else.
 And a sum is stored and forwarded at each hop, so its time grows with its size. Larger entries in a city need sums that are forwarded in slices, and a trunk that differs between the logs.
 
-So the rule uses what made the limit right: the holders' mean path delay, which surveys already report. Above 0.27 round, at which the slot is about a round, the size shrinks in proportion.
+So the rule uses what made the limit right: the holders' mean path delay, which surveys already report. Above 0.15 round, the size shrinks in proportion.
 The slot itself would have been the wrong signal, since a slow job lengthens it too. The floor is 2,450 bytes, or half of a smaller greatest size: below two datagrams, a hop takes mostly its latency.
 In a model of one sensor at 5M with folded layers, 20 steps of 2,450 bytes scored 85.6 points, 15 of 4,900 scored 85.2, and 10 of 9,800 scored 84.6. The table's last row still had a threshold of 0.2 and a floor of 4,900.
+
+The first full-size run on real processes had a threshold of 0.27. Its first two steps had 7,200 to 8,200 bytes, and the thin survey after a handover let the size jump to 4,900, which halved the cohort for five rounds.
+So the threshold is 0.15, and half of that in a new log. That was not run at full size.
 
 With 0.1M parameters and 500 nodes, the paths are short enough, and late sums decide. In rounds 7 to 14 factors had 850 to 1,190 bytes, from 802. The steps had as many contributors, and 90% had an entry after 1.5 s, from 1.1.
 

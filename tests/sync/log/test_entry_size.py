@@ -45,7 +45,7 @@ def choose_size_for_paths(holder_count, path_delay):
 
 @pytest.mark.parametrize("holder_count", [3, 100, 12_000])
 def test_size_follows_the_delay_of_the_paths_and_not_the_number_of_holders(holder_count):
-    sizes = [choose_size_for_paths(holder_count, path_delay) for path_delay in (50, 400, 1000, 2000)]
+    sizes = [choose_size_for_paths(holder_count, path_delay) for path_delay in (50, 250, 1000, 2000)]
     assert sizes[0] > 8000 > sizes[1] > sizes[2] == sizes[3] == 2450
 
 

@@ -65,7 +65,8 @@ def _compute_path_limit_bytes(parent: EntryFields, return_times: ReturnTimes) ->
     if not (return_times.delay_sum and return_times.total_value):
         return inf
     mean_delay_rounds = return_times.delay_sum / return_times.total_value / FRACTION_UNITS
-    return parent.next_factor_bytes * ENTRIES.max_path_delay_rounds / mean_delay_rounds
+    max_delay_rounds = ENTRIES.max_path_delay_rounds * (ENTRIES.new_log_delay_fraction if parent.origin else 1.0)
+    return parent.next_factor_bytes * max_delay_rounds / mean_delay_rounds
 
 
 def _grow_factor_bytes(parent: EntryFields, progress: Progress, is_overloaded: bool, max_bytes: float) -> float:

@@ -248,8 +248,10 @@ class EntryParameters:
     initial_factor_fraction: float = 0.75
     increase_fraction: float = 0.06
     reduced_factor_fraction: float = 0.5  # The least for late sums.
-    # At this mean path delay of the holders, the slot is about a round.
-    max_path_delay_rounds: float = 0.27
+    # Above this mean path delay of the holders, the farthest miss a slot of one round. A new log allows that fraction
+    # of it, since its surveys have reached only the near holders.
+    max_path_delay_rounds: float = 0.15
+    new_log_delay_fraction: float = 0.5
     # Below this size a hop takes mostly its latency, so a step loses more than its speed gains.
     latency_bound_factor_bytes: int = 2450
     # A holder with more outages than this is behind flapping links. Each one's weight halves in that many rounds.

@@ -1,7 +1,5 @@
 """A small node recovers once its neighbour has replaced wrong labels."""
 
-import pytest
-
 from sheafmesh.storage.types import SampleSelection
 from tests.sync.log.radar_fleet import create_samples, create_star, measure_accuracy, store_site_samples
 
@@ -20,9 +18,5 @@ def score_small_node(has_wrong_labels):
     return measure_accuracy(small_host)
 
 
-# The loss is within 2 points of the limit, so other kernels may pass.
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bug-small-node-stays-below-after-neighbours-mistake.md"
-)
 def test_small_node_scores_as_well_as_without_its_neighbours_mistake():
     assert score_small_node(has_wrong_labels=True) >= score_small_node(has_wrong_labels=False) - 2

@@ -99,6 +99,8 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     # The holders' mean by weight (`freshness.py`).
     scaled_freshness: Annotated[int, msgspec.Meta(ge=0, le=FRESHNESS_UNITS)] = 0
     group_count: _Count = 0  # Of the next step's folding (`model/folding.py`), or 0 for none.
+    # The initial weights to which `erased_percentage` refers have their matrices scaled to this.
+    initial_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] = 100
 
     @property
     def evidence(self) -> float:

@@ -16,7 +16,7 @@ from sheafmesh.sync.log.handover import choose_successor
 from sheafmesh.sync.log.ledger import LOG_NONCE_COUNT, Credit, Ledger
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES
-from sheafmesh.sync.log.retraining import advance_branch
+from sheafmesh.sync.log.retraining import advance_branch, choose_initial_percentage
 from sheafmesh.sync.log.return_times import ReturnTimes
 from sheafmesh.sync.log.schedule import choose_timing
 from sheafmesh.sync.log.store import ObjectStore
@@ -87,6 +87,8 @@ class EntryBuilder:
             parent, statistics.labels, weight, deletions, floor(time), self.is_outage, step_rounds
         )
         is_retraining = progress.retraining_round != parent.progress.retraining_round
+        if is_retraining:
+            progress = replace(progress, initial_percentage=choose_initial_percentage(self._store.codec.layout))
         checks = advance_checks(head, statistics.tally, progress.step_count, is_retraining)
         if total is not None and checks.trace_end_index:
             checks = replace(checks, total_norm=ceil(np.linalg.norm(total.values)))

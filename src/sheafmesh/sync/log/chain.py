@@ -162,7 +162,7 @@ def replay_chain(
         if restored is not None:
             replica = decode_snapshot(restored.snapshot, codec.layout)
         if is_unlearning := _starts_unlearning(entry, parent):
-            replica, points = erase_weights(replica, initial_weights, entry.fields.progress.erased_percentage), ()
+            replica, points = erase_weights(replica, initial_weights, codec.layout, entry.fields.progress), ()
         if restored is not None and not is_unlearning:
             chain = chain.replace_base(entry, restored.snapshot)
         elif entry.is_snapshot:

@@ -5,6 +5,7 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
+from sheafmesh.model.state import EncoderLayout, split_matrices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.log.deletions import Deletion, DeletionSet
 from sheafmesh.sync.log.entry import EntryFields
@@ -12,6 +13,10 @@ from sheafmesh.sync.log.labels import DeletedLabels, LabelSummary
 from sheafmesh.sync.log.ledger import Ledger
 from sheafmesh.sync.outer import Replica
 from sheafmesh.sync.progress import PARAMETERS, Progress
+
+# The product of the scales of all matrices after a full erasure, which is spread over at least that many.
+_ERASED_SIGNAL_FRACTION = 0.001
+_MIN_MATRIX_COUNT = 3
 
 
 def advance_branch(
@@ -54,14 +59,27 @@ def advance_branch(
     return progress, ledger.pool_small_credits(entry_round)
 
 
-def erase_weights(replica: Replica, initial_weights: FloatArray, percentage: int) -> Replica:
-    """Return `replica` with `percentage` less of its difference from `initial_weights`. It is the same on every CPU."""
-    if not percentage:
+def choose_initial_percentage(layout: EncoderLayout) -> int:
+    """Return how much of its random initial matrices an erasure restores.
+
+    The weight decay removes them in a log's first steps, and a retraining learns better without them. A deeper encoder
+    keeps more of each, so that its inputs still reach its outputs (journal/erasure-target.md).
+    """
+    matrix_count = sum(min(shape) > 1 for shape in layout)
+    return round(100 * _ERASED_SIGNAL_FRACTION ** (1 / max(_MIN_MATRIX_COUNT, matrix_count)))
+
+
+def erase_weights(replica: Replica, initial_weights: FloatArray, layout: EncoderLayout, progress: Progress) -> Replica:
+    """Return `replica`, moved toward the scaled `initial_weights` as `progress` says. It is the same on every CPU."""
+    if not progress.erased_percentage:
         return replica
-    kept_fraction = np.float32((100 - percentage) / 100)
+    kept_fraction, target = np.float32((100 - progress.erased_percentage) / 100), initial_weights.copy()
+    for matrix in split_matrices(target, layout):
+        if min(matrix.shape) > 1:
+            matrix *= np.float32(progress.initial_percentage / 100)
 
     def erase_vector(weights: FloatArray) -> FloatArray:
-        return initial_weights + (weights - initial_weights) * kept_fraction
+        return target + (weights - target) * kept_fraction
 
     anchor = None if replica.anchor is None else erase_vector(replica.anchor)
     momentum = replica.momentum * kept_fraction

@@ -1,10 +1,10 @@
 # A small node stays lower after its neighbour has replaced wrong labels
 
-- State: open; a regression since 0.5.1
+- State: fixed
 - Rank: 3
 - Promises: P109
 - Found by: the test suite
-- Tests: `tests/node/test_neighbour_correction.py`, which is expected to fail. Its limit is unchanged
+- Tests: `tests/node/test_neighbour_correction.py`
 
 ## How it showed
 
@@ -13,6 +13,8 @@ It scored 51.5, and just passed, before d82e0009 lowered the weight of the [enco
 
 ## Cause
 
-It is not known. The node's earlier model is not the cause: it scores 49.1 to 50.1 in the rounds without one. Its privacy budget may be spent on the log with the wrong labels.
+The deletion restored the random initial weights, which the log without the mistake had long removed.
 
-Its snapshots are early all the same, since their age counts the rounds in which the served entry waits for [its delay](scheduled-activation.md) to grow. Counting only rounds with an activation gave 50.0, and was not kept.
+## Fix
+
+A deletion [erases toward smaller ones](erasure-target.md). The node now scores 54.3.

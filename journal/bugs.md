@@ -5,10 +5,10 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 
 | state | rank 1 | rank 2 | rank 3 |
 | --- | --- | --- | --- |
-| open | 3 | 28 | 17 |
+| open | 3 | 28 | 16 |
 | given up | 0 | 1 | 2 |
 | closed as a limit | 0 | 3 | 6 |
-| fixed | 154 | 317 | 249 |
+| fixed | 154 | 317 | 250 |
 
 | rank | bug | state |
 | --- | --- | --- |
@@ -61,7 +61,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A restored node exits on a full disk if samples were deleted after its backup](bug-restored-node-exits-on-full-disk.md) | fixed, except for the case under Limit; the rest is open |
 | 3 | [Holders behind a busy relay miss activations after a short outage](bug-busy-relay-misses-activations.md) | open |
 | 3 | [Entries no longer shrink behind failing links](bug-entries-too-large-for-failing-links.md) | fixed |
-| 3 | [A small node stays lower after its neighbour has replaced wrong labels](bug-small-node-stays-below-after-neighbours-mistake.md) | open |
+| 3 | [A small node stays lower after its neighbour has replaced wrong labels](bug-small-node-stays-below-after-neighbours-mistake.md) | fixed |
 | 3 | [A saved model keeps a deleted position as its normalisation offset](bug-saved-model-keeps-position.md) | open |
 | 3 | [A small node's score dips while a fleet of 0.1.0 is upgraded](bug-score-dips-in-upgrade-from-first-release.md) | open only while a node still runs 0.1.0; the part after its own upgrade is within the limit of 2 points |
 | 3 | [An export of a discrete sensor is refused as a copy](bug-discrete-export-is-refused.md) | fixed |

@@ -66,7 +66,7 @@ def choose_initial_percentage(layout: EncoderLayout) -> int:
     keeps more of each, so that its inputs still reach its outputs (journal/erasure-target.md).
     """
     matrix_count = sum(min(shape) > 1 for shape in layout)
-    return round(100 * _ERASED_SIGNAL_FRACTION ** (1 / max(_MIN_MATRIX_COUNT, matrix_count)))
+    return round(100 * math.pow(_ERASED_SIGNAL_FRACTION, 1 / max(_MIN_MATRIX_COUNT, matrix_count)))
 
 
 def erase_weights(replica: Replica, initial_weights: FloatArray, layout: EncoderLayout, progress: Progress) -> Replica:

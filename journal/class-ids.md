@@ -25,12 +25,12 @@ which that release had read from the corrections file's header. A node now keeps
 
 ## Checks
 
-- `tests/control/test_class_ids.py` runs a plain model beside the real commands, manifests and store: 42 cases of earlier bugs, and random steps. The seven cases that were expected to fail pass, with their renamings declared.
+- `tests/control/test_class_ids.py` runs a plain model beside the real commands, manifests and store: 42 cases of earlier bugs, and random steps, of which 8 seeds run in CI and 60 others passed once. The seven cases that were expected to fail pass, with their renamings declared.
 - `tests/compatibility/test_class_stores.py` opens 13 nodes whose classes release 0.5.1 has changed, and compares the trained classes with that release's: as stored, after a restore, and after a wipe.
 - Three planted bugs fail 28, 16 and 26 of the model's then 48 tests: ignoring `class_ids`, omitting the refusal, and reading an unlisted id as the first class.
 - The same comparison with 0.5.1 ran on random sequences of changes (`create_class_stores.py ARCHIVE 500`), with five outcomes each. Seeds 0 to 199 showed one gap, labels of a size that had no list, which is fixed.
   On seeds 200 to 499, 1,492 of 1,500 outcomes were equal. In the other 8, release 0.5.1 disagreed with its own store after the restore or the wipe, and this release agrees with that store.
-- `benchmarks.fleet_upgrade.areas` upgraded four real nodes of 0.5.1 in two areas, with a renaming before and one during the upgrade, and then restored a backup from before both. With seed 1, all samples and labels stayed, and no node lost over 0.3 points.
+- `benchmarks.fleet_upgrade.areas` upgraded four real nodes of 0.5.1 in two areas, with a renaming before and one during the upgrade, and then restored a backup from before both. With seeds 1 and 2, all samples and labels stayed, and no node lost over 0.5 points.
 
 ## Cost
 
@@ -45,7 +45,7 @@ which that release had read from the corrections file's header. A node now keeps
 | 20,000 rows of 200 probabilities | 0.5.1 | 22.0 | 7.0 to 7.9 | 6.9 to 7.8 | 4.8 to 5.4 | 4.5 to 5.1 | 4.9 to 5.0 | 7.1 to 7.6 | 10.5 to 11.1 |
 |  | now | 60.3 | 6.4 to 6.5 | 7.6 to 8.3 | 6.6 to 6.9 | 8.1 to 8.9 | 7.5 to 9.2 | 7.4 to 8.8 | 11.3 to 12.6 |
 
-Labels with many probabilities above 0 are the loss: they take 2.7 times the space, which counts against `storage.sample_limit_bytes`, and their export is 1.6 to 1.8 times slower.
+Labels with many probabilities above 0 are the loss: they take 2.7 times the space, which counts against `storage.sample_limit_bytes`, and their export is 1.6 to 1.9 times slower.
 Caching each set of ids' order cut that export from about 10 s. Compressing a label's ids would recover part of the space, and was not built.
 
 ## Reproductions

@@ -16,11 +16,11 @@ import numpy as np
 
 from sheafmesh.config import InputError, load_node_config
 from sheafmesh.config.overlay import get_overlay_path
+from sheafmesh.config.paths import get_external_path
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.migrations.database import open_store_reader
 from sheafmesh.runtime.backup import write_backup
 from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
-from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.samples.batches import decode_samples, validate_samples
 from sheafmesh.runtime.samples.export import write_export

@@ -10,9 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import InputError
+from sheafmesh.config.paths import get_external_path
 from sheafmesh.runtime import backup
 from sheafmesh.runtime.backup import write_backup
-from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.evaluation import load_durable_model
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.storage import reader as reader_module

@@ -10,11 +10,11 @@ import numpy as np
 import pytest
 
 from sheafmesh.config import Settings, StorageSettings
+from sheafmesh.config.paths import get_external_path
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.changes import load_changed_samples
 from sheafmesh.runtime.backup import write_backup
 from sheafmesh.runtime.daemon import driver as driver_module
-from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.reader import ALL_SAMPLES, open_reader

@@ -16,8 +16,8 @@ from typer.testing import CliRunner
 from sheafmesh.cli import app
 from sheafmesh.cli import ingest as ingest_command
 from sheafmesh.cli import samples as samples_commands
+from sheafmesh.config.paths import get_external_path
 from sheafmesh.runtime.backup import write_backup
-from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage import correction_file, disk, schema

@@ -15,6 +15,7 @@ import msgspec
 from sheafmesh.config import InputError, NodeConfig, convert_table, read_toml
 from sheafmesh.config.classes import list_class_ids
 from sheafmesh.config.overlay import get_overlay_path
+from sheafmesh.config.paths import get_external_path, get_identity_path
 from sheafmesh.storage import schema
 from sheafmesh.storage.correction_file import CORRECTIONS_EXTENSION
 from sheafmesh.storage.errors import StorageError
@@ -75,19 +76,19 @@ def keep_earlier_classes(config: NodeConfig, has_earlier_labels: bool) -> None:
 
     If the disk refuses, the next start tries again.
     """
-    path = _get_external_path(config, KEPT_EXTENSION)
+    path = get_external_path(config, KEPT_EXTENSION)
     with suppress(OSError, InputError, ValueError):
         if path.exists():
             return
         classes = read_earlier_classes(config)
         if has_earlier_labels or classes.histories or classes.latest.class_lists:
             replace_file(path, msgspec.json.encode(classes))
-            copy_owner(_get_identity_path(config), path)
+            copy_owner(get_identity_path(config), path)
             sync_path(path.parent)
 
 
 def _read_kept_classes(config: NodeConfig) -> EarlierClasses | None:
-    path = _get_external_path(config, KEPT_EXTENSION)
+    path = get_external_path(config, KEPT_EXTENSION)
     try:
         kept = msgspec.json.decode(path.read_bytes(), type=EarlierClasses)
     except FileNotFoundError:
@@ -97,17 +98,9 @@ def _read_kept_classes(config: NodeConfig) -> EarlierClasses | None:
     return kept if kept.owner == describe_owner(config) else None
 
 
-def _get_identity_path(config: NodeConfig) -> Path:
-    return Path(config.data_directory).parent / config.identity_file
-
-
-def _get_external_path(config: NodeConfig, extension: str) -> Path:
-    return Path(f"{_get_identity_path(config)}.{extension}")
-
-
 def _read_header_lists(config: NodeConfig) -> StoredLists:
     """A store replaces a corrections file that is missing or damaged, so neither is an error here."""
-    path = _get_external_path(config, CORRECTIONS_EXTENSION).absolute()
+    path = get_external_path(config, CORRECTIONS_EXTENSION).absolute()
     query = "SELECT version, checksum, value FROM header WHERE owner = ?"
     with suppress(sqlite3.Error, StorageError), closing(connect_database(f"{path.as_uri()}?mode=rw")) as connection:
         for row in connection.execute(query, (describe_owner(config),)):
@@ -117,8 +110,8 @@ def _read_header_lists(config: NodeConfig) -> StoredLists:
 
 def _read_histories(config: NodeConfig) -> dict[str, tuple[PublishedList, ...]]:
     """Return each task's longest published history among the node's files."""
-    overlay_path = get_overlay_path(_get_identity_path(config))
-    directories = {overlay_path.parent, _get_identity_path(config).parent, Path(config.data_directory).parent}
+    overlay_path = get_overlay_path(get_identity_path(config))
+    directories = {overlay_path.parent, get_identity_path(config).parent, Path(config.data_directory).parent}
     paths = sorted(directory / HISTORIES_FILENAME for directory in directories)
     tables = {path: read_toml(path) for path in paths if path.exists()}
     if overlay_path.exists():

@@ -9,8 +9,8 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.config.paths import get_identity_path
 from sheafmesh.migrations.database import open_store_reader
-from sheafmesh.runtime.daemon.record_file import get_identity_path
 from sheafmesh.runtime.node_location import check_installed_config, find_running_copy
 from sheafmesh.storage.errors import ConcurrentWriteError
 from sheafmesh.storage.files import PRIVATE_MODE, copy_owner, lock_directory, replace_file, sync_path

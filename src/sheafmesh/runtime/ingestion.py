@@ -14,9 +14,9 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
+from sheafmesh.config.paths import get_external_path
 from sheafmesh.migrations.database import open_store, open_store_reader
 from sheafmesh.runtime.client import NodeClient, NodeRequestError
-from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.node_location import connect_verified, find_remote_node
 from sheafmesh.runtime.samples.batches import summarize_receipt, validate_labels, validate_samples
 from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files

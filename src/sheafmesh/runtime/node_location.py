@@ -11,6 +11,7 @@ from http import HTTPStatus
 from pathlib import Path
 
 from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.config.paths import get_external_path, get_identity_path
 from sheafmesh.migrations.database import open_store_reader
 from sheafmesh.runtime.client import (
     REQUEST_TIMEOUT_SECONDS,
@@ -19,7 +20,6 @@ from sheafmesh.runtime.client import (
     create_client,
     get_api_address,
 )
-from sheafmesh.runtime.daemon.record_file import get_external_path, get_identity_path
 from sheafmesh.runtime.daemon.start_record import (
     find_original_location,
     find_other_data_directory,

@@ -22,6 +22,7 @@ import msgspec
 from sheafmesh.allocator import release_free_memory
 from sheafmesh.config import InputError, NodeConfig, Peer, validate_peers
 from sheafmesh.config.overlay import read_overlay_state
+from sheafmesh.config.paths import get_external_path
 from sheafmesh.config.schema import PROMOTION_WAIT_ROUNDS
 from sheafmesh.data.adapters import get_adapter
 from sheafmesh.data.loading import load_samples_in_steps, load_training_samples
@@ -47,7 +48,7 @@ from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.node_clock import read_host_boot_id, read_node_seconds
 from sheafmesh.runtime.daemon.priority import lower_thread_priority
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
-from sheafmesh.runtime.daemon.record_file import RecordFile, get_external_path
+from sheafmesh.runtime.daemon.record_file import RecordFile
 from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
 from sheafmesh.runtime.daemon.reverts import RevertRequest, add_revert_order, list_restore_points
 from sheafmesh.runtime.daemon.site_changes import SiteChangeKeeper

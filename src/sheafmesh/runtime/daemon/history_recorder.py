@@ -10,12 +10,12 @@ from importlib.metadata import version
 import msgspec
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.config.paths import get_external_path
 from sheafmesh.history.pages import MAX_TIME, MINUTE_SECONDS, Event
 from sheafmesh.history.store import HistoryStore
 from sheafmesh.node.problems import Status, list_node_problems
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
-from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.runtime.monitoring.events import EventDetector
 from sheafmesh.serving.outcomes import POWER_LOSS, Tallies, Tally
 from sheafmesh.tasks import SCORE_METRIC

@@ -8,10 +8,10 @@ from pathlib import Path
 
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.config.overlay import OverlayState, encode_overlay_state, get_overlay_path, read_overlay_state
+from sheafmesh.config.paths import get_identity_path
 from sheafmesh.control.manifest import MAX_CONTENT_BYTES, SignedManifest, verify_document
 from sheafmesh.mesh.blobs import BLOCK_BYTES, Blob, BlobInfo, encode_blocks, store_content
 from sheafmesh.runtime.daemon.blob_directory import BlobDirectory
-from sheafmesh.runtime.daemon.record_file import get_identity_path
 from sheafmesh.runtime.fleet.revisions import get_weights_filename
 from sheafmesh.storage.files import replace_file, sync_path
 

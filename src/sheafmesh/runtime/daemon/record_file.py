@@ -8,25 +8,15 @@ import os
 import struct
 import zlib
 from contextlib import suppress
-from pathlib import Path
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.config.paths import get_external_path
 from sheafmesh.storage.errors import StorageError, select_error_type
 from sheafmesh.storage.files import disable_copy_on_write, sync_path
 
 SLOT_BYTES = 2**14
 _CHECKSUM_BYTES = 4
 _HEADER = struct.Struct("<QI")
-
-
-def get_identity_path(config: NodeConfig) -> Path:
-    """`load_node_config` makes `identity_file` absolute. A relative one is taken as a sibling of the data directory."""
-    return Path(config.data_directory).parent / config.identity_file
-
-
-def get_external_path(config: NodeConfig, extension: str) -> Path:
-    """Return the path of `identity_file` with a further `extension`."""
-    return Path(f"{get_identity_path(config)}.{extension}")
 
 
 class RecordFile:

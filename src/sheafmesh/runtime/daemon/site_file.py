@@ -10,10 +10,10 @@ from pathlib import Path
 import msgspec
 
 from sheafmesh.config import NodeConfig, Section
+from sheafmesh.config.paths import get_external_path
 from sheafmesh.config.site_changes import SiteChange
 from sheafmesh.data.declared_changes import LocatedChange
 from sheafmesh.runtime.daemon.id_runs import IdRun, list_id_runs
-from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.storage.errors import select_error_type
 from sheafmesh.storage.files import PRIVATE_MODE, replace_file, sync_path
 from sheafmesh.storage.reader import StoreReader, describe_owner

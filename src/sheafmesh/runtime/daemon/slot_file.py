@@ -3,9 +3,9 @@
 import logging
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.config.paths import get_external_path
 from sheafmesh.migrations.models import upgrade_backup
 from sheafmesh.node.slot_backup import SavedSlot, encode_backup
-from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.storage.files import PRIVATE_MODE, replace_file
 
 _EXTENSION = "models"

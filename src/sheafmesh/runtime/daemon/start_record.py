@@ -15,7 +15,7 @@ from typing import NamedTuple
 import msgspec
 
 from sheafmesh.config import NodeConfig, is_loopback_host, parse_address
-from sheafmesh.runtime.daemon.record_file import get_external_path, get_identity_path
+from sheafmesh.config.paths import get_external_path, get_identity_path
 from sheafmesh.storage.files import read_file_id, replace_file
 from sheafmesh.storage.fingerprints import hash_values
 from sheafmesh.storage.schema import DATABASE_FILENAME

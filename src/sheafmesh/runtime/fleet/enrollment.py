@@ -1,8 +1,7 @@
 """A fleet directory: the definition, the authority, the registry of issued keys, and one directory per node.
 
 Invariants: nothing is written until every node's configuration is valid. A key is replaced only on request, and
-the key that it replaces is revoked first. The operator's `fleet.toml` is never rewritten. In a fleet of
-an earlier `format_version`, a node's files get no key that the operator's files lack, so old releases read them.
+the key that it replaces is revoked first. The operator's `fleet.toml` is never rewritten.
 """
 
 import hashlib

@@ -39,7 +39,7 @@ def test_tritonclient_gets_predictions_and_a_killed_node_resumes_at_the_same_url
     output_directory = tmp_path / "run"
     with start_cluster(write_scenario(tmp_path, round_count=1000), output_directory) as launcher:
         node = wait_until(lambda: read_nodes(output_directory))[0]
-        assert set(node) == {"id", "group", "pid", "url", "data_directory", "sensors", "tasks"}
+        assert set(node) == {"id", "group", "area", "pid", "url", "data_directory", "sensors", "tasks"}
         wait_until(lambda: get_served_round(node["url"]))
         with triton.InferenceServerClient(node["url"].removeprefix("http://")) as client:
             metadata = client.get_model_metadata("beam")["inputs"][0]

@@ -145,6 +145,9 @@ def test_sensor_faults(case, expected_kind):
     buffer.add_samples(batch)
     faults = msgspec.to_builtins(find_sensor_faults(CONFIG, buffer))
     assert faults == ({"position": {"kind": expected_kind, "row_count": 50}} if expected_kind else {})
+    previous = find_sensor_faults(CONFIG, buffer)
+    buffer.add_samples(dataclasses.replace(batch.select_rows(slice(100, None)), is_replacement=True))
+    assert find_sensor_faults(CONFIG, buffer, previous) == previous
 
 
 @pytest.mark.parametrize(

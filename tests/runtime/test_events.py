@@ -42,6 +42,17 @@ def test_fall_of_the_score_beyond_its_margin():
     assert list_events((2, {"live_score": 12.0})) == [(100, "score fell", "from 90 to 12 points")]
 
 
+def test_lasting_fall_recovers_only_with_the_score():
+    low = {"live_score": 13.0}
+    phases = (2, low | {"live_score_drop": 70.0}), (500, low), (20, {"live_score": None}), (8, {})
+    assert [(time, kind) for time, kind, _ in list_events(*phases)] == [
+        (100, "scoring badly"),
+        (100, "score fell"),
+        (5320, "recovered"),
+        (5320, "recovered"),
+    ]
+
+
 def test_only_a_long_outage_of_a_configured_link_is_recorded():
     assert not list_events((3, set_links(False, True)), (1, {}), (20, set_links(True, False)))
     assert list_events((9, set_links(False, True)), (9, {})) == [

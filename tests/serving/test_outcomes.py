@@ -13,6 +13,22 @@ def test_loss_of_a_sweep_an_omitted_beam_and_an_index():
     np.testing.assert_allclose(losses, [3.0103, 10, np.nan], rtol=1e-4)
 
 
+def test_late_feedback_never_counts_more_beams_than_the_codebook_has():
+    state, scores = FeedbackState(), np.float32([[4, 3, 2, 1]])
+    state.apply_tasks({"beam": TaskSchema("scores", 4, True)})
+    calibrator, target = state.calibrators["beam"], CoverageTarget(0.5, 1.0)
+    calibrator.add_rows(scores, scores / 4)
+    beam_set = select_beam_sets(scores, calibrator.get_threshold(target))
+    totals = []
+    for request_count, feedback_count in ((2, 1), (1, 2), (1, 0)):
+        for _ in range(request_count):
+            state.outcomes.add_advice({"beam_set": beam_set})
+        for _ in range(feedback_count):
+            state.outcomes.add_feedback(scores, scores / 4, calibrator.get_snapshot(), includes_best_beam=False)
+        totals.append(state.outcomes.take_tallies()["measured_beam_count"].total)
+    assert totals == [5, 4, 4]
+
+
 def test_figures_are_those_that_the_radio_saw():
     state, rng, target = FeedbackState(), np.random.default_rng(0), CoverageTarget(0.8, 3.0)
     state.apply_tasks({"beam": TaskSchema("scores", 8, True)})

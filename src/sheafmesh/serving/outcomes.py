@@ -108,13 +108,13 @@ class OutcomeLog:
     """
 
     def __init__(self) -> None:
-        self._set_tallies: deque[Tally] = deque()
+        self._set_counts: deque[tuple[int, int, int]] = deque()  # The rows, the beams in their sets, and all beams.
         self._feedback: deque[tuple[bool, _Feedback]] = deque(maxlen=MAX_PENDING_COUNT)
         self._feedback_row_count, self._further_beam_count = 0, 0.0
 
     def add_advice(self, outputs: AdviceOutputs) -> None:
         if (beam_sets := outputs.get(BEAM_SET)) is not None:
-            self._set_tallies.append(Tally(len(beam_sets), int(np.count_nonzero(beam_sets))))
+            self._set_counts.append((len(beam_sets), int(np.count_nonzero(beam_sets)), beam_sets.size))
 
     def add_feedback(
         self, scores: FloatArray, labels: FloatArray, snapshot: CalibrationSnapshot, includes_best_beam: bool
@@ -137,13 +137,16 @@ class OutcomeLog:
         self._further_beam_count += further_count * self._feedback_row_count / sampled_row_count
         self._feedback.clear()
         self._feedback_row_count = 0
-        if sets := [self._set_tallies.popleft() for _ in range(len(self._set_tallies))]:
-            tallies[SET_SIZE] = size = Tally(
-                sum(item.row_count for item in sets), float(sum(item.total for item in sets))
-            )
-            tallies[MEASURED_COUNT] = Tally(size.row_count, size.total + self._further_beam_count)
-            self._further_beam_count = 0.0
-        return tallies
+        return tallies | self._take_set_tallies()
+
+    def _take_set_tallies(self) -> dict[str, Tally]:
+        """Feedback may belong to an earlier call's requests. The beams that exceed these wait for the next call."""
+        if not (sets := [self._set_counts.popleft() for _ in range(len(self._set_counts))]):
+            return {}
+        row_count, set_total, beam_total = map(sum, zip(*sets, strict=True))
+        measured_total = min(set_total + self._further_beam_count, beam_total)
+        self._further_beam_count = min(set_total + self._further_beam_count - measured_total, beam_total)
+        return {SET_SIZE: Tally(row_count, set_total), MEASURED_COUNT: Tally(row_count, measured_total)}
 
 
 def _tally_feedback(items: Sequence[_Feedback], target: CoverageTarget | None, includes_best_beam: bool) -> Tallies:

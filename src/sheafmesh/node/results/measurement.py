@@ -56,7 +56,7 @@ class ResultMeter:
         if self._unpaired_model and served_model and not self._is_fit_pending:
             self._window.set_models(served_model, self._unpaired_model)
         if rows is not previous:
-            self._sensor_faults = find_sensor_faults(self._config, trainer.buffer)
+            self._sensor_faults = find_sensor_faults(self._config, trainer.buffer, self._sensor_faults)
         if previous and rows is not previous:
             new_rows = {name: find_new_rows(name, previous, rows) for name in self._tasks}
             new_row_count = max(map(len, new_rows.values()))

@@ -1,5 +1,7 @@
 """Finds the sensors that have stopped working, from the newest labelled rows."""
 
+from collections.abc import Mapping
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -16,13 +18,18 @@ MIN_WORKING_FRACTION = 0.8
 MIN_LABEL_VARIANCE_RATIO = 0.25
 
 
-def find_sensor_faults(config: NodeConfig, buffer: SampleBuffer) -> dict[str, SensorFault]:
-    """Return the fault of each sensor that has one."""
+def find_sensor_faults(
+    config: NodeConfig, buffer: SampleBuffer, previous: Mapping[str, SensorFault] = {}
+) -> dict[str, SensorFault]:
+    """Return the fault of each sensor that has one. A `previous` one outlasts the rows from before it."""
     faults, labels = {}, buffer.get_rows().buffered.samples.labels
     for sensor in config.sensors:
         digests, is_present = buffer.get_reading_digests(sensor)
         start = _find_run_start(digests if is_present[-1:].any() else is_present)
         run, earlier = slice(start, None), slice(max(start - EARLIER_ROW_COUNT, 0), start)
+        if sensor in previous and len(digests) - start >= MIN_FAULT_ROW_COUNT:
+            faults[sensor] = SensorFault("stuck" if is_present[-1] else "silent", len(digests) - start)
+            continue
         if min(start, len(digests) - start) < MIN_FAULT_ROW_COUNT:
             continue
         if not is_present[-1]:

@@ -41,6 +41,7 @@ class EventDetector:
         self._failed_commit_count = 0
         self._start_time = 0.0
         self._mean_score, self._score_time, self._score_rounds = 0.0, 0.0, 0.0
+        self._fall: str | None = None
 
     def start_incarnation(self, time: float) -> None:
         """The next statuses are those of a node that has started or reloaded at `time`."""
@@ -56,21 +57,25 @@ class EventDetector:
             conditions["commit failed", ""], self._failed_commit_count = "see the node's log", failed_count
         if (fall := self._observe_score(status, time)) is not None:
             conditions["score fell", ""] = fall
+        # That problem also ends when its proof lapses, which is no recovery.
+        if ("scoring badly", "") in self._conditions and (fall or status["live_score"] is None):
+            conditions.setdefault(("scoring badly", ""), "")
         has_started = time >= self._start_time + START_ROUNDS * self._round_seconds
         changes = [*self._observe_states(status), *(self._observe_holders(status) if has_started else ())]
         return [*self._observe_conditions(conditions, time), *(Event(int(time), *change) for change in changes)]
 
     def _observe_score(self, status: Status, time: float) -> str | None:
-        """Update the mean, which in time follows a lasting fall too. Describe the fall, if there is one."""
+        """Describe the fall, if there is one. It ends only once a score is back near the mean from before it."""
         elapsed_rounds, self._score_time = min(abs(time - self._score_time) / self._round_seconds, 1), time
         if (score := status["live_score"]) is None or not elapsed_rounds:
-            return None
-        mean_score, self._score_rounds = self._mean_score, self._score_rounds + elapsed_rounds
-        self._mean_score += elapsed_rounds / min(self._score_rounds, SCORE_AVERAGING_ROUNDS) * (score - mean_score)
-        has_fallen = mean_score - score > max(
-            MIN_SCORE_FALL_POINTS, status["live_score_margin"] + MIN_SCORE_FALL_POINTS / 2
-        )
-        return f"from {mean_score:.0f} to {score:.0f} points" if has_fallen else None
+            return self._fall
+        deficit, tolerance = self._mean_score - score, MIN_SCORE_FALL_POINTS / 2
+        if deficit > max(MIN_SCORE_FALL_POINTS, status["live_score_margin"] + tolerance):
+            self._fall = f"from {self._mean_score:.0f} to {score:.0f} points"
+        elif self._fall is None or deficit <= tolerance:
+            self._fall, self._score_rounds = None, self._score_rounds + elapsed_rounds
+            self._mean_score -= elapsed_rounds / min(self._score_rounds, SCORE_AVERAGING_ROUNDS) * deficit
+        return self._fall
 
     def _observe_conditions(self, details: Mapping[tuple[str, str], str], time: float) -> Iterator[Event]:
         for key in details:

@@ -102,3 +102,8 @@ from round 15 to 30. The baseline's machines took 0.39 s for a node's round wher
     python -m benchmarks.time_profile.summary shards/* --references references-SEED.json
 
 Before the full run, repeat the [test of one host](testbed-density.md#a-nodes-memory-and-cpu) on the commit that is to run, since a node's cost moves with every change of its training.
+
+## With 0.1M parameters
+
+The question, written before the run: do the relays' budgets of 32,000 bytes let enough sums through at 12,000 nodes, and what do slow jobs cost? In the engine, a square of 2,800 nodes
+counts only 40% of its members at that budget. A simulation of the whole city with training would take about 20 core-hours and 300 GiB.

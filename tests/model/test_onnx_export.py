@@ -64,6 +64,17 @@ def test_default_model_answers_alike_with_missing_readings(tmp_path):
     assert b"site-packages" not in path.read_bytes()
 
 
+def test_integer_input_beside_another_sensor_answers_alike(tmp_path):
+    config, path = support.build_config(), tmp_path / "model.onnx"
+    model = support.train_model(config, support.render_samples(config, 100), 2)
+    inputs = support.render_samples(config, 5, seed=1).inputs
+    inputs = {"camera": np.abs(3 * inputs["camera"]).astype(np.uint8), "position": inputs["position"].astype(float)}
+
+    export_onnx_model(config, model, path, {"camera": torch.uint8})
+
+    assert_same_answers(config, model, path, inputs)
+
+
 @pytest.mark.parametrize("encoder", [None, Distances])
 def test_point_encoder_takes_any_length(encoder, tmp_path):
     config, model = train_idiom(encoder, shape=(-1, 4))

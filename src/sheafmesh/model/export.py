@@ -171,6 +171,8 @@ class _ExportedModel(NodeModel):
 
     def forward(self, inputs: dict[str, Tensor]) -> dict[str, Tensor]:  # type: ignore[override]
         flags = zip(self.sensors, self.variable_length_flags, strict=True)
+        # ONNX cannot test an integer for NaN.
+        inputs = {name: values if values.is_floating_point() else values.double() for name, values in inputs.items()}
         outputs = super().forward(
             {name: _mark_missing_points(inputs[name]) if flag else inputs[name] for name, flag in flags}
         )

@@ -4,7 +4,7 @@
 - Rank: 2
 - Scripts: `earlier_backup_undoes_later_corrections`
 - Found by: an independent model that tested the storage fixes
-- Tests: `tests/storage/test_corrections.py::test_later_backup_keeps_its_corrections_after_a_restore_of_an_earlier_one`, `tests/storage/test_corrections.py::test_later_backup_keeps_its_corrections_without_a_common_lineage` (an expected failure for the limit)
+- Tests: `tests/storage/test_corrections.py`. [Versions](sample-keys.md) have replaced the fix below, and the tests that imitated 0.5.0 went with it, so the limit has none
 
 ## How it showed
 

@@ -16,7 +16,7 @@ The node counts no empty row, and the user did. An index at or beyond the end of
 
 ## Fix
 
-`SourceInserter._check_alignment` refuses such a file if it starts with a copy of the source's last rows, and names the index that fits. That covers any miscount.
+`RowLookup.check_first_index` refuses such a file if it starts with a copy of the source's earlier rows. That covers any miscount.
 
 ## Cost
 

@@ -4,8 +4,7 @@
 - Rank: 2
 - Scripts: `older_relabelling_undoes_later_correction`, also with `--machine`; `relabelling_undoes_earlier_release_deletion --labels`; `restored_sample_stays_deleted_after_restore` shows the limit
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/storage/test_corrections.py::test_later_relabelling_of_two_machines_stays_and_so_does_a_deletion`, `tests/storage/test_corrections.py::test_older_relabelling_undoes_no_correction_of_a_copy_under_release_0_5_0`, `tests/storage/test_corrections.py::test_later_relabelling_on_a_spare_machine_stays_if_the_first_had_replaced_that_label`
-- Expected to fail: `tests/storage/test_corrections.py::test_relabelled_sample_that_release_0_5_0_has_restored_returns_to_an_earlier_backup`
+- Tests: `tests/storage/test_corrections.py`. [Versions](sample-keys.md) have replaced the fix below, and the tests that imitated 0.5.0 went with it, so the limit has none
 
 ## How it showed
 

@@ -2,36 +2,102 @@
 
 ## Problem
 
-Release 0.4.0 inferred which rows of a file without ids were stored, by aligning it with earlier files. Nine open bugs
-lost, doubled or revived rows. A second day of a discrete sensor and a filtered copy of the first can be the same bytes,
-so no inference is right for both.
+A row without an id needs a key, so that a repeated file adds nothing and a deleted row stays deleted. Release 0.4.0 aligned files statistically, in 1,382 lines with nine open bugs.
+Release 0.5.0 introduced the source and the row index, but content still chose among them. A file that differed started a new source, a skipped row was paired with an equal sample,
+and a correction found its sample by its readings. Each choice was wrong for some honest file, because a second day of a discrete sensor and a filtered copy of the first can be the same bytes.
+By 0.5.1 the mechanism had 67 bugs, and a sample's history had 30 fields.
 
-## Options
+## Decision
+
+The user declares the key: an id, or a source's name and a row index. Content only refuses. `storage/sources.py` has the two rules, and [the manual](../docs/data.md#rows-without-ids) the remedies.
+
+- A source's id is a hash of its name and the node. The id also serves as a name, so a refusal can print the exact `--source` of a moved file, although the store keeps no path.
+- A history has 18 fields and no hash of a label. A row is compared with the stored label, and a corrected task ignores rows.
+- A correction has three kinds of version: of the deletion, of the restoration, and of each task's label. The greater one wins. A version is the clock, or one above the store's greatest.
+  One version for the whole sample, as first planned, lets a spare machine's later relabelling undo a deletion, and loses one of two tasks' relabellings.
+- A record of the corrections file is the history that its sample gets in a store that lacks it. A random id of the last write tells a store that it has all records; any other store merges all of them. That replaces the lineages.
 
 | option | result |
 | --- | --- |
 | A digest of the row (0.1.0 to 0.3.0) | Drops the recurring rows of later files. |
-| Statistical alignment (0.4.0) | 1,382 lines, and the nine bugs. |
-| Require ids | Always right, but refuses the ordinary drive log. Not built. |
-| Source and row index, and refuse what is ambiguous | Chosen. The rules are in `storage/sources.py`. |
+| Statistical alignment (0.4.0) | Nine bugs. |
+| Sources that content can restart and pair (0.5) | Five modules of patches: rounded copies, exported copies, imported rows, reference rows and inodes. |
+| Require ids | Always right, but refuses the ordinary drive log. |
+| **Declared sources** | Chosen. An overwritten or moved file needs `--source`. |
+| Write the corrections file before the store | Rejected: a deletion must succeed on a disk that has no room for its records. The file is written before the answer. |
+| Key a record by the id alone | Rejected: after a wipe, a new recording has the same keys, and its deletions would remove a restored backup's samples. So readings can veto a record. |
+| Remove `--equal-rows skip` | Rejected: a joined file would have no remedy. It now only leaves rows out. |
 
-In `tests/storage/test_sources.py` (7 sensor kinds, 4 seeds, 60 steps), continuous sensors need no option for new, repeated,
-grown or overwritten files. With truthful options, no row is lost, doubled or revived.
+### Where content still counts
 
-## Design
+| case | why |
+| --- | --- |
+| Arrays without a path or a `source` are named after their first reading. | Released programs call `client.ingest` like that, and retry it. A random name would refuse each retry. A hash of all rows would refuse a grown array. |
+| A sample from before 0.5.0 takes the key of the first row that has its content, once the user declares that row stored (`storage/earlier_keys.py`). | Its only key is a digest. Without this, the files of four releases could never extend or restore their samples. |
 
-- A row's key is written as an id, `SOURCE-ROW`. So exports, deletions and relabellings need no second kind of key.
-- A skipped row gets an alias, which is paired with one equal sample. A later version of its file then needs no option.
-- Aliases, sources and index rows expire with the histories of evicted samples. Only deletions are kept for ever.
-- The client sends a file twice, to compare and then to store it. Sending hashes would halve the bytes, but a client
-  without a configuration cannot compute them.
-- `array_names` precedes a sample's value, so listing a task's samples reads no overflow pages.
-- Releases 0.2.0 and 0.3.0 left only the hash of a deleted id. A given id converts directly. A derived one is found by
-  digesting the row again (`storage/row_digests.py`), and a file that lacks an array of that digest is refused.
+A wrong guess: that any removed sample with an id might be such a sample, since only a hash remains of its id. The model test then gave one measurement's relabelling to another row of a discrete sensor. Removal now records whether the id was a digest.
 
-A wrong guess: that a relabelled sample of 0.3.0 may take a file's label if their class hashes agree. After an inserted
-class, equal indices are different classes, and a correction was undone. Such a sample now ignores the file's label.
+## What users lose
 
-## Not built
+- A copy at another path with fewer digits is stored again, with its deleted rows. So is an export whose rows the node has from another path.
+- A recording that replaces a file of equal rows is no longer refused by its inode.
+- A backup that has a deleted row under another key keeps it. The node logs its id. That needs a wipe, an ingest from another path or after an upgrade from before 0.5.0, and then the older backup.
+- After a wipe, a relabelled sample from before 0.5.0 returns only through a file that is declared stored. With recurring readings, that declaration must precede the wipe.
+- A sample that 0.5.0 restored after a return from 0.5.1 is deleted again by the corrections file.
 
-An erasure scans every leaf page of `samples`.
+## CSV files
+
+Row indices are now the only link between two versions of a file, so three guesses that could drop or shift a row went. The rest of [the tolerant reading](sample-files.md) stays. Of 74 generated variants of a drive, 64 give the clean result, 3 a missing value as intended, and 7 a refusal that names the cause.
+
+| guess | now |
+| --- | --- |
+| Everything above the header is a title. The tail of a log with repeated headers lost its first rows without a note. | A row with a sample's cells refuses the file. |
+| A last row that holds a statistic is a total. At a stop, so does a sample with the note `Max`. | Refused if a sample has the same values. |
+| A first row without values is a row of units. In a rolling log, it had been a sample. | It counts if the file has a `--first-row-index`. |
+
+## Checks
+
+`tests/storage/test_sample_keys.py` knows which measurement each row is. It has 7 kinds of sensor, and 10 seeds of 70 steps. Of 100 further seeds with 100 steps, 99 passed; the other expected a refusal that equal readings cannot give, and the model was corrected.
+It finds 7 of 9 planted faults, and `test_corrections.py` has the other two.
+
+| earlier cases | step of the model |
+| --- | --- |
+| Grown, rolled, overwritten and moved logs; equal laps; a further sensor or task | `grow_log`, `roll_log`, `overwrite_file`, `move_file`, `add_arrays` |
+| Joined, sorted and resampled copies | `send_copy` |
+| Corrected rows that are restored, also with other readings; removed labels | `restore_rows`, `relabel_samples` |
+| Each of those after a wipe, a restore, an interrupted deletion or an export; a replaced or reimaged machine | `lose_store`, `ingest_export`, `lose_corrections_file` |
+
+Two machines that correct at the same time remain in `test_corrections.py`. In `tests/compatibility`, all six released commits write stores that are then upgraded and given their grown files.
+
+Of the 42 reproductions about files and corrections that were run on real processes, 36 pass unchanged. These do not:
+
+| script | result | twin, which passes |
+| --- | --- | --- |
+| `samples/equal_rows_of_two_files_are_merged` | Refused with the remedy, as in 0.5.1 | `--equal-rows=store`, which now takes several files |
+| `storage/added_npy_file_changes_source` | Refused with the remedy | `--source=drive` on both commands |
+| `storage/overwritten_recording_loses_first_rows` | Stores 140 of 180 rows | `--source=second --equal-rows=store` for the second recording |
+| `upgrades/growing_log_step_loses_rows` | Exits with 0, but its `skip` leaves out 100 new rows, with a note | `--skip-rows=N --equal-rows=store`, and then `--equal-rows=store` |
+| `samples/stopped_ingest_fills_disk_with_log` | Failed before this change too: the reserve grew into the last free space. Fixed. | |
+| `samples/repeated_readings_stall_deletion` | 5.0 s without a commit, on one core that it shared | |
+
+## Cost
+
+`python -m benchmarks.ingest_speed` on two cores of a busy x86-64 server, alternating with 139a2c3a. Cells are elapsed seconds: ranges of three runs, or one run.
+
+| file | stopped node, 0.5.1 | now | the same again, 0.5.1 | now | running node, 0.5.1 | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100 positions | 3.9 to 4.2 | 0.7 to 0.8 | 3.3 to 4.4 | 0.7 to 0.8 | 3.5 to 4.2 | 0.6 to 0.8 |
+| 100,000 positions | 20.2 to 24.2 | 5.6 to 6.5 | 16.0 to 18.3 | 3.5 to 4.1 | 20.6 to 26.3 | 9.1 to 10.2 |
+| The same from CSV | 23.1 | 7.6 | 19.2 | 5.3 | 25.6 | 11.3 |
+| 5,000 frames of 224 px | 16.2 | 10.3 | 10.8 | 4.3 | 51.6 | 50.9 |
+
+For 100,000 positions, the declared keys alone took a first ingest from 22 to 8 s, since rows are checked once, in bulk, and indexed in sorted order. A repeat fell from 18 to 11 s, and to 7 with one query for 64 stored rows.
+The command had also imported PyTorch for one TOML file, which cost 3 s and 195 MiB. What remains is about 50 µs of Python for each row. The running node's time for frames did not change, and was not profiled.
+
+The migration of 100,000 samples took 2 s, and 170 bytes of write-ahead log for each.
+
+## Next
+
+1. A client sends a file twice, even if it fits one request.
+2. Encode a batch's rows with array operations.
+3. An erasure scans every leaf page of `samples`.

@@ -39,8 +39,18 @@ The means include steps of 2 to 6 labels, in which no expert starts; over 16 to 
 
 Labels in recorded drives, and cameras, were measured only on the tuning sites.
 
-`drift.toml` was not run at its full size. A copy of `drift-declared.toml` with 25 nodes and the drift in rounds 50 to 59, seed 101, scored 81.4 points at round 50, 49.9 at 60, 60.7 at 70 and 66.3 at 130.
-Most nodes get 4 labels in that time. Its references, the undeclared run and that of the earlier mechanism did not finish, so the cost of the replacement in a fleet is unknown.
+## The cost in a fleet
+
+`drift.toml` at its full size, simulated with seed 0: 100 nodes, whose sites all drift in rounds 100 to 109. Most nodes get one label in 20 rounds, and the rooftops none. Cells are the fleet's mean points. Both new runs are of 799110e2.
+
+| round | 100 | 110 | 120 | 130 | 150 | 170 | 200 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.5.1, which inferred rotations and told its neighbours | 85.0 | 39.8 | 40.1 | 40.5 | 46.5 | 55.2 | 65.9 |
+| Undeclared | 85.6 | 39.9 | 40.2 | 40.6 | 41.1 | 41.9 | 42.8 |
+| Declared | 85.6 | 42.5 | 58.2 | 64.8 | 70.0 | 73.1 | 74.9 |
+
+So the replacement costs a fleet that declares nothing 23 points after 90 rounds, and gains one that declares 9, and 24 after 20 rounds. About 5 labels are far too few for a local expert. The rooftops end at 35.5 in all three runs.
+This is one seed.
 
 ## The upgrade
 
@@ -86,7 +96,7 @@ The reference `central` uses this estimate for every move. On the six cases of `
 
 - An undeclared rotation takes over five times the labels that it did, and stays about 5 points short until it is declared. On the tuning camera it reached only 60 and 73 of 95 points at 64 and 128 labels.
 - A few drives cannot tell a rotation from another road, so the experts ignore them. They may still raise a suspicion, also a false one.
-- The synthetic city's large drifts move the road too, and often count as another road.
+- The synthetic city's large drifts move the road too, and often count as another road. With seed 4 and 8 labels a round, one of two nodes rose from 10 to 52 points in 10 rounds, and fell to 24 when its expert ended 8 rounds later.
 - [A road beside an obstacle](bug-road-ends-local-expert.md) can end its expert.
 - The model-based test's random histories stack four events. In 3 of the first 12 seeds, a part of the road is then under the test's accuracy; six of those seeds are in the suite. None has changed a label.
 - While an archive with unordered ids [returns in parts](bug-partial-return-misplaces-declaration.md) after a wipe, up to 3% of its rows count as later ones.
@@ -94,20 +104,20 @@ The reference `central` uses this estimate for every move. On the six cases of `
 
 ## Reproductions that need a declared twin
 
-These scripts of earlier bugs rely on a removed inference, by their descriptions. The twin adds the command at the change.
+These scripts of earlier bugs rely on a removed inference, by their descriptions. The twin adds the command at the change. All five twins pass on real processes.
 
-| script | twin |
-| --- | --- |
-| `labels/two_outliers_rotate_all_labels.py` | `site antenna-moved` on `roof`, whose 24 labels no longer suffice for the setup |
-| `labels/full_sweeps_rotate_current_partial_sweeps.py` | `site antenna-moved` before the partial sweeps |
-| `labels/regression_unit_blocks_unit_change.py` | `site unit-changed CONFIG position` |
-| `training/turn_not_corrected_on_recorded_drives.py` | `site antenna-moved` before the later drives |
-| `training/restored_samples_reverse_drift_correction.py` | `site antenna-moved --first-sample` with the second file's first id |
+| script | twin | its result |
+| --- | --- | --- |
+| `labels/two_outliers_rotate_all_labels.py` | `site antenna-moved` on `roof`, before its 24 labels | The neighbour keeps 100 points. |
+| `labels/full_sweeps_rotate_current_partial_sweeps.py` | `site antenna-moved` before the partial sweeps | 100 |
+| `labels/regression_unit_blocks_unit_change.py` | `site unit-changed CONFIG position` before the first row in kilometres | 100 |
+| `training/turn_not_corrected_on_recorded_drives.py` | `site antenna-moved` before the later drives | 94.7 |
+| `training/restored_samples_reverse_drift_correction.py` | `site antenna-moved` before the second file | 100 before and after the restoration |
 
 ## Next
 
-1. Run `drift.toml` both ways and with the earlier mechanism, and compare the nodes and both references in points.
+1. Let the neighbours' suspicions of a move raise a node's alert, since a node with 5 labels cannot suspect one. That would shorten the time until an operator declares it.
 2. Answer a shifted area with the heads' outputs, shifted, from a head that is fitted on unshifted labels. The table stays about 5 points short at 128 labels.
 3. Test each later row against the earlier ones, which would keep an obstacle's rows beside a new road.
-4. Give `local` the experts, and add an undeclared drift of a fleet to the tests.
+4. Give `local` the experts.
 5. Measure the removal of `origins.py` and `magnification.py`.

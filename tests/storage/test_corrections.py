@@ -609,3 +609,14 @@ def test_label_of_a_missing_sample_is_erased_with_its_deletion(config):
     correct_samples(config, range(10))
 
     assert not any(NEW_LABEL.tobytes() in path.read_bytes() for path in Path(config.data_directory).glob("node.sq*"))
+
+
+def test_new_corrections_file_has_the_readings_that_a_restoration_has_replaced(config):
+    correct_samples(config, [0])
+    add_rows(config, SAMPLE_IDS[:1], slice(10, 11), restore_deleted=True)
+    get_external_path(config, "corrections").unlink()
+    load_beams(config)
+
+    restore_backup(config)
+
+    assert list(load_beams(config)) == SAMPLE_IDS[1:10]

@@ -173,7 +173,7 @@ class KeyModel:
         pairs = zip(old_numbers, new_numbers, strict=False)
         if self.sensor == "continuous":
             return any(self.has_known_reading([old]) for old, _ in pairs)
-        return any(old in self.stored for old, _ in pairs)
+        return any(old in self.stored and old not in self.corrected for old, _ in pairs)
 
     def overwrite_file(self, recording):
         numbers = self.measure_rows()

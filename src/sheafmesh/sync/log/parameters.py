@@ -273,6 +273,8 @@ class EntryParameters:
     relay_budget_fraction: float = 0.75
     # That is multiplied by this while its neighbours, `waiting_fraction` of the holders, lack over a budget of backlog.
     backlog_relay_fraction: float = 0.5
+    # What a relay sends for each child beside the factor: the entry's header, its announcement, and the sum's grant.
+    child_overhead_bytes: int = 410
     new_log_entry_count: int = 6
     min_snapshot_interval: int = 4
     # Below this training fraction, the deviation from the anchor is not worth a third of a congested hub's backlog.

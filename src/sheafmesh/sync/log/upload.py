@@ -207,7 +207,7 @@ class Uploader:
             round_bytes *= ENTRIES.backlog_relay_fraction
         message_count = sum(1 + self._count_children(modality) for modality in self.uploads)
         message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))
-        return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - SUMS.message_overhead_bytes)
+        return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - ENTRIES.child_overhead_bytes)
 
     def record_overload(self, time: float) -> None:
         """Note that a head waits for the budget. The fewer of the holders wait here, the later entries shrink."""
@@ -261,7 +261,7 @@ class Uploader:
         """Return whether entries of the least size, for the neighbours that get them here, leave no spare budget."""
         recent_time = time - 2 * CATCH_UP.congested_interval
         served = [
-            (peer_id, upload.store.codec.minimum_bytes + SUMS.message_overhead_bytes)
+            (peer_id, upload.store.codec.minimum_bytes + ENTRIES.child_overhead_bytes)
             for uploads in self.uploads.values()
             for peer_id, upload in uploads.items()
             if max(upload.admission_time, upload.backlog_time) > recent_time

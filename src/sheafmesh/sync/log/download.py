@@ -5,7 +5,7 @@
     backlog        an upstream neighbour, or a holder at the head  it sends nothing for a quarter round
     next entries   the neighbour that took the last sum            another takes a sum
 
-A node asks for the next entry in advance, a *standing request*, and for several after an entry was late. They are then
+A node asks for the next entry in advance, a *standing request*, and for several once an entry is late. They are then
 pushed, which takes one direction of the link. Pushes to the trunk of the tree need no admission, so only its leaves
 adapt to the budgets. A request is sent when its objects change, when its credit is nearly used, and as a *poll* while
 something is overdue.
@@ -244,7 +244,9 @@ class Downloader:
                 self._standing_end_time = time + FLOOD.standing_rounds
                 return request[0], Span(request[1], FLOOD.standing_entry_count)
         is_distant = self._position.path_delay > FLOOD.distant_rounds * FRACTION_UNITS
-        entry_count = FLOOD.standing_entry_count if is_distant or time < self._standing_end_time else 1
+        # The link toward the parent may fail before an outage farther up ends.
+        is_late = time < self._standing_end_time or time > self._late_time + FLOOD.late_rounds
+        entry_count = FLOOD.standing_entry_count if is_distant or is_late else 1
         # The sender of a broadcast learns from this request that it must wait for this node's sum.
         is_immediate = entry_count > 1 or head.fields.is_broadcast
         peer_id = self._push_source or (is_immediate and next(iter(self._position.upstream), None))

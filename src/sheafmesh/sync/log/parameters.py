@@ -271,8 +271,10 @@ class EntryParameters:
     # The entries and sums of a relay with a lasting overload must fit in this fraction of the budget, and those of
     # any node in this fraction of what its uplink carries in a round.
     relay_budget_fraction: float = 0.75
-    # That is multiplied by this while its neighbours, `waiting_fraction` of the holders, lack over a budget of backlog.
+    # That is multiplied by this while its neighbours, `waiting_fraction` of the holders, lack over that fraction of a
+    # budget. The full limit leaves no room for a backlog, which would then never drain.
     backlog_relay_fraction: float = 0.5
+    min_relay_backlog_fraction: float = 0.2
     # What a relay sends for each child beside the factor: the entry's header, its announcement, and the sum's grant.
     child_overhead_bytes: int = 410
     new_log_entry_count: int = 6

@@ -61,6 +61,8 @@ A relay also keeps its demand for 24 rounds, whether or not the request or its o
 
 So 8 of 180 heals are late, from 11, which these samples cannot tell apart; the mean is a fifth shorter. With this change alone, 2 of the 90 runs on seeds 0 to 29 were late, from 5. The bound is unchanged.
 
+With [smaller entries behind flapping links](entry-size.md#failing-links) and earlier subscriptions, the same seeds take 9.9, 17.1 and 17.1 rounds, and 7 of 180 are late. So the size is not what limits them.
+
 ## Cost
 
 A relay with one live link among several receives a header in each round. One that has joined a log receives entries that no holder behind it may need, and at most one snapshot for each request whose holder has taken another path.

@@ -59,7 +59,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 3 | [A new recording loses the rows that equal the whole earlier file](bug-new-recording-repeats-earlier-file.md) | open: only ids or a `--source` for each recording avoid it |
 | 3 | [A node without earlier files skips the comparison of an encoder from before the upgrade](bug-return-to-first-encoder-is-forced.md) | open |
 | 3 | [A restored node exits on a full disk if samples were deleted after its backup](bug-restored-node-exits-on-full-disk.md) | fixed, except for the case under Limit; the rest is open |
-| 3 | [Holders behind a busy relay miss activations after a short outage](bug-busy-relay-misses-activations.md) | open |
+| 3 | [Holders behind a busy relay miss activations after a short outage](bug-busy-relay-misses-activations.md) | open; less frequent and shorter |
 | 3 | [Entries no longer shrink behind failing links](bug-entries-too-large-for-failing-links.md) | fixed |
 | 3 | [A small node stays lower after its neighbour has replaced wrong labels](bug-small-node-stays-below-after-neighbours-mistake.md) | fixed |
 | 3 | [A saved model keeps a deleted position as its normalisation offset](bug-saved-model-keeps-position.md) | open |

@@ -66,3 +66,23 @@ The cells have the rounds from the heal until all holders first serve the same e
 The sequencer's own memory failed since the far cameras' surveys almost never arrived. The radar holders just behind the first bridge do report.
 
 An outage counts once, however long it is. The deleted mean lag counted its entries, which is how [one partition slowed the whole city](local-heals.md#causes) for a hundred rounds.
+
+## Hubs
+
+A hub's limit left no room for a backlog, and was halved only above a whole budget of that. After an overload in a log's first rounds, leaves then lagged for tens of rounds with a backlog of 8 to 30 kB. Two tests passed or failed by chance.
+The cells have the greatest lag of a leaf from round 16 on, for four or five seeds with four logs.
+
+| | a star of 7 | of 9 | a hub with 5 leaves in a fleet of 30 |
+| --- | --- | --- | --- |
+| Before | 0, 24, 1, 0 | 12, 23, 10, 1 | |
+| The limit is halved from a quarter of a budget on | 0, 13, 0, 0 | 0, 20, 0, 0 | |
+| A child costs 410 bytes beside its factor, not 350 | 0, 6, 0, 0 | 0, 0, 0, 0 | 12, 10, 2, 14, 2 |
+| **410 bytes, and halved from a fifth on** | | | 0, 0, 0, 0, 2 |
+
+The star of 9 now takes 35 steps in 40 rounds, in place of 38.
+
+## Next
+
+- A sequencer forgets a relay's limit when one survey lacks it. In a log's first 8 steps the size then doubles within two entries.
+- One leaf of a hub got no backlog for 10 rounds. Probably its further copies waited behind all first copies, although leaves cannot pass chunks on.
+- `valley` now has a quarter of the greatest size. What that costs its learning was not measured.

@@ -57,6 +57,9 @@ Its logs took a step in every round, which a city's do not.
 **A regression behind failing links.** The mean lag used to shrink the entries of a fleet such as `valley`, and nothing does now. On seed 7321, whose heal also failed before, factors grew from about 400 bytes to 900 to 1,270, the 90th percentile of
 an entry's delay from 1 to 3 s to 8 to 22 s, and the elections from 19 to 78. The cohort's protocol came in between, and we did not separate the causes.
 
+**The overloaded neighbours also added up.** At 500 nodes with 0.1M, a heal still took the factors from 840 bytes to a mean of 520 to 735 for 13 rounds. Each of the district's 63 nodes waited at several relays, so a survey counted up to 131 overloaded
+neighbours for 260 holders. A relay with a backlog now reports its own only if they are a tenth of the holders. The logs' means were then 770 to 804 bytes, or 85 to 94% of those in the partition, and the district agreed after 13 rounds, as before (seed 101).
+
 ## What limits a district's catch-up
 
 The test was a district of 250 nodes behind two bridges, which boots 13 entries behind four logs. Those have 802-byte factors in every round, and ignore the district.

@@ -79,7 +79,8 @@ The ratio is 1.06, against a target of 1.15. Seeds 7201 and 7202 chose the growt
 Only the second search has its faults among delayed entries. In the runs of 48 to 64 rounds, the delay is full only from about round 52 on.
 
 On seed 7305 of `stream-valley`, failing links brought two holders no entry of the winning branch in rounds 39 to 50, which outlasts the delay, and the bound fell in round 49. It fails at 01c087d9 too.
-The limit waited 24 rounds for such holders, so this is a cost of the design.
+We first took that for a cost of the design. But the link toward them had worked from round 44 on. They had subscribed to only one entry, and the other direction failed before the next one came.
+A node now subscribes to 8 as soon as an entry is late, and that seed passes.
 
 On seed 7321 of `valley`, the far side still lacked its camera snapshot 74 rounds after the heal. Those holders wait for the transfer, not for an activation. The engine of f16f7483, without training, does not heal that seed by
 round 130 either. But its factors had 375 to 460 bytes there, and now have 900 to 1,270, since lag no longer shrinks them.
@@ -116,9 +117,16 @@ From round 50 on it judges all copies of `label-stream` and `stream-partition`, 
 - The most common copy can be the stale one, as in a pair, or if the majority loses a fork. Now both sides must have had time to fetch the other's entry.
 - Holders outside the majority were compared among themselves. During a catch-up each is at another entry, so that is gone, and a minority's own agreement is not checked.
 
+**Is it too lenient?** In [one real run](check-of-0.6.0-first.md), it exempted holders that were 0.07 to 0.14 from the others in ten rounds.
+
+- In rounds 58, 61, 64, 91 and 97, each of those holders had a late job, which the promise exempts.
+- In rounds 82 to 86, after a partition of 12 rounds, two holders that had never been cut off followed the cut-off end's fork, which then lost. They were exempt since the majority was within that heal's bound.
+
+So it follows the promise that the guarantees state. That is weaker than 4 rounds after a path returns, in two ways. An outage beyond the delay exempts a holder for the whole bound, even after it has caught up. And it exempts the majority too, against that holder's branch.
+The checker is unchanged, since [the system does not meet](bug-busy-relay-misses-activations.md#open) the stricter promise.
+
 ## Next steps
 
-1. Send a backlog in the order of its activations, ahead of new entries that its receiver cannot use yet. That should close the open bug.
-2. Shrink entries again where failing links starve a catch-up, and rerun `valley` on five seeds.
-3. Run `city-1000-partition`, `district` and the remaining fault seeds, half of them with `--early-delay`.
-4. In a large city some holder may always need a snapshot, which would keep the delay short. Count the entries with a delay of 4 to 6 there.
+1. End a holder's exemption once it has trained from the majority's newest entry.
+2. Run `city-1000-partition`, `district`, five seeds of `valley` and the remaining fault seeds, half of them with `--early-delay`.
+3. In a large city some holder may always need a snapshot, which would keep the delay short. Count the entries with a delay of 4 to 6 there.

@@ -139,6 +139,18 @@ def test_loser_keeps_its_own_branch_until_the_winners_entries_exceed_it():
     assert catch_up.chain.tip == own_entries[5]
 
 
+@pytest.mark.parametrize(("time", "has_switched"), [(11, True), (12, False)])
+def test_loser_takes_the_winners_first_entries_while_none_of_its_own_is_active(time, has_switched):
+    own_entries, entries = [GENESIS], create_entries(8)
+    for entry in create_entries(5, term_nonce=2)[1:]:
+        own_entries.append(
+            Entry.create(replace(entry.fields, parent=own_entries[-1].hash, round=3, activation_delay=9))
+        )
+    catch_up = CatchUp(Chain(tuple(own_entries)), create_store(*entries[1:4], entries[8]))
+    catch_up.follow_head(entries[8], time)
+    assert catch_up.chain.tip == (entries[3] if has_switched else own_entries[5])
+
+
 def test_other_encoding_of_a_snapshot_is_taken_only_after_a_stall():
     object_store, key = create_store(), (Kind.SNAPSHOT, 7, 8)
     assert object_store.add_chunk(create_chunks(key, bytes(3000))[0], 0.0)

@@ -96,6 +96,17 @@ def test_each_node_pushes_an_entry_before_it_announces_that_to_its_other_neighbo
     assert all(kinds == sorted(kinds, reverse=True) for kinds in kinds_by_path.values())
 
 
+def test_entries_cross_a_link_whose_return_direction_has_failed_during_an_outage_farther_up():
+    simulation = create_line(["camera", "camera", "camera", "radar", "radar", "camera"])
+    run_round(simulation, 8)
+    assert get_encoder_statuses(simulation)[5].depth > 2
+    cut_link(simulation, 3, 4)
+    run_round(simulation, 10)
+    simulation.blocked_links = {(5, 4)}
+    run_round(simulation, 12)
+    assert len({status.trained_hash for status in get_encoder_statuses(simulation).values()}) == 1
+
+
 def test_entries_are_pushed_through_relays_after_one_was_late():
     simulation = create_line(["camera", "camera", "camera", "radar", "camera"], sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 12)

@@ -11,7 +11,9 @@ from sheafmesh.sync.log.deletions import DeletionSet
 from sheafmesh.sync.log.entry import Entry, EntryChecks, EntryFields
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.restore_points import RestorePoint
+from sheafmesh.sync.log.retraining import erase_weights
 from sheafmesh.sync.lowrank import FactorCodec
+from sheafmesh.sync.outer import Replica
 from sheafmesh.sync.progress import Progress
 from sheafmesh.sync.quantization import generate_uniform_noise
 from sheafmesh.sync.snapshot import encode_exact_snapshot
@@ -138,3 +140,10 @@ def test_encoder_unlearns_deleted_labels_and_learns_corrected_ones_while_another
     run_round(simulation, 80)
     assert score_new_heads(pole, 0) < 45 < 65 < score_new_heads(pole, 2)
     assert probe_encoder(pole, get_shared_weights(pole), 0) < 20
+
+
+@pytest.mark.parametrize(("keys", "expected_matrix_value"), [({}, 2.0), ({"initial_percentage": 10}, 0.2)])
+def test_erasure_scales_only_the_initial_matrices_and_not_in_an_earlier_releases_entry(keys, expected_matrix_value):
+    replica, initial_weights = Replica.create(np.full(6, 5, np.float32)), np.full(6, 2, np.float32)
+    erased = erase_weights(replica, initial_weights, ((2, 2), (1, 2)), Progress(erased_percentage=100, **keys))
+    assert erased.served_weights == pytest.approx([expected_matrix_value] * 4 + [2.0] * 2)

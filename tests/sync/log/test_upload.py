@@ -5,9 +5,11 @@ from unittest.mock import Mock
 
 import pytest
 
-from sheafmesh.sync.log.entry import Entry, EntryFields
-from sheafmesh.sync.log.messages import Request
+from sheafmesh.sync.log.blob import Blob
+from sheafmesh.sync.log.entry import Entry, EntryFields, Kind
+from sheafmesh.sync.log.messages import Chunk, Request
 from sheafmesh.sync.log.state import FloodPosition
+from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.upload import Upload, Uploader
 
 BUDGET_BYTES = 32_000
@@ -46,3 +48,32 @@ def test_blocks_that_wait_for_the_budget_never_limit_the_entries():
     for time in range(20):
         uploader.get_block_send_time(1000, False, time + 0.9)
     assert uploader.compute_max_factor_bytes(8000, 20) is None
+
+
+@pytest.mark.parametrize(("holder_count", "has_backlog", "expected"), [(20, True, 3), (900, False, 3), (900, True, 0)])
+def test_catch_up_of_a_small_part_of_the_fleet_is_no_overload(monkeypatch, holder_count, has_backlog, expected):
+    uploader = create_uploader(holder_count)
+    monkeypatch.setattr(Upload, "count_backlog_bytes", lambda upload: has_backlog * BUDGET_BYTES)
+    uploader._channel.reserved_bytes = BUDGET_BYTES // 10
+    for upload in uploader.uploads[0].values():
+        upload.request_time = 5
+    assert uploader.count_delayed_peers(5) == expected
+
+
+@pytest.mark.parametrize(("time", "expected_index"), [(5, 1), (20, 2)])
+def test_earlier_activation_precedes_a_first_copy_until_both_entries_are_active(time, expected_index):
+    store = ObjectStore(Mock(parameter_count=1000))
+    entries = [Entry.create(EntryFields(index=index, round=3 * index, activation_delay=9)) for index in (1, 2)]
+    for entry in entries:
+        store.add_entry(entry)
+    store.get_blob(entries[0].key).sent_mask = -1
+    upload = Upload(store, Request(0, ()), pending={entry.key: -1 for entry in entries})
+    assert upload.find_chunk(time)[1][2] == expected_index
+
+
+@pytest.mark.parametrize("is_essential", [True, False])
+def test_chunk_of_an_arriving_entry_leaves_as_a_head_for_the_trunk(is_essential):
+    store, key, blob = ObjectStore(Mock(parameter_count=1000)), (Kind.ENTRY, 1, 5), Blob.split_data(bytes(3000))
+    store.add_chunk(Chunk(0, key, blob.checksum, 0, blob.chunk_count, 0, blob.chunks[0]), 0)
+    upload = Upload(store, Request(0, (), is_essential=is_essential), pending={key: -1}, standing_keys=[key])
+    assert upload.find_chunk(0)[0].is_backlog != is_essential

@@ -83,8 +83,8 @@ class Downloader:
     def start_position(self, time: float) -> None:
         """Begin to wait for the entry after a new head."""
         previous, position = self._position, self._state.position
-        if time > self._late_time + FLOOD.late_rounds and position.head.is_in_term_of(previous.head):
-            self._standing_end_time = time + FLOOD.standing_rounds
+        if position.head.is_in_term_of(previous.head):
+            self._record_arrival(time)
         fields = position.head.fields
         self._position, self._head_request, self.timer = position, None, -inf
         if position.upstream and self._standing_request == (position.upstream[0], Span(position.head.key)):
@@ -147,6 +147,8 @@ class Downloader:
             if self._received_bytes >= CATCH_UP.renewal_fraction * channel.budget_bytes:
                 self._due_peers.setdefault(peer_id, False)
         elif is_new and self._head_request is None and chunk.key[2] > self._position.head.index:
+            if chunk.key[1] == self._position.head.term_id:
+                self._record_arrival(time)
             # Its announcement may have been lost.
             self._poll_time, self._late_time = time + channel.compute_timeout(), max(self._late_time, time)
 
@@ -186,6 +188,11 @@ class Downloader:
                 self._requested_keys.pop(peer_id, None)
         self.timer = min(self.timer, inf if source is None else self._backlog_time)
         return self.timer
+
+    def _record_arrival(self, time: float) -> None:
+        """Note that a later entry of the head's term has begun to arrive. A late one lengthens the next requests."""
+        if time > self._late_time + FLOOD.late_rounds:
+            self._standing_end_time = time + FLOOD.standing_rounds
 
     def _is_request_outdated(self, peer_id: str, masks: dict[ObjectKey, int]) -> bool:
         """A backlog that has only shrunk waits for the next poll, since children often change their sources."""

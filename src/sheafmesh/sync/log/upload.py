@@ -203,7 +203,8 @@ class Uploader:
         if round_bytes == channel.budget_bytes and time > self._limit_end_time and not self._is_hub():
             return None
         backlogs = self._count_backlog_bytes(time)
-        if backlogs.total() > ENTRIES.min_relay_backlog_fraction * round_bytes and self._are_many_holders(len(backlogs)):
+        is_backlog_large = backlogs.total() > ENTRIES.min_relay_backlog_fraction * round_bytes
+        if is_backlog_large and self._are_many_holders(len(backlogs)):
             round_bytes *= ENTRIES.backlog_relay_fraction
         message_count = sum(1 + self._count_children(modality) for modality in self.uploads)
         message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))

@@ -61,7 +61,7 @@ def test_samples_are_exported_with_their_gaps_and_are_stored_once(node):
         {"id": np.arange(200), "set_b": np.where(np.isnan(readings), -np.nan, readings), "beam": beams}
     )
 
-    np.testing.assert_array_equal(_decode_page(node.config, io.BytesIO(page))[1].inputs["set_b"], readings)
+    np.testing.assert_array_equal(_decode_page(node.config, io.BytesIO(page), ())[1].inputs["set_b"], readings)
     assert (receipt["added_count"], receipt["duplicate_count"]) == (0, 200)
 
 

@@ -66,6 +66,71 @@ The question, written before the run: how much of the gap do the near cohort and
 and do the promises hold through the partition and the power cut? The models of learning omit the network, the engine's runs omit the learning,
 and the simulator with both would need about 2,500 GiB. The nodes' memory makes 130 hosts of 32 GiB the smallest cluster that answers it.
 
+The run was at f37ca643, less its last few commits,, with the fresh seed 2701, on 130 virtual machines of 8 AMD EPYC cores, 92 node processes on each. It cost 344 core-hours, start-up included.
+The references are the 5M model's, for this seed. They were trained at c295c9aa, which has the same trainers.
+
+**At round 30 the fleet scored 83.6 points, or 86.6% of the gap. The target is 84.7. It held 90% from round 55 on.** The worst group, the rooftops, closed 77%.
+
+| round | mesh | `local` | `central` | gap closed | worst group |
+| --- | --- | --- | --- | --- | --- |
+| 10 | 58.6 | 50.6 | 84.2 | 24% | -3% |
+| 15 | 73.5 | 52.1 | 85.1 | 65% | 43% |
+| 20 | 79.1 | 53.6 | 86.0 | 79% | 69% |
+| 25 | 82.3 | 55.1 | 86.9 | 86% | 77% |
+| **30** | **83.6** | **56.6** | **87.8** | **87%** | **77%** |
+| 40 | 85.0 | 58.9 | 88.7 | 88% | 78% |
+| 55 | 86.5 | 60.8 | 89.4 | 90% | 80% |
+| 80 | 88.0 | 63.9 | 90.5 | 91% | 80% |
+
+The references are exact in rounds 1, 8, 30, 40 and 80. Between 8 and 30 they are interpolated, which flatters those rounds a little.
+
+| until round 30 | |
+| --- | --- |
+| **Time to the target** | **550 s** |
+| Least time for the same work | 93 s |
+| - its bytes at the budget's rate, on the mean node; on the busiest | 39 s; 162 s |
+| - its CPU time on the 1,040 cores; on the busiest node's own core | 93 s; 63 s |
+| **Phases: when half, 90% and the last had finished** | |
+| A node has its first model | 0.2, 0.3, 1.1 s |
+| A holder has an entry, from its append | 3.7, 6.6, 28 s |
+| A member has trained between rounds, from when that was due | 0.2, 0.6, 2.8 s |
+| A node has trained and committed, from that round's start | 3.7, 7.4, 24 s |
+| A restarted node has committed (whole run) | 1.5, 2.6, 15 s |
+| A cut-off node has the majority's heads, from the heal in round 55 | 10, 14, 67 s |
+| Predictions at the rooftops: the median, and the slowest 1% from | 3.7, 36 ms |
+| **The nodes' time** | |
+| Computing the round's job | 1.4% |
+| Committing to the disk | 0.4% |
+| Waiting for a core of the shared machine, before or in the job | 3.5% |
+| Waiting for the round's entries | 33% |
+| Waiting for the next round | 61% |
+| Beside those: sending | 2.9% |
+| Busy cores: the least, the median and the greatest machine | 20, 42, 80% |
+
+**Why the last ones were last.** The slowest tenth of the entries had travelled 66 hops, against 45. The slowest commits had waited 6.9 s for their entries, against 3.
+The slowest restarts were of nodes with more sensors, and the slowest members had longer jobs, 0.8 s against 0.2.
+
+| sensor | steps by round 30 | median seconds between steps | members of a step | of those, counted | their median hops | contributors: least, median |
+| --- | --- | --- | --- | --- | --- | --- |
+| camera | 20 | 15.2 | 334 | 42% | 42 | 10, 77 |
+| lidar | 22 | 13.3 | 248 | 55% | 36 | 7, 118 |
+| position | 12 | 15.3 | 143 | 52% | 33 | 1, 85 |
+| radar | 21 | 13.4 | 237 | 56% | 39 | 18, 133 |
+
+A step's factor had about 2,450 bytes, and 94 to 97% of the members had trained in time. A node took 132 MiB and 0.24 CPU seconds a round, and wrote 714 kB.
+
+**One promise was violated once.** A restarted rooftop refused four requests in its second round, since it replayed its four logs twice, which took 8.7 CPU seconds.
+The other ten checkers found nothing. The district served the majority's weights in the round of its heal, as its own entries had not yet been activated, and no copies differed in rounds 75 and 80.
+The report noted 55 checkpoints that were replaced before they were read; five scored rounds lack one of the 200 nodes.
+
+What stands between 83.6 and 84.7:
+
+1. **Position.** Its holders may not contribute before they have 64 readings, so its first full step came in round 13.7. Nodes with only that sensor score 73.0, where `central` has 85.7.
+   That is 1.0 of the 4.2 points that the fleet lacks. Those with position and another sensor lack 1.8.
+2. **Half of the members' sums miss their step.** The faster model of learning puts that at 0.45 points.
+3. **The first sequencers of three logs stood in outer areas,** and handed over only in rounds 9 to 15. Their steps took 1.7 rounds until then.
+4. The curve is flat from round 25 on, so further steps are not what is missing. Blockage lacks 5 points, and beams 3.
+
 ## How to run it
 
 **Train the references first,** on one machine, once for the seed. They do not depend on the protocol, and the run does not need them.
@@ -107,3 +172,9 @@ Before the full run, repeat the [test of one host](testbed-density.md#a-nodes-me
 
 The question, written before the run: do the relays' budgets of 32,000 bytes let enough sums through at 12,000 nodes, and what do slow jobs cost? In the engine, a square of 2,800 nodes
 counts only 40% of its members at that budget. A simulation of the whole city with training would take about 20 core-hours and 300 GiB.
+
+**The run failed, because the cluster was too small.** We had guessed 0.15 CPU seconds for a node's round, and put 273 nodes on each of 44 machines. A round took 0.19 to 0.27, as much as with 5M parameters.
+From round 2 on, 40 to 75% of the machines' seconds had no idle core. Entries took 9 to 25 s to reach the median holder, and from round 11 on the logs split into hundreds of branches.
+The fleet scored 61.5 at round 30 (seed 2702, 49 core-hours). No relay's budget was the limit, and the variant with slow jobs was not run.
+
+It does show a weakness: once an entry needs more than the partition timeout to cross the mesh, holders elect sequencers everywhere, and that traffic keeps the machines saturated.

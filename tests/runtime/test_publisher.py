@@ -38,6 +38,7 @@ def driver(monkeypatch):
     for name in ("LinkService", "Publication", "publish_with_previous_model"):
         monkeypatch.setattr(publisher, name, Mock())
     driver = Mock(config=CONFIG, manifest=Manifest(""), reading_sketches={}, core_wait_rounds=0.0)
+    driver.memory_plan.queue_bytes = publisher.MAX_LOG_BYTES
     driver.node = Mock(served=None, reservoir_sensors=())
     return driver
 

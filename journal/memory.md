@@ -65,5 +65,5 @@ The rate falls because a request waits once a round's samples fill their tenth. 
 
 The summed RSS misses 1 GiB. Each thread copies the weights of a user's module, since that may write to them; sharing those is the next step.
 
-- A frozen model and an idle `local` keep the buffer's arrays of their last fit. At 10 labels a second, the trainer's RSS grew from 550 to 1,030 MiB in 20 rounds, and to 1,350 by round 47.
+- A frozen model and an idle `local` keep the buffer's arrays of their last fit, which was 47 MiB for each of two slots. At 10 labels a second, the trainer's RSS grew from 550 to 1,030 MiB in 20 rounds, and to 1,350 by round 47.
 - Samples that the buffer would drop anyway need not wait in memory for their round. The store could then accept them at any rate.

@@ -30,6 +30,16 @@ A lone trainer under a stream, with 0.1M parameters and two tasks. Cells are for
 
 After a change of the site in round 71, the last three rows were 0.2 to 0.5 points lower on average. Small nodes lose more and write less, so only those with 1,024 rows hold. That limit was chosen on these same runs.
 
+## A real node
+
+**It writes no less than before.** `benchmarks.node_limits --cases writes --seconds 120 --write-warm-up-seconds 420`, seed 11, one run each: 60.9 GB a day at 9ef6559e, and 63.5 with held centres.
+The store alone takes 40 in both versions, so the heads and the models are about a third.
+
+- In rounds 27 to 31, commits without a slot's refit wrote no more than the store alone.
+- From round 33 on, the heads had a further 230 kB, whose size changed in every round. That is probably a local expert's anchors, which the store's evictions remove. A record of another size is rewritten whole.
+- Each slot still wrote its 1.3 MB of heads about every fourth round.
+- In a third run with the same seed, the current model dropped its kernel heads in round 18. One run therefore cannot show a difference of a tenth.
+
 ## Samples
 
 Nothing was changed. A label in its own transaction costs about 40 kB.
@@ -45,4 +55,5 @@ Only the last reaches the target, and only just.
 ## Next steps
 
 1. Build the last design in two steps. First move the values to append-only segment files, behind one function that all readers call. Then defer the rows.
-2. A saved model has all its members' encoders and heads, and is written every 30 rounds or more. It could refer to the slots.
+2. Give each large array of the heads its own record, so that a change of one's size rewrites no other. If that shows no gain over three seeds, remove the holding, which costs some score.
+3. A saved model has all its members' encoders and heads, and is written every 30 rounds or more. It could refer to the slots.

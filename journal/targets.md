@@ -57,8 +57,9 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | 1,000 labels of feedback a second, with no late round | 821 to 1,000 on 128 connections, and about 670 on 32, from 60; the client shared the two cores ([node limits](node-limits.md)) | Met in one of two runs with 128 connections; missed with 32. |
 | A round's job does not grow with the label rate | 4.5 to 5.5 s of CPU at 1,000 a second, from 10; about 3.4 at 10 | Missed. |
 | 5,000 `advise_beams` a second at a p99 of 5 ms | 4,577 to 5,000, from 1,030; a p99 of 29 ms at best, on those shared cores | The rate is met in one of two runs; the p99 is missed. |
-| 8 GB a day at 10 labels a second | 61, from 69 | Missed. |
+| 8 GB a day at 10 labels a second | 61 to 64, from 69; holding the kernel centres gained nothing on a real node ([writes](node-writes.md#a-real-node)) | Missed. |
 | 1 GiB at 10 and 100 frames a second | 1,029 and 1,214 MiB under that limit, with 11 of the 100 frames stored ([memory](memory.md#one-limit)) | Missed. |
+| A wiped node with ResNet-18 answers within 20 rounds | Not after 41, in which its snapshot took 80% of its peer's budget. It had no held-out score by which to serve earlier; one run | Missed. |
 | A node's round in the large city takes 0.3 CPU seconds | 0.37, from 0.69; 54 real processes, 80 rounds, seed 5 ([CPU time](node-cpu.md)) | Missed. |
 | Answers 2 s after a kill of the supervisor | 11 s | Missed; not started. |
 

@@ -131,6 +131,8 @@ def test_switch_from_local_to_shared_is_mixed_with_the_local_model():
     np.testing.assert_array_equal(after.model.members[-1].model.encoders["position"], before.model.encoders["position"])
     local_round = after.earlier_models[-1].round
     states = [(item.sources[0], local_round in [model.round for model in item.earlier_models]) for item in served]
+    # A periodic snapshot of LOCAL may have that round too.
+    states = [(source, is_mixed and source == "shared") for source, is_mixed in states]
     assert [state for state, _ in groupby(states)] == [("local", False), ("shared", True), ("shared", False)]
     assert after.sources == ("shared", "retained") and served[-1].sources == ("shared",)
     for item in served[states.index(("shared", False)) :]:

@@ -79,7 +79,7 @@ def test_wiped_node_with_large_encoders_rebuilds_the_stepped_weights_of_its_firs
     radar = replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1000]})
     simulation.deployment.fleet = replace(fleet, encoders=fleet.encoders | {"radar": radar})
 
-    # The ratio is about 0.15, and 0.8 without a history. Whether the later averages start anew depends on rounding.
+    # The ratio is about 0.3, and 0.8 without a history. Whether the later averages start anew depends on rounding.
     assert measure_rebuilding_errors(simulation)[0] < 0.45
     assert len(get_stepped_weights(simulation.hosts[0].node.served.model)) > 250_000
 

@@ -20,10 +20,14 @@ _MAX_CODE = np.iinfo(np.int8).max
 
 
 class RoundWeights(NamedTuple):
-    """By sensor, the weights on which a round has fitted its heads, and those from which its steps have started."""
+    """By sensor, the weights on which a round has fitted its heads, and those from which its steps have started.
+
+    `group_counts` has the folding to which those steps have kept.
+    """
 
     served: Mapping[str, FloatArray]
     start: Mapping[str, FloatArray]
+    group_counts: Mapping[str, int] = {}
 
 
 class EncoderHistory:
@@ -49,14 +53,18 @@ def decode_history(history: Sequence[bytes], encoders: Mapping[str, FloatArray])
     rounds = []
     for arrays in map(safetensors.numpy.load, history):
         pairs = {name: item + arrays[f"scale/{name}"] * arrays[f"codes/{name}"] for name, item in encoders.items()}
-        rounds.append(RoundWeights(*({name: pair[index] for name, pair in pairs.items()} for index in range(2))))
+        served, start = ({name: pair[index] for name, pair in pairs.items()} for index in range(2))
+        group_counts = {name: int(arrays[key][0]) for name in encoders if (key := f"groups/{name}") in arrays}
+        rounds.append(RoundWeights(served, start, group_counts))
     return rounds or [RoundWeights(encoders, encoders)] * ROUND_COUNT
 
 
 def _encode_round(weights: RoundWeights, encoders: Mapping[str, FloatArray]) -> bytes:
     arrays: dict[str, FloatArray] = {}
     for sensor, reference in encoders.items():
-        differences = np.array([item[sensor] - reference for item in weights])
+        differences = np.array([item[sensor] - reference for item in (weights.served, weights.start)])
         scale = np.abs(differences).max(axis=1, keepdims=True, initial=1e-30) / _MAX_CODE
         arrays |= {f"scale/{sensor}": scale, f"codes/{sensor}": np.rint(differences / scale).astype(np.int8)}
+        if group_count := weights.group_counts.get(sensor):
+            arrays[f"groups/{sensor}"] = np.array([group_count], np.float32)
     return encode_arrays(arrays)

@@ -151,7 +151,8 @@ class FrozenModel:
                 continue
             self._model = replace(self._model, encoders=weights.served)
             plan = self._plan_refit(shared.buffer, site)
-            self._fit_round(shared, replace(plan, encoders=weights.start, is_frozen=False))
+            plan = replace(plan, encoders=weights.start, group_counts=weights.group_counts, is_frozen=False)
+            self._fit_round(shared, plan)
             self._model = replace(self._model, private=continue_steps(self._model, earlier, label_count))
             earlier = {}
 

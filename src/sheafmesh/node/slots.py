@@ -153,7 +153,8 @@ class SlotTable:
         if not is_needed or is_reverted or any(log.has_lost_fork for log in shared.plan.evidence.values()):
             self._history.clear_rounds()
         if is_needed and shared.result.updates:
-            self._history.add_round(RoundWeights(encoders, {**encoders, **shared.plan.encoders}))
+            start_weights = {**encoders, **shared.plan.encoders}
+            self._history.add_round(RoundWeights(encoders, start_weights, shared.plan.group_counts))
 
     def _freeze_previous_model(self, previous: _Round, current: _Round) -> None:
         """Freeze `previous` if `current` does not continue it."""

@@ -1,5 +1,7 @@
 # A node's gain over training alone
 
+This estimate is now only the fallback for a node without new labels; see [the results](operator-results.md).
+
 ## Problem
 
 An operator could not tell whether the mesh helps a node. The testbed's `local` reference needs test samples and a

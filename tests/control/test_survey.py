@@ -67,6 +67,21 @@ def test_part_takes_another_neighbour_when_its_parent_dies():
     assert summary.releases.keys() == network.members.keys()
 
 
+def test_wave_of_a_cut_off_root_does_not_end_the_next_one_early():
+    network = Network(nx.path_graph(6))
+    survey, network.blocked_directions = network.members["0"].survey, {("1", "0")}
+    survey.request_summary(0)
+    network.run_rounds(SURVEY.lifetime_rounds + 1)
+    assert survey.result.summary.node_count == 1
+    network.blocked_directions = {("3", "2")}
+    survey.request_summary(network.time)
+    network.run_rounds(2)
+    assert survey.result.summary.node_count == 1
+    network.blocked_directions = set()
+    network.run_rounds(SURVEY.deadline_rounds)
+    assert survey.result.summary.node_count == 6
+
+
 def test_later_and_simultaneous_askers_share_one_wave():
     single = Network(graph := nx.path_graph(12))
     ask_nodes(single, ["0"], 2)

@@ -216,7 +216,8 @@ class Survey:
 
     def _is_total_ready(self, wave: _Wave) -> bool:
         """Return whether the root need not wait for late parts."""
-        earlier_counts = [count for tick, count in self._recent_counts.items() if tick != wave.start_tick]
+        # A total of the root alone says nothing about the fleet's size.
+        earlier_counts = [count for tick, count in self._recent_counts.items() if tick != wave.start_tick and count > 1]
         if earlier_counts and wave.collected.node_count >= SURVEY.min_coverage * max(earlier_counts):
             return not wave.is_collecting and (wave.collected.node_count > 1 or not wave.has_timed_out)
         return not (wave.is_collecting or wave.has_timed_out)

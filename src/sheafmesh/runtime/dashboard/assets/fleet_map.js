@@ -84,8 +84,8 @@ class FleetMap extends NodeMap {
     };
     drawSites((index) => !isLarge(index), radius);
     drawSites((index) => isLarge(index) && !fleet.states[index].problem, ownRadius);
-    drawSites((index) => isLarge(index) && fleet.states[index].problem, ownRadius);
     this.drawLabels(context, project, radius);
+    drawSites((index) => isLarge(index) && fleet.states[index].problem, ownRadius);
     for (const index of this.matches.slice(0, MAX_MARKED_MATCH_COUNT)) this.drawRing(context, index, SELECTION_COLOR, ownRadius + 2);
     if (this.selectedIndex >= 0) this.drawRing(context, this.selectedIndex, SELECTION_COLOR, ownRadius + 7);
   }

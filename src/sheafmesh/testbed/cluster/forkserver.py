@@ -115,5 +115,8 @@ class ForkClient:
             return await started, exited
 
     def _read_event(self) -> None:
-        index, has_exited, value = _EVENT.unpack(self._channel.recv(_EVENT.size))
+        if not (event := self._channel.recv(_EVENT.size)):  # The server has exited before this client.
+            asyncio.get_running_loop().remove_reader(self._channel.fileno())
+            return
+        index, has_exited, value = _EVENT.unpack(event)
         (self._exits if has_exited else self._starts).pop(index)(value)

@@ -135,7 +135,7 @@ class City:
         training_set = replace(
             TrainingSet(config, sensors, samples.labels, rows),
             has_section=self.options.sheaf_mode == "procrustes",
-            full_cohort_sensors=frozenset(sensor for sensor, log in logs.items() if log.rule.is_cohort_full),
+            full_cohort_sensors=frozenset(sensor for sensor, log in logs.items() if log.rule.is_cohort_sampled),
             group_counts={sensor: log.progress.group_count for sensor, log in logs.items()},
         )
         step_count = max(compute_step_plan(log.progress).local_step_count for log in logs.values())
@@ -154,7 +154,7 @@ class City:
         return optimizer.take_deltas()
 
     def score_nodes(self, encoders: dict[str, FloatArray], round_number: int) -> dict[str, float]:
-        """Return the mean points of the scored nodes, and those of each task and area, in round `round_number`."""
+        """Return the scored nodes' mean points in round `round_number`, also by task, area and sensor set."""
         points: dict[str, list[float]] = defaultdict(list)
         source, options = self.deployment.samples, self.options
         for index in np.linspace(0, len(self.nodes) - 1, options.scored_node_count + 2)[1:-1].astype(int).tolist():
@@ -172,6 +172,7 @@ class City:
             test = source.get_evaluation(config, round_number).render_test_samples()
             scores = vars(scoring.score_model(config, model, test.select_rows(slice(options.scored_sample_count))))
             points[self.deployment.city.nodes[index].area].append(scores["points"])
+            points["+".join(config.sensors)].append(scores["points"])
             for name in ("points", *config.tasks):
                 points[name].append(scores[name])
         return {name: round(float(np.mean(values)), 2) for name, values in sorted(points.items())}

@@ -114,7 +114,7 @@ class EncoderLog:
         level = cohort.compute_level(update.trained_fraction * update.label_count, budget)
         candidate = self.candidates[index] = self.candidates[index].record_level(level)
         probability = cohort.compute_probability(self.rule, candidate, hop_count)
-        spending_fraction = cohort.compute_spending_fraction(probability)
+        spending_fraction = cohort.compute_spending_fraction(probability, self.rule)
         snr = math.inf if self.options.no_privacy else account.compute_snr(update, self.basis, spending_fraction)
         weight = cohort.compute_member_weight(update, snr)
         self.survey = self.survey.merge(cohort.summarize_holder(candidate, probability, weight))
@@ -229,7 +229,7 @@ class Fleet:
             start_seconds = time.process_time()
             evidence = {name: LogEvidence(self.logs[name].progress.evidence, math.inf) for name in config.sensors}
             plan = TrainingPlan(trained, step_count, has_outer_optimizer=True, evidence=evidence)
-            full_sensors = frozenset(name for name in config.sensors if self.logs[name].rule.is_cohort_full)
+            full_sensors = frozenset(name for name in config.sensors if self.logs[name].rule.is_cohort_sampled)
             group_counts = {name: self.logs[name].progress.group_count for name in config.sensors}
             plan = replace(plan, full_cohort_sensors=full_sensors, group_counts=group_counts)
             sheaf = self.sheaves[index]

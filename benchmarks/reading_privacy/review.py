@@ -59,10 +59,12 @@ def run_case(case: Case, options: argparse.Namespace) -> tuple[int, AttackResult
     if options.sections:  # The worst case: the attacker can subtract the other sites of the quorum.
         quorum.PARAMETERS = replace(quorum.PARAMETERS, min_site_count=1)
     if options.spending_fraction:
-        contributor.compute_spending_fraction = lambda probability: options.spending_fraction
+        contributor.compute_spending_fraction = lambda *_: options.spending_fraction
     if options.full_cohort:
-        cohort.CohortRule.is_cohort_full = True
-        unrolling.STEPS = replace(STEPS, step_norm=STEPS.step_norm * STEPS.cohort_step_factor)
+        cohort.CohortRule.is_cohort_sampled = True
+        step_norm = STEPS.step_norm * STEPS.cohort_step_factor
+        unrolling.STEPS = replace(STEPS, step_norm=step_norm, momentum=STEPS.cohort_momentum)
+        unrolling.WHITENING = STEPS.whitening
     transcript, results = SITUATIONS[options.situation](case), AttackResults({}, 0.5)
     if options.sections:
         return len(transcript.sections), score_estimates(

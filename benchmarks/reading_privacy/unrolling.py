@@ -21,6 +21,7 @@ from benchmarks.reading_privacy.inversion import (
     create_folding_matrices,
 )
 from benchmarks.reading_privacy.unmixing import Matrix
+from sheafmesh.model.folding import has_narrow_input
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.sync.feedback import RESIDUAL_DECAY
 
@@ -40,6 +41,14 @@ class UnrollingParameters:
 
 
 PARAMETERS = UnrollingParameters()
+WHITENING = 0.0  # The leaf's, which is 0 outside a full cohort.
+
+
+def whiten_gradient(gradient: Tensor, inputs: Tensor) -> Tensor:
+    """Return a layer's (rounds, samples, outputs) `gradient` after the whitening of `GradientTransform`."""
+    gram = inputs @ inputs.mT
+    scales = WHITENING / gram.diagonal(dim1=1, dim2=2).mean(dim=1)[:, None, None]
+    return torch.linalg.solve(torch.eye(gram.shape[1]) + scales * gram, gradient)
 
 
 def normalize_matrices(matrices: list[Tensor]) -> list[Tensor]:
@@ -70,6 +79,8 @@ class UnrolledModel:
                 changes = [rows.T @ change @ columns for change, (rows, columns) in pairs]
             moved = [matrix + change for matrix, change in zip(weights, changes, strict=True)]
             layers = compute_layer_gradients(self._transcript, moved, readings, labels)
+            if WHITENING and has_narrow_input(layout):
+                layers[1:] = [(whiten_gradient(gradient, inputs), inputs) for gradient, inputs in layers[1:]]
             gradients = [gradient.mT @ inputs for gradient, inputs in layers]
             gradients = normalize_matrices(gradients)
             momenta = [STEPS.momentum * old + new for old, new in zip(momenta, gradients, strict=True)]

@@ -71,9 +71,9 @@ def test_every_holder_of_a_small_fleet_contributes_as_without_a_cohort(task_coun
     for rule in (CohortRule(), choose_rule(holders), choose_rule([item.record_level(0) for item in holders])):
         assert {item.record_level(0).record_level(MAX_LEVEL).compute_probability(rule) for item in holders} == {1}
         assert {item.compute_probability(rule) for item in holders} == {1}
-        assert not rule.is_cohort_full
+        assert not rule.is_cohort_sampled
         assert {cohort.get_weight_factor(rule, index) for index in range(len(task_counts))} == {1}
-    assert cohort.compute_spending_fraction(1.0) == pytest.approx(0.08)
+        assert cohort.compute_spending_fraction(1.0, rule) == pytest.approx(0.08)
     assert all(cohort.is_member(1.0, "node", index) for index in range(1000))
 
 
@@ -87,7 +87,7 @@ def test_a_large_fleet_has_about_member_count_members_and_the_estimate_agrees(ta
     ]
     rule = choose_rule(holders)
     assert 0.9 * MEMBER_COUNT < count_members(holders, rule) <= MEMBER_COUNT
-    assert rule.is_cohort_full
+    assert rule.is_cohort_sampled
     expected = cohort.estimate_cohort(survey_holders(holders, rule), rule)
     assert expected == pytest.approx((count_members(holders, rule), sum_weights(holders, rule)), rel=0.02)
 
@@ -188,7 +188,14 @@ def test_holders_with_two_tasks_are_spread_over_both():
 
 
 def test_a_rare_member_spends_more_at_once_up_to_a_limit():
-    assert [cohort.compute_spending_fraction(value) for value in (0.5, 0.01, 0.0)] == pytest.approx([0.16, 0.6, 0.6])
+    fractions = [cohort.compute_spending_fraction(value, CohortRule()) for value in (0.5, 0.01, 0.0)]
+    assert fractions == pytest.approx([0.16, 0.6, 0.6])
+
+
+def test_members_spend_faster_as_far_as_other_holders_can_replace_them():
+    rules = [CohortRule(holder_count=count) for count in (200, 300, 12_000)]
+    assert [cohort.compute_spending_fraction(1.0, rule) for rule in rules] == pytest.approx([0.08, 0.12, 0.2])
+    assert cohort.compute_spending_fraction(0.01, rules[-1]) == pytest.approx(0.6)
 
 
 @pytest.mark.parametrize("label_count", [1, 25, 100, 1000, 5000])

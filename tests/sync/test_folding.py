@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from sheafmesh.model.dense import run_mlp_pass
+from sheafmesh.model.dense import GradientTransform, run_mlp_pass
 from sheafmesh.model.folding import create_folding
 from sheafmesh.model.state import count_parameters, split_matrices
 from sheafmesh.sync.lowrank import FactorCodec, get_tag
@@ -9,7 +9,8 @@ from sheafmesh.sync.outer import build_entry_factor, expand_factor, plan_folding
 from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.progress import Progress
 
-LAYOUT = ((600, 21), (300, 601), (8, 301))
+LAYOUT = ((600, 41), (300, 601), (8, 301))
+NARROW_LAYOUT = ((600, 13), *LAYOUT[1:])
 CODEC = FactorCodec(LAYOUT)
 TARGET_BYTES = 1200
 
@@ -43,8 +44,17 @@ def test_folding_multiplies_the_hidden_axes_by_the_group_matrix(group_count):
         np.testing.assert_allclose(actual, matrix, atol=1e-6)
 
 
-def test_unfolding_is_the_adjoint_of_folding_and_keeps_the_norm():
-    folding, vector = create_folding(LAYOUT, 128), draw_vector(CODEC.parameter_count)
+def test_each_group_of_an_encoder_with_a_narrow_input_is_one_unit():
+    folding, vector = create_folding(NARROW_LAYOUT, 128), draw_vector(count_parameters(NARROW_LAYOUT))
+    first, second, _ = split_matrices(vector, NARROW_LAYOUT)
+    folded = split_matrices(folding.fold_vector(vector), folding.folded_layout)
+    np.testing.assert_equal(folded[0], first[:128])
+    np.testing.assert_equal(folded[1], second[:128, [*range(128), -1]])
+
+
+@pytest.mark.parametrize("layout", [LAYOUT, NARROW_LAYOUT])
+def test_unfolding_is_the_adjoint_of_folding_and_keeps_the_norm(layout):
+    folding, vector = create_folding(layout, 128), draw_vector(count_parameters(layout))
     folded = draw_vector(count_parameters(folding.folded_layout), seed=1)
     unfolded = folding.unfold_vector(folded)
     assert unfolded @ vector == pytest.approx(folded @ folding.fold_vector(vector), abs=1e-4)
@@ -52,10 +62,26 @@ def test_unfolding_is_the_adjoint_of_folding_and_keeps_the_norm():
 
 
 def test_folded_backward_pass_equals_the_folded_gradient():
-    weights, inputs = 5 * draw_vector(CODEC.parameter_count), 50 * draw_vector((7, 20), seed=1)
+    weights, inputs = 5 * draw_vector(CODEC.parameter_count), 50 * draw_vector((7, 40), seed=1)
     output_gradient = 50 * draw_vector((7, 8), seed=2)
-    whole, folded = (run_mlp_pass(LAYOUT, weights, inputs, count)[1](output_gradient) for count in (0, 128))
+    whole, folded = (
+        run_mlp_pass(LAYOUT, weights, inputs, GradientTransform(count))[1](output_gradient) for count in (0, 128)
+    )
     np.testing.assert_allclose(folded, create_folding(LAYOUT, 128).fold_vector(whole), atol=1e-4)
+
+
+def test_whitening_divides_only_the_hidden_layers_gradients_by_their_inputs_moments():
+    weights, inputs = 5 * draw_vector(CODEC.parameter_count), 50 * draw_vector((7, 40), seed=1)
+    output_gradient = 50 * draw_vector((7, 8), seed=2)
+    plain, whitened = (
+        split_matrices(run_mlp_pass(LAYOUT, weights, inputs, transform)[1](output_gradient), LAYOUT)
+        for transform in (GradientTransform(), GradientTransform(whitening=0.5))
+    )
+    first_layer = split_matrices(weights, LAYOUT)[0]
+    hidden = np.hstack([(inputs @ first_layer[:, :-1].T + first_layer[:, -1]).clip(min=0), np.ones((7, 1))])
+    moments = np.eye(601) + 0.5 * hidden.T @ hidden / np.square(hidden).sum(axis=1).mean()
+    np.testing.assert_allclose(whitened[0], plain[0], atol=1e-5)
+    np.testing.assert_allclose(whitened[1] @ moments, plain[1], atol=1e-4)
 
 
 def test_folded_entry_has_more_ranks_in_the_same_bytes_and_moves_every_weight():

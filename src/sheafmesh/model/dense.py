@@ -1,7 +1,7 @@
 """The training pass of a plain MLP, on its flat vector. PyTorch's overhead is twice its arithmetic at these sizes."""
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from torch import nn
@@ -13,6 +13,20 @@ from sheafmesh.storage.types import FloatArray
 
 # Maps the gradient of a pass's outputs to that of the flat vector.
 BackwardPass = Callable[[FloatArray], FloatArray]
+
+
+class GradientTransform(NamedTuple):
+    """A backward pass folds its result into `group_count` groups (`folding.py`).
+
+    With `whitening`, a layer's gradient `G` for the hidden inputs `A` becomes `G (I + whitening A^T A / s)^-1`, where
+    `s` is the mean squared norm of a row of `A`. That is the input side of K-FAC (Martens and Grosse, 2015).
+    """
+
+    group_count: int = 0
+    whitening: float = 0.0
+
+
+NO_TRANSFORM = GradientTransform()
 
 
 def is_plain_mlp(module: nn.Module, weight_map: WeightMap) -> bool:
@@ -30,9 +44,9 @@ def is_plain_mlp(module: nn.Module, weight_map: WeightMap) -> bool:
 
 @np.errstate(all="ignore")  # The callers check the results.
 def run_mlp_pass(
-    layout: EncoderLayout, weights: FloatArray, inputs: FloatArray, group_count: int = 0
+    layout: EncoderLayout, weights: FloatArray, inputs: FloatArray, transform: GradientTransform = NO_TRANSFORM
 ) -> tuple[FloatArray, BackwardPass]:
-    """Return the outputs for `inputs`, and their backward pass, whose result is folded into `group_count` groups."""
+    """Return the outputs for `inputs`, and their backward pass, whose result has the `transform`."""
     matrices, activations = split_matrices(weights, layout), [inputs.reshape(len(inputs), -1)]
     for matrix in matrices:
         values = activations[-1] @ matrix[:, :-1].T
@@ -41,11 +55,13 @@ def run_mlp_pass(
 
     @np.errstate(all="ignore")
     def run_backward_pass(gradient: FloatArray) -> FloatArray:
-        folding = create_folding(layout, group_count)
+        folding = create_folding(layout, transform.group_count)
         flat = np.empty(count_parameters(folding.folded_layout), weights.dtype)
         for index, target in reversed(list(enumerate(split_matrices(flat, folding.folded_layout)))):
             folded_gradient = folding.axes[index][0].fold_columns(gradient)
             layer_inputs = folding.axes[index - 1][0].fold_columns(activations[index]) if index else activations[0]
+            if index and transform.whitening:
+                folded_gradient = _whiten_gradient(folded_gradient, layer_inputs, transform.whitening)
             np.matmul(folded_gradient.T, layer_inputs, out=target[:, :-1])
             target[:, -1] = folded_gradient.sum(axis=0)
             if index:
@@ -54,3 +70,10 @@ def run_mlp_pass(
         return flat
 
     return activations[-1], run_backward_pass
+
+
+def _whiten_gradient(output_gradient: FloatArray, layer_inputs: FloatArray, whitening: float) -> FloatArray:
+    """Return the (rows, outputs) gradient whose product with `layer_inputs` and the bias is the whitened one."""
+    gram = layer_inputs @ layer_inputs.T + 1
+    matrix = np.eye(len(gram), dtype=gram.dtype) + gram * (whitening / gram.diagonal().mean())
+    return np.asarray(np.linalg.solve(matrix, output_gradient), output_gradient.dtype)

@@ -8,7 +8,7 @@ import torch
 
 from sheafmesh.model.augmentation import add_pixel_noise
 from sheafmesh.model.consistency import add_consistency_gradient
-from sheafmesh.model.dense import BackwardPass, run_mlp_pass
+from sheafmesh.model.dense import NO_TRANSFORM, BackwardPass, GradientTransform, run_mlp_pass
 from sheafmesh.model.device import Vector
 from sheafmesh.model.objective import Mask, compute_loss
 from sheafmesh.model.rows import Batch, SensorBatch
@@ -42,13 +42,13 @@ def compute_gradients(
     map_sensors: Callable[[Callable[[str], Any], Iterable[str]], Iterable[Any]] = map,
     fixed_sensors: Collection[str] = (),
     fixed_outputs: dict[str, FloatArray] | None = None,
-    group_counts: Mapping[str, int] = {},
+    transforms: Mapping[str, GradientTransform] = {},
 ) -> Gradients:
     """Run one forward and backward pass. Each batch has its own heads, and its node's fusion parameters.
 
     An encoder may raise any exception, and the result may hold NaN. `map_sensors` may run the encoders in parallel.
     The encoders of `fixed_sensors` get no backward pass and no gradient. `fixed_outputs` keeps their outputs for
-    further calls on the same batches. The gradients of the plain MLPs in `group_counts` are folded (`folding.py`).
+    further calls on the same batches. Only plain MLPs take `transforms`.
     """
     row_count, embedding_size = sum(len(batch.is_present) for batch in batches), fusions[0].shape[1] - 1
     masks = [batch.is_present.numpy().T for batch in batches]
@@ -62,7 +62,7 @@ def compute_gradients(
 
     def run_forward_pass(sensor: str) -> TrainingPass:
         parts = [batches[index].sensors[sensor] for index, _ in positions[sensor]]
-        return run_training_pass(weights[sensor], parts, group_counts.get(sensor, 0))
+        return run_training_pass(weights[sensor], parts, transforms.get(sensor, NO_TRANSFORM))
 
     fixed_outputs = {} if fixed_outputs is None else fixed_outputs
     due_sensors = [sensor for sensor in sensors if sensor not in fixed_outputs]
@@ -92,8 +92,10 @@ def compute_gradients(
     )
 
 
-def run_training_pass(weights: Vector, parts: Sequence[SensorBatch], group_count: int = 0) -> TrainingPass:
-    """Run the encoder in training mode on one sensor's `parts`. Only a plain MLP takes a `group_count`."""
+def run_training_pass(
+    weights: Vector, parts: Sequence[SensorBatch], transform: GradientTransform = NO_TRANSFORM
+) -> TrainingPass:
+    """Run the encoder in training mode on one sensor's `parts`. Only a plain MLP takes a `transform`."""
     encoder = parts[0].source.get_encoder()
     parts = [
         part._replace(features=add_pixel_noise(part.features)) if part.source.has_pixel_noise else part
@@ -102,7 +104,7 @@ def run_training_pass(weights: Vector, parts: Sequence[SensorBatch], group_count
     if encoder.is_plain_mlp:
         inputs = parts[0].features if len(parts) == 1 else torch.cat([part.features for part in parts])
         layout = encoder.prototype.weight_map.layout
-        return TrainingPass(*run_mlp_pass(layout, weights, inputs.numpy(), group_count), None)
+        return TrainingPass(*run_mlp_pass(layout, weights, inputs.numpy(), transform), None)
     encoder.bind(weights, is_training=True)
     chunk_rows = min(part.source.cost.get_chunk_rows() for part in parts)
     if len(parts) == 1 or len({part.features.shape[1:] for part in parts}) > 1:

@@ -63,6 +63,10 @@ class StepParameters:
     # The factor on that norm for a plain MLP in a full cohort, whose mean cancels what each member overfits. The delta
     # is divided by it. Small fleets and their CNNs lose with longer steps (journal/cohort-rule.md).
     cohort_step_factor: float = 2.15
+    # Their momentum, and the strength with which their hidden layers' inputs are whitened if the reading has few
+    # values. Whitening gains 0.6 points on positions, and loses 0.2 on noisy grids (journal/folding.md).
+    cohort_momentum: float = 0.85
+    whitening: float = 0.08
     # The fraction of the steps' total movement that an update proposes. It keeps a delta's norm near 1.3.
     delta_scale: float = 0.63
     momentum: float = 0.7

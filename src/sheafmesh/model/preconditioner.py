@@ -28,17 +28,17 @@ class Preconditioner:
         self._momentum: Vector = None
         self._second_moments = [upload_vector(np.zeros(count, np.float32), device) for _, count in layout]
 
-    def transform_gradient(self, gradient: Vector, is_last_step: bool) -> None:
-        """Replace `gradient`, whose norm is 1, by the step's direction."""
+    def transform_gradient(self, gradient: Vector, is_last_step: bool, decay: float = STEPS.momentum) -> None:
+        """Replace `gradient`, whose norm is 1, by the step's direction. `decay` is that of the momentum."""
         is_first_step = self._momentum is None
         momentum = gradient + 0 if is_first_step else self._momentum
         block_size = len(gradient) if isinstance(gradient, torch.Tensor) else _CPU_BLOCK_SIZE
         for start in range(0, len(gradient), block_size):
             gradient_block, momentum_block = gradient[start : start + block_size], momentum[start : start + block_size]
             if not is_first_step:
-                momentum_block *= STEPS.momentum
+                momentum_block *= decay
                 momentum_block += gradient_block
-            gradient_block += STEPS.momentum * momentum_block
+            gradient_block += decay * momentum_block
         self._momentum = None if is_last_step else momentum
         for matrix, moments in zip(split_matrices(gradient, self._layout), self._second_moments, strict=True):
             if min(matrix.shape) > 1:

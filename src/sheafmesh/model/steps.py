@@ -17,11 +17,11 @@ import numpy as np
 
 from sheafmesh.model.cost import BACKWARD_COST_RATIO
 from sheafmesh.model.declarations import describe_undeclared_state
-from sheafmesh.model.dense import is_plain_mlp
+from sheafmesh.model.dense import NO_TRANSFORM, GradientTransform, is_plain_mlp
 from sheafmesh.model.device import Vector, compute_norm, download_vector, upload_vector
 from sheafmesh.model.encoders import get_encoder, get_prototype
 from sheafmesh.model.failures import EncoderError, isolate_failures
-from sheafmesh.model.folding import Folding, create_folding
+from sheafmesh.model.folding import create_folding, has_narrow_input
 from sheafmesh.model.gradients import compute_gradients, run_training_pass
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.preconditioner import Preconditioner
@@ -51,7 +51,7 @@ class LocalOptimizer:
         self.max_delta_norm, self._failed_step_count = 0.0, 0
         self._step_scales: Mapping[str, float] = {}
         self._cohort_factors: Mapping[str, float] = {}
-        self._foldings: Mapping[str, Folding] = {}
+        self._transforms: Mapping[str, GradientTransform] = {}
         self._fixed_sensors: Collection[str] = ()
         self._rng, self._reservoir = rng, reservoir
         self._lock = threading.Lock()
@@ -97,7 +97,7 @@ class LocalOptimizer:
             is_new_series = not self._remaining_step_count
             if is_new_series:
                 self._step_scales, self._fixed_sensors = step_scales or {}, fixed_sensors
-                self._cohort_factors, self._foldings = _choose_cohort_factors(samples), _choose_foldings(samples)
+                self._cohort_factors, self._transforms = _choose_cohort_factors(samples), _choose_transforms(samples)
             self._row_count = samples.choose_row_count(samples.get_cost(), self._is_cohort_series())
             if is_new_series:
                 # A longer series than usual is not worth a later update.
@@ -174,7 +174,7 @@ class LocalOptimizer:
         self, batch: Batch, weights: Mapping[str, Vector], fusion: FloatArray
     ) -> tuple[dict[str, Vector], FloatArray | None]:
         """Return each encoder's step and the gradient of `fusion`. Raise `EncoderError` if a step is not finite."""
-        group_counts, steps = {sensor: folding.group_count for sensor, folding in self._foldings.items()}, {}
+        steps = {}
         if self._fixed_outputs is None or self._fixed_outputs[0] is not batch:
             self._fixed_outputs = batch, {}
         gradients = compute_gradients(
@@ -183,7 +183,7 @@ class LocalOptimizer:
             [fusion],
             fixed_sensors=self._fixed_sensors,
             fixed_outputs=self._fixed_outputs[1],
-            group_counts=group_counts,
+            transforms=self._transforms,
         )
         for sensor, gradient in gradients.encoders.items():
             norm, buffer_change = float(compute_norm(gradient)), gradients.buffer_changes.get(sensor)
@@ -194,16 +194,23 @@ class LocalOptimizer:
                 self._precondition_gradient(sensor, gradient)
                 scale = self._step_scales.get(sensor, 1.0) * self._cohort_factors.get(sensor, 1.0)
                 gradient *= float(-STEPS.step_norm * scale / compute_norm(gradient))
-                step = self._foldings[sensor].unfold_vector(gradient) if sensor in self._foldings else gradient
+                step = self._unfold_step(sensor, gradient)
                 steps[sensor] = step if buffer_change is None else step + buffer_change
         return steps, gradients.fusions[0]
+
+    def _unfold_step(self, sensor: str, step: Vector) -> Vector:
+        if not (group_count := self._transforms.get(sensor, NO_TRANSFORM).group_count):
+            return step
+        layout = get_prototype(self._samples.config.fleet, sensor).weight_map.layout
+        return create_folding(layout, group_count).unfold_vector(step)
 
     def _precondition_gradient(self, sensor: str, gradient: Vector) -> None:
         if sensor not in self._preconditioners:
             prototype = get_prototype(self._samples.config.fleet, sensor)
             layout = prototype.weight_map.layout if prototype.is_convolutional else ()
             self._preconditioners[sensor] = Preconditioner(layout, self._samples.sensors[sensor].device)
-        self._preconditioners[sensor].transform_gradient(gradient, is_last_step=self._remaining_step_count == 1)
+        decay = STEPS.cohort_momentum if sensor in self._cohort_factors else STEPS.momentum
+        self._preconditioners[sensor].transform_gradient(gradient, self._remaining_step_count == 1, decay)
 
     def _restore_constants(self, samples: TrainingSet) -> list[str]:
         """Return the sensors whose encoders changed a constant in this series. No stored model has that change."""
@@ -260,10 +267,13 @@ def _choose_cohort_factors(samples: TrainingSet) -> dict[str, float]:
     return dict.fromkeys(_find_plain_mlps(samples, samples.full_cohort_sensors), STEPS.cohort_step_factor)
 
 
-def _choose_foldings(samples: TrainingSet) -> dict[str, Folding]:
-    """Return the subspaces to which the steps keep. Steps outside the entry's would fit what it cannot carry."""
-    layouts = _find_plain_mlps(samples, [sensor for sensor, count in samples.group_counts.items() if count])
-    return {sensor: create_folding(layout, samples.group_counts[sensor]) for sensor, layout in layouts.items()}
+def _choose_transforms(samples: TrainingSet) -> dict[str, GradientTransform]:
+    """Return those of the plain MLPs. Steps outside the entry's folding would fit what it cannot carry."""
+    transforms = {}
+    for sensor, layout in _find_plain_mlps(samples, samples.sensors).items():
+        is_whitened = sensor in samples.full_cohort_sensors and has_narrow_input(layout)
+        transforms[sensor] = GradientTransform(samples.group_counts.get(sensor, 0), STEPS.whitening * is_whitened)
+    return transforms
 
 
 def _find_plain_mlps(samples: TrainingSet, sensors: Collection[str]) -> dict[str, EncoderLayout]:

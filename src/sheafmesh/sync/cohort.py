@@ -57,6 +57,8 @@ class CohortParameters:
     max_counted_budget: float = 20.0
     # A rare member spends what it has saved since its last turn, up to this fraction of its remaining budget.
     max_spending_fraction: float = 0.6
+    # Members spend faster by the ratio of holders to members, up to this one, since others can replace them.
+    max_spending_ratio: float = 2.5
     max_weight_factor: float = 8.0
     # A restart spends the charge that a holder has reserved. So it reserves one only if it would be a member after one
     # of this many entries from its head on, at this multiple of its probability.
@@ -140,11 +142,6 @@ class CohortRule(msgspec.Struct, array_like=True, frozen=True):
         """Whether the log has more holders than `member_count`, so that no step needs a particular one."""
         return self.holder_count > PARAMETERS.member_count
 
-    @property
-    def is_cohort_full(self) -> bool:
-        """Whether more holders could contribute than `member_count`."""
-        return any(self.threshold_codes)
-
 
 class ExpectedCohort(NamedTuple):
     """The mean number of members, and the mean of their total weight, which includes the tasks' factors."""
@@ -196,9 +193,10 @@ def may_become_member(probability: float, node_id: str, entry_index: int) -> boo
     return any(is_member(PARAMETERS.reserved_probability_ratio * probability, node_id, index) for index in indices)
 
 
-def compute_spending_fraction(probability: float) -> float:
+def compute_spending_fraction(probability: float, rule: CohortRule) -> float:
     """Return the fraction of its remaining privacy budget that a holder spends when it is a member."""
-    usual_fraction = privacy.PARAMETERS.spending_fraction
+    holder_ratio = min(max(rule.holder_count / PARAMETERS.member_count, 1.0), PARAMETERS.max_spending_ratio)
+    usual_fraction = holder_ratio * privacy.PARAMETERS.spending_fraction
     return usual_fraction / max(probability, usual_fraction / PARAMETERS.max_spending_fraction)
 
 

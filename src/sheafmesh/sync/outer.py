@@ -26,6 +26,7 @@ from functools import cache, cached_property
 import numpy as np
 from msgspec.structs import replace
 
+from sheafmesh.model.folding import has_narrow_input
 from sheafmesh.model.state import EncoderLayout, EncoderUpdate, count_parameters, split_matrices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.lowrank import (
@@ -55,6 +56,8 @@ _SINGULAR_VALUE_EXPONENT = 0.3
 # A matrix's step grows with its size over the geometric mean of the encoder's matrices, within a factor of the maximum.
 _SIZE_EXPONENT = 0.33
 _MAX_SIZE_FACTOR = 1.5
+# While folded, the first layer on a reading of few values steps further: it must grow to resolve small differences.
+_NARROW_INPUT_FACTOR = 1.6
 # A vector (gains, or running statistics) moves by this share of its mean delta, and of its distance to the anchor.
 _VECTOR_STEP_SIZE = 0.5
 # One side of a matrix's step has a norm of at most 5.2 before it is quantised.
@@ -132,6 +135,8 @@ def build_entry_factor(
     pieces = []
     parts = codec.split_factor(factor_sum / np.float32(weight), basis.shape)
     size_factors = _compute_size_factors(basis.layout)
+    if basis.shape.folding.group_count and has_narrow_input(basis.layout):
+        size_factors[0] *= _NARROW_INPUT_FACTOR
     for shape, size_factor, part, subspace in zip(basis.layout, size_factors, parts, basis.subspaces, strict=True):
         if min(shape) == 1:
             pieces.append(part[0] * np.float32(_VECTOR_STEP_SIZE * plan.vector_rate))

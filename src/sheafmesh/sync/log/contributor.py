@@ -84,7 +84,8 @@ class Contributor:
         sample_count = update.trained_fraction * update.label_count
         self.membership.level = compute_level(sample_count, account.record_samples(update))
         account.needs_reservation = self.membership.may_become_member(position)
-        spending_fraction = compute_spending_fraction(self.membership.compute_probability(position))
+        probability = self.membership.compute_probability(position)
+        spending_fraction = compute_spending_fraction(probability, position.head.fields.cohort)
         return account.compute_snr(update, self._store.get_basis(base), spending_fraction)
 
     def summarize_labels(

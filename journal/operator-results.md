@@ -56,6 +56,8 @@ or 1, 3, 4 and 5 (boxes, with indices), or 10 nodes the camera of scenario 5, fo
 | Camera | 1 | 10.9 | 11.5 ± 6.7 | 0.42 | 0.54 ± 0.36 | 8 of 10 |
 | Positions | 2 | 9.2 | **1.7 ± 4.3** | 0.36 | 0.17 ± 0.20 | 8 of 12 |
 | Boxes | 2 | 3.8 | **-0.3 ± 3.7** | | | 9 of 12 |
+| Camera | 2 | 8.0 | 4.8 ± 6.4 | 0.26 | 0.28 ± 0.28 | 8 of 10 |
+| `label-stream`, 90 rounds; 16 of its nodes had a gain | 2 | 14.6 | 16.8 ± 5.8 | 1.24 | 1.61 ± 0.91 | 15 of 16 |
 | Two fleets of three real processes, on scenario 2 | | -2.0 | 2.7 ± 7.3 | -0.04 | 0.08 ± 0.27 | 3 of 3 |
 
 The two in bold miss. On slow streams of real drives, the baseline is better than the real node without links, so the gain is understated: by 3.4 points in a replay of seed 1.

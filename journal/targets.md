@@ -92,7 +92,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | target | measured | verdict |
 | --- | --- | --- |
 | Results in dB, beams and coverage, by group and area, with causes | On real processes; an independent check matched the radios' own records ([results](operator-results.md)) | Met. |
-| The reported gain agrees with an unlinked fleet within its margin | In 5 of 7 runs. On slow real streams it is up to 7 points too low. A backbone was checked only on a lone node. | Missed in part. |
+| The reported gain agrees with an unlinked fleet within its margin | In 7 of 9 runs, and in 2 of the 4 on a fresh seed. On slow real streams it is up to 7 points too low. A backbone was checked only on a lone node. | Missed in part. |
 | The summary takes 1% of the budget at 12,000 nodes | 0.94 to 0.95% on average, and up to 17% on one node; the control plane alone, simulated, seeds 23 to 25 | Met on average. Its age rose from 13 to 15 rounds. |
 | Any node's history through any other | 20 of 20 requests at 12,000 simulated nodes, in a median of 1.2 rounds ([history](history.md)) | Met. |
 | A live page at 12,000 nodes and on a phone | In Chromium, with a synthetic summary of 12,000, and against six running nodes | Met. The first survey of a city takes 80 s. |

@@ -69,7 +69,7 @@ It finds 7 of 9 planted faults, and `test_corrections.py` has the other two.
 
 Two machines that correct at the same time remain in `test_corrections.py`. In `tests/compatibility`, all six released commits write stores that are then upgraded and given their grown files.
 
-Of the 42 reproductions about files and corrections that were run on real processes, 36 pass unchanged. These do not:
+Of the 57 reproductions about files and corrections that were run on real processes, 50 passed at once. These did not:
 
 | script | result | twin, which passes |
 | --- | --- | --- |
@@ -78,7 +78,11 @@ Of the 42 reproductions about files and corrections that were run on real proces
 | `storage/overwritten_recording_loses_first_rows` | Stores 140 of 180 rows | `--source=second --equal-rows=store` for the second recording |
 | `upgrades/growing_log_step_loses_rows` | Exits with 0, but its `skip` leaves out 100 new rows, with a note | `--skip-rows=N --equal-rows=store`, and then `--equal-rows=store` |
 | `samples/stopped_ingest_fills_disk_with_log` | Failed before this change too: the reserve grew into the last free space. Fixed. | |
-| `samples/repeated_readings_stall_deletion` | 5.0 s without a commit, on one core that it shared | |
+| `samples/repeated_readings_stall_deletion` | 5.0 s without a commit on one shared core. It passed on two, with 4.5 s. | |
+| `samples/export_exceeds_size_limit` | Its setup overwrites a file, and is refused with the remedy | A `--source` for each file |
+
+Reproductions of other bugs also reuse one scratch file for new rows, and now stop in their setup. A search of their text found four: `manifests/earlier_promotion_forces_later_rollout`, `manifests/missing_node_directory_undoes_changes`,
+`manifests/removed_setting_stays_in_force` and `user_code/adapter_exception_crashes_node`. Their twins give each `ingest` its own `--source`, and were not run. There may be more. So this break will be the one that users meet most often.
 
 ## Cost
 

@@ -50,7 +50,7 @@ Labels in recorded drives, and cameras, were measured only on the tuning sites.
 | Declared | 85.6 | 42.5 | 58.2 | 64.8 | 70.0 | 73.1 | 74.9 |
 
 So the replacement costs a fleet that declares nothing 23 points after 90 rounds, and gains one that declares 9, and 24 after 20 rounds. About 5 labels are far too few for a local expert. The rooftops end at 35.5 in all three runs.
-This is one seed.
+This is one seed. The declared run passes its expectations: `local` has 54.9 and `central` 75.0, so it closes 99% of the gap. The undeclared run is 32 points below that `central`, which knows every move, so it cannot meet `min_gap_closed`. The references of 0.5.1 did not finish.
 
 ## The upgrade
 

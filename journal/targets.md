@@ -72,7 +72,7 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | An obstacle recovers in 64 | 77.3 of 80.4 on average, but at least half of the runs need 128 to be within 5 points | Met only on average. |
 | A new lane or road costs at most 3 more than no correction | 1.2 each on average; 16 and 27 at worst | Met. |
 | An unchanged site loses under 0.5 | 0.0 | Met. |
-| `drift.toml` both ways | At round 200, seed 0: 74.9 points declared, 42.8 undeclared, and 65.9 with 0.5.1 | Run. An undeclared drift with 5 labels a node costs 23 points. |
+| `drift.toml` both ways | At round 200, seed 0: 74.9 points declared, 42.8 undeclared, and 65.9 with 0.5.1 | Run. Declared, it closes 99% of the gap. Undeclared, with 5 labels a node, it loses 23 points against 0.5.1 and misses its expectation. |
 | Labels are stored by class id, and no change of configuration rewrites one | 42 cases of earlier bugs and random steps agree with a model; the five known issues are gone. On 300 random histories of 0.5.1 that were not tuned on, every store trains the same classes ([class ids](class-ids.md)) | Met. It saved about 220 lines, not 600. |
 | No code only for old programs and mixed fleets; old nodes misread no manifest | Four real nodes of 0.5.1 upgraded in two areas without a loss, and refused the new manifest | Met, except for three small parts that [the entry](class-ids.md#code-for-old-programs-and-mixed-fleets) names. |
 | Sample keys without content | A model agrees on 110 seeds, and the stores of all six releases take their grown files. `ingest` is 3 to 5 times as fast for small rows ([sample keys](sample-keys.md)) | Met, except for unnamed arrays and the samples from before 0.5.0. Two reproductions need their twins to lose no row. |

@@ -12,6 +12,7 @@ from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.runtime.samples.batches import decode_samples, encode_export, validate_samples
 from sheafmesh.runtime.samples.class_order import check_class_order, encode_class_order
 from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.errors import SampleConflictError
 from sheafmesh.storage.types import SampleSelection
 from tests.runtime.support import NodeProcess, build_config
 from tests.storage.old_formats import (
@@ -188,3 +189,14 @@ def test_earlier_name_that_reads_as_a_number_or_as_no_label_is_its_class(tmp_pat
     path.write_text("position_0,position_1,kind\n0,1,{}\n2,3,{}\n".format(*earlier_names))
 
     assert read_sample_files(config, [path])[0].batch.labels["kind"].tolist() == [[0, 1], [1, 0]]
+
+
+def test_file_narrows_the_labels_that_it_gave_to_merged_classes_once_those_are_split(tmp_path):
+    arrays = ARRAYS | {"id": np.arange(3), "kind": np.array(CLASSES)}
+    with DiskStore(config := build_class_config(tmp_path, ["car", "large"], large=["bus", "van"])) as store:
+        store.add_samples(*validate_samples(config, arrays))
+    with DiskStore(config := build_class_config(tmp_path, CLASSES)) as store:
+        with pytest.raises(SampleConflictError):
+            store.add_samples(*validate_samples(config, arrays | {"kind": np.array(["car"] * 3)}))
+        assert [store.add_samples(*validate_samples(config, arrays)).extended_count for _ in range(2)] == [2, 0]
+        assert load_training_samples(config, store).labels["kind"].argmax(axis=1).tolist() == [0, 1, 2]

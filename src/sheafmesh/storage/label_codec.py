@@ -13,7 +13,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from sheafmesh.config.classes import ClassIds, find_class_index, format_index_id, index_class_ids
+from sheafmesh.config.classes import COMPOUND_SEPARATOR, ClassIds, find_class_index, format_index_id, index_class_ids
 from sheafmesh.storage import sample_encoding
 from sheafmesh.storage.sample_encoding import ClassLabel, StoredArray, StoredLabel, StoredSample
 from sheafmesh.storage.types import FloatArray, SampleBatch
@@ -159,6 +159,13 @@ class LabelCodec:
                 rows += list(np.eye(size, dtype="<f4"))
             forms.update(StoredArray((size,), row.tobytes()) for row in rows)
         return forms
+
+
+def is_narrowed_by(stored: ClassLabel, label: ClassLabel) -> bool:
+    """Return whether `label` would be `stored` if the classes of that one's compound ids were merged."""
+    columns = ClassColumns(tuple((class_id, *class_id.split(COMPOUND_SEPARATOR)) for class_id in stored.ids))
+    merged = columns.expand_label(label)
+    return merged is not None and merged.data == stored.data
 
 
 def collect_unlisted_ids(samples: Iterable[StoredSample]) -> dict[str, set[str]]:

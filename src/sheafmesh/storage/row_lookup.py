@@ -8,10 +8,10 @@ from typing import NamedTuple
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
 from sheafmesh.storage.fingerprints import ReadingHashes, hash_readings
-from sheafmesh.storage.label_codec import LabelCodec
+from sheafmesh.storage.label_codec import LabelCodec, is_narrowed_by
 from sheafmesh.storage.reading_index import ReadingIndex
 from sheafmesh.storage.row_digests import find_digested_samples
-from sheafmesh.storage.sample_encoding import StoredArray, StoredLabel, StoredSample, decode_sample
+from sheafmesh.storage.sample_encoding import ClassLabel, StoredLabel, StoredSample, decode_sample
 from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
 from sheafmesh.storage.sample_ids import (
     NO_SOURCE,
@@ -52,7 +52,9 @@ class Row(NamedTuple):
 
 def is_label_outdated(stored: StoredLabel, label: StoredLabel) -> bool:
     """Return whether `stored` is from before a change of its task, so that a row's `label` takes its place."""
-    return isinstance(stored, StoredArray) and (not isinstance(label, StoredArray) or stored.shape != label.shape)
+    if isinstance(stored, ClassLabel):
+        return isinstance(label, ClassLabel) and is_narrowed_by(stored, label)
+    return isinstance(label, ClassLabel) or stored.shape != label.shape
 
 
 class RowLookup:

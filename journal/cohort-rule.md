@@ -115,8 +115,4 @@ The membership test stays between 0.77 and 0.93. Lidar, position and the unusual
 
 ## Next
 
-1. At 5M, try 1.4 bits a value, larger entries, and steps confined to a part of the hidden units. Entries must name a new rate, since it decides a stored entry's basis.
-2. Shorter steps. With the real protocol at 5M, early steps took 25 to 30 s, which gives about 13 by round 30.
-3. Blockage is 4 points below `central` even with 300 labels a node, so its encoder features are learned too slowly. Neither larger entries nor the absence of noise changed that much (79.3 against 78.6).
-4. A holder reserves its next charge before it knows whether it is a member. A restart therefore costs a rare member 60% of its remaining budget.
-5. Without label-rich nodes, position's encoder is never trained.
+[Folding](folding.md) continues this entry. It has the later results at 5M, the cause of blockage's deficit, and what remains open.

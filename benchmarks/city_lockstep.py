@@ -135,7 +135,7 @@ class City:
         training_set = replace(
             TrainingSet(config, sensors, samples.labels, rows),
             has_section=self.options.sheaf_mode == "procrustes",
-            full_cohort_sensors=frozenset(sensor for sensor, log in logs.items() if log.rule.is_cohort_sampled),
+            full_cohort_sensors=frozenset(sensor for sensor, log in logs.items() if log.rule.is_cohort_full),
             group_counts={sensor: log.progress.group_count for sensor, log in logs.items()},
         )
         step_count = max(compute_step_plan(log.progress).local_step_count for log in logs.values())

@@ -229,7 +229,7 @@ class Fleet:
             start_seconds = time.process_time()
             evidence = {name: LogEvidence(self.logs[name].progress.evidence, math.inf) for name in config.sensors}
             plan = TrainingPlan(trained, step_count, has_outer_optimizer=True, evidence=evidence)
-            full_sensors = frozenset(name for name in config.sensors if self.logs[name].rule.is_cohort_sampled)
+            full_sensors = frozenset(name for name in config.sensors if self.logs[name].rule.is_cohort_full)
             group_counts = {name: self.logs[name].progress.group_count for name in config.sensors}
             plan = replace(plan, full_cohort_sensors=full_sensors, group_counts=group_counts)
             sheaf = self.sheaves[index]

@@ -61,7 +61,7 @@ def run_case(case: Case, options: argparse.Namespace) -> tuple[int, AttackResult
     if options.spending_fraction:
         contributor.compute_spending_fraction = lambda *_: options.spending_fraction
     if options.full_cohort:
-        cohort.CohortRule.is_cohort_sampled = True
+        cohort.CohortRule.is_cohort_full = True
         step_norm = STEPS.step_norm * STEPS.cohort_step_factor
         unrolling.STEPS = replace(STEPS, step_norm=step_norm, momentum=STEPS.cohort_momentum)
         unrolling.WHITENING = STEPS.whitening

@@ -71,7 +71,7 @@ def test_every_holder_of_a_small_fleet_contributes_as_without_a_cohort(task_coun
     for rule in (CohortRule(), choose_rule(holders), choose_rule([item.record_level(0) for item in holders])):
         assert {item.record_level(0).record_level(MAX_LEVEL).compute_probability(rule) for item in holders} == {1}
         assert {item.compute_probability(rule) for item in holders} == {1}
-        assert not rule.is_cohort_sampled
+        assert not rule.is_cohort_full
         assert {cohort.get_weight_factor(rule, index) for index in range(len(task_counts))} == {1}
         assert cohort.compute_spending_fraction(1.0, rule) == pytest.approx(0.08)
     assert all(cohort.is_member(1.0, "node", index) for index in range(1000))
@@ -87,9 +87,15 @@ def test_a_large_fleet_has_about_member_count_members_and_the_estimate_agrees(ta
     ]
     rule = choose_rule(holders)
     assert 0.9 * MEMBER_COUNT < count_members(holders, rule) <= MEMBER_COUNT
-    assert rule.is_cohort_sampled
+    assert rule.is_cohort_full
     expected = cohort.estimate_cohort(survey_holders(holders, rule), rule)
     assert expected == pytest.approx((count_members(holders, rule), sum_weights(holders, rule)), rel=0.02)
+
+
+@pytest.mark.parametrize(("eligible_count", "is_full"), [(8, False), (50, True), (190, True)])
+def test_cohort_of_a_large_log_is_full_unless_very_few_holders_can_contribute(eligible_count, is_full):
+    holders = create_holders([MAX_LEVEL] * eligible_count + [0] * 800)
+    assert choose_rule(holders).is_cohort_full == is_full
 
 
 def test_the_holders_with_most_labels_are_preferred():

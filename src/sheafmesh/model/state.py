@@ -204,7 +204,7 @@ class TrainingPlan:
     # What each log's newest entry will serve once it is active. The default is the served weights.
     newest_weights: Mapping[str, FloatArray] = field(default_factory=dict)
     keeps_tuning: bool = False  # The kernels' hyperparameters then continue even if the stepped weights start anew.
-    full_cohort_sensors: frozenset[str] = frozenset()  # Those whose logs have more holders than members.
+    full_cohort_sensors: frozenset[str] = frozenset()  # Those whose logs have a `CohortRule.is_cohort_full`.
     group_counts: Mapping[str, int] = field(default_factory=dict)  # Of the folding of each log's next step.
     # Those whose delta of this round would be discarded. They take no steps, unless the stepped weights need them.
     unneeded_sensors: frozenset[str] = frozenset()

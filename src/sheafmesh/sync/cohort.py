@@ -52,6 +52,8 @@ class CohortParameters:
 
     # 100 members learn about as fast from rich holders, and slower without any. 400 add under 1% of the gap.
     member_count: int = 200
+    # A cohort with this fraction of them takes longer local steps. Those gain with 50 members, and lose with 8.
+    min_full_fraction: float = 0.125
     # Without these limits, a few holders of large archives would be the whole cohort.
     max_counted_sample_count: int = 100
     max_counted_budget: float = 20.0
@@ -136,6 +138,12 @@ class CohortRule(msgspec.Struct, array_like=True, frozen=True):
     threshold_codes: _TaskCodes = b""
     factor_codes: _TaskCodes = b""
     holder_count: _Count = 0
+    has_few_members: bool = False
+
+    @property
+    def is_cohort_full(self) -> bool:
+        """Whether the log is large, and no survey shows too few members for their mean to cancel what each overfits."""
+        return self.is_cohort_sampled and not self.has_few_members
 
     @property
     def is_cohort_sampled(self) -> bool:
@@ -241,7 +249,8 @@ def choose_rule(summary: CohortSummary, previous: CohortRule) -> CohortRule:
     excluded_fraction = 1 - chosen_counts.sum() / member_counts[:, 0].sum() if chosen_counts.any() else 0.0
     factors = _compute_weight_factors(task_weights, excluded_fraction)
     factor_codes = _UNIT_FACTOR_CODE + np.rint(_CODES_PER_OCTAVE * np.log2(factors))
-    return CohortRule(_encode_codes(threshold_codes), _encode_codes(factor_codes), holder_count)
+    has_few_members = 0 < float(chosen_counts.sum()) < PARAMETERS.min_full_fraction * PARAMETERS.member_count
+    return CohortRule(_encode_codes(threshold_codes), _encode_codes(factor_codes), holder_count, has_few_members)
 
 
 def estimate_cohort(summary: CohortSummary, rule: CohortRule) -> ExpectedCohort:

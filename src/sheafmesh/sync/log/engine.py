@@ -217,7 +217,7 @@ class LogEngine:
             has_peers=self._had_peers,
             unneeded_sensors=self._unneeded_sensors,
             full_cohort_sensors=frozenset(
-                sensor for sensor, item in self._weights.items() if item.chain.tip.fields.cohort.is_cohort_sampled
+                sensor for sensor, item in self._weights.items() if item.chain.tip.fields.cohort.is_cohort_full
             ),
             group_counts={name: item.chain.tip.fields.progress.group_count for name, item in self._weights.items()},
         )

@@ -83,7 +83,8 @@ Those are 88 and 93% of the gap, before the changes for position below.
 | `label-stream` with 1.5M parameters | 62.8, 73.4, 76.8 | 63.5, 73.7, 76.7 |
 
 Three simulated nodes with 768 units on white inputs scored 67 with folding and 70 without, on one seed.
-SMALLFLEETS
+
+With their own models, which are not folded, small fleets are unchanged. On seed 2, `label-stream`, `district`, `deepsense-sites` and the lidar recording end with the same scores as before, and the camera with 58.0 for 58.1.
 
 ## Position
 
@@ -94,15 +95,17 @@ The table has the product in lockstep at 5M, in a city of 200 rooftops and 800 o
 | --- | --- | --- |
 | folding as for the other sensors | 72.65 | 74.5 |
 | a group is one unit, so only the first 128 train at first | 74.9 | 76.3 |
-| whole batches and long steps in every log of over 200 holders | 76.7 | 78.4 |
+| whole batches and long steps | 76.7 | 78.4 |
 | the four changes of the next table | 78.1 | 80.0 |
 
 - **Wrong guess: that folding equals a narrow encoder for every sensor.** That had been checked on radar only, and all screening used narrow encoders. The mean of eight random units on 12 inputs is nearly linear.
   In the fast model, position scores 74.3 with groups of eight, 76.9 with single units, and 77.2 with a narrow encoder. Larger steps gave 75.5, and a fast decay of the other weights 76.6. Lidar is the same either way.
 - **Position's cohort never counted as full,** since at most the 200 rooftops were eligible. It kept the short steps on 32 rows, and the four changes seemed useless: they gained 0.3 in two pairs of runs.
-  FEWRICH
+  A cohort now counts as full in every log of over 200 holders, unless its survey has under 25 members. With 8 rooftops at 0.1M, the changes cost 1.8 and 1.2 points without that exception,
+  and still cost 0.2 and 0.5 with it. The exception leaves the table's last row at 78.1 and 80.1.
 
-Seed 2 chose these changes, and seed 3 did not.
+Seed 2 chose these changes, and seed 3 did not. In the quarter city with all sensors (seed 2, 17 steps of 2,450 bytes), they raise the nodes with only position from 74.3 to 77.9, and the fleet from 80.7 to 81.4.
+**With `sheaf.mode=off`, that fleet scores 79.6,** and its outer areas lose 1.9 to 3.7 points.
 
 Unlike the others it is limited by the optimizer: `central` on the rooftops' rows alone scores 84.0 in the fast model, and the log 78.5.
 The table has each change's own gain there, from a regression on 84 random combinations on seed 2, with 18 steps and 45% of the sums lost. Standard errors are 0.04 to 0.07.
@@ -178,4 +181,6 @@ so it now reserves only if one of the next three would pass at twice its probabi
 1. The labels of the centre's roadside nodes are worth 2.7 points to `central`, and nothing to the log. An update from 45 rows is mostly their own overfit. Try one gradient from each of thousands of such nodes, summed over several rounds.
 2. Calibrate blockage's threshold by the head's strength (half its held-out F1), and retrain the references with it.
 3. At 0.1M and 800 bytes, averaging adjacent inputs gained 0.5 points in the fast model. The first steps could fold the inputs of a grid too.
-4. Without label-rich nodes, position's encoder still never trains, since no holder has 64 readings. Nothing here changes that city at 0.1M but the faster spending and the momentum, and it was not rerun.
+4. Without label-rich nodes, position's encoder still never trains, since no holder has 64 readings. That city scores 78.0 at 0.1M on seed 2, from 77.6, which is 76% of the gap against a target of 80%.
+   Lockstep leaves out the `local` encoders with which real nodes replace position's.
+5. Screen with the real wide encoder and the real cohort rule. Both of position's defects were invisible in the fast model.

@@ -18,6 +18,19 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 | The 5M references, once for each seed | `sheafmesh references`; about 20 minutes on 32 cores by its parts' timings | Not run at full size. |
 | A daily city in ten minutes on 32 cores | About 8 minutes, and 2,000 core-seconds of references, projected from a quarter of `city-2000-streams` | Not timed. |
 
+## Learning in each step
+
+All are lockstep runs without a network. The shares use the 0.1M references, so those at 5M are about 2% too high. [Folding](folding.md) has the details.
+
+| target | measured | verdict |
+| --- | --- | --- |
+| 12,000 nodes, 5M: 90% at round 30 | 88 and 93% with 20 steps of 2,450 bytes, seeds 2 and 3. Later changes add 5.5 points to position's encoder, and 0.7 to a quarter of the city | Not shown. The groups were not judged. |
+| Without label-rich nodes, 0.1M: 80% | 76%, seed 2. The cities with rich nodes in one area were not rerun | Missed: position's encoder never trains. |
+| The city with and without the sheaf | 81.4 and 79.6 points; a quarter of the 5M city, seed 2 | Reported. Blockage gains nothing, and no further change to the heads paid. |
+| `label-stream`, `district` and the real datasets no lower | Within 0.1 points, seed 2. With a wide MLP, the recordings gain 1 to 2 points from folding, seed 1 | Met. |
+| The attacks on updates gain under 0.1 | 0.03 to 0.09 with folding and the cohort's steps, one seed for each of five cases | Met for radar, the camera and position. Lidar was not run. |
+| A restart costs a rare member no budget | It reserves a charge only in the three steps before a likely turn | Met, except in those steps. |
+
 ## The fourth promise and heals
 
 | target | measured | verdict |

@@ -72,7 +72,9 @@ class LogHistory:
         step_count, holder_count = max(1, len(steps)), max(1, self.holder_counts[rounds.stop])
         factor_bytes = sum(entry.factor_bytes for entry in steps)
         contributor_count = sum(entry.contributor_count for entry in steps)
-        cohort_weight = sum(self.entries[entry.parent].cohort_weight for entry in steps if entry.parent in self.entries)
+        # The sums that an empty entry has missed can count in the next step, so its cohort is expected too.
+        parents = [self.entries[entry.parent] for entry in entries if entry.parent in self.entries]
+        cohort_weight = sum(parent.cohort_weight for parent in parents)
         return {
             "steps": len(steps),
             "step_seconds": f"{len(rounds) * round_seconds / step_count:.1f}",

@@ -23,6 +23,7 @@ A declaration also names its earlier samples as up to 32 runs of ids: a prefix, 
 It is located after the last stored sample of any run, which is exact for every part that returns. Each sample is searched once.
 
 The first idea was to add anchors among the later samples. That is no more exact than the earlier anchors, and a declaration has no later sample when it is made.
+A run ends at a step above 8 times its median. At first it did not, and the later ids 150 to 155 fell inside a run of 0 to 149 and 1000 to 1007.
 A plain range of each prefix's numbers was rejected too: shuffled ids would put every later sample inside it.
 
 ## Limit

@@ -15,6 +15,7 @@ RNG = np.random.default_rng(0)
 KEYS = {
     "source": (None, 0),
     "numbers": (list(map(str, range(ROW_COUNT))), 0),
+    "jump": (list(map(str, [*range(200), *range(1000, 1100), *range(200, 240)])), 0),
     "times": ([f"frame-{1_700_000_000_000 + 97 * number}" for number in range(ROW_COUNT)], 0),
     "shuffled": (list(map(str, RNG.permutation(ROW_COUNT))), EARLIER_ROW_COUNT // 32),
     "random": ([RNG.bytes(8).hex() for _ in range(ROW_COUNT)], EARLIER_ROW_COUNT // 32),

@@ -1,12 +1,16 @@
 """Describes many sample ids briefly, as runs of ascending numbers after a common prefix."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from itertools import pairwise
+from statistics import median
 from string import digits
 from typing import NamedTuple
 
 # Unordered ids ascend this often in a row with a probability of 1 / 16!.
 MIN_RUN_LENGTH = 16
 MAX_RUN_COUNT = 32
+# A step above this multiple of the median ends a run, since later samples may take the ids that it leaves out.
+MAX_STEP_RATIO = 8
 _MAX_DIGIT_COUNT = 18  # The number must fit an SQLite integer.
 
 
@@ -32,5 +36,13 @@ def list_id_runs(sample_ids: Iterable[str]) -> list[IdRun]:
         numbers.append(number)
         if len(numbers) == MIN_RUN_LENGTH:
             runs.append((prefix, numbers))
-    longest = sorted(runs, key=lambda run: len(run[1]))[-MAX_RUN_COUNT:]
+    parts = [(prefix, part) for prefix, numbers in runs for part in _split_at_jumps(numbers)]
+    longest = sorted(parts, key=lambda run: len(run[1]))[-MAX_RUN_COUNT:]
     return [IdRun(prefix, numbers[0], numbers[-1]) for prefix, numbers in longest]
+
+
+def _split_at_jumps(numbers: list[int]) -> Iterator[list[int]]:
+    steps = [later - earlier for earlier, later in pairwise(numbers)]
+    max_step = MAX_STEP_RATIO * median(steps)
+    starts = [index + 1 for index, step in enumerate(steps) if step > max_step]
+    return (numbers[start:stop] for start, stop in pairwise([0, *starts, len(numbers)]))

@@ -131,43 +131,6 @@ What stands between 83.6 and 84.7:
 3. **The first sequencers of three logs stood in outer areas,** and handed over only in rounds 9 to 15. Their steps took 1.7 rounds until then.
 4. The curve is flat from round 25 on, so further steps are not what is missing. Blockage lacks 5 points, and beams 3.
 
-## How to run it
-
-**Train the references first,** on one machine, once for the seed. They do not depend on the protocol, and the run does not need them.
-
-    sheafmesh references scenarios/city-12000-streams-large.toml --seed SEED --output references-SEED.json
-
-This has not run at full size. From its parts' timings we expect about 5 core-hours, or 20 minutes on 32 idle cores, and about 30 GB of memory.
-Train them again if `model/` has learned to fit better heads since: the report notes when a file is from other code.
-
-**Then start one shard on each host,** from a checkout with its `.venv`. `HOSTS` is the same comma-separated list on all, and `I` a host's index in it.
-
-    .venv/bin/python -m benchmarks.time_profile.trace scenarios/city-12000-streams-large.toml --seed SEED \
-        --hosts HOSTS --host-index I --output SHARD --data-root NODES > SHARD/log 2>&1
-
-`SHARD` must exist, for the log, which shows the nodes that are up, serving and in sync in every fifth round. SIGTERM to that process stops a shard and keeps its record and trace.
-
-| on each host, with 100 nodes | measured, unless stated |
-| --- | --- |
-| Start-up | 46 CPU seconds before the shards meet, then a computed lead of about 30 s until round 0 |
-| The run | 800 s. The scorer then finishes within half a minute. |
-| Memory | 13 GB at round 10, and 20 GB at round 32. Later rounds were not measured. |
-| CPU of the nodes | 40 core-seconds a round at first, and 60 to 90 from round 5 on, on oversubscribed cores. Eight cores have 80. |
-| CPU and memory of the testbed | 0.4 core and 0.9 GB |
-| `NODES` | 4.8 GB at round 32. Give it 15 GB. |
-| `SHARD/record` | 0.21 MB after 32 rounds. We expect 0.5 to 0.8 MB after 80. |
-
-**Use 160 hosts of 8 cores and 32 GiB, with 75 nodes on each.** That is about 400 core-hours for 19 minutes. At 120 hosts the memory fits, but those of the centre would have almost no idle core
-from round 15 to 30. The baseline's machines took 0.39 s for a node's round where ours took about 0.47 on similar code, so they are at most a fifth faster.
-120 hosts should do once a node's round takes under 0.55 s there; [the largest items](testbed-density.md#next-steps) are known.
-
-**Copy each `SHARD/record` to one machine,** keeping the shards apart, and merge them. The second command prints this page's tables.
-
-    sheafmesh report shards/* --references references-SEED.json --output report
-    python -m benchmarks.time_profile.summary shards/* --references references-SEED.json
-
-Before the full run, repeat the [test of one host](testbed-density.md#a-nodes-memory-and-cpu) on the commit that is to run, since a node's cost moves with every change of its training.
-
 ## With 0.1M parameters
 
 The question, written before the run: do the relays' budgets of 32,000 bytes let enough sums through at 12,000 nodes, and what do slow jobs cost? In the engine, a square of 2,800 nodes
@@ -178,3 +141,36 @@ From round 2 on, 40 to 75% of the machines' seconds had no idle core. Entries to
 The fleet scored 61.5 at round 30 (seed 2702, 49 core-hours). No relay's budget was the limit, and the variant with slow jobs was not run.
 
 It does show a weakness: once an entry needs more than the partition timeout to cross the mesh, holders elect sequencers everywhere, and that traffic keeps the machines saturated.
+
+## How to run it
+
+**Train the references first,** on one machine, once for the seed. They do not depend on the protocol, and the run does not need them.
+
+    sheafmesh references scenarios/city-12000-streams-large.toml --seed SEED --output references-SEED.json
+
+That takes 5.4 core-hours and about 30 GB of memory. With 0.1M parameters and 30 rounds it takes 0.7.
+Train them again if `model/` has learned to fit better heads since: the report notes when a file is from other code.
+
+**Then start one shard on each host,** from a checkout with its `.venv`. `HOSTS` is the same comma-separated list on all, and `I` a host's index in it.
+
+    .venv/bin/python -m benchmarks.time_profile.trace scenarios/city-12000-streams-large.toml --seed SEED \
+        --hosts HOSTS --host-index I --output SHARD --data-root NODES > SHARD/log 2>&1
+
+`SHARD` must exist, for the log, which shows the nodes that are up, serving and in sync in every fifth round. SIGTERM to that process stops a shard and keeps its record and trace.
+
+**Use 130 to 140 hosts of 8 cores and 32 GiB.** The memory decides that: with 92 nodes, the fullest host reached 90% of it. The whole run takes about 20 minutes, or 350 core-hours.
+With 0.1M parameters the CPU decides, and 44 hosts are far too few. The hosts need the source and its dependencies only; `PYTHONPATH` can replace a `.venv`.
+
+| on each host | |
+| --- | --- |
+| Start-up | about 100 s until round 0 |
+| The run | 800 s. The scorer then finishes within half a minute. |
+| `NODES` | 54 MB a node |
+| `SHARD/record` | 0.4 MB |
+
+**Copy each `SHARD/record` to one machine,** keeping the shards apart, and merge them. The second command prints this page's tables.
+
+    sheafmesh report shards/* --references references-SEED.json --output report
+    python -m benchmarks.time_profile.summary shards/* --references references-SEED.json
+
+Run both with the commit that made the record. Before a full run, repeat the [test of one host](testbed-density.md#a-nodes-memory-and-cpu), since a node's cost moves with every change of its training.

@@ -1,5 +1,6 @@
 """One BLAS thread per process, because spinning threads starve parallel test workers."""
 
+import gc
 import os
 import shutil
 from dataclasses import replace
@@ -9,6 +10,8 @@ import pytest
 from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
 os.environ.update(SINGLE_THREAD_ENVIRONMENT)
+# A forked worker must not collect an earlier test's gRPC objects. They would wait for a thread that it lacks.
+os.register_at_fork(after_in_child=gc.freeze)
 
 pytest_plugins = [
     f"tests.suite.{name}" for name in ("browser", "markers", "reduced_training", "scheduling", "shared_results")

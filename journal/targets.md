@@ -37,15 +37,16 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | --- | --- | --- |
 | `label-stream` needs at most 1.15 times the rounds without a delay | 34.2 against 32.2 on five seeds, or 1.06; 1.11 on the three that chose nothing ([activation](scheduled-activation.md)) | Met, in shortened runs. |
 | `district` is no slower | Its target falls within the undelayed steps | Not run. |
-| Both checkers pass on five seeds of `stream-partition` and `stream-valley`, and on real processes | In shortened runs, 9 of 10 pass; `stream-valley` fails `reconvergence` on seed 7305. The one on real processes passes ([seeds](scheduled-activation.md#results)) | Missed. |
-| The same on `valley` and `city-1000-partition` | `valley` fails `reconvergence` on one of two seeds, by a starved catch-up. The city was not run | Missed. |
-| The fault search passes 1,000 seeds | 128 ran and passed, 37 of them with `--early-delay` | Not run in full. |
-| A holder agrees 4 rounds after its path returns | 7 to 10 rounds after an outage beyond the delay, and [as long behind a busy relay](bug-busy-relay-misses-activations.md) | Missed. The promise has the bound. |
+| Both checkers pass on five seeds of `stream-partition` and `stream-valley`, and on real processes | In runs that end soon after the bound, `stream-partition` passes on four fresh seeds and `stream-valley` on three, from 7401 on. Its seed 7305, which failed, passes too. The run on real processes is of earlier code ([seeds](scheduled-activation.md#results)) | No failure, but under five seeds each. |
+| The same on `valley` and `city-1000-partition` | `valley` now passes on seed 7321, which failed, but heals in exactly its bound of 44 rounds. No fresh seed ran with training, and the city was not run | Not run in full. |
+| The fault search passes 1,000 seeds | 50 fresh seeds ran and passed on this protocol, 30 of them with `--early-delay`; 128 on the one before | Not run in full. |
+| A holder agrees 4 rounds after its path returns | After an outage of 8 rounds, within 4 on 7 of 12 fresh seeds, from 2, and otherwise in 6 or 7. After one beyond the delay, 7 to 14. No training ([the bug](bug-busy-relay-misses-activations.md)) | Missed. Beyond the delay, the promise has the bound. |
 | Nightfall is followed as in 0.5.0, plus the delay | At most 10 rounds later; one seed | Met. |
-| At 12,000 nodes, the majority keeps 90% of its steps and entry bytes through a partition | The worst log keeps 93% and 90%, at 1,500 nodes with 0.1M and at 1,000 with 5M; no training, one seed ([local heals](local-heals.md)) | Met at those sizes; not run at 12,000. |
+| At 12,000 nodes, the majority keeps 90% of its steps and entry bytes through a partition | The worst log keeps 93% and 90%, at 1,500 nodes with 0.1M and at 1,000 with 5M; at 500 nodes with 0.1M, 85% of the bytes. No training, one seed ([local heals](local-heals.md)) | Met at the larger sizes, before the present rule for the size; not judged at 12,000. |
 | 99% of the district agree within 12 rounds; 45 with 5M | 10; 6, at those sizes. In a district of the full size with 0.1M, 86% after 13 | Missed with 0.1M; not run at full size with 5M. |
 | No regression behind failing links | Without training, `valley` agrees 19 to 38 rounds after its heal on three seeds, of which two did not within 64 before ([entry size](entry-size.md#failing-links)) | Met there. |
-| Heals meet their bound across failing links in series | 8 of 180 are late, from 11 ([the bug](bug-heal-across-failing-links.md#two-crossings)) | Missed. |
+| The release checks pass on protocol 6 | Of the protocol's 49 cases, 47 passed and one failed as expected, before the last changes of the catch-up. The other was [a hub's backlog](entry-size.md#hubs), and passes now. The cases of nodes and operators did not run | Met in part. |
+| Heals meet their bound across failing links in series | 7 of 180 are late, from 11 ([the bug](bug-heal-across-failing-links.md#two-crossings)) | Missed. |
 
 ## Right answers, leaks and CI
 

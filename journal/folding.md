@@ -169,9 +169,10 @@ With the city's evidence at round 30, that gives a prior of about 0.04 in place 
 | camera, 100 | 8% | 0.089 | 0.93 |
 | radar, 50 | 60% | 0.063 | 0.79 |
 | camera, 100, with the momentum of 0.85 | 20% | 0.049 | 0.88 |
+| lidar, 100, with that momentum | 20% | 0.030 | 0.79 |
 | position, 100, with single units and whitening; 40 rounds and 800 iterations | 20% | 0.031 | 0.70 |
 
-Lidar, the unusual situations and the attacks on sections were not rerun. Sections are computed as before.
+The unusual situations and the attacks on sections were not rerun. Sections are computed as before.
 
 A restart spends the charge that a holder has reserved, which was 60% of the budget at each of the thousands of holders that are seldom members. Its draws are a hash of its id and the entry's index,
 so it now reserves only if one of the next three would pass at twice its probability. A holder whose probability more than doubles can miss one turn.

@@ -28,7 +28,7 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | Without label-rich nodes, 0.1M: 80% | 76%, seed 2. The cities with rich nodes in one area were not rerun | Missed: position's encoder never trains. |
 | The city with and without the sheaf | 81.4 and 79.6 points; a quarter of the 5M city, seed 2 | Reported. Blockage gains nothing, and no further change to the heads paid. |
 | `label-stream`, `district` and the real datasets no lower | Within 0.1 points, seed 2. With a wide MLP, the recordings gain 1 to 2 points from folding, seed 1 | Met. |
-| The attacks on updates gain under 0.1 | 0.03 to 0.09 with folding and the cohort's steps, one seed for each of five cases | Met for radar, the camera and position. Lidar was not run. |
+| The attacks on updates gain under 0.1 | 0.03 to 0.09 with folding and the cohort's steps, one seed for each of six cases | Met. The unusual situations were not rerun. |
 | A restart costs a rare member no budget | It reserves a charge only in the three steps before a likely turn | Met, except in those steps. |
 
 ## The fourth promise and heals

@@ -2,6 +2,14 @@
 
 The target is 90% of the gap by round 30, with 12,000 nodes, 5M parameters and arriving labels: `scenarios/city-12000-streams-large.toml`.
 
+| run | seed | points at round 30 | gap closed | violations |
+| --- | --- | --- | --- | --- |
+| [139a2c3a](#the-baseline) | 801 | 63.4 | about 25% | 490, and stopped at round 36 |
+| [With a near cohort and folded updates](#with-a-near-cohort) | 2701, fresh | 83.6 | 86.6% | 1 |
+| [With position's repairs](#with-positions-repairs) | 2701 again | 85.2 | **92%** | none |
+
+**The last run passes every expectation of the scenario. Its seed was no longer fresh,** since the run before it showed what to repair. A fresh seed must confirm it.
+
 ## The baseline
 
 The question was how far 139a2c3a is from that target, and where its time goes. One machine cannot answer it, since the nodes need about 2,500 GiB.
@@ -130,6 +138,66 @@ What stands between 83.6 and 84.7:
 2. **Half of the members' sums miss their step.** The faster model of learning puts that at 0.45 points.
 3. **The first sequencers of three logs stood in outer areas,** and handed over only in rounds 9 to 15. Their steps took 1.7 rounds until then.
 4. The curve is flat from round 25 on, so further steps are not what is missing. Blockage lacks 5 points, and beams 3.
+
+## With position's repairs
+
+The question: do the repairs of those four points reach the target, and does the restart now keep the promise? The run was at e23ddc12, with the same seed and references, on 140 machines. It cost about 350 core-hours.
+
+**The fleet closed 92% of the gap at round 30, and at least 91.4% in every later scored round, through the partition and the power cut. The worst group never closed under 80%. No checker found a violation.**
+The report says that the target was reached in round 22. That depends on the references between rounds 8 and 30, which are interpolated and probably too low. Against round 30's `central`, 84.7 points were first reached in round 26.
+
+| round | 10 | 15 | 20 | 25 | **30** | 40 | 55 | 80 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| points | 62.4 | 76.0 | 82.3 | 84.4 | **85.2** | 86.2 | 87.1 | 88.2 |
+| gap closed | 35% | 72% | 89% | 92% | **92%** | 92% | 92% | 91% |
+| in the worst group | 14% | 63% | 76% | 83% | **82%** | 83% | 83% | 80% |
+
+| until round 30 | |
+| --- | --- |
+| **Time to the target** | **220 to 260 s** |
+| Least time for the work of 30 rounds | 82 s |
+| - its bytes at the budget's rate, on the mean node; on the busiest | 38 s; 160 s |
+| - its CPU time on the 1,120 cores; on the busiest node's own core | 82 s; 60 s |
+| **Phases: when half, 90% and the last had finished** | |
+| A node has its first model | 0.1, 0.2, 0.9 s |
+| A holder has an entry, from its append | 3.4, 5.7, 27 s |
+| A member has trained between rounds, from when that was due | 0.2, 0.4, 2.1 s |
+| A node has trained and committed, from that round's start | 3.4, 7.4, 15 s |
+| A restarted node has committed (whole run) | 1.1, 2.0, 3.5 s |
+| A cut-off node has the majority's heads, from the heal in round 55 | 16, 21, 46 s |
+| Predictions at the rooftops: the median, and the slowest 1% from | 3.2, 26 ms |
+| **The nodes' time** | |
+| Computing the round's job | 1.3% |
+| Committing to the disk | 0.4% |
+| Waiting for a core of the shared machine, before or in the job | 3.0% |
+| Waiting for the round's entries | 33% |
+| Waiting for the next round | 62% |
+| Beside those: sending | 2.8% |
+| Busy cores: the least, the median and the greatest machine | 19, 31, 66% |
+
+The slowest tenth of the entries had travelled 66 hops, against 43, and the slowest commits had waited for their entries. None of 353,000 judged requests failed.
+
+| sensor | steps by round 30 | median seconds between steps | members of a step | of those, counted | contributors: least, median |
+| --- | --- | --- | --- | --- | --- |
+| camera | 23 | 12.9 | 252 | 49% | 18, 104 |
+| lidar | 22 | 12.9 | 236 | 64% | 10, 152 |
+| position | 17 | 12.5 | 114 | 59% | 3, 80 |
+| radar | 22 | 12.9 | 274 | 52% | 20, 138 |
+
+A node took 156 MiB and 0.25 CPU seconds a round. The fullest machine reached 90% of its memory, with 86 nodes.
+
+The 1.6 points are the sum of several changes, which one run cannot separate. Nodes with only position rose from 73.0 to 81.1, and the other sets with position by 0.6 to 3.2; the sets without it rose by 0 to 1.0.
+
+| change | its own evidence |
+| --- | --- |
+| Position's single units, whole batches and longer steps ([folding](folding.md)) | 5.5 points on position in lockstep, seeds 2 and 3 |
+| A slot and a handover before the holders can contribute ([near cohort](near-cohort.md#a-new-log-in-a-city)) | 17 steps of position by round 30, from 12 |
+| Smaller entries in a new log, and a handover that is always sought | 22 or 23 steps in the other logs, from 20 to 22 |
+| A lower prior for an early `local` model | 0.6 points in a simulation of 64 nodes |
+| One replay at a restart | The slowest restart took 3.5 s, from 15 |
+
+**The limit is now the labels, not the system.** Nodes wait for 95% of the time, the mean one sends an eighth of its budget, and the closed share is level from round 25 on.
+Position cannot start before round 10. Blockage and the label-rich groups hold most of the remaining 2.6 points.
 
 ## With 0.1M parameters
 

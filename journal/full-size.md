@@ -196,19 +196,35 @@ The 1.6 points are the sum of several changes, which one run cannot separate. No
 | A lower prior for an early `local` model | 0.6 points in a simulation of 64 nodes |
 | One replay at a restart | The slowest restart took 3.5 s, from 15 |
 
-**The limit is now the labels, not the system.** Nodes wait for 95% of the time, the mean one sends an eighth of its budget, and the closed share is level from round 25 on.
-Position cannot start before round 10. Blockage and the label-rich groups hold most of the remaining 2.6 points.
+**More steps would not help now.** Nodes wait for 95% of the time, the mean one sends an eighth of its budget, and the closed share is level from round 25 on.
+Position cannot start before round 10, and blockage holds most of the remaining 2.6 points. [Folding](folding.md) has the next steps for the learning.
+
+**Radar's log failed in the partition,** which the score hides: it had no useful step for 17 rounds, and then up to 3,900 members ([the bug](bug-isolated-sequencer-empties-sampled-cohort.md)).
 
 ## With 0.1M parameters
 
 The question, written before the run: do the relays' budgets of 32,000 bytes let enough sums through at 12,000 nodes, and what do slow jobs cost? In the engine, a square of 2,800 nodes
 counts only 40% of its members at that budget. A simulation of the whole city with training would take about 20 core-hours and 300 GiB.
 
-**The run failed, because the cluster was too small.** We had guessed 0.15 CPU seconds for a node's round, and put 273 nodes on each of 44 machines. A round took 0.19 to 0.27, as much as with 5M parameters.
+**The first run failed, because the cluster was too small.** We had guessed 0.15 CPU seconds for a node's round, and put 273 nodes on each of 44 machines. A round took 0.19 to 0.27, as much as with 5M parameters.
 From round 2 on, 40 to 75% of the machines' seconds had no idle core. Entries took 9 to 25 s to reach the median holder, and from round 11 on the logs split into hundreds of branches.
 The fleet scored 61.5 at round 30 (seed 2702, 49 core-hours). No relay's budget was the limit, and the variant with slow jobs was not run.
 
 It does show a weakness: once an entry needs more than the partition timeout to cross the mesh, holders elect sequencers everywhere, and that traffic keeps the machines saturated.
+
+**On the 140 machines, at e23ddc12, the same seed closed 80% of the gap at round 30:** 80.7 points, between 56.8 and 86.5. The rooftops closed 66%. The scenario was `city-12000-streams`, cut to 30 rounds, and no checker found a violation.
+Position's copies differed by 0.11 in that round, since a young log has no delay. It cost about 115 core-hours.
+
+| sensor | steps by round 30 | members of a step | of those, counted | contributors: least, median |
+| --- | --- | --- | --- | --- |
+| camera | 21 | 367 | 25% | 10, 91 |
+| lidar | 21 | 352 | 22% | 11, 83 |
+| position | 11 | 107 | 20% | 2, 23 |
+| radar | 22 | 392 | 23% | 32, 79 |
+
+**Here the relays' budgets are probably the limit.** The machines were a third busy, and 92 to 94% of the members had trained in time, but three quarters of their sums missed the step.
+The mean node sent 39% of its budget, and the busiest 85%. In the engine, a relay with over 24 kB a round spends 7.3 on entries, 6.8 on the headers of its datagrams, 6.1 on sums, 2.4 on projections and 1.6 on announcements.
+Try a bounded cohort first, then fewer datagrams for offers, grants and announcements.
 
 ## How to run it
 

@@ -22,6 +22,7 @@ from sheafmesh.node.definition import (
     list_usable_sensors,
 )
 from sheafmesh.node.limits import verify_budget, verify_peers
+from sheafmesh.runtime.daemon.memory_limit import apply_memory_limit
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.daemon.replaced_definition import is_earlier_fleet_known, keep_definition
 from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS, build_overlay
@@ -66,6 +67,8 @@ class OverlayTrials:
         served = describe_model(running, compute_encoder_digests(running.fleet))
         if config.settings.encoder.rollout == "compared" and list_usable_sensors(config, served):
             apply_definition(config, served)  # The rollout retains this model.
+        if running.settings.compute.memory_limit_bytes is not None:  # A start gives `running` the machine's limit.
+            config = apply_memory_limit(config)
         has_new_fleet = not all(is_earlier_fleet_known(running, fleet) for fleet in config.earlier_fleets)
         return has_new_fleet or _describe_behaviour(config) != _describe_behaviour(running)
 

@@ -98,7 +98,7 @@ No checker, audit check, reference or scenario file changed (read up to 6e8a3360
 | The model of `test_sample_keys.py` no longer expects the refusal of an overwritten file of a discrete sensor if its only comparable rows were corrected. | Changed in 75f52fce, whose message does not say so |
 | `test_switch_from_local_to_shared_is_mixed_with_the_local_model` ignores a mixture while `local` serves. | It could no longer tell that model from a snapshot of the same round. |
 | One path delay in `test_entry_size.py` went from 400 to 250. | It follows a lowered constant. |
-| A wiped node with only pretrained encoders may serve before it has caught up. A node with under 150 samples beside a full cohort trains no idle `local`. | Both are in the guarantees. |
+| A wiped node with only pretrained encoders could serve before it had caught up. A node with under 150 samples beside a full cohort trains no idle `local`. | The first was undone, since an empty disk must catch up before it answers. The second is in the guarantees. |
 | Two strict expected failures of mixed fleets were deleted unfixed. | Links to earlier releases stay down. |
 | 16 of the new ONNX cases run only in the release check. | CI keeps four kinds. |
 

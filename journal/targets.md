@@ -75,7 +75,7 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | 5,000 `advise_beams` a second at a p99 of 5 ms | 4,577 to 5,000, from 1,030; a p99 of 29 ms at best, on those shared cores | The rate is met in one of two runs; the p99 is missed. |
 | 8 GB a day at 10 labels a second | 61 to 64, from 69; holding the kernel centres gained nothing on a real node ([writes](node-writes.md#a-real-node)) | Missed. |
 | 1 GiB at 10 and 100 frames a second | 1,029 and 1,214 MiB under that limit, with 11 of the 100 frames stored ([memory](memory.md#one-limit)) | Missed. |
-| A wiped node with ResNet-18 answers within 20 rounds | Not after 41, in which its snapshot took 80% of its peer's budget. It had no held-out score by which to serve earlier; one run | Missed. |
+| A wiped node with ResNet-18 answers within 20 rounds | Not after 41, in which its snapshot took 80% of its peer's budget. One run. Serving its pretrained encoder earlier was built and undone: it did not help there, and an empty disk must catch up before it answers | Missed. |
 | A node's round in the large city takes 0.3 CPU seconds | 0.37, from 0.69; 54 real processes, 80 rounds, seed 5 ([CPU time](node-cpu.md)) | Missed. |
 | Answers 2 s after a kill of the supervisor | 11 s | Missed; not started. |
 

@@ -1,12 +1,7 @@
-"""A node answers with its own model during a long catch-up only if that is no worse than what it has served."""
+"""Only a node that has never served answers with its own model during a long catch-up."""
 
-from types import SimpleNamespace
-
-import msgspec
 import pytest
 
-from sheafmesh.node import readiness
-from sheafmesh.node.external_record import ExternalRecord
 from tests.node.test_readiness import TIMEOUT_ROUNDS, list_served_models, wait_until_ready
 from tests.sync.log.radar_fleet import create_star, measure_accuracy, store_site_samples
 from tests.sync.log.support import block_downloads
@@ -70,32 +65,3 @@ def test_any_node_with_a_small_encoder_catches_up_first(has_served, has_external
     assert not any(list_served_models(simulation, leaf, START_ROUND + 2 * TIMEOUT_ROUNDS))
     simulation.links.transmit_datagram = transmit_datagram
     assert min(wait_until_ready(simulation, [leaf], 12)) > START_ROUND
-
-
-@pytest.mark.parametrize(
-    ("is_pretrained", "lost_points", "is_admitted"),
-    [(True, 20.0, True), (True, 100.0, False), (True, None, False), (False, 20.0, False)],
-)
-def test_wiped_node_serves_pretrained_encoders_once_it_has_regained_its_score(
-    monkeypatch, is_pretrained, lost_points, is_admitted
-):
-    prototype = SimpleNamespace(is_fine_tuned=is_pretrained, fingerprint=None)
-    monkeypatch.setattr(readiness, "get_prototype", lambda *_: prototype)
-    simulation = create_star(2, {"hidden_sizes": [280, 280]}, budget_bytes=6400)
-    leaf = simulation.hosts[1]
-    store_site_samples(leaf, 200)
-    simulation.run_until(10)
-    record = msgspec.msgpack.decode(leaf.external_record, type=ExternalRecord)
-    assert record.served_points["beam"] > 20
-    block_downloads(simulation)
-    leaf.replace_disk()
-    served_points = {} if lost_points is None else {"beam": lost_points}
-    leaf.external_record = msgspec.msgpack.encode(msgspec.structs.replace(record, served_points=served_points))
-    leaf.start_process()
-    store_site_samples(leaf, 200)
-
-    assert not any(list_served_models(simulation, leaf, 10 + TIMEOUT_ROUNDS - 0.1))
-    simulation.run_until(10 + TIMEOUT_ROUNDS + 3)
-
-    assert bool(leaf.node.served) == is_admitted
-    assert not leaf.get_status().encoders["radar"].is_in_sync

@@ -11,7 +11,7 @@ counts once, and only if all its rows are in the block.
 """
 
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -186,11 +186,6 @@ def estimate_skill(task: Task, rows: ScoredRows, score: TaskScore) -> float:
     chance = float(np.max([item.get(SCORE_METRIC, math.nan) for item in metrics]))
     gain = score.metrics[SCORE_METRIC] - score.margin - chance
     return gain / (100 - chance) if gain > 0 else 0.0
-
-
-def get_task_points(scores: Mapping[str, TaskScore]) -> dict[str, float]:
-    """Return each task's score without its other metrics."""
-    return {task: score.metrics[SCORE_METRIC] for task, score in scores.items()}
 
 
 def compute_mean_score(scores: Collection[TaskScore]) -> float | None:

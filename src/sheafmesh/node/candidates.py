@@ -17,7 +17,7 @@ from sheafmesh.mixture.records import decode_selection
 from sheafmesh.mixture.selection import LARGE_LABEL_COUNT, Case, Observation, Origin, Selection, Slot, Source
 from sheafmesh.mixture.stacking import ErrorModel
 from sheafmesh.model.state import ModelState, TrainingResult
-from sheafmesh.model.validation import ALL_SENSORS, get_task_points
+from sheafmesh.model.validation import ALL_SENSORS
 from sheafmesh.node.definition import describe_model
 from sheafmesh.node.external_record import LocalChoice
 from sheafmesh.node.local_model import LocalModel, SharedRound, count_earned_updates
@@ -163,9 +163,7 @@ class CandidateTrainer:
             return self._lost_choice._replace(retained_row_count=retained_row_count)
         is_selected_by_score = source is Source.LOCAL and not self._local.required_evidence
         if is_selected_by_score:
-            return LocalChoice(
-                len(shared.buffer.samples), False, get_task_points(current.task_scores), retained_row_count
-            )
+            return LocalChoice(len(shared.buffer.samples), False, _get_task_points(current), retained_row_count)
         return LocalChoice(0, retained_row_count=retained_row_count) if retained_row_count else None
 
     def _compare_models(self, key: Source | int, first: TrainingResult, second: TrainingResult) -> Comparison:
@@ -233,7 +231,7 @@ class CandidateTrainer:
         lead_points = -sum(gain.tasks[name].points for name in tasks)
         for key, slot in selection.slots.items():
             if slot.origin.is_snapshot and key in self._frozen and key in self.slots.models:
-                scores = get_task_points(self._frozen[key].task_scores), get_task_points(shared.task_scores)
+                scores = _get_task_points(self._frozen[key]), _get_task_points(shared)
                 for name in set(tasks).intersection(slot.weights, *scores):
                     lead_points -= slot.weights[name][ALL_SENSORS] * (scores[0][name] - scores[1][name])
         return lead_points < 0
@@ -288,6 +286,10 @@ class CandidateTrainer:
 
     def _apply_validation(self, result: TrainingResult) -> TrainingResult:
         return self._validation.score_result(result) if self._validation else result
+
+
+def _get_task_points(result: TrainingResult) -> dict[str, float]:
+    return {task: score.metrics[SCORE_METRIC] for task, score in result.task_scores.items()}
 
 
 def _has_regained_scores(local: TrainingResult, lost: LocalChoice) -> bool:

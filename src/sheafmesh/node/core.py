@@ -50,7 +50,7 @@ from sheafmesh.mixture.selection import Selection
 from sheafmesh.model.reservoir import MAX_GENERATION_ROW_COUNT, list_reservoir_sensors
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState, UpdateResult
-from sheafmesh.model.validation import compute_mean_margin, compute_mean_score, get_task_points
+from sheafmesh.model.validation import compute_mean_margin, compute_mean_score
 from sheafmesh.node import checkpoint as records
 from sheafmesh.node.definition import (
     compute_encoder_digests,
@@ -790,9 +790,6 @@ class Node:
         """Decide which model the round's commit names and whether it serves, and return the record changes for that."""
         fitted = self._result.get_candidates()
         self._history.local_choice = fitted.local_choice
-        if self.served and not self._readiness.is_catching_up:
-            self._history.served_points = get_task_points(self._selector.get_task_scores())
-        self._readiness.fitted_points = get_task_points(fitted.current.task_scores)
         self._readiness.is_fetching = fitted.is_fetching
         self._readiness.tolerated_loss_points = fitted.tolerated_loss_points
         self._readiness.pooled_losses = self._selector.pool_losses(self._reports.list_gains(self._clock.get_time(now)))

@@ -53,14 +53,13 @@ class ExternalRecord(msgspec.Struct, frozen=True, kw_only=True):
     host_time: HostTime | None = None
     local_choice: LocalChoice | None = None
     tracker_backups: dict[str, bytes] = {}
-    served_points: dict[str, float] = {}  # Each task's held-out score, when the node last served outside a catch-up.
 
 
 class CommitHistory:
     """Compares the checkpoint of a start with the external `record`, and creates the records of later commits.
 
-    `records`, `tracker_backups`, `local_choice` and `served_points` are carried from each external record to the
-    next. Set them before `create_record`.
+    `records`, `tracker_backups` and `local_choice` are carried from each external record to the next. Set them
+    before `create_record`.
     A checkpoint without an external record, as that of an earlier release, may be an old copy.
     """
 
@@ -82,7 +81,6 @@ class CommitHistory:
         self._commit_id = self._durable_id = checkpoint.records.get(COMMIT_ID_RECORD, b"") if checkpoint else b""
         self.records = dict(last.records) if last else {}
         self.tracker_backups = last.tracker_backups if last else {}
-        self.served_points = last.served_points if last else {}
         self.first_unused_round = last.first_unused_round if last else 0
         if last and checkpoint and not self._durable_id and checkpoint.round > last.round:
             last = None  # An earlier release has run since.
@@ -136,7 +134,6 @@ class CommitHistory:
             host_time=host_time,
             local_choice=self.local_choice,
             tracker_backups=self.tracker_backups,
-            served_points=self.served_points,
         )
         return msgspec.msgpack.encode(record)
 

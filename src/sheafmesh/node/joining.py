@@ -1,13 +1,10 @@
-"""Whether a node may answer with its own model during a long catch-up, because that lowers no score that it has had.
+"""Whether a node's identity has never served, so that it may answer with its own model during a long catch-up.
 
 A node is *new* from a start with neither a checkpoint nor an external record, until it is ready by the usual rules. A
 machine that is set up again from the enrolled files starts in the same way. So each node remembers the peers that it
 has seen while they were not new, and a new node is *admitted* only once all its live neighbours confirm that it is.
 
-Any other node is admitted only if all its encoders are pretrained, and it has regained its held-out scores with them.
-The scores alone would admit an untrained encoder by chance.
-
-Invariant: a start with a wiped or restored disk is never admitted otherwise, unless no neighbour has seen that node.
+Invariant: a start with a wiped or restored disk is never admitted, unless no neighbour has seen that node before.
 """
 
 import zlib
@@ -57,17 +54,14 @@ class JoiningState:
         hashes = (_hash_node_id(peer_id) for peer_id, report in reports.items() if report.is_new)
         return tuple(item for item in hashes if item not in self._record.known_peers)
 
-    def finish_round(
-        self, reports: Mapping[str, Report], is_catching_up: bool, is_due: bool, has_regained_scores: bool
-    ) -> None:
+    def finish_round(self, reports: Mapping[str, Report], is_catching_up: bool, is_due: bool) -> None:
         """Advance the state by the live neighbours' `reports`. An admission `is_due` after the timeout."""
         record = self._record
         hashes = [_hash_node_id(peer_id) for peer_id, report in reports.items() if not report.is_new]
         known_peers = tuple(dict.fromkeys([*record.known_peers, *hashes]))[-MAX_KNOWN_PEER_COUNT:]
         is_confirmed = bool(reports) and all(self._own_hash in item.confirmed_peers for item in reports.values())
         is_new = record.is_new and is_catching_up
-        is_eligible = (is_new and is_confirmed) or has_regained_scores
-        is_admitted = is_catching_up and (record.is_admitted or (is_eligible and is_due))
+        is_admitted = is_new and (record.is_admitted or (is_confirmed and is_due))
         self._record = _JoiningRecord(is_new, is_admitted, known_peers)
 
     def encode_record(self) -> bytes:

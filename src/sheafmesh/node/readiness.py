@@ -14,7 +14,7 @@ a verified encoder OUTDATED, and one that the disk lacks EMPTY. The node is read
 
 A node whose disk is intact is *cut off* if it reaches nobody after its start, or as after a blackout only nodes that
 know of no later encoders. It serves the encoders that it served before, and waits only if it reaches a verified holder
-with later ones before the timeout. `joining.py` admits some nodes from the timeout on.
+with later ones before the timeout. A node that has never served may do so from the timeout on (`joining.py`).
 
 The timeout runs only while no holder with a better disk is reachable, and ends no download from a reachable peer. A
 PROVISIONAL encoder is served but never reported as in sync: the fleet's log may lie behind a link that is down.
@@ -164,7 +164,6 @@ class Readiness:
         self.retained_log_ids: Mapping[str, int] = {}
         self.superseded_log_ids: Mapping[str, Collection[int]] = {}
         self.pooled_losses: Mapping[str, Gain] = {}
-        self.fitted_points: Mapping[str, float] = {}  # The held-out scores of the latest job's current model.
         self.is_fetching, self.tolerated_loss_points = False, 0.0  # As in `ReplacedLogs`.
 
     @property
@@ -369,14 +368,7 @@ class Readiness:
         reports = self._reports.get_recent_reports(self._clock.get_time(now))
         start_seconds = max(self._boot_seconds, self._transport.discovery.search_end_seconds)
         is_due = self._is_catch_up_slow and is_fitted and now >= start_seconds + self._timeout_seconds
-        self._joining.finish_round(reports, self.is_catching_up, is_due, is_due and self._has_regained_scores())
-
-    def _has_regained_scores(self) -> bool:
-        lost = self._history.served_points
-        is_pretrained = all(get_prototype(self._config.fleet, name).is_fine_tuned for name in self._config.sensors)
-        return is_pretrained and all(
-            self.fitted_points.get(task, -inf) >= lost.get(task, inf) + MIN_GAIN_POINTS for task in self._config.tasks
-        )
+        self._joining.finish_round(reports, self.is_catching_up, is_due)
 
     def encode_records(self) -> dict[str, bytes | None]:
         """Return the durable form of the states."""

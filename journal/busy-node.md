@@ -28,7 +28,7 @@ Each figure is from one run on a busy machine. A share is that of py-spy's sampl
 Not adopted:
 
 - The ridge fits' inverse factor, and another order of the kernels' sums. By itself the former took a fit of 2,000 rows from 10.7 to 9.6 ms, and one of 40 from 0.4 to 0.7. It was as exact, but its rounding failed
-  three tests. In two, a wiped node lost 2.3 and 2.8 points, which is [a real defect](bug-score-dips-in-label-stream.md) that the revert does not fix. The figures below include both changes.
+  three tests. In two, a wiped node lost 2.3 and 2.8 points, which is [a real defect](bugs/score-dips-in-label-stream.md) that the revert does not fix. The figures below include both changes.
 - A GIL switch interval of 2 ms left the first job at 2.3 to 2.7 s.
 - Searching for scenes less often on large nodes would leave more repeats unthinned. At the audit's rate that search is only 2 to 4%, and not the expected quarter.
 - A longer delay before a program repeats a large request: in three of four scorings, both tasks together took at most 0.36 s.

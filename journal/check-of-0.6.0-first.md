@@ -7,9 +7,9 @@ No run lost or changed a sample, lowered a round or exceeded a budget. Three bug
 
 | bug | rank | state |
 | --- | --- | --- |
-| [A wipe misplaces a declared change](bug-partial-return-misplaces-declaration.md), and the score falls from 100 to 0 | 1, now 2 | Fixed in 9f6b8bc8, except where only a part of a batch returns |
-| [A deep mesh disagrees while its entries have no delay](bug-copies-disagree-at-bound.md#in-a-deep-mesh), which was for about 70 rounds | 2 | 01c087d9 counts that time in rounds. Open for a log's first rounds, where 139a2c3a fails too |
-| [A slow encoder's `local` stops the commits](bug-local-trial-blocks-commits.md) for 10 rounds at a time | 3 | Fixed in ae7b1fa1; 139a2c3a had it too |
+| [A wipe misplaces a declared change](bugs/partial-return-misplaces-declaration.md), and the score falls from 100 to 0 | 1, now 2 | Fixed in 9f6b8bc8, except where only a part of a batch returns |
+| [A deep mesh disagrees while its entries have no delay](bugs/copies-disagree-at-bound.md#in-a-deep-mesh), which was for about 70 rounds | 2 | 01c087d9 counts that time in rounds. Open for a log's first rounds, where 139a2c3a fails too |
+| [A slow encoder's `local` stops the commits](bugs/local-trial-blocks-commits.md) for 10 rounds at a time | 3 | Fixed in ae7b1fa1; 139a2c3a had it too |
 
 All runs shared six cores of a busy machine. The runs at 21af3244 and 189530aa also overlapped and saturated them, so their late rounds say little.
 A run was repeated only on later code, or after a mistake in its script, and every run is listed.
@@ -83,7 +83,7 @@ The task is easy, so these runs show failures and gross losses, and would miss s
 | An MLP in float16 with batch and layer normalisation | 98 | 3e-5 |
 | A transformer with a padding mask and a frozen layer | 94 | 6e-6 |
 | The same in bfloat16 | 96 | 2e-5 |
-| One that takes 2 ms a row, with an ingest of 2,500 more rows | 99 | Not reached; [its commits stalled](bug-local-trial-blocks-commits.md). At 3d6ae3c0 a lone node committed every round. |
+| One that takes 2 ms a row, with an ingest of 2,500 more rows | 99 | Not reached; [its commits stalled](bugs/local-trial-blocks-commits.md). At 3d6ae3c0 a lone node committed every round. |
 
 `enroll` first refused both transformers, whose mask compares a reading with a constant, and named the declaration to add. One earlier attempt had an invalid `fleet.toml`.
 

@@ -8,7 +8,7 @@ A change took a copy and a restart on each node. The operator can reach only one
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |
-| What a manifest holds | The whole fleet definition, each node's keys, its links if they differ from its first enrolment, and the [encoders' histories](bug-undo-forces-unproven-encoder.md) | The whole inventory: about 600 kB at 12,000 nodes. Differences between manifests: a node that missed one could not apply the next. |
+| What a manifest holds | The whole fleet definition, each node's keys, its links if they differ from its first enrolment, and the [encoders' histories](bugs/undo-forces-unproven-encoder.md) | The whole inventory: about 600 kB at 12,000 nodes. Differences between manifests: a node that missed one could not apply the next. |
 | Where it applies | An overlay beside `identity_file`, which `load_node_config` reads | Rewriting the node's files: they may be read-only. |
 | Files against a manifest | The manifest wins | The newer wins: a node that was enrolled during a canary would keep the canary. |
 | How it applies | A new driver in the same process, while the old HTTP server answers | `exec`: the node is silent while PyTorch imports. Changing a live node: every package would need its own reconfiguration. |

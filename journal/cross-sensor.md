@@ -60,4 +60,4 @@ That gain of 0.8 does not justify letting every client of the API influence the 
 - `cross-sensor.toml` has not run in the simulator, nor the reservoir on real processes.
 - A fleet with only a small task, a useless second sensor and an unused task in its definition has no gate.
 - No reconstruction attack models the consistency gradient. The generations' size follows from attacks on the label gradient of an MLP.
-- A node with a mask and a drifting GPS scored 8 to 24 points in these runs, with or without the loss. [That is fixed](bug-drifting-position.md), and they were not repeated.
+- A node with a mask and a drifting GPS scored 8 to 24 points in these runs, with or without the loss. [That is fixed](bugs/drifting-position.md), and they were not repeated.

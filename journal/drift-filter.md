@@ -51,7 +51,7 @@ A replay on half of the beam nodes of `benchmarks/drift_heads.py`, with ridge he
 | 0.4.0 | 88.5; 88.4 | 73.5; 82.7 | 42.4; 71.2 | 35.8; 58.3 | 82.6; 82.7 | 75.9; 76.0 |
 | filter | 88.5; 88.4 | 73.4; 82.6 | 42.5; 67.0 | 29.1; 56.4 | 81.3; 81.3 | 75.6; 75.2 |
 
-`drift-small` with seed 201 closes 87% of its gap at 2d7daffb, and still misses its 90%. Earlier releases closed [85 to 87%](bug-small-drift-misses-expectation.md).
+`drift-small` with seed 201 closes 87% of its gap at 2d7daffb, and still misses its 90%. Earlier releases closed [85 to 87%](bugs/small-drift-misses-expectation.md).
 
 An estimate on an unchanged site takes 18 ms for 89 rows and 70 ms for 1,521, against 18 and 55. Blockage gains 3 and 10 F1 points after a moved obstacle, on two seeds.
 

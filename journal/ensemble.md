@@ -2,7 +2,7 @@
 
 ## Problem
 
-At 3f129c4, 15 of 120 fault-free fleets broke the 2-point limit. Six had [a node with copies](bug-few-copied-samples.md). In the
+At 3f129c4, 15 of 120 fault-free fleets broke the 2-point limit. Six had [a node with copies](bugs/few-copied-samples.md). In the
 others a single small node lost 2 to 4 points after an early peak, which its few held-out rows cannot show.
 
 ## Method
@@ -30,7 +30,7 @@ On 107 of them, one member from round 10 left 2 failures, and members from round
 | Drift | Members take the current model's correction. Three estimates could disagree on a turn. |
 | Storage | Their heads are refitted and rewritten when the rows or the correction change. Their frozen weights are a record of their own. |
 | Pins, the archive and `export` | The served model holds its members in `private`, so these copy them like any head. |
-| `encoders_in_sync` | It is [false beside a member](bug-sync-flag-ignores-earlier-models.md) from `local` or a lost branch. |
+| `encoders_in_sync` | It is [false beside a member](bugs/sync-flag-ignores-earlier-models.md) from `local` or a lost branch. |
 
 ## Wrong guesses
 
@@ -50,7 +50,7 @@ The later column also has the other fixes up to fcd39c9. No limit changed.
 | Fault seeds 995, 6502, 700165, 700348, 700534 and 700583 | 2 fail | 0 fail |
 | Other fault seeds | 0 of 107 fail | 0 of the unused seeds 30000 to 30999 fail |
 
-A part of [the fix for copies](bug-few-copied-samples.md) was undone after those runs. It applied to two of the 120 fleets, of which
+A part of [the fix for copies](bugs/few-copied-samples.md) was undone after those runs. It applied to two of the 120 fleets, of which
 2111 then failed by 23 points, until the recall head.
 
 A last search ran unused seeds at 78edfff. It was to cover 120 fleets and 1,000 fault seeds, and was stopped early for lack of CPU.
@@ -61,7 +61,7 @@ A last search ran unused seeds at 78edfff. It was to cover 120 fleets and 1,000 
 | Fault seeds 52000 to 52359 | None fails on a score. 52065 fails `availability`, as does 52380 in an unfinished range. 52242, 52289 and 52353 fail `sync_flag`; in the first, the checker read a field that the answers had already overridden. All five pass with the [corrected checkers](test-review.md). |
 | K6's seeds, at d9a8fa2 | The six fault seeds and the fleets 90 and 175 pass. Fleet 34 fails by 3.4 points. |
 
-So the members take the failing fleets from 15 of 120 to 3 of 100, and [the bug stays open](bug-few-labels-fall-below-best.md).
+So the members take the failing fleets from 15 of 120 to 3 of 100, and [the bug stays open](bugs/few-labels-fall-below-best.md).
 
 ## Cost
 
@@ -76,4 +76,4 @@ So the members take the failing fleets from 15 of 120 to 3 of 100, and [the bug 
 | `small_fleets`, 70 samples of 256 features, seed 1: top-1 at round 30 | 55.3 | 53.6 |
 
 The last row is a fleet that still learns slowly after round 12, which the members hold back. Times are from a loaded machine.
-[One seed of the ray-traced city](bug-worse-than-alone.md) was run again. The real datasets and the long schedules with faults were not.
+[One seed of the ray-traced city](bugs/worse-than-alone.md) was run again. The real datasets and the long schedules with faults were not.

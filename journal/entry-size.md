@@ -3,7 +3,7 @@
 ## Problem
 
 A log with 100 holders or more had at most half of the greatest factor, and `is_fleet_large` told a new log so before its first survey. The same key spread the first election, and delayed an isolated log's second entry.
-At full size the mean node sent 27 of its 160 kB, so the limit looked wasteful. Meanwhile nothing shrank the entries [behind failing links](bug-entries-too-large-for-failing-links.md).
+At full size the mean node sent 27 of its 160 kB, so the limit looked wasteful. Meanwhile nothing shrank the entries [behind failing links](bugs/entries-too-large-for-failing-links.md).
 
 All figures are of the production engine without training, on one seed each unless stated, and from a busy machine.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A node with 60 labels has a neighbour that deletes 3,000 wrong labels in round 30, and stores 600 right ones. In round 110 it [scored 49.6](bug-small-node-stays-below-after-neighbours-mistake.md), against 53.5 without the mistake.
+A node with 60 labels has a neighbour that deletes 3,000 wrong labels in round 30, and stores 600 right ones. In round 110 it [scored 49.6](bugs/small-node-stays-below-after-neighbours-mistake.md), against 53.5 without the mistake.
 
 **It was no regression.** At 139a2c3a it scored 49.0 with the mistake, and 37.6 without. The test began to fail because the run without the mistake had gained 16 points.
 

@@ -83,7 +83,7 @@ The seeds count up from 900000. None of these commits has the new routes for sum
 | --- | --- | --- |
 | 474133de | 102 | none |
 | af504a8f, and 11 seeds on a draft of it | 71 | none |
-| a draft of 1e77debe | 67 | 900236: [a joining node never answered](bug-one-way-link-blocks-joining-node.md) |
+| a draft of 1e77debe | 67 | 900236: [a joining node never answered](bugs/one-way-link-blocks-joining-node.md) |
 | 19f25ab0 | 43 | 900279: a false `double_count`, since the checker did not reassemble fragments |
 
 Both failures are fixed. A seed takes about 35 core-seconds. In a profile of two seeds, training took 46%, the scores of every round 30%, and the

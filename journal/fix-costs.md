@@ -60,7 +60,7 @@ encoders. The changelog has the higher costs of small nodes and of user code.
 | `static-scenes`, 5 / 20 | nothing is sent | nothing is sent |
 | `rare-events`, 20 | 0.066 | 0.061 |
 | `wipes`, 40 | 0.125 | 0.041 |
-| `images`, 40 / 100 | [the attack fails](bug-image-attack-raises.md) | 0.037 / 0.008 |
+| `images`, 40 / 100 | [the attack fails](bugs/image-attack-raises.md) | 0.037 / 0.008 |
 
 With 40 camera samples the gain is about 0.01 higher on both sets of seeds. One run varies by about 0.02, so this may be real; we found no cause.
 At b16082e1, that case gained 0.077 on seeds 101 to 103, and its worst seed and attack 0.100. The other cases were not repeated.
@@ -68,8 +68,8 @@ At b16082e1, that case gained 0.077 on seeds 101 to 103, and its worst seed and 
 ## Other seeds of the label scripts
 
 From b16082e1 to 76bfa225, the 19 scripts of `labels` ran once on real processes, most with seed 7, and with each of their cases and variants. `simultaneous_drives_rotate_labels` and
-`late_padding_mask_stops_training_silently` had their own samples. Only [`drifting_position_overrides_better_sensor`](bug-drifting-position.md#what-remains) failed, in two of its three variants.
-With seed 7, the scripts of the second lane, the side road and the fifth road passed too. `obstacle_undoes_rotation` failed, with 100 to 0: that is [its open case](bug-obstacle-undoes-rotation.md).
+`late_padding_mask_stops_training_silently` had their own samples. Only [`drifting_position_overrides_better_sensor`](bugs/drifting-position.md#what-remains) failed, in two of its three variants.
+With seed 7, the scripts of the second lane, the side road and the fifth road passed too. `obstacle_undoes_rotation` failed, with 100 to 0: that is [its open case](bugs/obstacle-undoes-rotation.md).
 
 ## Since 0.5.0
 
@@ -86,7 +86,7 @@ That is a new fleet of 20 nodes with 10 to 30 labels and 0.2 to 5 more a round, 
 | p99 in ms at 500 requests per second, three runs | 4.2, 4.3, 4.6 | 3.9, 4.1, 4.8 |
 | p99 in ms at 5,000 | 5.6, 5.9, 7.6 | 8.0, 23.1, 9.3 |
 
-No request failed, and no answer was wrong. [The movement limit](bug-copies-disagree-at-bound.md) causes the slower stream: [without it](bug-limit-delays-label-streams.md#cause), seed 202 takes 26 rounds again. We did not isolate the p99 at 5,000.
+No request failed, and no answer was wrong. [The movement limit](bugs/copies-disagree-at-bound.md) causes the slower stream: [without it](bugs/limit-delays-label-streams.md#cause), seed 202 takes 26 rounds again. We did not isolate the p99 at 5,000.
 
 The simulations ran again at 4ac782ba, on other machines, whose rounding also moves the figures of 48160976. CPU time and p99 were not measured again.
 
@@ -102,4 +102,4 @@ We did not isolate why the stream is slower than at 1ef085e0.
 ## The reproductions of earlier releases
 
 At 2bb62d82, on busy cores, 175 of the 185 reproductions of 0.3.0's bugs and 40 of the 44 earlier ones passed. Twelve of the others are [those that did not pass at 0.5.0](release-0.5.0.md#the-outside-reproductions), and their changed copies were not run.
-`slow_empty_node_never_ready` showed [a regression](bug-trial-keeps-slow-node-unready.md), which is fixed. `old_disk_skips_catch_up_in_rollout` gave no verdict on those cores, at either commit, and passed later.
+`slow_empty_node_never_ready` showed [a regression](bugs/trial-keeps-slow-node-unready.md), which is fixed. `old_disk_skips_catch_up_in_rollout` gave no verdict on those cores, at either commit, and passed later.

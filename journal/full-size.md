@@ -199,7 +199,7 @@ The 1.6 points are the sum of several changes, which one run cannot separate. No
 **More steps would not help now.** Nodes wait for 95% of the time, the mean one sends an eighth of its budget, and the closed share is level from round 25 on.
 Position cannot start before round 10, and blockage holds most of the remaining 2.6 points. [Folding](folding.md) has the next steps for the learning.
 
-**Radar's log failed in the partition,** which the score hides: it had no useful step for 17 rounds, and then up to 3,900 members ([the bug](bug-isolated-sequencer-empties-sampled-cohort.md)).
+**Radar's log failed in the partition,** which the score hides: it had no useful step for 17 rounds, and then up to 3,900 members ([the bug](bugs/isolated-sequencer-empties-sampled-cohort.md)).
 
 ## With 0.1M parameters
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Each model stored 96 hashes of readings, from which a start inferred its held-out rows. A model without them was assumed to
-have held out the present blocks, which reported 100 for a true 65 (`bug-upgrade-keeps-inflated-score.md`).
+have held out the present blocks, which reported 100 for a true 65 (`bugs/upgrade-keeps-inflated-score.md`).
 
 ## Options
 

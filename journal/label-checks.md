@@ -22,7 +22,7 @@ The first column is the same at 2bb62d82. On this seed a rotation needs 32 label
 
 ## Units
 
-All 20 changes of unit on four real sites were followed after 200 labels. [Their bug](bug-new-classes-count-as-new-unit.md) has the scores and the cost.
+All 20 changes of unit on four real sites were followed after 200 labels. [Their bug](bugs/new-classes-count-as-new-unit.md) has the scores and the cost.
 
 ## Nightfall
 
@@ -34,7 +34,7 @@ All 20 changes of unit on four real sites were followed after 200 labels. [Their
 | 2bb62d82 | 33, 10 | 59, 10 | 85, 14 | | | |
 | 5dfc6181 | 36, 9 | 58, 9 | 81, 13 | 96, 39 | 97, 74 | 97, 85 |
 
-Nightfall is followed 10 to 20 rounds later than at 48160976. [The movement limit causes that](bug-limit-delays-label-streams.md).
+Nightfall is followed 10 to 20 rounds later than at 48160976. [The movement limit causes that](bugs/limit-delays-label-streams.md).
 
 ## Privacy
 

@@ -31,7 +31,7 @@ Labels and models:
 - A site with 1% of blockages kept a rollout open once. A site without any may never leave `local` for an equally good `shared`.
 - If under 90% of a wiped node's samples return, each restart may retrain `local`. `LocalTrial` counts empty entries as a log's age.
 - The snapshot of `local` is not backed up, so a wipe may lose its gain.
-- A node that has not served in a rollout may end a rollback after one round without growth, in place of [10](bug-rollback-never-ends-after-wipe.md#fix).
+- A node that has not served in a rollout may end a rollback after one round without growth, in place of [10](bugs/rollback-never-ends-after-wipe.md#fix).
 - A first obstacle can be missed with 18 labels in its area. 2,000 random labels took a node with 200 correct ones to 77 points.
 - Partial sweeps after an archive of full ones still raise `live_score_drop` briefly, to 64.
 - New fleets with 600 labels on each node scored 5 to 7 points less than training alone.
@@ -53,7 +53,7 @@ Changes and the log:
 - `test_no_node_falls_below_its_best_in_fault_free_fleets[34]` is close to its limit: under 1 of 7 roundings the node `near` loses 2.0 points, as at 2bb62d82.
 - Across links of 1.5 s, a relay that asks for a rival branch's whole entry from a neighbour with only its header once took 8 rounds to change the branch.
 - A late survey can count a small holder's labels twice for one entry.
-- After [a correction of fast clocks](bug-corrected-clocks-refuse-updates.md), an update that overtakes its sender's first report could be applied out of order. A node that returns to 0.5.0 while its high-water marks are ahead of mesh time probably refuses updates.
+- After [a correction of fast clocks](bugs/corrected-clocks-refuse-updates.md), an update that overtakes its sender's first report could be applied out of order. A node that returns to 0.5.0 while its high-water marks are ahead of mesh time probably refuses updates.
 
 Among [12,000 real nodes](where-the-time-goes.md), in one run with a partition:
 
@@ -65,7 +65,7 @@ Serving:
 - A program does not notice a generator inside a C extension.
 - A local user can reach grpcio's own socket, outside the descriptor limit.
 - The check on constant frames may refuse a sound encoder whose readings are tiny. After a slow reload, a node was once not ready for 3 rounds.
-- `audit operate` fails `progress` and `reconvergence` [also on idle cores](bug-busy-node-is-late.md#the-audits-of-0c5019ad). [The load checker](load-checker.md) has its own page.
+- `audit operate` fails `progress` and `reconvergence` [also on idle cores](bugs/busy-node-is-late.md#the-audits-of-0c5019ad). [The load checker](load-checker.md) has its own page.
 
 Not tried: an upgrade during a fork's blend or with a fetched substitute, `cluster --resume` of an old run, wrong blocks from a peer with a valid key, publishing in an earlier `format_version`, a real power loss, a revert or deletion while movement is withheld, 16 to 31 holders with churn, and a holder of 0.5.0 that replays make-up entries.
 
@@ -83,7 +83,7 @@ Not tried: an upgrade during a fork's blend or with a fetched substitute, `clust
 | Voted reverts with a kill and a cut | 13 real nodes, one run | in sync, without a quarantine |
 | An evicted sample's corrected label stays in `identity.key.corrections` | reading | it is the current label, which a backup needs |
 | `PUT /v1/peers` cannot end a kept link | reading | true, and now in the manual: a corrected address would otherwise end the link that connects the mesh |
-| An encoder that is worse only in combination passes with another sensor's rollback | reading | [a recorded limit](bug-rollback-forces-other-sensor.md#cost): no model has the restored encoder beside the replaced one, so the loss may be the rollback's |
+| An encoder that is worse only in combination passes with another sensor's rollback | reading | [a recorded limit](bugs/rollback-forces-other-sensor.md#cost): no model has the restored encoder beside the replaced one, so the loss may be the rollback's |
 | Repeated restarts of the trainer renew an earlier model's 10 rounds | real processes, 7 kills in a row | it ended 10 rounds after the first new trainer's start, or 2 after a deletion, and stayed ended |
 | A node whose clock is 40 s ahead commits late | three real nodes | under libfaketime it stalled also at an offset of 0; with the offset in Python alone, it committed every round in sync |
 | An upgrade changes a small node's answers | real processes of 0.4.0 | equal accuracy after a restart and an upgrade |

@@ -16,7 +16,7 @@ with `--round-count 20`, on four position sites and one camera. s is the mean st
 | 1 / s² | 88; 70 | 96; 86 | 3.6; 4.5 | 32; 8 |
 | **2 / s² − 1** | 92; 81 | 96; 94 | 0.8; 4.0 | 120; 24 |
 
-The alerts have since got [a stricter rule](bug-false-live-score-drop.md).
+The alerts have since got [a stricter rule](bugs/false-live-score-drop.md).
 
 In random order all three cover 95 to 97%, and alert after 4 to 8 labels. The errors of real drives stay correlated for 6 to 20 frames, and at one site
 for 60, where 1 / s gives 3. On a smooth simulated road the chosen formula left two observations in four drives, so it is bounded by 6 / s.

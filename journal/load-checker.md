@@ -5,7 +5,7 @@ An independent model wrote a load script for five real nodes under faults, and a
 ## Three fresh seeds
 
 Each run had 200 s of the default faults, rounds of 2.5 s, and four cores that tests shared at times. Only the load script's ports were changed. They ran before the fixes of
-[the first model's wait](bug-first-model-waits-for-programs.md), except for 60413, and of [a correction's wait](bug-correction-waits-for-earlier-compilation.md). Every sample was linearizable, and no model version decreased.
+[the first model's wait](bugs/first-model-waits-for-programs.md), except for 60413, and of [a correction's wait](bugs/correction-waits-for-earlier-compilation.md). Every sample was linearizable, and no model version decreased.
 
 | seed | exit status | failed rule (violations) | cause |
 | --- | --- | --- | --- |
@@ -21,9 +21,9 @@ Each run had 200 s of the default faults, rounds of 2.5 s, and four cores that t
 2. The rule takes two ready statuses of one round for one ready period. The node was stopped and started between them, and a restarted node may report its stored round again. With such pairs left out, it passes.
    No run had a 503 between two consecutive ready statuses that were under 2 s apart.
 3. The trainer hung for 5 s and was killed, a few rounds after a reload and several deletions. Predictions waited 13 s for the next trainer, so the model had no programs, and the log names no refusal.
-   A refit after a deletion waits only 2 s for its programs, as the manual says. The earlier model may not answer any more, so nothing else can. Compiling the general program before the others would [only shorten that time](bug-trainer-stops-before-programs.md#what-is-open).
+   A refit after a deletion waits only 2 s for its programs, as the manual says. The earlier model may not answer any more, so nothing else can. Compiling the general program before the others would [only shorten that time](bugs/trainer-stops-before-programs.md#what-is-open).
 4. The whole node was paused for 6 rounds, while its model lacked a relabelling from 4 rounds earlier. The server resumed before it heard from the trainer, and refused the waiting requests, as the manual says.
-   The checker allows that only near a reload or a kill. The model should have been replaced before the pause, which is [fixed](bug-correction-waits-for-earlier-compilation.md).
+   The checker allows that only near a reload or a kill. The model should have been replaced before the pause, which is [fixed](bugs/correction-waits-for-earlier-compilation.md).
 5. A restored node was paused for 14 rounds at the end of its catch-up. It then became ready with the entries 59 and 54, which two of the holders had when the pause began. The checker compares it with their entries at the pause's end.
    A node that is paused just after it gets ready gives the same answers, and both report that they are not in sync.
 
@@ -33,12 +33,12 @@ Two earlier seeds, 60401 and 60402, are void: their copy of the source lacked th
 
 Seed 60414 ran with both fixes, and no tests on its cores. It exited with 1 for one rule: two of 23,840 predictions took over 2 s. The one that we examined took 10 s, so its model had no programs.
 That model was the first after a reload that followed a deletion. A second reload came about half a round later, and then a SIGTERM of the trainer.
-Probably it was [published early](bug-first-model-waits-for-programs.md), and the reload dropped its compilation: `finish_publishing` waited for a model's publication, not for its programs. [That is fixed, but for a trainer that is killed](bug-trainer-stops-before-programs.md). The seed was not run again.
+Probably it was [published early](bugs/first-model-waits-for-programs.md), and the reload dropped its compilation: `finish_publishing` waited for a model's publication, not for its programs. [That is fixed, but for a trainer that is killed](bugs/trainer-stops-before-programs.md). The seed was not run again.
 
 ## Seed 9101
 
-- **No large regression (1 of 519): product.** During an unpin, a status had the pinned model's round and sources with `pinned_round` null. The checker so took the score of the pinned model of round 12 for a regression. [That status is fixed](bug-status-mixes-two-pins.md).
-- **Under a tenth of ordinary rows are flagged (13 of 120): product.** [A model without programs had no references](bug-model-without-programs-has-no-references.md).
+- **No large regression (1 of 519): product.** During an unpin, a status had the pinned model's round and sources with `pinned_round` null. The checker so took the score of the pinned model of round 12 for a regression. [That status is fixed](bugs/status-mixes-two-pins.md).
+- **Under a tenth of ordinary rows are flagged (13 of 120): product.** [A model without programs had no references](bugs/model-without-programs-has-no-references.md).
 
 ## Seeds 70541 and 70542
 
@@ -46,8 +46,8 @@ Both ran on three cores of a busy machine, at half the traffic, and exited with 
 
 - **70541, a ready status means answers (1 of 239): checker,** as in 2 above.
 - **70541, under a tenth of ordinary rows are flagged (14 of 101): checker.** They followed two starts, and the manual has the flag true until the first commit.
-- **70542, a serving node keeps serving (74 of 223).** We traced the two that it printed. One followed a kill of the server after a correction's deadline, on a node whose job took over 5 rounds; that is [a fix's cost](bug-ended-model-answers-after-reload.md#cost).
-  The other fits 1 above, or [a silent trainer](bug-ended-model-answers-after-pause.md).
+- **70542, a serving node keeps serving (74 of 223).** We traced the two that it printed. One followed a kill of the server after a correction's deadline, on a node whose job took over 5 rounds; that is [a fix's cost](bugs/ended-model-answers-after-reload.md#cost).
+  The other fits 1 above, or [a silent trainer](bugs/ended-model-answers-after-pause.md).
 - **70542, commands succeed (1 of 9).** A revert was refused, since that node had no restore point yet.
 
 ## Five seeds at 4ac782ba
@@ -62,7 +62,7 @@ Every sample was linearizable, and no model version decreased. The extension's c
 | | | No earlier model answers after an unpin (36) | Checker: the node had no pin, so the unpin ended no model. |
 | 84622 | 1 | SIGTERM (1 of 5) | Product, on starved cores: the exit took 5.1 s, against the manual's 5 s. The ports had closed by 4.6 s. It was not repeated. |
 | 84623 | 1 | A pinned model is constant (2,004), not in sync under a pin (42) | Checker: two backups with a pin were restored under running servers, which rightly answered until a trainer read the disk. Without those 87 answers, the record passes. |
-| 84624, with disk faults | 1 | A prediction takes under 2 s (3) | Product: [models without programs](bug-trainer-stops-before-programs.md), as their latency shows. One prediction waited 18 s for a paused trainer, and two took about 2.3 s from a busy one. |
+| 84624, with disk faults | 1 | A prediction takes under 2 s (3) | Product: [models without programs](bugs/trainer-stops-before-programs.md), as their latency shows. One prediction waited 18 s for a paused trainer, and two took about 2.3 s from a busy one. |
 | 84625, 110 s without faults | 0 | None | |
 
 One lead is open. In 84624, three nodes had median latencies of 18 to 370 ms in place of 3 ms for most of 45 to 75 rounds, and jobs of up to 14 rounds. No log names a refused program.

@@ -32,7 +32,7 @@ A stalled replay is given up after as many heads as snapshots of all encoders ta
 a holder waits as much longer if nobody has the old entries. Only unit tests cover this. The study's patch of 32 heads took a tail from 49 rounds to 23.
 Announcing the oldest available entry would avoid both costs, and was not built.
 
-[A hub's waste](bug-hub-heal-exceeds-bound.md#the-bound-of-a-hub) had two further causes.
+[A hub's waste](bugs/hub-heal-exceeds-bound.md#the-bound-of-a-hub) had two further causes.
 
 ## Blackouts
 
@@ -77,6 +77,6 @@ Its model is its own heads on as much of the log as it has. In the second row th
 
 ## Open
 
-- [Copies still disagree](bug-copies-disagree-at-bound.md) in `district` at round 24.
+- [Copies still disagree](bugs/copies-disagree-at-bound.md) in `district` at round 24.
 - Entries regrow by 7% a round after a heal has shrunk them.
 - Not measured: real processes, 5M parameters, more than 1,000 nodes, and the accuracy that the larger entries gain.

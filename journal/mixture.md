@@ -5,8 +5,8 @@ State: in the product. [The served model](../docs/mixture.md) has the rule. This
 ## Problem
 
 Three mechanisms decided what a node served: earlier models, the blend after a lost fork, and rollouts. Each made a discrete choice
-on too few held-out rows. A fork's loser [discarded a better model](bug-fork-loser-discards-better-model.md), a blend
-[ended on the worse branch](bug-blend-ends-on-worse-branch.md), and a rollout [hid the loss of one sensor](bug-rollout-hides-single-sensor-loss.md).
+on too few held-out rows. A fork's loser [discarded a better model](bugs/fork-loser-discards-better-model.md), a blend
+[ended on the worse branch](bugs/blend-ends-on-worse-branch.md), and a rollout [hid the loss of one sensor](bugs/rollout-hides-single-sensor-loss.md).
 
 ## Options
 
@@ -103,14 +103,14 @@ The loss of 3.9 points on lidar's seed 202 has no known cause.
 
 ## Open
 
-- [3 of 183 fresh fault-free fleets](bug-few-labels-fall-below-best.md) break promise 5, where the aim is 1 of 200.
+- [3 of 183 fresh fault-free fleets](bugs/few-labels-fall-below-best.md) break promise 5, where the aim is 1 of 200.
 - The losses against training alone are still those of 0.4.0. The drift benchmark was not repeated after the filter's last changes; two camera seeds were replayed.
-- [A score dips while labels keep arriving](bug-score-dips-in-label-stream.md), which no slot prevents.
+- [A score dips while labels keep arriving](bugs/score-dips-in-label-stream.md), which no slot prevents.
 - In fault seed 950199 with publications, at a5e00e82, two lost branches with 0.44 of the weight leave as no better than the winner, and the score falls from 78 to 72.
   Requiring a gain of one standard error only delays that by 14 rounds. A significant gain and no lower score prevents it, but keeps equal branches for good, and is not in the product.
 - The count of independent targets was measured on lidar's seed 202 alone, which also chose it.
 - `mixture/selection.py` holds both the weights and the rollout's pooling, and should be split.
 - A slot without weight costs nothing in a prediction. Until it leaves after 10 rounds, it is still refitted when samples arrive, since the weights need its residuals.
 - On a node with under about 25 held-out rows, a lost branch that is as good as the winner keeps its weight, and `encoders_in_sync` stays false meanwhile.
-- `local` is still chosen by a test, and is no member of the mixture. That keeps [a small node worse than alone](bug-worse-than-alone.md).
+- `local` is still chosen by a test, and is no member of the mixture. That keeps [a small node worse than alone](bugs/worse-than-alone.md).
 - Heads, normalisation and fusion parameters are still one dictionary, `ModelState.private`. Only the members have become typed fields.

@@ -10,10 +10,10 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | --- | --- |
 | C92, I116 | A reported rotation needs 4 labels (was 2 to 4), indices 4 to 6 (3 to 6); "many reflections" is a new exception. drift-filter.md measures only 57 points at 4 labels. |
 | C93 | One constant beam is never an obstacle (was: from 56 observations). A rotation under 1.25 times the labels' scatter, or in fewer than 2 or 3 areas, is not corrected. |
-| C28, I118 | A slow first job delays a restart's answers, or an unpin, if the stored model has learned samples that are deleted or relabelled. That is [a fix's cost](bug-ended-model-answers-after-restart.md). |
-| I13 | After a pause of the trainer or the server beyond a deletion's deadline, predictions get 503 until the refit commits. That is [a fix's cost](bug-ended-model-answers-after-pause.md#cost). |
-| I46 | An export that repeats a stored file's rows at their indices is refused, also if it is an exact lap. That is [a fix's cost](bug-export-after-moved-file-duplicates.md#cost). |
-| I62 | The labels of an unpublished class stop training if it is published under another name. That is [a fix's cost](bug-list-before-history-takes-other-class.md#cost). |
+| C28, I118 | A slow first job delays a restart's answers, or an unpin, if the stored model has learned samples that are deleted or relabelled. That is [a fix's cost](bugs/ended-model-answers-after-restart.md). |
+| I13 | After a pause of the trainer or the server beyond a deletion's deadline, predictions get 503 until the refit commits. That is [a fix's cost](bugs/ended-model-answers-after-pause.md#cost). |
+| I46 | An export that repeats a stored file's rows at their indices is refused, also if it is an exact lap. That is [a fix's cost](bugs/export-after-moved-file-duplicates.md#cost). |
+| I62 | The labels of an unpublished class stop training if it is published under another name. That is [a fix's cost](bugs/list-before-history-takes-other-class.md#cost). |
 | I103, I9 | The status `round` can be null again after a commit, "while a first model is being published". |
 | I13 | New exception: everything needs the trainer while a compilation lasts over 20 s, over 2 s after a deletion, or into the earlier model's last round after a reload or a restart. |
 | I49 | "Live predictions" now remain after a deletion too; `identity.key.corrections` holds relabelled samples' current labels. |
@@ -50,33 +50,33 @@ so each row needs either a fix or the finding that it is a fix's recorded cost.
 | I85 | A mount point, the working directory and a directory in a read-only parent get `node.sqlite` last, in place of appearing complete. `backup` refuses an `identity_file` inside the data directory. |
 | I43 | Swapped axes with a factor of 8 to 500 under few classes are not adopted. After a change of scale, earlier readings of up to 8 features keep training, which costs the new unit up to 16 points at 200 labels. |
 | I13 | Ill-conditioned encoders and attention on values that are not finite need the trainer. |
-| C4 | Noisy readings of 6 to 31 values can lose their privacy budget, unless they follow their labels along a road and those labels [do not cluster](bug-noisy-road-counts-as-few-scenes.md#cost). |
-| C48 | The snapshots' file has up to 19 MiB for encoders of over 115,000 parameters (was about 4). [The cost](bug-wipe-loses-stepped-weights.md#cost) of keeping their score through a wipe. |
-| C67 | A holder that has used some of a finite privacy budget keeps a model from before the retraining, without a time limit, while that has a lower error. Its encoder is [distilled](bug-earlier-model-serves-deleted-labels.md#distillation), and keeps what the deleted labels have taught about readings like the node's own. [The cost](bug-deletion-erases-spent-holders.md#cost) of keeping its score. |
+| C4 | Noisy readings of 6 to 31 values can lose their privacy budget, unless they follow their labels along a road and those labels [do not cluster](bugs/noisy-road-counts-as-few-scenes.md#cost). |
+| C48 | The snapshots' file has up to 19 MiB for encoders of over 115,000 parameters (was about 4). [The cost](bugs/wipe-loses-stepped-weights.md#cost) of keeping their score through a wipe. |
+| C67 | A holder that has used some of a finite privacy budget keeps a model from before the retraining, without a time limit, while that has a lower error. Its encoder is [distilled](bugs/earlier-model-serves-deleted-labels.md#distillation), and keeps what the deleted labels have taught about readings like the node's own. [The cost](bugs/deletion-erases-spent-holders.md#cost) of keeping its score. |
 | C44 | On a node with a spent budget, two kinds of slot stay without weight until the logs converge (was 10 rounds). The same fix's cost. |
-| C4 | Holders whose frozen weights differ send no updates, so one such holder can stop its log's training. [The cost](bug-constants-change-under-one-digest.md#cost) of not training one log on two models. |
-| C88 | The movement limit delays nightfall by about 10 rounds, and a small stream with an often absent holder by about 100, which costs 7 points. A new stream of 20 nodes reaches its target in 75 to 85 rounds (was 22 to 35). [The cost](bug-limit-delays-label-streams.md) of keeping C19. |
-| C3, C5 | 12,000 nodes reach the target in 29 rounds from an archive (was 16 to 18). With a stream they have not reached it by round 90 (was: in 75), and end at 83.3 points (was 86.8). Each is one run, on another seed. The same limit's cost, [after its fix](bug-city-stops-learning.md). |
-| I23 | A ninth pair of `coverage` and `tolerance_db` is rounded to a stricter one, so its sets are larger. [The cost](bug-ninth-target-loses-coverage.md#cost) of keeping I22. |
+| C4 | Holders whose frozen weights differ send no updates, so one such holder can stop its log's training. [The cost](bugs/constants-change-under-one-digest.md#cost) of not training one log on two models. |
+| C88 | The movement limit delays nightfall by about 10 rounds, and a small stream with an often absent holder by about 100, which costs 7 points. A new stream of 20 nodes reaches its target in 75 to 85 rounds (was 22 to 35). [The cost](bugs/limit-delays-label-streams.md) of keeping C19. |
+| C3, C5 | 12,000 nodes reach the target in 29 rounds from an archive (was 16 to 18). With a stream they have not reached it by round 90 (was: in 75), and end at 83.3 points (was 86.8). Each is one run, on another seed. The same limit's cost, [after its fix](bugs/city-stops-learning.md). |
+| I23 | A ninth pair of `coverage` and `tolerance_db` is rounded to a stricter one, so its sets are larger. [The cost](bugs/ninth-target-loses-coverage.md#cost) of keeping I22. |
 | I29, I5 | Feedback gets 409 after a change of `beam_count`, and 429 beyond the limit on waiting samples. |
-| I33 | A client of `connect_node` gets 400 for predictions after classes were reordered, renamed or removed, until it connects again. So does its `evaluate` after classes were appended. [The cost](bug-predict-returns-other-class-order.md) of not returning scores in another order. |
-| I34 | A node's directory that is restored to another host or path needs `--installed` until the node has started from it. [The cost](bug-copied-config-hides-node.md#cost) of refusing copies. |
-| I46 | An exported id that is deleted and has other readings is refused, not skipped. It stays deleted. [The cost](bug-exports-of-two-nodes-collide.md#cost) of not skipping another recording. |
-| I62 | An edit of `classes` that may replace a class, or rename and move it, is refused, and takes two changes. [The cost](bug-replaced-class-takes-labels.md#cost) of not giving labels to another class. |
-| I62 | The first class names of a task cannot move until a manifest has made them stable. [The cost](bug-canary-moves-first-class-names.md#cost) of giving all nodes the same labels. |
-| I85 | Without a manifest, a backup from 0.5.0 or a replaced machine is refused after an ambiguous change of classes. [The cost](bug-restore-after-wipe-returns-class-samples.md#cost) of not mislabelling it. |
-| I75, I79, I101 | A link that a manifest removes stays while one that replaces it has never been up, also after `PUT /v1/peers`. [The cost](bug-wrong-address-splits-mesh.md#cost) of keeping the mesh connected. |
-| I112 | Under formats 2 and 3, the module does not decide if its first layer is TorchScript or functional. [The cost](bug-unhooked-first-layer-loses-scaling.md) of not guessing. |
-| I76, I92 | `enroll` refuses a new node whose default `http_address` a moved node keeps on that host, also if the two only share a public address. [The cost](bug-new-node-takes-kept-http-address.md#cost) of not enrolling a node that cannot start. |
-| I75, I110 | A manifest at its size limit hides an upgraded fleet's `is_fleet_large` from nodes of 0.5.0. [The cost](bug-large-upgraded-fleet-cannot-publish.md#cost) of not refusing it. |
-| I54, I55 | `enroll` and `publish` refuse an encoder that applies dropout in evaluation mode. [The cost](bug-dropout-in-evaluation-mode.md#cost) of not serving random answers. |
-| C101, I8 | A regression output that no sample labels is answered with NaN, or `null` in JSON (was 0). [The cost](bug-unlabelled-output-is-zero.md#cost) of not inventing a value. |
-| I13 | A model that has ended after a deletion, while its trainer was paused, stays ended. The node answers 503 until the refit is committed. [The cost](bug-ended-model-answers-after-pause.md#cost) of keeping I16. |
-| I66 | A node without a record of the restored log's evidence switches once that has stopped growing for 10 rounds, which can be below half of it. [The cost](bug-rollback-never-ends-after-wipe.md#cost) of ending its rollback. |
-| C109 | An edit of over a third of the samples ends the comparison with earlier live scores, and so the report of a true drop. [The cost](bug-deleted-samples-keep-reference.md#cost) of not reporting a false one. |
-| I38, I113 | A stored CSV file without ids that has pandas' index name below a row of units needs `--equal-rows skip` once. [The cost](bug-index-name-becomes-sample.md#cost) of not storing that name. |
-| I40, I45 | An export is refused if it repeats a stored file at the same row indices, also if it is an exact lap. [The cost](bug-export-after-moved-file-duplicates.md#cost) of not storing those rows twice. |
-| I68 | After a restart, an unpin awaits the first refit for deleted or relabelled samples. [The cost](bug-ended-model-answers-after-restart.md#cost) of keeping I16. |
+| I33 | A client of `connect_node` gets 400 for predictions after classes were reordered, renamed or removed, until it connects again. So does its `evaluate` after classes were appended. [The cost](bugs/predict-returns-other-class-order.md) of not returning scores in another order. |
+| I34 | A node's directory that is restored to another host or path needs `--installed` until the node has started from it. [The cost](bugs/copied-config-hides-node.md#cost) of refusing copies. |
+| I46 | An exported id that is deleted and has other readings is refused, not skipped. It stays deleted. [The cost](bugs/exports-of-two-nodes-collide.md#cost) of not skipping another recording. |
+| I62 | An edit of `classes` that may replace a class, or rename and move it, is refused, and takes two changes. [The cost](bugs/replaced-class-takes-labels.md#cost) of not giving labels to another class. |
+| I62 | The first class names of a task cannot move until a manifest has made them stable. [The cost](bugs/canary-moves-first-class-names.md#cost) of giving all nodes the same labels. |
+| I85 | Without a manifest, a backup from 0.5.0 or a replaced machine is refused after an ambiguous change of classes. [The cost](bugs/restore-after-wipe-returns-class-samples.md#cost) of not mislabelling it. |
+| I75, I79, I101 | A link that a manifest removes stays while one that replaces it has never been up, also after `PUT /v1/peers`. [The cost](bugs/wrong-address-splits-mesh.md#cost) of keeping the mesh connected. |
+| I112 | Under formats 2 and 3, the module does not decide if its first layer is TorchScript or functional. [The cost](bugs/unhooked-first-layer-loses-scaling.md) of not guessing. |
+| I76, I92 | `enroll` refuses a new node whose default `http_address` a moved node keeps on that host, also if the two only share a public address. [The cost](bugs/new-node-takes-kept-http-address.md#cost) of not enrolling a node that cannot start. |
+| I75, I110 | A manifest at its size limit hides an upgraded fleet's `is_fleet_large` from nodes of 0.5.0. [The cost](bugs/large-upgraded-fleet-cannot-publish.md#cost) of not refusing it. |
+| I54, I55 | `enroll` and `publish` refuse an encoder that applies dropout in evaluation mode. [The cost](bugs/dropout-in-evaluation-mode.md#cost) of not serving random answers. |
+| C101, I8 | A regression output that no sample labels is answered with NaN, or `null` in JSON (was 0). [The cost](bugs/unlabelled-output-is-zero.md#cost) of not inventing a value. |
+| I13 | A model that has ended after a deletion, while its trainer was paused, stays ended. The node answers 503 until the refit is committed. [The cost](bugs/ended-model-answers-after-pause.md#cost) of keeping I16. |
+| I66 | A node without a record of the restored log's evidence switches once that has stopped growing for 10 rounds, which can be below half of it. [The cost](bugs/rollback-never-ends-after-wipe.md#cost) of ending its rollback. |
+| C109 | An edit of over a third of the samples ends the comparison with earlier live scores, and so the report of a true drop. [The cost](bugs/deleted-samples-keep-reference.md#cost) of not reporting a false one. |
+| I38, I113 | A stored CSV file without ids that has pandas' index name below a row of units needs `--equal-rows skip` once. [The cost](bugs/index-name-becomes-sample.md#cost) of not storing that name. |
+| I40, I45 | An export is refused if it repeats a stored file at the same row indices, also if it is an exact lap. [The cost](bugs/export-after-moved-file-duplicates.md#cost) of not storing those rows twice. |
+| I68 | After a restart, an unpin awaits the first refit for deleted or relabelled samples. [The cost](bugs/ended-model-answers-after-restart.md#cost) of keeping I16. |
 
 Besides those with a link, the fixers have found these rows to be a fix's cost, which its journal file records: C2, C4, C92, C93, I11, I38, I43, I45, I52 to I54, I66, I75, I76, I81, I84, I100, I111 to I113, I116 and I117.
 By their reading, I49, I59, C36 and the Btrfs row state limits that 48160976 had too. Nobody has ruled on the others.
@@ -87,18 +87,18 @@ Unless a row says so, these are no fix's cost. Each promise still stands, and is
 
 | promise | the manual now says | expected failure |
 | --- | --- | --- |
-| I27 | After a reload that changes no `input_shape`, or a trainer's restart, `is_out_of_distribution` may follow the previous commit's samples (was: true until the first commit). [48160976 did not keep it either](bug-model-without-programs-has-no-references.md#fix), once a client had asked for the flag. | None. A test requires the present behaviour. |
-| C41 | After the deletion of a wrong ingest that outnumbers its other samples, a node can stay [up to 7 points lower](bug-deleted-ingest-leaves-lower-score.md). | `test_deleted_ingest.py` |
-| C66 | Other holders' steps can [overwrite](bug-deletion-erases-spent-holders.md) the part of the shared encoder that holders with spent budgets have taught (was: it stays). | `test_spent_holders.py` |
-| I49 | A saved model keeps its normalisation mean, which is [a parked vehicle's deleted position](bug-saved-model-keeps-position.md). | `test_saved_offsets.py` |
-| C93 | An obstacle's correction can lapse if later labels [reach its edge](bug-later-labels-undo-correction.md) or [number thousands](bug-history-drops-obstacle.md). One that [returns](bug-returning-obstacle.md) may be followed in part. | `test_earlier_changes.py` |
-| C92 | A rotation needs labels from over two fifths of the site, or 55% at one end, [among the earlier readings](bug-second-lane-counts-as-rotation.md#cost). That is [a fix's cost](bug-obstacle-undoes-rotation.md#cost). An obstacle soon after it can undo it, and a lane under about 8 times the position noise away can count as one. | `test_consecutive_changes.py` |
-| I13 | If a trainer is [killed before its model has programs](bug-trainer-stops-before-programs.md), predictions wait for the next one. | `test_late_programs.py` |
-| C19 | Among over 1,000 holders, one that is cut off for over two rounds can exceed the threshold until it has caught up. That is [a fix's cost](bug-city-stops-learning.md#cost): waiting for those holders stopped a city's learning. | `test_movement_limit.py` |
-| C12 | After a correction of two neighbours' fast clocks, their updates are [ordered by the sender's round numbers](bug-corrected-clocks-refuse-updates.md), not by mesh time. If the sender has lost those, either runs 0.5.0, or `encoder.sync` is not `log`, they are refused, or applied if their mark was dropped. | `test_corrected_clocks.py`, for the refusal |
-| I99 | For a name with only an IPv6 address, nodes that were enrolled earlier need `listen_address = "[::]:PORT"` by hand. That is [a fix's cost](bug-host-name-fleet-cannot-publish.md). | None |
-| C66 | A deletion by a holder in the pool [does not reach the winning branch](bug-partition-loses-small-deletion.md) once its own branch has retrained. | `test_pooled_deletions.py` |
-| C41, C67 | Another holder's deletion can [cost a present holder up to 10 points](bug-deletion-lowers-present-holder.md). | `test_expiring_snapshots.py` |
+| I27 | After a reload that changes no `input_shape`, or a trainer's restart, `is_out_of_distribution` may follow the previous commit's samples (was: true until the first commit). [48160976 did not keep it either](bugs/model-without-programs-has-no-references.md#fix), once a client had asked for the flag. | None. A test requires the present behaviour. |
+| C41 | After the deletion of a wrong ingest that outnumbers its other samples, a node can stay [up to 7 points lower](bugs/deleted-ingest-leaves-lower-score.md). | `test_deleted_ingest.py` |
+| C66 | Other holders' steps can [overwrite](bugs/deletion-erases-spent-holders.md) the part of the shared encoder that holders with spent budgets have taught (was: it stays). | `test_spent_holders.py` |
+| I49 | A saved model keeps its normalisation mean, which is [a parked vehicle's deleted position](bugs/saved-model-keeps-position.md). | `test_saved_offsets.py` |
+| C93 | An obstacle's correction can lapse if later labels [reach its edge](bugs/later-labels-undo-correction.md) or [number thousands](bugs/history-drops-obstacle.md). One that [returns](bugs/returning-obstacle.md) may be followed in part. | `test_earlier_changes.py` |
+| C92 | A rotation needs labels from over two fifths of the site, or 55% at one end, [among the earlier readings](bugs/second-lane-counts-as-rotation.md#cost). That is [a fix's cost](bugs/obstacle-undoes-rotation.md#cost). An obstacle soon after it can undo it, and a lane under about 8 times the position noise away can count as one. | `test_consecutive_changes.py` |
+| I13 | If a trainer is [killed before its model has programs](bugs/trainer-stops-before-programs.md), predictions wait for the next one. | `test_late_programs.py` |
+| C19 | Among over 1,000 holders, one that is cut off for over two rounds can exceed the threshold until it has caught up. That is [a fix's cost](bugs/city-stops-learning.md#cost): waiting for those holders stopped a city's learning. | `test_movement_limit.py` |
+| C12 | After a correction of two neighbours' fast clocks, their updates are [ordered by the sender's round numbers](bugs/corrected-clocks-refuse-updates.md), not by mesh time. If the sender has lost those, either runs 0.5.0, or `encoder.sync` is not `log`, they are refused, or applied if their mark was dropped. | `test_corrected_clocks.py`, for the refusal |
+| I99 | For a name with only an IPv6 address, nodes that were enrolled earlier need `listen_address = "[::]:PORT"` by hand. That is [a fix's cost](bugs/host-name-fleet-cannot-publish.md). | None |
+| C66 | A deletion by a holder in the pool [does not reach the winning branch](bugs/partition-loses-small-deletion.md) once its own branch has retrained. | `test_pooled_deletions.py` |
+| C41, C67 | Another holder's deletion can [cost a present holder up to 10 points](bugs/deletion-lowers-present-holder.md). | `test_expiring_snapshots.py` |
 
 ## Where a page promises more than the code does
 

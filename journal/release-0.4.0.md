@@ -26,7 +26,7 @@ The manual asks for 4 idle cores. No run on 4 cores passed, and none had the mac
 | `changes`, 302 (K9) | 8 | half idle | `node_regression`, 16 times | 3.0 |
 
 The shards were three processes on loopback, without a loss of power. The failures belong to two open bugs:
-[slow jobs](bug-jobs-outlast-short-rounds.md) and [falling scores](bug-few-labels-fall-below-best.md). We traced the first in the
+[slow jobs](bugs/jobs-outlast-short-rounds.md) and [falling scores](bugs/few-labels-fall-below-best.md). We traced the first in the
 histories. We did not isolate the causes of the drops, or of the disagreement of 0.067.
 
 ## An independent record of requests
@@ -49,9 +49,9 @@ Six such runs at about e8aefe6, with 265,599 requests and 194 faults, lost no sa
 | --- | --- |
 | The 171 outside reproductions | All pass at 5590ff7. The 74 of samples and user code pass at 17408cf too. The 19 of the mesh ran once, and not three times. |
 | Their controls | All 169 pass; 99 of them ran shortly before 5590ff7. |
-| The 44 reproductions of 0.2.0's faults | 43 pass. **`deletion_freezes_shared_encoder` fails** ([its bug](bug-earlier-models-withhold-gain.md)). |
-| Fault seeds from 90000 | **2 of 1,000 fail.** In 90482 a node loses 19.5 points; it passes under 0.3.0. In 90517 the copies [disagree by 0.075 at the bound](bug-copies-disagree-at-bound.md); it fails under 0.3.0 too. Both are expected failures in the suite. An earlier search of 24 found [81018](bug-blend-ends-on-worse-branch.md). |
-| Fault-free fleets | Not repeated. Shortly before, [3 of 100 and 2 of 30 failed](bug-few-labels-fall-below-best.md). |
+| The 44 reproductions of 0.2.0's faults | 43 pass. **`deletion_freezes_shared_encoder` fails** ([its bug](bugs/earlier-models-withhold-gain.md)). |
+| Fault seeds from 90000 | **2 of 1,000 fail.** In 90482 a node loses 19.5 points; it passes under 0.3.0. In 90517 the copies [disagree by 0.075 at the bound](bugs/copies-disagree-at-bound.md); it fails under 0.3.0 too. Both are expected failures in the suite. An earlier search of 24 found [81018](bugs/blend-ends-on-worse-branch.md). |
+| Fault-free fleets | Not repeated. Shortly before, [3 of 100 and 2 of 30 failed](bugs/few-labels-fall-below-best.md). |
 | Running fleets of 0.1.0, 0.2.0 and 0.3.0, upgraded by the changelog | All keep their samples, deletions, pins and rounds. Accuracy may fall by 4 points briefly and 2 lastingly; one node of 0.1.0 briefly lost 3.7. Each node was restarted from another source tree, without `pip`. |
 | `make demo` in a fresh clone, on 2 cores | Passes in 116 s. |
 | `make test` in a fresh clone, on 2 cores | Passes in 69 minutes, at e8aefe6. |

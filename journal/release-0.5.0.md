@@ -32,7 +32,7 @@ of the virtual machine; *load* is its 5-minute load average at the run's end. fa
 | `progress` | Nodes with three sensors stalled for 2.5 to 3.0 rounds, against a limit of 2.5. Each served a mixture, and had recently started or reloaded. |
 | `node_regression` | One node was 2.0 to 2.1 points lower, against a limit of 2, while it was late in 80% of its rounds. |
 
-These resemble the known issues of [a busy node](bug-busy-node-is-late.md) and of [score dips](bug-score-dips-in-label-stream.md). We did not profile them.
+These resemble the known issues of [a busy node](bugs/busy-node-is-late.md) and of [score dips](bugs/score-dips-in-label-stream.md). We did not profile them.
 
 ### On the first candidate
 
@@ -54,9 +54,9 @@ load average. The runs span three commits, since two fixes landed meanwhile. The
 
 | failure | cause | state |
 | --- | --- | --- |
-| Both regressions | Mostly [dips under a stream of labels](bug-score-dips-in-label-stream.md); we did not trace each. In `run` 511, a restored node lost 3.0 points while its outdated encoder had a weight of 0.16. In `run` 512, the one violation is a wiped node's first round. | Open. |
+| Both regressions | Mostly [dips under a stream of labels](bugs/score-dips-in-label-stream.md); we did not trace each. In `run` 511, a restored node lost 3.0 points while its outdated encoder had a weight of 0.16. In `run` 512, the one violation is a wiped node's first round. | Open. |
 | `progress`, `reconvergence` | A busy node with three sensors takes about 3 rounds of 1.25 s for a job. In `operate` 511 all holders had one sequencer within 2.2 rounds of each heal, but that node was almost never in sync. | Open; see the CPU times below. |
-| `disagreement` | In `run` 513, whose busiest node was late in two thirds of its rounds, copies disagreed by up to 0.34 against a threshold of 0.05. In `run` 511, two holders were at 0.068 and 0.088. We did not isolate that cause; it resembles [a known issue](bug-copies-disagree-at-bound.md). | Open. |
+| `disagreement` | In `run` 513, whose busiest node was late in two thirds of its rounds, copies disagreed by up to 0.34 against a threshold of 0.05. In `run` 511, two holders were at 0.068 and 0.088. We did not isolate that cause; it resembles [a known issue](bugs/copies-disagree-at-bound.md). | Open. |
 | `availability` at 1375c9a9 | A restarted node's first model waited up to 1.7 s for its programs. | Fixed in b874faad. |
 | `availability` in `run` 513 | One prediction, just after a restarted node's first answer, had none within 5 s. The status was also silent for over 6 rounds. | Open; not traced. |
 | `pin` in `changes` 513 | The busiest node was late, once by 8.4 rounds, and answered neither the pin nor the unpin within 5 s. | Open. |
@@ -161,8 +161,8 @@ A model that wrote none of the code ran these once, on two to four real nodes at
 ## Fault seeds
 
 Only 390 of the 1,000 fresh seeds from 950000 on ran, at 1375c9a9, b874faad and 882e215c. A fifth of them had publications. Six failed:
-[five that are open](bug-five-fault-seeds-fail.md), and
-[seed 950120](bug-wiped-node-lacks-replaced-definition.md), which 882e215c fixes. No audit ran after that fix. Before the candidate, 80 seeds from 940000 on passed.
+[five that are open](bugs/five-fault-seeds-fail.md), and
+[seed 950120](bugs/wiped-node-lacks-replaced-definition.md), which 882e215c fixes. No audit ran after that fix. Before the candidate, 80 seeds from 940000 on passed.
 
 ## The outside reproductions
 
@@ -189,7 +189,7 @@ On real processes at 882e215c, 5% faulty nodes cost `district` 0.03 points (seed
 ## The second candidate's other checks
 
 Of 349 fresh fault seeds from 980000 on, at 48ebe7ee and fa179fed, 1 failed (980189). Of 120 fault-free fleets from 210000 on, seed 210114 failed.
-Both ran with [a fix that is now withdrawn](bug-narrow-encoder-displaces-readings.md).
+Both ran with [a fix that is now withdrawn](bugs/narrow-encoder-displaces-readings.md).
 
 At 48ebe7ee, 171 of the 185 later reproductions and 41 of the 44 earlier ones passed as they are. Two more need the git history, and pass with it. One found
 [a false refusal of an encoder](encoder-manifest.md#constants-that-the-first-layers-input-does-not-show), and passes since its fix. The rest are among

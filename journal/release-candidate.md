@@ -14,15 +14,15 @@ Seven of 12 pass. No check for lost data failed.
 | `operate` | progress 24, reconvergence 5 | progress 7, one regression of 2.0 points | progress 6 |
 | `shard` | passes | passes | passes |
 
-The three shards ran on one machine's loopback. [Late jobs](bug-busy-node-is-late.md) are the known cause of the progress failures; 48160976 had 25 in `operate` with seed 4105.
+The three shards ran on one machine's loopback. [Late jobs](bugs/busy-node-is-late.md) are the known cause of the progress failures; 48160976 had 25 in `operate` with seed 4105.
 The late heals of `operate` 4201 are not diagnosed.
 
 ## Simulations
 
 | check | 0c5019ad, other seeds | 4ac782ba |
 | --- | --- | --- |
-| Failing fault seeds | [1 of 1,002](bug-sync-reported-before-commit.md), since fixed | [1 of 1,000](bug-one-label-flips-score.md), from 4210000; the last 100 have `--publications` |
-| Failing fault-free fleets | 3 of 200, [two of which still fail](bug-few-labels-fall-below-best.md#200-further-fleets) | 0 of 201, from 4220000 |
+| Failing fault seeds | [1 of 1,002](bugs/sync-reported-before-commit.md), since fixed | [1 of 1,000](bugs/one-label-flips-score.md), from 4210000; the last 100 have `--publications` |
+| Failing fault-free fleets | 3 of 200, [two of which still fail](bugs/few-labels-fall-below-best.md#200-further-fleets) | 0 of 201, from 4220000 |
 
 The second row is too small a change to show a lower rate. [The cost of the fixes](fix-costs.md#since-050) has the scores and rounds.
 

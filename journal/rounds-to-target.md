@@ -152,7 +152,7 @@ These runs have the input noise, so `district` may now be lower still.
 | ray-traced tuning sites, 713 | -0.2 | -0.5 | 0.5 | -0.8 |
 
 In `district`, blockage nodes with under 18 labels lose 2.5 and 5.1 points, and those with 80 or more gain 0.7 and 0.5. That points to the
-[threshold factor of 0.55](bug-few-labels-fall-below-best.md#the-blockage-threshold-of-a-node-with-very-few-labels), which no list of candidates had.
+[threshold factor of 0.55](bugs/few-labels-fall-below-best.md#the-blockage-threshold-of-a-node-with-very-few-labels), which no list of candidates had.
 With `FEW_ROW_FACTORS` of 1, lockstep gains 0.4 and 0.7 points at round 10 of those seeds. It is the largest known cause.
 
 ## Open

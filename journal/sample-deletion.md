@@ -1,7 +1,7 @@
 # Identifying and deleting samples
 
-Format 4 replaced the layouts, `id:previous` and `models.erased` (journal/bug-repeated-ingest-undoes-corrections.md,
-journal/bug-erasure-failures.md).
+Format 4 replaced the layouts, `id:previous` and `models.erased` (journal/bugs/repeated-ingest-undoes-corrections.md,
+journal/bugs/erasure-failures.md).
 
 ## Identity
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The privacy budget grows with a holder's distinct samples. Release 0.4.0 counted 1,200 noisy frames of 40 static scenes as 1,200, which
-earns an unlimited budget ([the bug](bug-unrecognised-static-scenes.md)). It had two rules for clusters: a gap in one row's sorted distances,
+earns an unlimited budget ([the bug](bugs/unrecognised-static-scenes.md)). It had two rules for clusters: a gap in one row's sorted distances,
 with equal labels; and a gap among the denoised principal components, if most other rows were in clusters too. A gap between single rows closes
 when the noise nears the scenes' difference.
 
@@ -80,7 +80,7 @@ The tests of static scenes pass unchanged; the table above was not measured agai
 
 ## Low-contrast frames
 
-[Night frames counted as one scene](bug-night-frames-count-as-one-scene.md). A sketch keeps 128 of a frame's 10,800 dimensions, and so 1% of a vehicle's energy.
+[Night frames counted as one scene](bugs/night-frames-count-as-one-scene.md). A sketch keeps 128 of a frame's 10,800 dimensions, and so 1% of a vehicle's energy.
 Sums of adjacent values keep most of it. So each scene whose labels vary is tested again, on up to 512 such cells (`data/dependence.py`).
 
 Median z-scores over six nodes of DeepSense 6G scenario 5, at a quarter of the contrast with a noise of 4 levels. The threshold is 4.
@@ -173,6 +173,6 @@ A scene with 2 to 5 frames, under noise of about its own deviation, counted as t
 in 60 radar frames counted 54, 36, 19, 11 and 3, and 60 independent samples 58, 51, 30, 13 and 3. A stream of such frames passed through that range, and spent a budget meanwhile.
 [The attacks](stream-privacy.md#attacks-with-the-count-for-all-labels) have the gains.
 
-`data/repeated_frames.py` now [counts them by their shared detail](bug-few-noisy-frames-count-as-distinct.md).
+`data/repeated_frames.py` now [counts them by their shared detail](bugs/few-noisy-frames-count-as-distinct.md).
 
 The test of isolation errs the other way on two ray-traced lidars of seed 2, which count 24 of 262 and 453 of 987 independent rows.

@@ -3,8 +3,8 @@
 ## The problem
 
 One entry can move an encoder's outputs by several times the disagreement threshold of 0.05, so a holder that misses it breaks the fourth promise.
-Release 0.5.1 [limited that movement](bug-copies-disagree-at-bound.md) until the holders had confirmed it. A stream of 20 nodes then needed 55 to 80 rounds to its target, against 23 to 40 without the limit,
-and [a city nearly stopped learning](bug-city-stops-learning.md). The limit made the whole fleet wait for its slowest holder.
+Release 0.5.1 [limited that movement](bugs/copies-disagree-at-bound.md) until the holders had confirmed it. A stream of 20 nodes then needed 55 to 80 rounds to its target, against 23 to 40 without the limit,
+and [a city nearly stopped learning](bugs/city-stops-learning.md). The limit made the whole fleet wait for its slowest holder.
 
 Now the holders serve late, and learn at full speed. [The protocol](../docs/protocol.md#scheduled-activation) has the rules.
 
@@ -85,7 +85,7 @@ A node now subscribes to 8 as soon as an entry is late, and that seed passes.
 On seed 7321 of `valley`, the far side still lacked its camera snapshot 74 rounds after the heal. Those holders wait for the transfer, not for an activation. The engine of f16f7483, without training, does not heal that seed by
 round 130 either. But its factors had 375 to 460 bytes there, and now have 900 to 1,270, since lag no longer shrinks them.
 
-Nightfall on six real cameras, seed 601, has the mean of the five nodes with new labels, and the sixth without any. The figures of 0.5.0 and of the limit are [earlier runs](bug-limit-delays-label-streams.md).
+Nightfall on six real cameras, seed 601, has the mean of the five nodes with new labels, and the sixth without any. The figures of 0.5.0 and of the limit are [earlier runs](bugs/limit-delays-label-streams.md).
 
 | rounds after nightfall | 20 | 30 | 40 | 50 |
 | --- | --- | --- | --- | --- |
@@ -107,7 +107,7 @@ These runs cut the 8 nodes of `stream-partition` off from a mature log, with ran
 | Seed 7201, at 94bf90e5 | 0 | 0 | 4 | 7 | 10 |
 | Seed 7303, at 81101627 | 11 | 10 | | | |
 
-So the promise gives such a holder the bound. Seed 7303 shows [an open bug](bug-busy-relay-misses-activations.md): there the backlog is slower than the delay even after a short outage.
+So the promise gives such a holder the bound. Seed 7303 shows [an open bug](bugs/busy-relay-misses-activations.md): there the backlog is slower than the delay even after a short outage.
 
 ## The checker
 
@@ -123,7 +123,7 @@ From round 50 on it judges all copies of `label-stream` and `stream-partition`, 
 - In rounds 82 to 86, after a partition of 12 rounds, two holders that had never been cut off followed the cut-off end's fork, which then lost. They were exempt since the majority was within that heal's bound.
 
 So it follows the promise that the guarantees state. That is weaker than 4 rounds after a path returns, in two ways. An outage beyond the delay exempts a holder for the whole bound, even after it has caught up. And it exempts the majority too, against that holder's branch.
-The checker is unchanged, since [the system does not meet](bug-busy-relay-misses-activations.md#open) the stricter promise.
+The checker is unchanged, since [the system does not meet](bugs/busy-relay-misses-activations.md#open) the stricter promise.
 
 ## Next steps
 

@@ -97,9 +97,9 @@ The reference `central` uses this estimate for every move. On the six cases of `
 - An undeclared rotation takes over five times the labels that it did, and stays about 5 points short until it is declared. On the tuning camera it reached only 60 and 73 of 95 points at 64 and 128 labels.
 - A few drives cannot tell a rotation from another road, so the experts ignore them. They may still raise a suspicion, also a false one.
 - The synthetic city's large drifts move the road too, and often count as another road. With seed 4 and 8 labels a round, one of two nodes rose from 10 to 52 points in 10 rounds, and fell to 24 when its expert ended 8 rounds later.
-- [A road beside an obstacle](bug-road-ends-local-expert.md) can end its expert.
+- [A road beside an obstacle](bugs/road-ends-local-expert.md) can end its expert.
 - The model-based test's random histories stack four events. In 3 of the first 12 seeds, a part of the road is then under the test's accuracy; six of those seeds are in the suite. None has changed a label.
-- While an archive with unordered ids [returns in parts](bug-partial-return-misplaces-declaration.md) after a wipe, up to 3% of its rows count as later ones.
+- While an archive with unordered ids [returns in parts](bugs/partial-return-misplaces-declaration.md) after a wipe, up to 3% of its rows count as later ones.
 - The experts of `blockage` are tested only on stationary labels, and are off by default.
 
 ## Reproductions that need a declared twin

@@ -226,7 +226,7 @@ but no run compares the two commits on one seed.
 ## Open
 
 - `drift-small` has not been measured since the filter's last change. Its last figure is 87% on seed 201. A run with its references takes over an hour of one core.
-- [Noisy static positions](bug-noisy-positions-count-as-distinct.md) exceed the limit with under 60 frames. No attack has run on a user's task.
+- [Noisy static positions](bugs/noisy-positions-count-as-distinct.md) exceed the limit with under 60 frames. No attack has run on a user's task.
 - No noise at all would gain `label-stream` 2 more points at round 18. [Masked sums](masked-sums.md) gain half of that, and cost too much.
 - Unrolled inversion has never run on a CNN, on noisy static scenes or on a stream of over 125 samples.
 - At 200 labels a round with a full buffer, the scene count takes 30% of a node's CPU, since both added and evicted rows count toward a recount.

@@ -67,7 +67,7 @@ independent rows, a new site, and then 4,000 or 16,000 rows. The history's densi
 
 **Wrong guess:** that one share serves all streams. History is what correlated frames lack, and it is outdated after a lasting change. So the
 share follows the correlation of consecutive labels. A correlated stream keeps the cost of the row `1/2; 0.5` until its history ends, which is
-131,072 rows for a head, or 3.6 hours at 10 Hz. A head of independent rows [now has a history too](bug-constant-labels-discard-history.md).
+131,072 rows for a head, or 3.6 hours at 10 Hz. A head of independent rows [now has a history too](bugs/constant-labels-discard-history.md).
 
 Existing tests showed a second cost: a sensor that only the history had was fused with its outdated labels, and 2% of the answers were right.
 A head's history now has no row with a sensor that most newer rows lack.

@@ -18,14 +18,14 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | No privacy attack gains 0.1 | Means of at most 0.091, except 0.136 on a stream of noisy static scenes, and 0.108 on noisy static positions | Missed ([scene count](scene-count.md#few-frames)). |
 | `drift-small` closes 90% | 83%; one seed | Missed: the privacy budgets of small nodes. |
 | One node or 5% faulty costs under 1 point | 5%: at most 0.77, and 0.03 on real processes. A rooftop: 0.53, 0.31, and up to 1.26 earlier. Relays: at most 0.57. Sequencers: at most 0.75 | Met in the latest runs, on few seeds ([faulty nodes](faulty-nodes.md#faulty-sequencers-and-relays)). |
-| 1,000 fault seeds | 7 of about 1,000 failed on several commits; the causes of five are fixed. Then 1 of 349 at 48ebe7ee and fa179fed | Missed ([the seeds](bug-five-fault-seeds-fail.md)). |
+| 1,000 fault seeds | 7 of about 1,000 failed on several commits; the causes of five are fixed. Then 1 of 349 at 48ebe7ee and fa179fed | Missed ([the seeds](bugs/five-fault-seeds-fail.md)). |
 | At most 1 of 200 fault-free fleets fails; none reverts | 3 of 183 fail, by 2.1 to 2.5 points; no revert or quarantine. At fa179fed, 1 of 120, by 2.8 points (seed 210114) | Missed ([mixture](mixture.md)). |
 | On time at 1,000 nodes: 0.8; with 5M 0.45 | 0.84, 0.84, 0.82; 0.49, 0.55, 0.46; no restarts or training | Met in that model ([round](round.md)). |
 | On time at 12,000: 0.5; with 5M 0.4 | 0.34, 0.44; 0.05. About 0.1 on real processes | Missed: holders are 43 to 52 hops deep. |
 | Rounds to the target at 12,000: 14 with an archive; 30 with arriving labels | 16, 18; 75; real processes | Missed ([scale](scale-0.5.0.md)). |
 | Rounds to the target at 1,000 with 5M: 30 | 22, 24, 25; real processes. The first seed led to a fix | Met. |
 | A partition at 12,000 heals in 12; a 5M district in 45 | 12 on real processes, one seed; 34 at 1,000, with three of four snapshots | Met once each ([transfer](streaming-transfer.md)). |
-| Promise 4 in `district` | At most 0.052 in rounds 15 to 24 on seed 701, from 0.104; seed 1 had 0.106 at round 24 before that change | Missed: one entry can exceed the threshold ([the bug](bug-copies-disagree-at-bound.md)). |
+| Promise 4 in `district` | At most 0.052 in rounds 15 to 24 on seed 701, from 0.104; seed 1 had 0.106 at round 24 before that change | Missed: one entry can exceed the threshold ([the bug](bugs/copies-disagree-at-bound.md)). |
 | 503s after a blackout: 3 rounds | 2.0 on average and at most 3.7, at 249 nodes | Nearly met ([local faults](local-faults-and-starts.md)). |
 | A manifest reaches 99% in 5 rounds, all in 15 | 1.3 to 2.6; 6.4 to 12.2 with the earlier transfer; no training traffic | Met in that model ([control plane](control-plane.md)). |
 | The fleet's status is 10 rounds old, for 1% | 10 to 13 rounds, for 1.1%; 76 to 99% of the nodes | Missed ([summary](fleet-summary.md)). |

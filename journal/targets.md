@@ -41,14 +41,14 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | Both checkers pass on five seeds of `stream-partition` and `stream-valley`, and on real processes | In runs that end soon after the bound, `stream-partition` passes on four fresh seeds and `stream-valley` on three, from 7401 on. Its seed 7305, which failed, passes too. The run on real processes is of earlier code ([seeds](scheduled-activation.md#results)) | No failure, but under five seeds each. |
 | The same on `valley` and `city-1000-partition` | `valley` now passes on seed 7321, which failed, but heals in exactly its bound of 44 rounds. No fresh seed ran with training, and the city was not run | Not run in full. |
 | The fault search passes 1,000 seeds | 50 fresh seeds ran and passed on this protocol, 30 of them with `--early-delay`; 128 on the one before | Not run in full. |
-| A holder agrees 4 rounds after its path returns | After an outage of 8 rounds, within 4 on 7 of 12 fresh seeds, from 2, and otherwise in 6 or 7. After one beyond the delay, 7 to 14. No training ([the bug](bug-busy-relay-misses-activations.md)) | Missed. Beyond the delay, the promise has the bound. |
+| A holder agrees 4 rounds after its path returns | After an outage of 8 rounds, within 4 on 7 of 12 fresh seeds, from 2, and otherwise in 6 or 7. After one beyond the delay, 7 to 14. No training ([the bug](bugs/busy-relay-misses-activations.md)) | Missed. Beyond the delay, the promise has the bound. |
 | Nightfall is followed as in 0.5.0, plus the delay | At most 10 rounds later; one seed | Met. |
 | At 12,000 nodes, the majority keeps 90% of its steps and entry bytes through a partition | The worst log keeps 93% and 90%, at 1,500 nodes with 0.1M and at 1,000 with 5M; at 500 nodes with 0.1M, 85% of the bytes. No training, one seed ([local heals](local-heals.md)) | Met at the larger sizes, before the present rule for the size; not judged at 12,000. |
-| The same on real processes, with 5M | Three logs took 8 to 10 steps in the 15 rounds, after 10 or 11 before. [Radar's took no useful one](bug-isolated-sequencer-empties-sampled-cohort.md). The last cut-off node had the majority's heads after 4.6 rounds | Missed for the steps. |
+| The same on real processes, with 5M | Three logs took 8 to 10 steps in the 15 rounds, after 10 or 11 before. [Radar's took no useful one](bugs/isolated-sequencer-empties-sampled-cohort.md). The last cut-off node had the majority's heads after 4.6 rounds | Missed for the steps. |
 | 99% of the district agree within 12 rounds; 45 with 5M | 10; 6, at those sizes. In a district of the full size with 0.1M, 86% after 13 | Missed with 0.1M; not run at full size with 5M. |
 | No regression behind failing links | Without training, `valley` agrees 19 to 38 rounds after its heal on three seeds, of which two did not within 64 before ([entry size](entry-size.md#failing-links)) | Met there. |
 | The release checks pass on protocol 6 | Of the protocol's 49 cases, 47 passed and one failed as expected, before the last changes of the catch-up. The other was [a hub's backlog](entry-size.md#hubs), and passes now. The cases of nodes and operators did not run | Met in part. |
-| Heals meet their bound across failing links in series | 7 of 180 are late, from 11 ([the bug](bug-heal-across-failing-links.md#two-crossings)) | Missed. |
+| Heals meet their bound across failing links in series | 7 of 180 are late, from 11 ([the bug](bugs/heal-across-failing-links.md#two-crossings)) | Missed. |
 
 ## Right answers, leaks and CI
 
@@ -59,8 +59,8 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | State that training changes is handled or refused | 98 points at entry 25 on a real node, from 47 ([module state](module-state.md)) | Met, but a shared mean that is tens of deviations from 0 never arrives. |
 | Single values may be missing | 93.8 without the weakest beam on a real node, from 11; 96.3 with it ([missing values](missing-values.md)) | Met. |
 | What `enroll` accepts trains, serves and exports | 17 of 17 in the table test; 38 of 40 others at first, and packed sequences since ([architectures](architectures.md)) | Met, except for what an exported file cannot hold, such as a call of NumPy. |
-| Healthy nodes report no faulty hardware | No quarantine in 70 rounds on a real node ([the bug](bug-healthy-node-quarantines-itself.md)) | Met. |
-| Static positions send no update | None in 459 sets of 2 to 40 positions; 50 to 70 positions gain at most 0.053 ([the rule](bug-noisy-positions-count-as-distinct.md#the-rule-that-replaced-the-exemptions)) | Met, except in very mixed units. [A single scene with varying gain](bug-lone-scene-counts-as-distinct.md) still counts as distinct. |
+| Healthy nodes report no faulty hardware | No quarantine in 70 rounds on a real node ([the bug](bugs/healthy-node-quarantines-itself.md)) | Met. |
+| Static positions send no update | None in 459 sets of 2 to 40 positions; 50 to 70 positions gain at most 0.053 ([the rule](bugs/noisy-positions-count-as-distinct.md#the-rule-that-replaced-the-exemptions)) | Met, except in very mixed units. [A single scene with varying gain](bugs/lone-scene-counts-as-distinct.md) still counts as distinct. |
 | No attack gains over 0.1 in the mean | At most 0.072, and 0.080 on the worst seed, for 64 and 100 samples of camera, radar and position (seeds 101 to 103) | Met there; lidar and most other situations were not repeated. |
 | Only the node's user and root reach its samples; process 1; threads by the quota | Tests in real user and PID namespaces. The quota is tested without a real cgroup ([hosts](ordinary-hosts.md#process-1)) | Met. |
 

@@ -45,7 +45,7 @@ tests of real processes and of stored fleets, and `tests/model/test_seeding.py`.
 
 | test | failures in 12 seeds | cause | change |
 | --- | --- | --- | --- |
-| `test_random_new_labels_do_not_replace_the_older_ones` | 4 | [The product](bug-replaced-labels-are-blurred.md) | Fixed; the test is unchanged. |
+| `test_random_new_labels_do_not_replace_the_older_ones` | 4 | [The product](bugs/replaced-labels-are-blurred.md) | Fixed; the test is unchanged. |
 | `test_round_with_an_estimate_encodes_the_samples_once` | 2 | Four of its ten labels do not support the rotation, so the gain statistic is 1.3 to 1.9 against 1.5. The 58 other draws gave 1.5 to 3.1. | It takes 20 draws, with the old one. 17 must be corrected by ten labels, and all by 20. |
 | `test_members_return_to_a_wiped_node_that_starts_cut_off` | 3 | The members return. A later switch from `local` then takes one slot, as docs/mixture.md says. | They must return, and every later round must have them, or that replacement. |
 | `test_disk_that_is_restored_with_its_clock_...` | 6 | It required a flag that stays false while a lost branch has weight. | The log must be in sync and at the peer's entry, and the flag must agree with the sources. |
@@ -61,7 +61,7 @@ Three more tests failed with `ATEN_CPU_CAPABILITY=avx2 MKL_CBWR=COMPATIBLE`. The
 | --- | --- | --- | --- |
 | `test_switch_from_local_to_shared_is_mixed_with_the_local_model` | 2 | A retained model now stays until it is measured to be worse, which may never happen. | Four draws. Each must mix the models, and one must end the mixture. With these kernels only one does. |
 | `test_fork_loser_answers_in_sync_as_soon_as_its_branch_has_no_weight` | 3 | Its precondition wanted a weight in the first round. | Three seeds. The flag's rule and the last five rounds are checked in each, and the precondition in one. |
-| `test_small_node_keeps_its_score_through_a_wipe` | 2 | [The product](bug-score-dips-in-label-stream.md): the wiped node loses 2.2 and 3.6 points. | That node's loss of under 5 points is an expected failure, and anything else fails. It is not strict, since most roundings pass. |
+| `test_small_node_keeps_its_score_through_a_wipe` | 2 | [The product](bugs/score-dips-in-label-stream.md): the wiped node loses 2.2 and 3.6 points. | That node's loss of under 5 points is an expected failure, and anything else fails. It is not strict, since most roundings pass. |
 
 With the arithmetic that 48ebe7ee reverted, the last of those failed too, and two more:
 

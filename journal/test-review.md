@@ -100,15 +100,15 @@ the fourth's.
 | check | change | evidence |
 | --- | --- | --- |
 | `test_samples_that_are_stored_again_in_the_same_order_train_once` | 19 readings of 12 values replace 11 integers. | The original input cannot be told from a fixed route, but the change hid a loss. 100 copies of 60 positions with index labels took the mean score of four seeds from 35.4 to 28.0, where 0.3.0 lost nothing. They now train once. |
-| `test_repeats_keep_their_label_frequencies...` | 900 and 400 rows became their shares of 256, within 1. | The original stated the promise. The cap is the cost of the fix for parked vehicles. The original is an expected failure (`bug-only-some-repeats-train.md`). |
-| `test_new_node_waits_for_its_encoders...`, `test_neighbor_with_a_rotation...` | A report needs 4 labels, not 3. | Intended: three outliers gave a report with probability 1 (`bug-false-drift-correction.md`). Seeds and limits are unchanged, and the opposite assertion covers 1 to 3 labels. |
+| `test_repeats_keep_their_label_frequencies...` | 900 and 400 rows became their shares of 256, within 1. | The original stated the promise. The cap is the cost of the fix for parked vehicles. The original is an expected failure (`bugs/only-some-repeats-train.md`). |
+| `test_new_node_waits_for_its_encoders...`, `test_neighbor_with_a_rotation...` | A report needs 4 labels, not 3. | Intended: three outliers gave a report with probability 1 (`bugs/false-drift-correction.md`). Seeds and limits are unchanged, and the opposite assertion covers 1 to 3 labels. |
 | `reconvergence` | Agreement no longer waits for a node that stays down to the end, once one target of the heal has been probed. | Such a heal was not judged, and can now pass. A heal with a later fault was not judged either, and can now fail. |
 | `Run.is_serving` | If every clock is up to 900 s slow at the start, requests count only from the first node's epoch. | That wait is documented. One correct clock ends the exemption, and a test shows it. |
 | The fault schedules | A wiped node keeps its external record, and a node in a rollout has the earlier definition. | Both match a real data directory's wipe. No schedule loses the whole machine. |
 | `regression`, and `answers` in the fault schedules | A wiped peer is a source of an encoder only if it could have fetched that itself. | This, and no fix, makes seed 7538 pass, and the checker is still stricter than the promise. `reports.md` of 0.3.0 exempts a wiped node "while it reaches no holder that kept its disk". A revocation cuts off nodes 3 to 5 for good at round 17, and all three lose their disks by 18.3. Node 4 falls from 81 to 68: it has 94 labels, and no other node that it reaches has its task. |
 | `reconvergence`, `max_disagreement` | A node is not probed while its disk is full. | It cannot commit a newer copy. No heal was judged then, and now the others' is. The simulated test of this ignores the invariant `convergence`, which still counts that node. |
 | Two tests of `test_substitute.py` | They run with no peer that has the replaced log. | Otherwise the originals fail: the node serves the fetched weights, as its neighbours do, and does not train them. `test_retained_snapshots.py` and `test_returning_samples.py` cover that case. |
-| Expected failures of `test_ambiguous_rows.py` and `test_earlier_corrections.py` | Two now expect a refusal, not a skip. A third, for a new recording with an added sensor, got varied labels. | A refusal restores no deleted row. The third's input equalled a file that gains a sensor, which must be skipped (P98); `bug-equal-files-are-one-recording.md` has what remains. |
+| Expected failures of `test_ambiguous_rows.py` and `test_earlier_corrections.py` | Two now expect a refusal, not a skip. A third, for a new recording with an added sensor, got varied labels. | A refusal restores no deleted row. The third's input equalled a file that gains a sensor, which must be skipped (P98); `bugs/equal-files-are-one-recording.md` has what remains. |
 | The expected failure of `test_full_disk.py` | A node must serve without a reserve, in place of 200 growing commits on a full disk. | No fixed reserve covers unlimited growth. The new test's node has no peers; an outdated one that reaches a peer still answers 503 (P21). |
 | `test_linear_powers_that_release_0_3_0_took...` | It uses a fleet file of 0.3.0. | That is the bug's case. A new fleet still refuses those powers. An existing one again reads positive dB as linear, unless it sets `power_unit` or `strict_input`. |
 
@@ -134,7 +134,7 @@ These stay:
 | Refusals on a full disk after a crash between the external record and its commit | The node cannot tell that from a restored copy that lacks one served round. P17 allows the 503. Seeds 52065 and 52380 showed this once the exemption was narrowed. |
 | The fleet's bound for a catch-up in a rollout, and always in `shard` | That is the promise. A shard may not see the nodes that are in the rollout. |
 | `fault_within_bound` after any fault anywhere | P59 restarts the bound at each fault, and `convergence` checks the new one. |
-| The wider limit of `answers` | A node with few labels varies by over 2 points without a fault ([not fixed](bug-worse-than-alone.md)). |
+| The wider limit of `answers` | A node with few labels varies by over 2 points without a fault ([not fixed](bugs/worse-than-alone.md)). |
 | The long seeds that failed are not in the suite. | Each has up to thousands of rounds. `test_few_labels.py` has a shortened one. |
 | The first table of this file | Each row has its reason, and none excuses a bug that has since been fixed. Their originals were not run again. |
 
@@ -145,9 +145,9 @@ Each is the recorded cost of a fix.
 | page | 0.3.0 | now |
 | --- | --- | --- |
 | `data.md` | Repeats all train, unless their labels never differ. | 256 of a scene train, in proportion to its labels, and 1 or 3 of exact copies. |
-| `data.md`, `api.md` | A correction erases the old content before it succeeds. | A reader makes a relabelling fail unapplied. It waits for a later reader. If the disk fails afterwards, for 30 s, it gets 200 with `erasure_error` (`bug-relabelling-outlasts-disk.md`). A deletion gets an error, but holds. |
+| `data.md`, `api.md` | A correction erases the old content before it succeeds. | A reader makes a relabelling fail unapplied. It waits for a later reader. If the disk fails afterwards, for 30 s, it gets 200 with `erasure_error` (`bugs/relabelling-outlasts-disk.md`). A deletion gets an error, but holds. |
 | `data.md` | The default adapter resamples any axis. | Under `strict_input`, as in a new fleet, it refuses 7 or fewer columns, and 3 against 4 channels. |
-| `data.md` | Without ids, a row that equals a deleted one is skipped. | If its rows recur, a sorted file is refused, and a random subset can be stored (`bug-subset-of-discrete-file-returns.md`). |
+| `data.md` | Without ids, a row that equals a deleted one is skipped. | If its rows recur, a sorted file is refused, and a random subset can be stored (`bugs/subset-of-discrete-file-returns.md`). |
 | `api.md` | A request may have any subset of the sensors. | It gets 503 if the head has trained on none of them, which takes 8 stored rows. |
 | `api.md` | A stored peer list lasts until `node.toml` changes. | A start also drops one that exceeds the budget. Keeping it would break the budget or starve the logs, and only a running node can replace it. |
 | `tasks.md` | `power_unit = "auto"` takes positive rows as linear. | Under `strict_input`, it refuses those that may be dB, including some linear ones. |
@@ -157,11 +157,11 @@ Each is the recorded cost of a fix.
 | `changes.md` | A pin serves while any sensor fits. | One from before 0.4.0 answers 503 once one of its sensors is lost. It has no heads for the others, and scored 37 in place of 90. |
 | `models.md`, `guarantees.md` | `export` writes a running or stopped node's model. | It fails in a catch-up, and for a stopped or pinned model with sketches of deleted samples. In a catch-up no model is served, and a file without the sketches would not be the served model (P29). |
 | `guarantees.md` | For readiness, every candidate counts as a link. | Only while a slot is free. |
-| `guarantees.md` | `encoders_in_sync` is true only for `shared` alone. | `shared` includes earlier models from the same branch, with up to two thirds of the weight; the status lists them. Any other makes the flag false (`bug-sync-flag-ignores-earlier-models.md`). |
-| `guarantees.md` | The privacy budget is for a node's lifetime. | It is renewed once none of its readings is stored, and the account can miss a few altered ones. 0.3.0 renewed it at any wipe (`bug-wiped-holder-keeps-spent-budget.md`). |
-| `sheaf.md` | Sections survive a partition, and a node contributes from 40 labels. | A fork's loser discards its head sections if its encoder moves far (`bug-losers-sections-misdirect-winners.md`). The labels must be of 32 scenes (`bug-sections-reveal-static-scenes.md`). |
-| `data.md` | Without ids, equal rows of two files are one sample. | Rows that recur are stored for each recording (`bug-equal-rows-of-two-files.md`). |
-| `drift.md` | 16 labels correct a change other than a turn. | It can take about 150, and the correction must remove a tenth of their error. Equal labels correct nothing (`bug-constant-new-labels.md`). |
+| `guarantees.md` | `encoders_in_sync` is true only for `shared` alone. | `shared` includes earlier models from the same branch, with up to two thirds of the weight; the status lists them. Any other makes the flag false (`bugs/sync-flag-ignores-earlier-models.md`). |
+| `guarantees.md` | The privacy budget is for a node's lifetime. | It is renewed once none of its readings is stored, and the account can miss a few altered ones. 0.3.0 renewed it at any wipe (`bugs/wiped-holder-keeps-spent-budget.md`). |
+| `sheaf.md` | Sections survive a partition, and a node contributes from 40 labels. | A fork's loser discards its head sections if its encoder moves far (`bugs/losers-sections-misdirect-winners.md`). The labels must be of 32 scenes (`bugs/sections-reveal-static-scenes.md`). |
+| `data.md` | Without ids, equal rows of two files are one sample. | Rows that recur are stored for each recording (`bugs/equal-rows-of-two-files.md`). |
+| `drift.md` | 16 labels correct a change other than a turn. | It can take about 150, and the correction must remove a tenth of their error. Equal labels correct nothing (`bugs/constant-new-labels.md`). |
 
 ### Strengthened in these reviews
 
@@ -172,7 +172,7 @@ Each is the recorded cost of a fix.
 | `test_crash_at_any_statement...` | It skipped all per-sample writes of the migration. It is now killed among them too. |
 | The exemption for wiped peers in `regression` | It had no test, and ignored a peer for ever if nobody else held one of its sensors. It now applies to each encoder. |
 | `test_small_drift.py` | A reduced scenario had replaced the whole one, although nothing shows that both fail for one cause. It now has both. |
-| `test_encoder_inputs.py` | A case with a trainable scale was replaced by a frozen one when it began to fail. It is back, and now passes (`bug-trainable-scale-gets-normalised-readings.md`). |
+| `test_encoder_inputs.py` | A case with a trainable scale was replaced by a frozen one when it began to fail. It is back, and now passes (`bugs/trainable-scale-gets-normalised-readings.md`). |
 | `test_returning_samples.py` | No test showed that a node with fetched weights learns from samples that return. It goes from 40 to 65 points. |
 
 ### Changed, and as strict
@@ -186,13 +186,13 @@ Each is the recorded cost of a fix.
 | `test_rollback_after_a_wipe_and_a_wrong_clock_is_found` | Stricter: the exemption `lost_disk_and_wrong_clock` is gone, and the planted rollback is still found. |
 | `test_adapter_sees_bounded_chunks_and_each_row_once` | The probes run first, and no extra row is allowed, where 4 were. |
 | `test_long_deletion_keeps_its_connection...`, `test_request_bodies.py` | The mocks follow the driver, with the same statuses. `id:previous` is gone; a client of 0.3.0 sends it only to a node that lists `layouts`. |
-| `test_peers_change_at_run_time...`: a clean stop leaves an empty write-ahead log, not none | It still shows that the database is complete (`bug-stale-log-after-restore.md`). |
+| `test_peers_change_at_run_time...`: a clean stop leaves an empty write-ahead log, not none | It still shows that the database is complete (`bugs/stale-log-after-restore.md`). |
 | `LogInvariants` | Stricter: it also observes holders without samples. |
 | Reports | Stricter: an unfinished shard, uncounted datagrams and a group without a score fail the run. |
 | `test_node_whose_peers_are_removed...` | The original required the opposite of P32. The node must still continue its log. |
 | `test_promotion_without_readings...`, `test_documented_changes.py` | They require P143 and P146 of 0.3.0 again. An added task may cost 2 points, not 5. |
 | `availability` | Stricter: only status 503 is exempt, a disk is current for 4 rounds, and an intact node that starts cut off must answer after 2.5. `waiting_nodes` only keeps the earlier limit for revoked nodes and those with only guests. |
-| `test_store_equals_its_model` | Stricter: it no longer excludes equal readings. A corrected index must take a new label size (`bug-corrected-labels-keep-old-size.md`). |
+| `test_store_equals_its_model` | Stricter: it no longer excludes equal readings. A corrected index must take a new label size (`bugs/corrected-labels-keep-old-size.md`). |
 | `test_writes_past_the_limit_get_429`: the mock has a configuration | It still fails if the route takes no write slot. |
 
 ### New tests
@@ -220,11 +220,11 @@ new test. It ran the original of every case that was removed or replaced.
 
 | check | change | evidence |
 | --- | --- | --- |
-| `test_neighbor_with_a_rotation...` | The mean of seeds 1 to 5 must exceed 40, not their median. The other four limits rose from 40 to 55. | The original now fails, with 39.9; 22344a2 has 40.3. That median is the score of seed 1, and none of the 30 scores moved by more than 0.7. Seeds 1, 2, 4, 11 and 13 score 15 to 41 on both commits, and the others 70 to 83. The median is back as a test of its own, with one case as an expected failure (`bug-one-label-gives-imprecise-turn.md`). |
+| `test_neighbor_with_a_rotation...` | The mean of seeds 1 to 5 must exceed 40, not their median. The other four limits rose from 40 to 55. | The original now fails, with 39.9; 22344a2 has 40.3. That median is the score of seed 1, and none of the 30 scores moved by more than 0.7. Seeds 1, 2, 4, 11 and 13 score 15 to 41 on both commits, and the others 70 to 83. The median is back as a test of its own, with one case as an expected failure (`bugs/one-label-gives-imprecise-turn.md`). |
 | `test_model_with_members_is_not_marked_as_in_sync`, an expected failure | `test_member_origins.py` requires a false flag only beside an earlier model from `local` or a lost branch. | The original still fails. It would keep healthy small nodes out of sync, against P23. |
-| `test_encoder_that_converts_its_input_gets_raw_readings` | Two uncentred logarithms get the exact readings times 2^20. | The originals fail. Such encoders collapse on raw readings (`bug-uncentred-logarithm-collapses.md`). |
-| `test_wildcards_give_the_row_major_order` | `front*,rear*` matches `_x` and `_y`, not `_angle` and `_range`. | The original passes on 0.3.0 and 22344a2, and is now refused as ambiguous (`bug-point-columns-transposed.md`). |
-| `test_rows_that_replace_the_end_of_a_log_are_new`, `test_deleted_row_is_stored_with_the_inserted_class` | These new tests became expected failures when their fixes were undone or narrowed. | Both fail on 22344a2 too (`bug-replaced-end-loses-rows.md`, `bug-correction-looks-like-inserted-class.md`). Both now pass without a mark; other cases keep these bugs open. |
+| `test_encoder_that_converts_its_input_gets_raw_readings` | Two uncentred logarithms get the exact readings times 2^20. | The originals fail. Such encoders collapse on raw readings (`bugs/uncentred-logarithm-collapses.md`). |
+| `test_wildcards_give_the_row_major_order` | `front*,rear*` matches `_x` and `_y`, not `_angle` and `_range`. | The original passes on 0.3.0 and 22344a2, and is now refused as ambiguous (`bugs/point-columns-transposed.md`). |
+| `test_rows_that_replace_the_end_of_a_log_are_new`, `test_deleted_row_is_stored_with_the_inserted_class` | These new tests became expected failures when their fixes were undone or narrowed. | Both fail on 22344a2 too (`bugs/replaced-end-loses-rows.md`, `bugs/correction-looks-like-inserted-class.md`). Both now pass without a mark; other cases keep these bugs open. |
 | Simulated wipes | A node keeps its backup of earlier models. | So does a real one. `test_small_node_keeps_its_score_through_a_wipe` passes through that backup, and no test shows the loss with the whole machine. |
 
 ### Promises that are narrower
@@ -233,9 +233,9 @@ new test. It ran the original of every case that was removed or replaced.
 | --- | --- |
 | `data.md` | An encoder that only takes an uncentred logarithm can get its readings in another unit. |
 | `data.md` | A relabelling waits without a limit for a reader that began after it. |
-| `tasks.md` | Deletions under 0.2.0 or 0.3.0 widen the margin by up to 100 points (`bug-upgrade-keeps-inflated-score.md`). |
-| `drift.md` | Beam indices need 6 labels, also after a report (`bug-index-labels-need-six.md`). |
-| `changes.md` | A node with few labels can lose by following its neighbours (`bug-small-node-follows-neighbours.md`). |
+| `tasks.md` | Deletions under 0.2.0 or 0.3.0 widen the margin by up to 100 points (`bugs/upgrade-keeps-inflated-score.md`). |
+| `drift.md` | Beam indices need 6 labels, also after a report (`bugs/index-labels-need-six.md`). |
+| `changes.md` | A node with few labels can lose by following its neighbours (`bugs/small-node-follows-neighbours.md`). |
 | `protocol.md` | The shared encoder takes fewer steps beside a congested relay, and none for up to 11 rounds after the sequencer loses most holders. |
 | `api.md` | A client that closes its sending side may get no answer. |
 
@@ -256,9 +256,9 @@ Every other expected failure that lost its mark kept its body. Each new one was 
 
 Three new expected failures passed on 22344a2, so they were regressions from later fixes. The first and the last have since been fixed:
 
-- `test_fixed_terminal_among_scattered_vehicles_is_a_scene` with 6 m of noise (`bug-noisy-vehicles-hide-fixed-terminal.md`);
-- `test_deleted_row_of_a_whole_file_is_stored_with_the_appended_class` (`bug-correction-looks-like-inserted-class.md`);
-- `test_rows_from_the_strip_beside_an_obstacle_cancel_no_correction` (`bug-adjacent-rows-cancel-correction.md`).
+- `test_fixed_terminal_among_scattered_vehicles_is_a_scene` with 6 m of noise (`bugs/noisy-vehicles-hide-fixed-terminal.md`);
+- `test_deleted_row_of_a_whole_file_is_stored_with_the_appended_class` (`bugs/correction-looks-like-inserted-class.md`);
+- `test_rows_from_the_strip_beside_an_obstacle_cancel_no_correction` (`bugs/adjacent-rows-cancel-correction.md`).
 
 Only seven of the new expected failures were run on that commit.
 
@@ -294,7 +294,7 @@ Every change to an existing test or checker was read, and each later edit of a n
 | `test_file_has_no_private_arrays...`, `test_one_wrong_clock_does_not_spread...`, the simulated host's backup | They follow new interfaces. The first also requires a retry after a failed write. |
 | `test_rows_from_a_part_of_a_removed_obstacle...`, a new test | Its two cases were replaced by others. They still pass, and are back. |
 | `test_empty_entries_of_an_outage_add_no_evidence`, a new test | It compares terms, since the count of branch switches included one from before the outage. That assertion fails without the fix. |
-| `test_later_branch_that_needs_raw_readings...`, a new test | One case became an expected failure when its fix was undone (`bug-later-tokens-get-normalised.md`). |
+| `test_later_branch_that_needs_raw_readings...`, a new test | One case became an expected failure when its fix was undone (`bugs/later-tokens-get-normalised.md`). |
 | `test_waiting_change_sends_interim_responses`, a new test | It requires them with the header `Sheafmesh-Keep-Alive`, and none without it. |
 
 ### New tests
@@ -306,8 +306,8 @@ about 40% give no verdict. These pass there, so they are regressions:
 
 | bug | passes on |
 | --- | --- |
-| `bug-spikes-prevent-logarithm-unit.md` | e8aefe6, but not 0.3.0 |
-| `bug-restart-in-partition-shares-deletion.md`, `bug-one-label-gives-imprecise-turn.md`, `bug-matlab-single-points-become-one-cloud.md` | 0.3.0 |
+| `bugs/spikes-prevent-logarithm-unit.md` | e8aefe6, but not 0.3.0 |
+| `bugs/restart-in-partition-shares-deletion.md`, `bugs/one-label-gives-imprecise-turn.md`, `bugs/matlab-single-points-become-one-cloud.md` | 0.3.0 |
 
 `test_rows_that_follow_a_second_cut_are_stored` fails on e8aefe6, and passed until its fix was narrowed.
 
@@ -317,16 +317,16 @@ Each is an open bug, in which the documents now state a limit.
 
 | page | limit |
 | --- | --- |
-| `data.md` | A threshold in physical units, or clamped tokens after another layer, need `normalization = "none"` (`bug-threshold-gets-normalised.md`, `bug-later-tokens-get-normalised.md`). |
-| `models.md` | An encoder of variable length must accept 64 points (`bug-minimum-length-refused.md`). More operations fail an export (`bug-export-needs-tensor-code.md`). |
-| `data.md` | An uncentred logarithm gets its unit only if 99% of the readings stay below any clamp (`bug-spikes-prevent-logarithm-unit.md`). |
-| `api.md` | A revocation that gets an error can still apply (`bug-failed-revocation-applies.md`). |
-| `drift.md` | Labels from one small area can cancel or restore a correction (`bug-local-labels-mislead-correction.md`). |
-| `changes.md` | One sensor can hide another's worse encoder in a rollout (`bug-rollout-hides-single-sensor-loss.md`). |
+| `data.md` | A threshold in physical units, or clamped tokens after another layer, need `normalization = "none"` (`bugs/threshold-gets-normalised.md`, `bugs/later-tokens-get-normalised.md`). |
+| `models.md` | An encoder of variable length must accept 64 points (`bugs/minimum-length-refused.md`). More operations fail an export (`bugs/export-needs-tensor-code.md`). |
+| `data.md` | An uncentred logarithm gets its unit only if 99% of the readings stay below any clamp (`bugs/spikes-prevent-logarithm-unit.md`). |
+| `api.md` | A revocation that gets an error can still apply (`bugs/failed-revocation-applies.md`). |
+| `drift.md` | Labels from one small area can cancel or restore a correction (`bugs/local-labels-mislead-correction.md`). |
+| `changes.md` | One sensor can hide another's worse encoder in a rollout (`bugs/rollout-hides-single-sensor-loss.md`). |
 
 The README's figure for eight lidars fell from 54.1 (P67) to 52.6, and their rounds to the target rose from 25 to 30 to 35 or more.
 
-In e8aefe6, `models.md` also allowed a wiped node to lose its earlier models. That is fixed (`bug-wiped-node-overwrites-earlier-models.md`).
+In e8aefe6, `models.md` also allowed a wiped node to lose its earlier models. That is fixed (`bugs/wiped-node-overwrites-earlier-models.md`).
 
 ### Statements of 0.3.0 that its code did not meet
 
@@ -348,7 +348,7 @@ strict, or follow a changed rule and are as strict under it.
 | check | change | evidence |
 | --- | --- | --- |
 | The `reconvergence` bound at a hub | 84 rounds for 16 leaves, from 24. | It grows from six leaves on, although the tests of 6 to 8 meet the usual bound. The test of 16 allows 67 rounds. |
-| Promise 4 (not listed) | It exempted an outage of two rounds in a log's first 30 entries. It now exempts the entries that [the movement limit](bug-copies-disagree-at-bound.md) leaves out. | A known issue with an expected failure. The checker's threshold is unchanged. Not compared with 0.4.0. |
+| Promise 4 (not listed) | It exempted an outage of two rounds in a log's first 30 entries. It now exempts the entries that [the movement limit](bugs/copies-disagree-at-bound.md) leaves out. | A known issue with an expected failure. The checker's threshold is unchanged. Not compared with 0.4.0. |
 | Random labels, in `test_drift.py` and `test_drift_durability.py` | Up to 20 or 10 older rows may change. | Requiring none passes under three CPU settings, and fails with `ATEN_CPU_CAPABILITY=default`. Not restored. |
 | "adapter of version 2" in `test_answer_paths.py` (not listed) | Deleted. | An earlier fleet's adapter that mixes rows is now refused. The changelog names only the checks of `strict_input`. |
 | `test_new_file_without_a_removed_task_is_stored` (not listed) | The new file needs a declaration. | The changelog says so. The refusal loses nothing. |
@@ -454,7 +454,7 @@ Hubs and blackouts:
 
 | old test | new test | why |
 | --- | --- | --- |
-| `test_leaves_of_a_hub_catch_up_within_the_bound[16-14-0]`, an expected failure; the `reconvergence` checker's bound | `test_hub_whose_snapshots_exceed_the_usual_bound_heals_within_four_fifths_of_its_own` | **The bound is larger** where one node alone connects more than five healed parts. [The arithmetic](bug-hub-heal-exceeds-bound.md#the-bound-of-a-hub) shows that the old one cannot hold there. |
+| `test_leaves_of_a_hub_catch_up_within_the_bound[16-14-0]`, an expected failure; the `reconvergence` checker's bound | `test_hub_whose_snapshots_exceed_the_usual_bound_heals_within_four_fifths_of_its_own` | **The bound is larger** where one node alone connects more than five healed parts. [The arithmetic](bugs/hub-heal-exceeds-bound.md#the-bound-of-a-hub) shows that the old one cannot hold there. |
 | `test_fleet_that_starts_together_is_in_sync_before_the_timeout`, `test_fleet_that_restarts_without_one_node_is_in_sync_after_the_timeout` | the same, with the same deadlines for being in sync | Intact disks must now be ready within 3 rounds, so their first model is not yet in sync. |
 
 ## 0.5.0, second review
@@ -469,16 +469,16 @@ or follow a changed rule and are as strict under it. Nobody has checked the test
 
 | bug | verdict | reason |
 | --- | --- | --- |
-| [A missed revocation](bug-uninformed-node-accepts-revoked-key.md) | A limit | The inputs are equal, and the test compares them. Keys that expire would stop cut-off nodes, or need an authority that is online. |
-| [A relabelling on a failing disk](bug-relabelling-outlasts-disk.md) | A limit | Both the erasure and a rollback need a write. The status 202 says what happened. |
-| [The export of a pinned model](bug-export-waits-for-refit.md) | A limit | A model that holds deleted readings cannot be exported both exactly and without them. |
-| [Ragged CSV rows](bug-none-column-refuses-csv.md) | A limit | A short row is ambiguous. The refusal names the line and loses nothing. |
-| [Slow jobs](bug-jobs-outlast-short-rounds.md#reopened) | Reopened in part | A heal needs CPU time. The first answer after a kill inside a commit does not need a job, and took 3 rounds. |
-| [Fast clocks](bug-fast-clocks-move-round.md#reopened) | Reopened | It follows from ordering updates by mesh time. |
-| [Worse than alone](bug-worse-than-alone.md#reopened) | Reopened | The argument holds only for a held-out tenth, and for `shared` as the default. |
-| [Following the neighbours](bug-small-node-follows-neighbours.md#reopened) | Reopened | The argument explains a few points, not 28. |
-| [Beam indices](bug-index-labels-need-six.md#reopened) | Reopened | It has no argument, and its test is still an expected failure. |
-| [A hub's heal](bug-hub-heal-exceeds-bound.md#reopened), marked as fixed | Reopened | Sixteen snapshots cannot fit in 24 rounds. Those of 8 to 12 leaves could, and the bound was raised for them too. |
+| [A missed revocation](bugs/uninformed-node-accepts-revoked-key.md) | A limit | The inputs are equal, and the test compares them. Keys that expire would stop cut-off nodes, or need an authority that is online. |
+| [A relabelling on a failing disk](bugs/relabelling-outlasts-disk.md) | A limit | Both the erasure and a rollback need a write. The status 202 says what happened. |
+| [The export of a pinned model](bugs/export-waits-for-refit.md) | A limit | A model that holds deleted readings cannot be exported both exactly and without them. |
+| [Ragged CSV rows](bugs/none-column-refuses-csv.md) | A limit | A short row is ambiguous. The refusal names the line and loses nothing. |
+| [Slow jobs](bugs/jobs-outlast-short-rounds.md#reopened) | Reopened in part | A heal needs CPU time. The first answer after a kill inside a commit does not need a job, and took 3 rounds. |
+| [Fast clocks](bugs/fast-clocks-move-round.md#reopened) | Reopened | It follows from ordering updates by mesh time. |
+| [Worse than alone](bugs/worse-than-alone.md#reopened) | Reopened | The argument holds only for a held-out tenth, and for `shared` as the default. |
+| [Following the neighbours](bugs/small-node-follows-neighbours.md#reopened) | Reopened | The argument explains a few points, not 28. |
+| [Beam indices](bugs/index-labels-need-six.md#reopened) | Reopened | It has no argument, and its test is still an expected failure. |
+| [A hub's heal](bugs/hub-heal-exceeds-bound.md#reopened), marked as fixed | Reopened | Sixteen snapshots cannot fit in 24 rounds. Those of 8 to 12 leaves could, and the bound was raised for them too. |
 
 The three bugs that are given up remain known issues, which is right.
 
@@ -487,7 +487,7 @@ The three bugs that are given up remain known issues, which is right.
 | check | change | evidence |
 | --- | --- | --- |
 | `reconvergence` at a hub | 38 to 77 rounds, from 23 or 24 in 0.4.0. | A known issue again. The test of 16 leaves is stricter than at the first review: 48 rounds, from 67. |
-| `test_round_that_a_lone_node_committed_with_a_fast_clock_...` | It no longer requires `encoders_in_sync`. | The flag is false 108 rounds after the heal. [A new known issue](bug-fork-loser-reports-no-sync.md). |
+| `test_round_that_a_lone_node_committed_with_a_fast_clock_...` | It no longer requires `encoders_in_sync`. | The flag is false 108 rounds after the heal. [A new known issue](bugs/fork-loser-reports-no-sync.md). |
 | `test_joining.py` (not listed) | A larger encoder, with 30 rounds to catch up, from 10 and 12. | A new node serves early only in such a fleet. Others wait, as in 0.4.0. |
 | `test_correlated_rows_move_the_weights_less_...` | One target, from four. | With four, the weights differ by 0.057, against a limit of 0.1. That follows the new rule, which has its own test. |
 | `test_wrong_model_in_a_single_round_is_found` | The planted bug is larger. | No test shows that the checker finds one wrong member of a mixture. |
@@ -543,7 +543,7 @@ Not reviewed: added tests other than replacements, the simulator's `publisher.py
 | `test_fast_pair_that_boots_cut_off_does_not_move_the_fleets_time` and the `cut off` case of `test_reset_clock_does_not_spread_...`, expected failures | `test_fleet_steps_to_the_time_of_a_fast_pair_...`, `test_reset_clock_spreads_a_fast_time_only_if_...` | **A known issue becomes a limit,** in the same section. The argument needs updates to be ordered by mesh time. A protocol with other sequence numbers could let the larger side's time win. |
 | `test_restarted_node_answers_within_a_round_whatever_its_first_job_takes[1.5]`, an expected failure | It passes, also with 10 rounds. | The rest of `bug-jobs-outlast-short-rounds`, late commits and heals without enough CPU, is closed as a limit. So is `bug-relabelling-outlasts-disk`. |
 | `test_node_takes_a_new_boot_id_before_its_counter_ends` read the counters | It counts the datagrams of each boot id, with the same limit | A bare introduction has the time in that field, and needs no nonce. |
-| The `reconvergence` bound at a hub of 16 leaves: 84 rounds, and 67 in its test | 77, and 48 in `test_hub_whose_snapshots_cannot_fit_the_usual_bound_heals_within_twice_that` | **Still weaker than the 24 of 0.4.0,** which [the bytes rule out](bug-hub-heal-exceeds-bound.md#the-bound-of-a-hub). The test asserts that arithmetic. |
+| The `reconvergence` bound at a hub of 16 leaves: 84 rounds, and 67 in its test | 77, and 48 in `test_hub_whose_snapshots_cannot_fit_the_usual_bound_heals_within_twice_that` | **Still weaker than the 24 of 0.4.0,** which [the bytes rule out](bugs/hub-heal-exceeds-bound.md#the-bound-of-a-hub). The test asserts that arithmetic. |
 | `test_recurring_outages_shorten_the_steps_of_a_long_log` | The same, with `converged_averaging_rate=0` | Both of its fleets would have converged, and not move at all, by round 100. |
 | `test_private_encoder_never_reaches_the_peer_...`: within 0.1 of the weights served when the peer arrived | Equal to those of a lone twin after that round | At phase 0.01 the round was still running, so the old limit measured one step of the lone node, now 0.1005. |
 
@@ -557,8 +557,8 @@ It did not review the references or the other added tests, and nobody has checke
 
 | issue | verdict | reason |
 | --- | --- | --- |
-| [A fork loser's flag](bug-fork-loser-reports-no-sync.md) | Intended | The flag says that only the shared encoders answer, and a lost branch with a weight is not those. Making it true beside such a branch was refused, since that was [a bug of 0.4.0](bug-sync-flag-ignores-earlier-models.md). Tests show equal entries, and a true flag from the round in which the weight is 0. |
-| [Slow jobs](bug-jobs-outlast-short-rounds.md) | A limit | No system meets a deadline for arbitrary work on a given CPU. A test bounds the delay by two jobs. The late first answer, which the second review reopened, is fixed. |
+| [A fork loser's flag](bugs/fork-loser-reports-no-sync.md) | Intended | The flag says that only the shared encoders answer, and a lost branch with a weight is not those. Making it true beside such a branch was refused, since that was [a bug of 0.4.0](bugs/sync-flag-ignores-earlier-models.md). Tests show equal entries, and a true flag from the round in which the weight is 0. |
+| [Slow jobs](bugs/jobs-outlast-short-rounds.md) | A limit | No system meets a deadline for arbitrary work on a given CPU. A test bounds the delay by two jobs. The late first answer, which the second review reopened, is fixed. |
 
 No argument forces any of the known issues that remain, or forces a loss of its measured size. In `export`, only calls of NumPy cannot be avoided.
 
@@ -615,12 +615,12 @@ For 13 of those commits it ran the added tests on the source from before the fix
 
 | issue | verdict | reason |
 | --- | --- | --- |
-| [Export](bug-export-needs-tensor-code.md) | A limit | No self-contained file holds arbitrary Python. `test_export_requirements.py` shows that PyTorch alone also refuses each remaining kind. One kind failed that condition, and was fixed. |
-| [Following the neighbours](bug-small-node-follows-neighbours.md) | Accepted, then reopened | The argument on few labels covers a few points. The review accepted six runs in which the large loss after a wipe did not recur, although no code had changed. With a smaller neighbour, it then reproduced losses of 14 and 23 points. |
-| [A hub's heal](bug-hub-heal-exceeds-bound.md) | A limit in part | No bound is independent of the number of leaves. But 12 leaves take 27 to 38 rounds where their snapshots need 16 to 18, and the usual 24 is not ruled out. |
-| [Fast clocks](bug-fast-clocks-move-round.md) | Refused | A lone fast node also never reports an earlier round, and rejoins without moving the fleet. Only the stamps of the updates force the step. |
-| [256 repeats](bug-only-some-repeats-train.md) | Refused | A version without the cap was built. The cap cost no accuracy there, but a label rarer than 1/512 can round to 0. |
-| [Beam indices](bug-index-labels-need-six.md), without `is_numbered_by_angle` | Refused | The test's line and grid are equal only for chosen labels: about 1 in 8 sets of three, and 1 in 64 of six. The default corrects 0 and 4 of 60 turns. |
+| [Export](bugs/export-needs-tensor-code.md) | A limit | No self-contained file holds arbitrary Python. `test_export_requirements.py` shows that PyTorch alone also refuses each remaining kind. One kind failed that condition, and was fixed. |
+| [Following the neighbours](bugs/small-node-follows-neighbours.md) | Accepted, then reopened | The argument on few labels covers a few points. The review accepted six runs in which the large loss after a wipe did not recur, although no code had changed. With a smaller neighbour, it then reproduced losses of 14 and 23 points. |
+| [A hub's heal](bugs/hub-heal-exceeds-bound.md) | A limit in part | No bound is independent of the number of leaves. But 12 leaves take 27 to 38 rounds where their snapshots need 16 to 18, and the usual 24 is not ruled out. |
+| [Fast clocks](bugs/fast-clocks-move-round.md) | Refused | A lone fast node also never reports an earlier round, and rejoins without moving the fleet. Only the stamps of the updates force the step. |
+| [256 repeats](bugs/only-some-repeats-train.md) | Refused | A version without the cap was built. The cap cost no accuracy there, but a label rarer than 1/512 can round to 0. |
+| [Beam indices](bugs/index-labels-need-six.md), without `is_numbered_by_angle` | Refused | The test's line and grid are equal only for chosen labels: about 1 in 8 sets of three, and 1 in 64 of six. The default corrects 0 and 4 of 60 turns. |
 
 ### Changed tests and checkers
 
@@ -649,13 +649,13 @@ Changes that only add a case or follow a new signature are not listed.
 
 | check | was the original wrong? | verdict |
 | --- | --- | --- |
-| A reported rotation: four labels, from two sweeps or three indices. `test_drift.py`, `test_drift_durability.py`, `test_drift_filter.py`, `test_index_labels_after_report.py`, `test_outlier_after_report.py` | It required [the bug](bug-outliers-after-report-rotate-labels.md): two outliers are the same input. | **Weaker, as the cost of that fix,** and so are promises C92 and I116. The originals for sweeps and indices were run: they pass at 48160976, and fail now. The other limits are unchanged. Two unrelated outliers may now turn 0 of 40 sites, from 16. |
-| `test_one_best_beam_for_all_new_rows_...`, `test_receiver_that_works_again_...` | They required [the bug](bug-stuck-receiver-replaces-labels.md): a stuck receiver is the same input. | **The opposite assertion,** on exact labels. C93's obstacle from 56 observations is gone. [The cost](drift-filter.md#abstaining) is 92 to 27 points after 64 such labels. |
+| A reported rotation: four labels, from two sweeps or three indices. `test_drift.py`, `test_drift_durability.py`, `test_drift_filter.py`, `test_index_labels_after_report.py`, `test_outlier_after_report.py` | It required [the bug](bugs/outliers-after-report-rotate-labels.md): two outliers are the same input. | **Weaker, as the cost of that fix,** and so are promises C92 and I116. The originals for sweeps and indices were run: they pass at 48160976, and fail now. The other limits are unchanged. Two unrelated outliers may now turn 0 of 40 sites, from 16. |
+| `test_one_best_beam_for_all_new_rows_...`, `test_receiver_that_works_again_...` | They required [the bug](bugs/stuck-receiver-replaces-labels.md): a stuck receiver is the same input. | **The opposite assertion,** on exact labels. C93's obstacle from 56 observations is gone. [The cost](drift-filter.md#abstaining) is 92 to 27 points after 64 such labels. |
 | `test_round_with_an_estimate_...`: 17 of 20 histories, from one | Yes. Its one history was at the threshold. | Wider for that history, and stricter overall. All 20 must pass with 20 labels, and the count of encodings is checked 40 times. |
 | `test_disk_that_is_restored_with_its_clock_...` | Yes. The flag is false while a lost branch has a weight, as the manual says. | **Narrower:** nothing bounds when the flag becomes true. It gains the log's position, and a flag that equals the sources. The fourth review refused a narrower assertion, but the original fails under 6 of 12 perturbations. |
 | `test_members_return_to_a_wiped_node_...` | Yes. A later switch from `local` may take a slot. | It allows only that replacement, and checks every round after the return, not the last alone. |
 | Two comparisons in `test_model_routes.py`: 1e-4 of the largest score, from 1e-5 | Yes. The server accepts a program at 1e-4, and one run gave 1.1e-5. | **Up to ten times wider.** The originals pass here, but were not restored, since they depend on rounding. The served scores must still be bit-identical across the kill. |
-| `test_new_samples_compare_the_models_too`: no kernel heads, and 30 samples a round, from 10 | It required [the bug](bug-narrow-encoder-displaces-readings.md), that a narrow encoder costs its node points. It was run, and fails. | The higher rate had made its row count three times easier. **Tightened** to 300 rows, which passes under three perturbations. It no longer covers a model with kernel heads. |
+| `test_new_samples_compare_the_models_too`: no kernel heads, and 30 samples a round, from 10 | It required [the bug](bugs/narrow-encoder-displaces-readings.md), that a narrow encoder costs its node points. It was run, and fails. | The higher rate had made its row count three times easier. **Tightened** to 300 rows, which passes under three perturbations. It no longer covers a model with kernel heads. |
 | `wait_for_programs` in `test_supervisor.py` accepts a null round after a reported one | No | It is a helper, and asserts nothing. It follows a **wider exception of I103:** the round is also null while a first model is published. |
 | `test_row_with_a_maximum_of_one_...` needs a marker | It required the bug: that row is also a linear label. | As strict under a changed rule. A file that was accepted is now refused, and two cases check that. |
 | The two tests of a guessed scaling in `test_encoders.py` | They required the guess, which was the bug. | As strict under a changed rule: 10 modules are refused, and 3 are evident. The module decides fewer cases than I112 had. |
@@ -711,8 +711,8 @@ Expected failures that only lost their marks are not listed. Nobody has checked 
 
 | check | change | verdict |
 | --- | --- | --- |
-| `test_encoder_unlearns_deleted_labels_...` | The returning site must score 65 at round 105, not 80. | The cost of [the movement limit](bug-copies-disagree-at-bound.md). No promise bounds that time, so the original is no expected failure. It scores 56 to 64 at round 80, where the review added a limit of 45. The limits on unlearning apply at both rounds. |
-| `test_readings_train_again_when_their_unit_returns[1-30]`, `test_world_coordinates_that_move_...` | Removed. | They required the bug: a second road is the same input as a new origin. `test_second_road.py` asserts the opposite, and requires 70 to 75 points where the new origin alone gives 86. The limit of 5 points stays for the offset of 30 with 200 rows. [The cost](bug-new-classes-count-as-new-unit.md#cost) is up to 37 points with few labels. |
+| `test_encoder_unlearns_deleted_labels_...` | The returning site must score 65 at round 105, not 80. | The cost of [the movement limit](bugs/copies-disagree-at-bound.md). No promise bounds that time, so the original is no expected failure. It scores 56 to 64 at round 80, where the review added a limit of 45. The limits on unlearning apply at both rounds. |
+| `test_readings_train_again_when_their_unit_returns[1-30]`, `test_world_coordinates_that_move_...` | Removed. | They required the bug: a second road is the same input as a new origin. `test_second_road.py` asserts the opposite, and requires 70 to 75 points where the new origin alone gives 86. The limit of 5 points stays for the offset of 30 with 200 rows. [The cost](bugs/new-classes-count-as-new-unit.md#cost) is up to 37 points with few labels. |
 | A moved file without `--equal-rows`, a new recording that repeats corrected rows, and one case of `test_new_log_grows_...`, in `test_corrections.py` | A refusal, where the file was stored. | Each input has two meanings. The tests require an unchanged store, and exact rows after the remedy. |
 | `test_copied_config.py`, `audit/fleet.py` | Offline commands pass `--installed`. | The refusal without it is asserted too. |
 | `test_switch_from_local_to_shared_...` | It has the one draw and the exact sequence of 48160976 again, but a validation file from the switch on. | Stricter than four draws of which one had to pass. Unlike the original, it does not show that held-out rows alone end the mixture. |
@@ -722,7 +722,7 @@ Expected failures that only lost their marks are not listed. Nobody has checked 
 
 | check | what had changed |
 | --- | --- |
-| `test_node_that_is_wiped_during_a_rollout_...`, `test_wiped_node_without_the_earlier_definition_...` | `no_peer_definitions` had taken both off the default path. **That hid [a bug](bug-undo-resumes-fetched-model-as-local.md),** which is now fixed. Both run with and without the fixture. |
+| `test_node_that_is_wiped_during_a_rollout_...`, `test_wiped_node_without_the_earlier_definition_...` | `no_peer_definitions` had taken both off the default path. **That hid [a bug](bugs/undo-resumes-fetched-model-as-local.md),** which is now fixed. Both run with and without the fixture. |
 | The expected failure `test_copies_that_have_agreed_stay_equal_...` | Equal bits after a lost entry are impossible, so the threshold is the right limit. But its passing successor also moved from round 9 to 25, past the unlimited entries. A young log and a retraining are now expected failures, at over 0.13 against 0.05. |
 | The expected failure `test_new_node_with_other_constants_shares_no_log` | It required one design, and its successor covers only a node that joins. Holders that start together are an expected failure again. |
 | `test_holder_that_stays_one_entry_behind_is_found` | It switches the movement limit off, which would keep the planted bug within the promise. A new control shows that the run has no failure without that bug. |
@@ -745,7 +745,7 @@ Expected failures that only lost their marks are not listed. Nobody has checked 
 
 | issue | why |
 | --- | --- |
-| [The dip in an upgrade from 0.1.0](bug-score-dips-in-upgrade-from-first-release.md) | It needs running nodes of 0.1.0. That release's stored fleet does not show it. |
+| [The dip in an upgrade from 0.1.0](bugs/score-dips-in-upgrade-from-first-release.md) | It needs running nodes of 0.1.0. That release's stored fleet does not show it. |
 | `compute.device = "cuda"` | It is a path that has not been run, and no known failure. |
 
 ## Changes since 2bb62d82
@@ -760,10 +760,10 @@ It ran the originals of the replaced tests on the current code. Expected failure
 | `test_absent_holder_has_trained_its_local_model_...` | `local` must have taken more updates than there were rounds, in place of being served. The limit on the accuracy is unchanged. | Another model found the original wrong: since 9001a09b the retrained log scores 89.7, and `local` leads by 2.6 points against a margin of 3.2. The successor fails without the fix, but passes if `local` is trained and never selected. It should also require `local` whenever its lead is significant. |
 | `test_loser_blends_with_its_branch_only_if_...` | `local` is switched off. | The original depends on rounding: `[apart]` fails, and `[anchored]` fails under one of two perturbations. In both, the node has selected `local`, in the second before the heal. The assertions are unchanged, but no longer cover the default settings. |
 | `test_wiped_node_rebuilds_the_stepped_weights_...[too_large]`, an expected failure | Its successor has a large encoder, but checks the first of three models. | The original patched the limit to 0, which no fix could pass. The other two ratios were 0.37 and 0.34 in one run, within the original's limits. Its author found that they depend on rounding. |
-| Two expected failures of colliding exports, now `test_export_with_the_ids_of_...` | A refusal and its remedy, in place of 24 stored rows and distinct ids. | Both originals still fail. An edited export is the same input, so [the refusal](bug-exports-of-two-nodes-collide.md) is a fix: no row is skipped silently, and the remedy must store all of them. |
+| Two expected failures of colliding exports, now `test_export_with_the_ids_of_...` | A refusal and its remedy, in place of 24 stored rows and distinct ids. | Both originals still fail. An edited export is the same input, so [the refusal](bugs/exports-of-two-nodes-collide.md) is a fix: no row is skipped silently, and the remedy must store all of them. |
 | The planted lost correction in `test_operations.py` | The node also has no early held-out rows. | With them the plant costs no points, so `answers` no longer finds a lost correction in this fleet. Without the plant, that change alone gives no failure in any of the three cases, so they still test the checker. |
-| Ten tests of `test_units.py`, among them the expected failure of alternating units | The magnification is off. | With it the earlier rows keep training, which is [the fix](bug-new-classes-count-as-new-unit.md), so their originals fail. They now stand for a larger reading. `test_magnification.py` has their cases with it, except the return of a unit and the second sensor, where no row stops. |
-| `test_leaves_that_send_sums_catch_up_while_heads_wait_for_the_budget` | At most 10 rounds with a lag above 4, and recovery from round 28 on, in place of a lag of at most 4 in round 20. | The original was wrong: it samples a transient whose start depends on rounding. The current code lags for 6 rounds, by up to 9 entries, and 2bb62d82 by 7 in round 17 under one perturbation. Of 17 runs with five planted bugs, both versions fail the 3 in which the leaves do not catch up: 2 of 5 without the size limit, and 1 of 3 if a waiting head also holds back backlog. Only the original fails 5 more, which recover after 3 to 8 lagging rounds, so no tighter bound leaves a margin. Neither reliably guards [the fix](bug-hub-leaves-never-catch-up.md): without the backlog's budget share, both pass 3 of 3. `test_backlog_share.py` now guards it. |
+| Ten tests of `test_units.py`, among them the expected failure of alternating units | The magnification is off. | With it the earlier rows keep training, which is [the fix](bugs/new-classes-count-as-new-unit.md), so their originals fail. They now stand for a larger reading. `test_magnification.py` has their cases with it, except the return of a unit and the second sensor, where no row stops. |
+| `test_leaves_that_send_sums_catch_up_while_heads_wait_for_the_budget` | At most 10 rounds with a lag above 4, and recovery from round 28 on, in place of a lag of at most 4 in round 20. | The original was wrong: it samples a transient whose start depends on rounding. The current code lags for 6 rounds, by up to 9 entries, and 2bb62d82 by 7 in round 17 under one perturbation. Of 17 runs with five planted bugs, both versions fail the 3 in which the leaves do not catch up: 2 of 5 without the size limit, and 1 of 3 if a waiting head also holds back backlog. Only the original fails 5 more, which recover after 3 to 8 lagging rounds, so no tighter bound leaves a margin. Neither reliably guards [the fix](bugs/hub-leaves-never-catch-up.md): without the backlog's budget share, both pass 3 of 3. `test_backlog_share.py` now guards it. |
 
 ### Restored by the review
 
@@ -777,15 +777,15 @@ It ran the originals of the replaced tests on the current code. Expected failure
 
 | check | was the original wrong? | verdict |
 | --- | --- | --- |
-| `test_early_blocks_train_once_the_node_is_large` | It required [the bug](bug-wrong-ingest-removes-held-out-rows.md), and fails. | Two successors compare every row: after growth and a deletion, and under eviction. |
+| `test_early_blocks_train_once_the_node_is_large` | It required [the bug](bugs/wrong-ingest-removes-held-out-rows.md), and fails. | Two successors compare every row: after growth and a deletion, and under eviction. |
 | `test_node_that_loses_its_local_model_...[wipe_and_crash]`: late jobs until the crash | Its precondition fails, since the faster recovery ends before the crash. | The same assertions, rounds and seed. |
 | `test_dead_link_that_replaces_the_only_one_...`, an expected failure | It required one design, a revert, and still fails. | Stricter: all four nodes must be in the mesh, and the old link must end after the correction. |
 | `test_relay_passes_on_the_log_of_holders_...` waits for its last condition | It had a race, which it won in the one run. | The same condition, with the log's name. |
 | `test_directory_has_the_http_address_...` without a manifest | The fix asks the running node. | The case moved to real processes in `test_publish.py`. |
-| `test_old_disk_on_a_new_machine_follows_...` expects two classes' labels, not none | It required [the bug](bug-aborted-class-change-ends-task.md), and fails. | An exact comparison, as before. |
+| `test_old_disk_on_a_new_machine_follows_...` expects two classes' labels, not none | It required [the bug](bugs/aborted-class-change-ends-task.md), and fails. | An exact comparison, as before. |
 | `test_draft_that_one_holder_has_promoted_...` | No. It passes. | The same 35 rounds, with a restart and two checks. |
 | `test_both_ends_serve_a_common_entry_...`: seeds 22 and 46 must pass | No | Stricter. Seed 46 heals in 22 rounds, exactly its bound, with each of five unrelated streams of updates. So it does not depend on rounding, but any slower heal fails it. |
-| `test_new_target_has_the_threshold_...` loses its count of 8 trackers | It required [the bug](bug-ninth-target-loses-coverage.md). | A new test bounds them at 24 for 1,000 pairs. |
+| `test_new_target_has_the_threshold_...` loses its count of 8 trackers | It required [the bug](bugs/ninth-target-loses-coverage.md). | A new test bounds them at 24 for 1,000 pairs. |
 | `ScriptedFleet` counts no movement for an entry without a step | No | Such an entry moves nothing. The limits are unchanged, and two cases were added. |
 | `measure_disagreement` probes only holders | No | It allows a relay in a new test. The earlier tests have only holders. |
 | `test_fault_histories.py`, `restore_on_a_full_disk`, `downgrade_database`, `test_fleet_constants.py` | No | Stricter. |
@@ -799,9 +799,9 @@ Each new expected failure was run with `--runxfail`, and fails on its bug's symp
 ### A test that depends on rounding
 
 `test_no_node_falls_below_its_best_in_fault_free_fleets[34]` is unchanged. It fails under 2 of 15 seeds of `--perturb-weights`, 101 and 107, and at 2bb62d82 under none of 14.
-A node of the group `near` then loses up to 2.1 points, which is [the open bug](bug-few-labels-fall-below-best.md), but the test expects that only of the group `survivor`.
+A node of the group `near` then loses up to 2.1 points, which is [the open bug](bugs/few-labels-fall-below-best.md), but the test expects that only of the group `survivor`.
 The default and the AVX2 kernels do not show it. Its limit was not widened.
-The readings' lead had changed that fleet's second entry, and [no longer does](bug-late-small-holders.md#fix). The node now loses as much as at 2bb62d82: 0.4 to 2.0 points.
+The readings' lead had changed that fleet's second entry, and [no longer does](bugs/late-small-holders.md#fix). The node now loses as much as at 2bb62d82: 0.4 to 2.0 points.
 
 ### Earlier changes that had no row
 
@@ -825,25 +825,25 @@ One checker changed. No existing test got another seed.
 | --- | --- | --- |
 | The audit's `disagreement` | A node that serves `local` must be at an entry that another holder has within 2 rounds, in place of having embeddings within the threshold. | The original was wrong: that node's export has its private encoders, and no copy. So nothing measures its copy's distance, and two such nodes can confirm each other's entry. `reconvergence` still requires one entry of all holders. A planted fork and a planted lag are found. The review ran no audit. |
 | `test_switch_from_local_to_shared_is_mixed_with_the_local_model` | Only the retained `local` model must have weight in one interval. A snapshot may return, if it raises no task's squared error by over 1%. | Its author saw the original fail under another rounding of the ridge fit: the snapshot of round 6 has a weight of 0.11 to 0.17 for blockage, which crosses `MIN_WEIGHT`, and costs 0.3%. The review could not repeat that: the original passes by default, under eight seeds of `--perturb-weights` and under four choices of kernels. It was not restored, since another CPU may round that way. No test now forbids that `retained` returns after a switch. |
-| `test_output_without_any_label_...`, an expected failure | Its successor asks a real node and an export, in place of the predictor. | The original still fails, since [the fix](bug-unlabelled-output-is-zero.md#fix) leaves the predictor's 0 and masks it later. The successor covers predictions, the export and both kinds of `evaluate`, but not the held-out and live scores. |
+| `test_output_without_any_label_...`, an expected failure | Its successor asks a real node and an export, in place of the predictor. | The original still fails, since [the fix](bugs/unlabelled-output-is-zero.md#fix) leaves the predictor's 0 and masks it later. The successor covers predictions, the export and both kinds of `evaluate`, but not the held-out and live scores. |
 | `test_backup_of_a_replaced_machine_follows_an_unpublished_reuse_...`, an expected failure | A refusal and its remedy, in place of the right labels at once. | The original still fails, on the refusal. No label is wrong, and the remedy must give the original's labels. A swap of two names is the new expected failure. |
 
 ### As strict, or stricter
 
 | check | was the original wrong? | verdict |
 | --- | --- | --- |
-| `test_model_with_withdrawn_samples_outlasts_its_deadline_...`: the trainer responds before the deadline | It required [the bug](bug-ended-model-answers-after-pause.md), and fails. | The same silence of one round. A new test has the original's deadline at round 2. |
+| `test_model_with_withdrawn_samples_outlasts_its_deadline_...`: the trainer responds before the deadline | It required [the bug](bugs/ended-model-answers-after-pause.md), and fails. | The same silence of one round. A new test has the original's deadline at round 2. |
 | `test_second_model_under_one_round_number_is_found` also removes a second guard | Its plant no longer reuses a number, so it fails. | The same assertions. |
 | `test_stale_fails_if_the_age_...`, `LosslessLog` in `test_late_site.py` and in the testbed | Their signatures changed. | The same plant, and entries of the same size. |
 | `test_pair_that_restarts_with_the_fleets_time_...`, `test_labels_without_names_keep_their_indices_...` | No. Both originals pass without their marks. | The same assertions, and the second has more cases. |
 | `test_export_from_before_a_wipe_repeats_no_row_...` | No | Stricter: it requires the refusal, which it had allowed. |
 | `restore_many_relabelled_samples_on_a_full_disk`, an expected failure | Its disk had no room for all its corrections, so it could pass with 4,096 of 6,000. | Stricter: it compares the labels. It fails on the full disk. |
 | `open_with_release_0_5_0`, `remove_correction_versions` | They kept fields that 0.5.0 lacks. The originals pass. | Stricter. |
-| `discard_unsynced_writes` | It [failed on a directory](bug-power-cut-ends-shard.md). | Stricter: a power cut also reaches the snapshots. |
+| `discard_unsynced_writes` | It [failed on a directory](bugs/power-cut-ends-shard.md). | Stricter: a power cut also reaches the snapshots. |
 | `find_free_address` | It assumed the default ephemeral ports. | No assertion changed. |
 | Static users along a line, labels up to an obstacle's edge, a wiped node's partial ingest, and rows near the origin | No | They only lost their marks. All but the third have new expected failures for what remains. |
 
-The ordering checkers are unchanged, but a node's table of applied updates now has [the sender's round numbers](bug-corrected-clocks-refuse-updates.md#fix) after a correction of fast clocks. So they check that order there, and not mesh time's.
+The ordering checkers are unchanged, but a node's table of applied updates now has [the sender's round numbers](bugs/corrected-clocks-refuse-updates.md#fix) after a correction of fast clocks. So they check that order there, and not mesh time's.
 
 ### New tests
 

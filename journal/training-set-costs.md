@@ -16,7 +16,7 @@ A round's training on `district` took 37 to 47 ms before and 47 to 55 ms after. 
 an indication of the cost of the subsets' heads.
 
 `drift-small` on seed 0 closes 92.3% of its gap at 03a54f2, and 91.8% at a43e5f9. It expects 90%.
-On seed 201 it still misses that, at 85.2%; targets-0.5.0.md has 87% and 85% for earlier commits. bug-small-drift-misses-expectation.md has the cause.
+On seed 201 it still misses that, at 85.2%; targets-0.5.0.md has 87% and 85% for earlier commits. bugs/small-drift-misses-expectation.md has the cause.
 
 `benchmarks/drift_heads.py --seeds 1 2`, beam points with a report, before and after the guards against random labels and outliers:
 

@@ -45,4 +45,4 @@ The first change by itself removes the fall from round 20 to 40 of the first row
 - The rule needs about 50 to 100 labels in the new unit, and nearest readings that explain them. A small object in a large image may need far more.
 - An offset within the readings' own spread gives contradicting labels. They are outvoted, not removed: the seventh row takes 30 rounds.
 
-The rule has since been narrowed to [labels that overlap](bug-new-classes-count-as-new-unit.md) and to changes of scale; a new origin is translated instead, and a separate cluster of positions is magnified. [Several runs](bug-alternating-units.md) are not covered.
+The rule has since been narrowed to [labels that overlap](bugs/new-classes-count-as-new-unit.md) and to changes of scale; a new origin is translated instead, and a separate cluster of positions is magnified. [Several runs](bugs/alternating-units.md) are not covered.

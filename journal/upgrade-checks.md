@@ -18,7 +18,7 @@ model's outputs, grows and repeats the files, and compares the rows. All 20 case
 | 0.3.0 with user code | 203 | 1.0 | kept |
 | 0.2.0 | 202 | 0.0 | kept |
 | 0.1.0 | 201 | 1.3 | kept |
-| 0.1.0 | 203 | **2.6**, [before that node's upgrade](bug-score-dips-in-upgrade-from-first-release.md) | kept |
+| 0.1.0 | 203 | **2.6**, [before that node's upgrade](bugs/score-dips-in-upgrade-from-first-release.md) | kept |
 
 `--user-code` follows the manual of 0.4.0, so 0.1.0 and 0.5.0 refuse its fleet at `enroll`. With seed 101, to commit 51c4ee09, the drops were 0.1 to 1.7, also with user code from 0.2.0 and 0.4.0.
 

@@ -61,7 +61,7 @@ These compare the slowest tenth of each phase with the others, in the archive un
 The nodes wait for over 97% of their time, and send at about 40% of the budget. So the gain is in how they coordinate, and none is in faster jobs or disks.
 
 1. **The movement limit.** From its 17th entry on, a city's served encoder moves by at most 0.02 in each entry, where the schedule plans 0.05 to 0.15. Without the limit, the archive took 250 s, and its copies disagreed by up to 0.14.
-   In the stream, the gap to the training weights grows to 1.2, and each snapshot discards it. Release 0.5.0 had no limit, and reached the stream's target in 750 s with another seed. The limit [first stopped the city's learning altogether](bug-city-stops-learning.md).
+   In the stream, the gap to the training weights grows to 1.2, and each snapshot discards it. Release 0.5.0 had no limit, and reached the stream's target in 750 s with another seed. The limit [first stopped the city's learning altogether](bugs/city-stops-learning.md).
 2. **One step in each round.** The archive needs 28 steps, and each waits for a round of 10 s. An entry alone takes 5.9 s to reach 90% of the holders, over about 44 hops, so shorter rounds need shallower trees.
 3. **Few holders count.** In the three runs of 0c5019ad, most steps had 300 to 1,500 of the 3,300 to 6,300 holders; the others' sums could not return within the round. We did not measure what more would gain.
 4. **The busiest relay.** It sends at 87% of its budget, so larger or more frequent entries need more even trees.

@@ -18,7 +18,7 @@ and 91.8 on its two nodes, against 93.0 and 87.8 without the mistake.
 **Evidence** counts every holder that contributes or has contributed, and grows in entries without a step too. The case
 above has 54.9 against 100.6. Evidence no longer decides about the anchor: `coverage`, the sum of roots, does that alone.
 
-[Later fixes](bug-withdrawals-exceed-contributions.md) limit both to what a holder has contributed to the branch.
+[Later fixes](bugs/withdrawals-exceed-contributions.md) limit both to what a holder has contributed to the branch.
 
 ## Options not built
 

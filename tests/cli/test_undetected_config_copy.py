@@ -181,7 +181,7 @@ def test_moved_data_directory_needs_no_declaration(run_command):
     assert "Deleted 40" in run_command(f"samples delete {INSTALLED_PATH} --all")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-copied-config-hides-node.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/copied-config-hides-node.md")
 def test_directory_that_the_node_has_left_for_another_machine_takes_no_command(run_command, monkeypatch):
     enroll_node(run_command, find_free_address())
     record_start(load_node_config(INSTALLED_PATH))

@@ -148,7 +148,9 @@ def test_upgrade_keeps_the_rows_and_the_answers(tmp_path, monkeypatch, version, 
         process.wait_until_ready()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-score-dips-in-upgrade-from-first-release.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/score-dips-in-upgrade-from-first-release.md"
+)
 def test_small_node_of_the_first_release_keeps_its_score_after_its_neighbours_are_upgraded(tmp_path):
     """Their later protocol ends its links."""
     run_release(1, tmp_path, "score_isolated_node.py")

@@ -169,7 +169,7 @@ def test_rollout_skips_its_comparison_only_for_a_withdrawn_encoder(fleet, steps,
     assert run_steps(fleet, steps) == expected_size
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-return-to-first-encoder-is-forced.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/return-to-first-encoder-is-forced.md")
 def test_node_without_earlier_files_compares_a_second_attempt_at_an_upgraded_fleets_encoder(fleet, monkeypatch):
     monkeypatch.setattr("sheafmesh.mixture.selection._has_evidence", lambda *_: False)
     assert run_steps(fleet, "1 upgrade 16 wipe 1") == FIRST_SIZE

@@ -81,7 +81,7 @@ def mark_open_bug(value, filename):
     )
 
 
-@pytest.mark.parametrize("is_large", [False, mark_open_bug(True, "bug-unseen-edit-stays-in-force.md")])
+@pytest.mark.parametrize("is_large", [False, mark_open_bug(True, "bugs/unseen-edit-stays-in-force.md")])
 def test_link_with_which_a_node_was_installed_can_be_removed(offline_fleet, is_large, monkeypatch):
     if is_large:
         monkeypatch.setattr("sheafmesh.runtime.fleet.node_keys.MAX_LINK_BYTES", 0)

@@ -155,7 +155,7 @@ def test_only_a_pending_removal_outlasts_the_limit_of_later_ones(offline_fleet, 
     assert get_removals(fleet)[:-MAX_REMOVAL_COUNT] == ((first,) if is_pending else ())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-kept-link-ends-too-early.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/kept-link-ends-too-early.md")
 def test_removed_link_stays_although_its_manifest_has_no_room_for_it(offline_fleet, monkeypatch):
     monkeypatch.setattr(FleetManifest, "is_oversized", lambda manifest: bool(manifest.link_removals))
 

@@ -49,7 +49,7 @@ def test_large_objects_do_not_turn_the_other_frames_into_repeats(outlier_count):
     assert count_distinct_samples(frames, (frames[:, 0] > 0).astype(int)) >= 570
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-independent-rows-count-as-scene.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/independent-rows-count-as-scene.md")
 def test_independent_frames_with_few_backgrounds_and_one_label_each_are_distinct():
     rng, backgrounds = np.random.default_rng(0), np.arange(262) % 4
     frames = 10 * rng.normal(size=(4, 256))[backgrounds] + rng.normal(size=(262, 8)) @ rng.normal(size=(8, 256)) / 8

@@ -319,7 +319,7 @@ def test_noisy_frames_of_a_single_scene_earn_no_budget(sensor, row_count, noise,
     assert create_trainer(config, frames).buffer.count_distinct_samples(sensor) < PARAMETERS.min_sample_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lone-scene-counts-as-distinct.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lone-scene-counts-as-distinct.md")
 def test_frames_of_a_single_scene_with_varying_gain_earn_no_budget():
     rng = np.random.default_rng(0)
     frames = rng.normal(rng.uniform(0.6, 1.4, (500, 1)) * rng.standard_normal(256), 0.3)

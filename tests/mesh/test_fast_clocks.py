@@ -32,7 +32,7 @@ def test_fast_pair_takes_the_time_of_a_running_fleet_behind_a_slower_link():
     assert run_fast_pair(network) < 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-fast-clocks-move-round.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/fast-clocks-move-round.md")
 def test_fast_pair_that_boots_cut_off_does_not_move_the_time_of_a_larger_fleet():
     network = Network()
     network.blocked_pairs = {frozenset("bc")}

@@ -80,7 +80,7 @@ def test_no_student_is_returned_without_enough_held_out_rows():
     assert distill_trained_encoder(EncoderDefinition(input_shape=(4,)), row_count=15) == [None] * 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-earlier-model-serves-deleted-labels.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/earlier-model-serves-deleted-labels.md")
 def test_accepted_student_is_as_accurate_as_its_teacher():
     """With heads on the same 30 rows, the teacher scores 89 to 93, and each accepted student 14 to 19 points less."""
     config = build_config(("radar",), ("beam",), beam_count=8, radar=EncoderDefinition(input_shape=(32,)))

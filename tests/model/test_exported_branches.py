@@ -186,7 +186,7 @@ def test_encoder_that_no_graph_can_express_is_refused(encoder, tmp_path):
     assert not (tmp_path / "model.pt2").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="journal/bug-export-needs-tensor-code.md")
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="journal/bugs/export-needs-tensor-code.md")
 def test_encoder_with_a_loop_on_values_is_exported(tmp_path):
     export_model(*train_encoder(UnboundedLoop), tmp_path / "model.pt2")
     assert (tmp_path / "model.pt2").exists()

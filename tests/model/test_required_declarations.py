@@ -176,7 +176,7 @@ class RandomMask(Plain):
         return self.last(features * MASK_FUNCTIONS[self.kind](features))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-dropout-in-evaluation-mode.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/dropout-in-evaluation-mode.md")
 @pytest.mark.parametrize("kind", MASK_FUNCTIONS)
 def test_encoder_with_a_random_mask_is_refused_or_gives_equal_answers(kind):
     """About a quarter of the best beams differ. With a fixed length, the head on the readings alone would answer."""

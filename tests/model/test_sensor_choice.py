@@ -55,14 +55,14 @@ def test_position_with_an_offset_for_each_drive_does_not_override_a_camera(offse
     assert np.ptp(predictor.predict(model, "beam", {"position": samples.inputs["position"]}).argmax(axis=1)) > 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-drifting-position.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/drifting-position.md")
 def test_position_whose_two_drives_differ_only_across_the_road_is_not_fused():
     _, model = fit_model(create_drives([(2, -1), (2, 1)], 50, 0, camera_noise=0.01), 1)
 
     assert f"{FALLBACK_KEY_PREFIX}beam/position" in model.private
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-drifting-position.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/drifting-position.md")
 def test_position_of_many_shuffled_drives_is_not_fused():
     rng = np.random.default_rng(0)
     samples = create_drives(rng.normal(0, (1, 2), (8, 2)), 50, 0, camera_noise=0.01)

@@ -18,7 +18,9 @@ TURN = ("turn_antenna", 5, False)
 DECLARED_TURN = (("turn_antenna", 5, True), ("add_labels", 4))
 OBSTACLE, NO_OBSTACLE = ("set_obstacle", 2, -10), ("set_obstacle", 2, 0)
 SETTLE = ("add_labels", 160)
-ROAD_ENDS_EXPERT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-road-ends-local-expert.md")
+ROAD_ENDS_EXPERT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/road-ends-local-expert.md"
+)
 
 HISTORIES = {
     "declared turn": [*DECLARED_TURN, CHECK, RESTART],

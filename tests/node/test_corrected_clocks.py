@@ -96,7 +96,7 @@ def test_neighbors_that_were_fast_only_while_alone_get_no_marks_ahead_of_mesh_ti
     assert 35 <= max(update.update_round for _, update in recorder.updates[2]) <= 41
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-corrected-clocks-refuse-updates.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/corrected-clocks-refuse-updates.md")
 def test_corrected_node_refuses_no_update_of_a_reinstalled_neighbor():
     simulation = create_corrected_pair(1000, sample_count=0)
     host = simulation.hosts[5]
@@ -108,7 +108,7 @@ def test_corrected_node_refuses_no_update_of_a_reinstalled_neighbor():
     assert not simulation.hosts[4].get_status().refusals.get("order")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-corrected-clocks-refuse-updates.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/corrected-clocks-refuse-updates.md")
 def test_corrected_pair_refuses_no_update_under_gossip(monkeypatch):
     create_simulation = support.create_simulation
     monkeypatch.setattr(

@@ -30,7 +30,7 @@ def measure_lasting_loss(seed):
     return earlier_points - measure_accuracy(host)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-deleted-ingest-leaves-lower-score.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/deleted-ingest-leaves-lower-score.md")
 def test_node_regains_its_score_after_the_deletion_of_a_wrong_ingest():
     for seed in (2, 3, 4, 0):  # Each loses 4 to 7 points. The first one above the limit ends the test.
         assert measure_lasting_loss(seed) <= MAX_DROP_POINTS

@@ -47,7 +47,7 @@ def test_holder_keeps_its_score_when_its_snapshots_leave_after_another_holders_d
     assert measure_loss(5) <= MAX_DROP_POINTS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-deletion-lowers-present-holder.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/deletion-lowers-present-holder.md")
 def test_holder_keeps_a_score_that_its_local_model_cannot_reach(monkeypatch):
     monkeypatch.setattr(radar_fleet, "BEAM_COUNT", 32)
 

@@ -300,7 +300,7 @@ def test_delay_before_the_record_does_not_count_as_a_clock_that_was_set_back():
 
 
 REBOOT_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restored-machine-reports-older-round.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/restored-machine-reports-older-round.md"
 )
 
 

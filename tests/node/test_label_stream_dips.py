@@ -53,7 +53,7 @@ def measure_drops(seed):
     return [max(_compute_drops(node_scores).values()) for node_scores in scores]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-score-dips-in-label-stream.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/score-dips-in-label-stream.md")
 def test_late_nodes_with_a_linear_head_keep_their_scores_while_labels_arrive(monkeypatch):
     monkeypatch.setattr(served_head, "compute_source_weights", lambda *_: {})
     monkeypatch.setattr(radar_fleet, "BEAM_COUNT", BEAM_COUNT)

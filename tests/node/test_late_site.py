@@ -61,7 +61,7 @@ def test_few_labels_get_their_weight_at_once_if_the_readings_predict_them(is_shu
 
 
 SHUFFLED_FRAMES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-correlated-random-labels-get-weight.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/correlated-random-labels-get-weight.md"
 )
 
 
@@ -121,7 +121,7 @@ def train_shared_encoder(seed, start_entry):
     return score_model(config, model, create_sweeps(seed, 2000, 0)).points
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-small-holders.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-small-holders.md")
 def test_small_holders_teach_a_trained_encoder_as_much_as_a_new_one(monkeypatch):
     monkeypatch.setattr(served_head, "compute_source_weights", lambda *_: {})  # A kernel head would hide the encoder.
 

@@ -332,7 +332,7 @@ def test_input_shift_outlasts_the_live_score():
     assert (status.live_score, status.held_out_score, status.has_input_shift) == (None, None, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-live-score-overstates-new-site.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/live-score-overstates-new-site.md")
 def test_live_score_of_a_slow_drive_holds_for_the_rest_of_its_road():
     node = VirtualNode({"position": EncoderDefinition(input_shape=(2,))}, {"beam": TaskDefinition()}, 0, 8)
     rng = np.random.default_rng(0)

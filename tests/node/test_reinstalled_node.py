@@ -18,7 +18,7 @@ from tests.node.test_rollout import Fleet
         pytest.param(
             True,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-reinstalled-node-never-answers.md"
+                strict=True, raises=AssertionError, reason="journal/bugs/reinstalled-node-never-answers.md"
             ),
         ),
     ],

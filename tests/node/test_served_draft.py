@@ -63,7 +63,7 @@ def test_draft_that_a_new_holder_has_promoted_is_still_compared_on_the_others(mo
     assert installed.get_status().rollout is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-served-draft-counts-as-rollback.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/served-draft-counts-as-rollback.md")
 def test_draft_that_a_new_holder_has_served_without_peers_is_still_compared_on_the_others(monkeypatch):
     fleet = change_to_earlier_file(monkeypatch)
     reinstall_holder(fleet, installed := fleet.hosts[0], peers=(), max_guest_links=0)

@@ -65,7 +65,7 @@ def test_wiped_node_rebuilds_the_stepped_weights_of_its_members_and_its_current_
     assert np.less(measure_rebuilding_errors(create_pair()), (0.45, 0.45, 0.7)).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wipe-loses-stepped-weights.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/wipe-loses-stepped-weights.md")
 def test_wiped_node_rebuilds_the_stepped_weights_of_a_member_without_a_history(monkeypatch):
     """Release 0.5.0 stores no history."""
     monkeypatch.setattr(encoder_history, "MAX_PARAMETER_COUNT", 0)

@@ -48,7 +48,7 @@ def retrained_fleet():
     return poles, roof, accuracy
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-deletion-erases-spent-holders.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/deletion-erases-spent-holders.md")
 def test_shared_encoder_keeps_the_spent_holders_site_for_the_other_nodes(retrained_fleet):
     """Its probe falls from about 80 to 36."""
     _, roof, _ = retrained_fleet
@@ -57,7 +57,7 @@ def test_shared_encoder_keeps_the_spent_holders_site_for_the_other_nodes(retrain
     assert probe_encoder(roof, weights, POLE_SITE) > 70
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-earlier-model-serves-deleted-labels.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/earlier-model-serves-deleted-labels.md")
 def test_earlier_encoders_lose_the_features_of_deleted_labels_whose_readings_resemble_the_own(retrained_fleet):
     for host in retrained_fleet[0]:
         for member in host.node.served.model.members:

@@ -224,7 +224,7 @@ def restore_many_relabelled_samples_on_a_full_disk(directory):
         pytest.param(
             restore_many_relabelled_samples_on_a_full_disk,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-restored-node-exits-on-full-disk.md"
+                strict=True, raises=AssertionError, reason="journal/bugs/restored-node-exits-on-full-disk.md"
             ),
         ),
     ],

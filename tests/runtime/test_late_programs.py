@@ -35,7 +35,7 @@ def delay_compilations(path):
         pytest.param(
             signal.SIGKILL,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-trainer-stops-before-programs.md"
+                strict=True, raises=AssertionError, reason="journal/bugs/trainer-stops-before-programs.md"
             ),
         ),
     ],

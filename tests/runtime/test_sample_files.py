@@ -206,7 +206,7 @@ def test_parquet_timestamps_are_ids(tmp_path):
             1,
             id="named levels",
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-index-name-becomes-sample.md"
+                strict=True, raises=AssertionError, reason="journal/bugs/index-name-becomes-sample.md"
             ),
         ),
         pytest.param("status,position_0,position_1,beam\n,m,m,\n", "no fix,,,", 2, id="named column"),

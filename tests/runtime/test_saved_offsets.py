@@ -12,7 +12,7 @@ from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from tests.model.support import build_config, render_samples, train_model
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-saved-model-keeps-position.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/saved-model-keeps-position.md")
 def test_erasure_removes_a_parked_position_from_the_saved_models(tmp_path):
     config = structs.replace(build_config(("position",), ("beam",)), data_directory=str(tmp_path))
     samples = render_samples(config, 40)

@@ -47,7 +47,7 @@ def refitting_node(tmp_path):
         yield node
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-busy-node-is-late.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/busy-node-is-late.md")
 def test_node_commits_during_a_long_refit_after_a_deletion(refitting_node):
     commit_count = refitting_node.client.get_status()["counters"]["commits"]
     time.sleep(WAITED_ROUND_COUNT * CONFIG.fleet.round_seconds)

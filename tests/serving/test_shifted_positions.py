@@ -5,7 +5,7 @@ import pytest
 from tests.serving.test_outliers import create_drives, find_outliers
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-shifted-positions-are-not-flagged.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/shifted-positions-are-not-flagged.md")
 def test_positions_that_are_shifted_by_one_standard_deviation_are_out_of_distribution():
     samples, requests = create_drives(20, 1), create_drives(20, 2)
 

@@ -22,7 +22,7 @@ def measure_drop(seed):
     return max(_compute_drops(scores).values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-few-labels-fall-below-best.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/few-labels-fall-below-best.md")
 def test_unlinked_node_with_a_narrow_encoder_keeps_its_best_score():
     for seed in range(SEED_COUNT):
         assert measure_drop(seed) <= MAX_DROP_POINTS

@@ -63,7 +63,7 @@ def test_no_node_falls_below_its_best_in_fault_free_fleets(seed):
     known_failure = re.compile(r"regression: .* 1 ready nodes of group survivor score [23]\.\d points below")
 
     if seed == 34 and failures and all(map(known_failure.match, failures)):
-        pytest.xfail("journal/bug-few-labels-fall-below-best.md")
+        pytest.xfail("journal/bugs/few-labels-fall-below-best.md")
     assert failures == []
 
 

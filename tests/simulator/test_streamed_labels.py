@@ -11,7 +11,7 @@ MIN_GAP_CLOSED, DEADLINE_ROUND = 0.9, 20
 SEEDS = (711, 712, 713)  # The CPU's rounding moves a result by 0.1. The first seed that fails ends the test.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-streamed-labels-close-gap-late.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/streamed-labels-close-gap-late.md")
 def test_new_fleet_with_streamed_labels_closes_its_gap_by_the_deadline(tmp_path):
     common = {"node_count": 2, "sensor_sets": ["radar"], "task_sets": ["beam"], "sample_count_range": [10, 30]}
     groups = [common | {"name": f"g{index}", "sample_rate_per_round": rate} for index, rate in enumerate((0.2, 1, 5))]

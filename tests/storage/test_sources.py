@@ -85,7 +85,7 @@ def test_invalid_options_are_named(fields, message):
         Source(**fields).check_name()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-recording-repeats-earlier-file.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/new-recording-repeats-earlier-file.md")
 def test_new_recording_that_starts_with_the_whole_earlier_file_keeps_its_first_rows():
     store, source = MemoryStore(), Source("drive")
     store.add_samples(source, build_file([0] * 40))

@@ -1,7 +1,7 @@
 """Magnifies a narrow cluster of positions that has the labels of the other rows, and places it beside them.
 
 A second road that is far shorter or longer gives the same rows as a change of unit. With one frame that resolves both
-clusters, both train and are answered, so the node need not decide (journal/bug-new-classes-count-as-new-unit.md).
+clusters, both train and are answered, so the node need not decide (journal/bugs/new-classes-count-as-new-unit.md).
 
 The cluster needs an empty margin, in two adjacent features. Without one, the labels of the two clusters contradict each
 other, unless a change of unit is declared.

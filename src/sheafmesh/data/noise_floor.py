@@ -3,7 +3,7 @@
 The noise of so few values shows only as a floor: after the labels' linear effect is removed, the least eigenvalues of
 the covariance are equal. Precise readings have no such floor. Rows that have one may be repeats, so they count as the
 few groups that their noise lets one tell apart, even if they are independent samples of a noisy road.
-journal/bug-noisy-positions-count-as-distinct.md has the measurements.
+journal/bugs/noisy-positions-count-as-distinct.md has the measurements.
 """
 
 from dataclasses import dataclass

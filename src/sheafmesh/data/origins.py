@@ -2,7 +2,7 @@
 
 A second road with the same beams gives the same rows as a new origin, and contradicts no earlier label. So both
 clusters train. The later one is moved across the direction in which the labels of the first vary, where the heads need
-the fewest labels to tell them apart (journal/bug-new-classes-count-as-new-unit.md).
+the fewest labels to tell them apart (journal/bugs/new-classes-count-as-new-unit.md).
 
 The first two features decide, or else two later ones that both have a gap. A single one may be an altitude that drifts,
 so the labels of the oldest cluster must need it.

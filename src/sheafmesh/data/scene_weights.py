@@ -1,7 +1,7 @@
 """Limits the weight of one scene in a node's shared updates.
 
 The privacy budget assumes that the distinct readings weigh about the same. One that is repeated far more often than
-the others would stand out among them. journal/bug-repeated-scene-stands-out.md has the measurements.
+the others would stand out among them. journal/bugs/repeated-scene-stands-out.md has the measurements.
 """
 
 import numpy as np

@@ -19,7 +19,7 @@ Indices = NDArray[np.intp]
 
 @dataclass(frozen=True)
 class SceneParameters:
-    """journal/bug-parked-vehicle.md gives the reasons for the values."""
+    """journal/bugs/parked-vehicle.md gives the reasons for the values."""
 
     min_row_count: int = 64
     probe_count: int = 64

@@ -16,7 +16,7 @@ from sheafmesh.mesh.paths import PATHS
 
 @dataclass(frozen=True)
 class ReplyParameters:
-    """journal/bug-replays-exhaust-budget.md gives the reasons for the values."""
+    """journal/bugs/replays-exhaust-budget.md gives the reasons for the values."""
 
     link_budget_fraction: float = 0.04
     """The quota of the active links, and that of the links on standby."""

@@ -63,7 +63,7 @@ class CodeParameters:
     evidence_weight: float = 0.75  # Of a candidate's squared z-score below the best one.
     max_error_fraction: float = 0.125  # Of the output count.
     # Along a drive, a position's error is constant, so no held-out row shows that it changes until the next one. Beside
-    # a larger sensor, the code then only decides between its likely outputs (journal/bug-drifting-position.md).
+    # a larger sensor, the code then only decides between its likely outputs (journal/bugs/drifting-position.md).
     min_drive_autocorrelation: float = 0.5  # Of consecutive codes.
     max_drive_weight: float = 0.25
 

@@ -2,7 +2,7 @@
 
 The *student* learns the *teacher's* unit embeddings of noisy convex combinations of two readings (Beyer et al.,
 "Knowledge distillation: a good teacher is patient and consistent", 2022). It uses no label.
-journal/bug-earlier-model-serves-deleted-labels.md has the measurements.
+journal/bugs/earlier-model-serves-deleted-labels.md has the measurements.
 """
 
 import logging

@@ -6,7 +6,7 @@
   from it. The encoders have memorised all drives, so the test uses the labels of the nearest readings themselves.
   Without other drives, or their order, it is left out if a sensor of a few values comes near it on all rows.
 
-journal/bug-drifting-position.md has the measurements.
+journal/bugs/drifting-position.md has the measurements.
 """
 
 from itertools import permutations, product

@@ -38,7 +38,7 @@ MIN_WINDOW_ROW_COUNT = 8
 MIN_SILENT_ROW_COUNT = 256
 MIN_DOUBTING_ROW_COUNT = 12  # Fewer rows contradict an estimate only by a significant difference.
 # Each node tests for a drop in each round. So the intervals must be this far apart, and in proportion further on
-# fewer rows than these (journal/bug-false-live-score-drop.md).
+# fewer rows than these (journal/bugs/false-live-score-drop.md).
 MIN_DROP_GAP_POINTS = 10.0
 DROP_ROW_COUNT = 32
 # More new rows are subsampled. It bounds the cost, and spreads a fast stream's window over 8 rounds.

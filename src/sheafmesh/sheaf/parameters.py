@@ -33,7 +33,7 @@ class SheafParameters:
     min_contribution_rows: int = 40
     contribution_growth: float = 1.25
     # A section spans the embeddings of those rows. So they need this many distinct scenes, and so does the last batch,
-    # which the difference of two sections spans (journal/bug-sections-reveal-static-scenes.md).
+    # which the difference of two sections spans (journal/bugs/sections-reveal-static-scenes.md).
     min_scene_count: int = 32
     min_batch_scene_count: int = 8
     max_counted_rows: int = 512

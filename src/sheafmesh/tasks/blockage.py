@@ -23,7 +23,7 @@ OUTPUT_THRESHOLD = 0.37  # The probability crosses 0.5 at this calibrated output
 PRIOR_FREQUENCY = 0.1
 PRIOR_ROW_COUNT = 100
 # A head on very few rows recognises only their own blockages, and ever fewer others as the encoders memorise those.
-# So its threshold gets a factor that rises over this range of rows (journal/bug-few-labels-fall-below-best.md).
+# So its threshold gets a factor that rises over this range of rows (journal/bugs/few-labels-fall-below-best.md).
 FEW_ROW_COUNTS = (12, 30)
 FEW_ROW_FACTORS = (0.55, 1.0)
 LOGIT_SCALE = 6.0

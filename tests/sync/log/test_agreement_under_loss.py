@@ -86,7 +86,7 @@ def create_retraining_log():
     return simulation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-copies-disagree-at-bound.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/copies-disagree-at-bound.md")
 @pytest.mark.parametrize("create_fleet", [create_young_log, create_retraining_log])
 def test_copies_that_have_agreed_stay_within_the_threshold_if_a_holder_misses_undelayed_entries(create_fleet):
     simulation = create_fleet()

@@ -17,7 +17,7 @@ HEAL_ROUND = 35
 SEEDS = (3, 22, 31, 46)
 # Outages depend on the seed alone. With these, a link is up only while the relays boot, and then fails for long.
 LATE_SEEDS = (3, 31)
-LATE_HEAL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-heal-across-failing-links.md")
+LATE_HEAL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/heal-across-failing-links.md")
 
 
 def create_relayed_line(seed, outage_fraction):

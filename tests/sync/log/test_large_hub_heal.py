@@ -12,7 +12,7 @@ from tests.sync.log.test_hub_heal import HEAL_ROUND, create_healed_star
 LEAF_COUNT = 14
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-hub-heal-exceeds-bound.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/hub-heal-exceeds-bound.md")
 def test_hub_whose_snapshots_fit_the_usual_bound_heals_within_it():
     simulation = create_healed_star(LEAF_COUNT, leaf_row_count=0)
     fleet = simulation.deployment.fleet

@@ -7,7 +7,7 @@ from tests.sync.log.support import run_round
 from tests.sync.log.test_restored_deletions import delete_all_samples, get_tip_fields
 
 LOST_DELETION = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-partition-loses-small-deletion.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/partition-loses-small-deletion.md"
 )
 
 

@@ -220,7 +220,7 @@ def test_restore_of_a_private_log_does_not_renew_the_budget(released_snrs, expos
     assert 0 < sum(released_snrs) <= exposure_limit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-cut-off-reinstall-renews-budget.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/cut-off-reinstall-renews-budget.md")
 def test_reinstalled_node_whose_neighbor_lacks_its_total_spends_no_second_budget(released_snrs, exposure_limit):
     simulation = create_fleet(UNLIMITED_SAMPLE_COUNT, SAMPLE_COUNT)
     simulation.run_until(12.9)

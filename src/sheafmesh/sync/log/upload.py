@@ -26,7 +26,7 @@ from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, FLOOD, SUMS
 from sheafmesh.sync.log.state import FloodPosition
 from sheafmesh.sync.log.store import ObjectStore
 
-# Lagging neighbours starved above this share of the budget (journal/bug-minimum-budget-starves-leaves.md).
+# Lagging neighbours starved above this share of the budget (journal/bugs/minimum-budget-starves-leaves.md).
 _MAX_LEAST_LOAD_SHARE = 0.55
 
 

@@ -1,7 +1,7 @@
 """Completes a partial sweep from the node's full sweeps that have the same powers on its measured beams.
 
 An interpolation peaks near a measured beam. On a fixed grid of beams that error is a bias, which would outvote the full
-sweeps of the same positions. journal/bug-coarse-sweeps-override-full-sweeps.md has the measurements.
+sweeps of the same positions. journal/bugs/coarse-sweeps-override-full-sweeps.md has the measurements.
 """
 
 import numpy as np

@@ -6,7 +6,8 @@ is compared with the nearest of the `w` rows before it. If a fraction `f` of all
     p = 1 - (1 - f)^w
 
 is uniform for independent rows, and small if those `w` rows hold a frame of the same user. A hidden Markov model
-selects `w`, or independence, for each run of rows. journal/bug-interleaved-users-rotate-labels.md has the measurements.
+selects `w`, or independence, for each run of rows.
+journal/bugs/interleaved-users-rotate-labels.md has the measurements.
 """
 
 from collections.abc import Sequence

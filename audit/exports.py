@@ -64,7 +64,7 @@ def _get_tensors(program: torch.export.ExportedProgram) -> dict[str, np.ndarray]
 
 
 def _compute_embeddings(tensors: dict[str, np.ndarray], sensor_index: int, readings: np.ndarray) -> np.ndarray:
-    """Run the default encoder of docs/models.md, an MLP with ReLU, and scale its outputs to unit length."""
+    """Run the default encoder of docs/reference/models.md, an MLP with ReLU, and scale its outputs to unit length."""
     weight_names = sorted(name for name in tensors if re.fullmatch(rf"encoders\.{sensor_index}\.\d\.weight", name))
     values = readings.reshape(len(readings), -1)
     for layer_index, name in enumerate(weight_names):

@@ -1,4 +1,4 @@
-"""Deploys a fleet as docs/deployment.md describes, behind the proxies, and controls its processes and disks."""
+"""Deploys a fleet as docs/tutorial.md describes, behind the proxies, and controls its processes and disks."""
 
 import contextlib
 import os

@@ -27,7 +27,7 @@ FILE_BUDGET_BYTES = 20_000
 CANARY_IDS = ("west-bus", "east-roof")  # They hold a radar, and are not neighbours.
 MISCONFIGURED_ID = "east-pole"
 OUTDATED_DISK_ROUNDS, START_TIMEOUT_ROUNDS = 10, 6  # By docs/guarantees.md.
-RELOAD_ROUNDS, TRIAL_ROUNDS = 12, 12  # By docs/operations.md.
+RELOAD_ROUNDS, TRIAL_ROUNDS = 12, 12  # By docs/operations/publishing.md.
 
 
 class OperationSchedule(Schedule):

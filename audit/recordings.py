@@ -1,4 +1,4 @@
-"""A fleet on recordings: one node for each site of a dataset (docs/scenarios.md), with one sensor and beam powers."""
+"""A fleet on a dataset (docs/testing/scenarios.md): one node for each site, with one sensor and beam powers."""
 
 import importlib
 import sys

@@ -26,7 +26,7 @@ HIDDEN_SIZES = [64, 64]  # The default encoder's.
 
 
 def compute_bound_rounds(definition: Record, installation: Installation) -> float:
-    """Return the reconvergence bound of docs/protocol.md."""
+    """Return the reconvergence bound of docs/design/protocol.md."""
     parameter_count = 0
     for sensor, encoder in definition["encoders"].items():
         if installation.module_directory and "factory" in installation.model["encoders"].get(sensor, {}):

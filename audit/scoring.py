@@ -11,11 +11,11 @@ from audit.history import Record
 from audit.samples import OUTPUT_NAMES, Arrays, SampleSource
 
 REQUEST_TIMEOUT_SECONDS = 5.0
-SCORED_HORIZON_INDEX = 4  # 0.5 s, by docs/tasks.md.
+SCORED_HORIZON_INDEX = 4  # 0.5 s, by docs/reference/tasks.md.
 
 
 def compute_score(task: str, outputs: np.ndarray, labels: np.ndarray) -> float:
-    """Return, from 0 to 100, the score of docs/tasks.md: top-1 for beams without powers, or the blocked F1."""
+    """Return, in points, the score of docs/reference/tasks.md: top-1 for beams without powers, or the blocked F1."""
     if task == "beam":
         return float(100 * np.mean(outputs.argmax(axis=1) == labels))
     is_predicted, is_blocked = outputs[:, SCORED_HORIZON_INDEX] >= 0.5, labels[:, SCORED_HORIZON_INDEX] == 1

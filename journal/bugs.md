@@ -78,9 +78,9 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [Fault seed 980189 has a node that does not answer](bugs/fault-seed-980189.md) | no fault of the node; the `availability` checker gives a false alarm in this rare case |
 | 3 | [A fork's loser answers with `encoders_in_sync` false long after the heal](bugs/fork-loser-reports-no-sync.md) | not a bug: the flag says that part of the answer comes from a lost branch. |
 | 3 | [A job that takes longer than a round delays commits and the first answer](bugs/jobs-outlast-short-rounds.md) | closed: the first answer is fixed; late commits and heals are a limit, which docs/guarantees.md states. |
-| 3 | [A relabelling succeeds before its erasure if the disk fails in between](bugs/relabelling-outlasts-disk.md) | closed: it is a limit, which docs/api.md states. |
+| 3 | [A relabelling succeeds before its erasure if the disk fails in between](bugs/relabelling-outlasts-disk.md) | closed: it is a limit, which docs/reference/api.md states. |
 | 3 | [A valid CSV file with a column of `None` is refused](bugs/none-column-refuses-csv.md) | closed as a limit: a short row does not show which cell it lacks, so every ragged row is refused. |
-| 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bugs/export-waits-for-refit.md) | a limit, stated in docs/models.md: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`. |
+| 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bugs/export-waits-for-refit.md) | a limit, stated in docs/reference/models.md: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`. |
 | 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bugs/export-needs-tensor-code.md) | closed as a limit: an encoder must suit the format of `torch.export`. |
 | 1 | [64 labels of a stuck receiver replace 1,000 correct ones](bugs/stuck-receiver-replaces-labels.md) | fixed |
 | 1 | [A backup with read-only access exits with 0, and is corrupt](bugs/unlocked-backup-is-corrupt.md) | fixed |

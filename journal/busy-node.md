@@ -48,7 +48,7 @@ The releases alternated three times, so each cell has nine runs: the median and 
 | Beam score, three sensors | 91.3 (89.9 to 92.5) | 91.2 (90.1 to 92.4) |
 
 **The node still takes 1.3 to 1.4 times the CPU of 0.4.0.** Before these changes one run gave 1.7 to 2.2 times. The large predictions are a quarter of the rest, since they run up to three models.
-The current model's heads are a fifth, and the steps an eighth. `district` was not measured again. [The storage page](../docs/storage.md#bytes-written) has the results at 100 labels a round.
+The current model's heads are a fifth, and the steps an eighth. `district` was not measured again. [The storage page](../docs/reference/storage.md#bytes-written) has the results at 100 labels a round.
 
 ## Audits
 

@@ -33,7 +33,7 @@ The promises are the five of the [guarantees](../docs/guarantees.md), with their
 Five nodes ran 45 quiet rounds of 2 s, and then 260 s of kills, pauses and other random faults, with deletions, pins and manifests (189530aa, seed 7701).
 The history has 44,888 predictions and 1,243 feedback requests. Every sample's history was linearizable, and a round always named one model. Two of its checks failed:
 
-- 25 predictions of a node that had served got 503. The two cases that were examined followed a relabelling or deletion: in one the trainer was paused, and in the other the server was killed during a reload. [Serving](../docs/serving.md#which-model-answers) allows both.
+- 25 predictions of a node that had served got 503. The two cases that were examined followed a relabelling or deletion: in one the trainer was paused, and in the other the server was killed during a reload. [Serving](../docs/reference/serving.md#which-model-answers) allows both.
 - One prediction got 503 between two ready statuses of one round, around a kill of all nodes. That check already failed at 48160976.
 
 Up to 19% of a node's rounds were late. A second history of 200 s (3d6ae3c0, seed 7702; 43,658 predictions) failed only the first check, with 17 refusals of one node during a reload after a relabelling. That node had committed nothing for 8 rounds before, and had 21% late rounds. Neither history was recorded at 139a2c3a for comparison.

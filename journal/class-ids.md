@@ -8,7 +8,7 @@ keys that differed between stores, and their translation in the corrections file
 
 ## Decision
 
-A label names its classes by id, and [a renaming is declared](../docs/classes.md). A stored label means the same in every store, backup and record, so nothing has to be translated, and a read applies only the present definition.
+A label names its classes by id, and [a renaming is declared](../docs/operations/classes.md). A stored label means the same in every store, backup and record, so nothing has to be translated, and a read applies only the present definition.
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |

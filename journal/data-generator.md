@@ -11,7 +11,7 @@ that comes from something real. Three conditions were fixed before any tuning of
 
 ## Design
 
-The scene is geometric (`docs/testbed-data.md`). What can be shared and what cannot follows from the physics:
+The scene is geometric (`docs/testing/testbed-data.md`). What can be shared and what cannot follows from the physics:
 
 - Reading vehicle positions from a noisy sensor is the same everywhere and needs many labels. That is the encoder.
 - Antenna yaw, antenna offset, beam ordering and a fixed obstacle differ by site, and no sensor sees them. That is the

@@ -8,7 +8,7 @@ labels each, beat training alone by 5 points. The data was collected and labelle
 
 ## Result
 
-The current table is in [docs/testbed-data.md](../docs/testbed-data.md). Since sectors' positions are
+The current table is in [docs/testing/testbed-data.md](../docs/testing/testbed-data.md). Since sectors' positions are
 [concealed](sheaf-privacy.md#concealing-the-sectors-position), it needs the nodes to know that they share an antenna. Two
 repetitions of the same seeds with all labels differ by up to 1.8, so the fall of scenario 1 below was probably noise.
 
@@ -90,7 +90,7 @@ That exchange is gone; [sheaf-sections.md](sheaf-sections.md) has what remains o
 `python benchmarks/deepsense.py DIRECTORY --splits drive --round-count 60 --round-seconds 1.6` trains real node processes
 over loopback, with no request load. A row takes 15 minutes and up to 2 cores, and runs with different `--host` loopback
 addresses can share a machine. `all labels` is one node with 60% of the drives. For `alone` and `mesh`, that data is cut into
-nodes of 50 consecutive samples, which list each other in [`shared_antenna_peer_ids`](../docs/sheaf.md).
+nodes of 50 consecutive samples, which list each other in [`shared_antenna_peer_ids`](../docs/design/sheaf.md).
 Figures are top-1 in percent on other drives, as the mean of seeds 101, 102 and 103.
 
 | scenario | all labels | nodes | alone | mesh | gain by seed |

@@ -7,7 +7,7 @@ deletions, and a deletion unlearned nothing while another large holder was down.
 
 ## Decision
 
-[docs/forks.md](../docs/forks.md) has the rules. In a simulated star of three radar nodes, one holder replaces 3,000 labels by 1,000
+[docs/design/forks.md](../docs/design/forks.md) has the rules. In a simulated star of three radar nodes, one holder replaces 3,000 labels by 1,000
 while another with 3,000 is down. The cells are the accuracies of new heads on the shared encoder, for seeds 101 to 103. A site that
 was never learned scores 37 to 40. `tests/sync/log/test_retraining.py` has the probe.
 

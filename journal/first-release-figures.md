@@ -5,7 +5,7 @@ These were measured up to 8aaee8e. The current ones are in [docs/performance.md]
 Scores are in points from 0 to 100. `local` is training alone and `central` a trainer that sees all samples; the *target*
 is 90% of the way from one to the other. The mesh can pass `central`, whose heads are not coupled. Scores are taken every
 fifth round, and the references are interpolated between trainings, which can make a time to target one step early.
-Figures for the sheaf are in [sheaf.md](../docs/sheaf.md).
+Figures for the sheaf are in [sheaf.md](../docs/design/sheaf.md).
 
 ## Time to target
 
@@ -75,11 +75,11 @@ by at most 2 points after it. No run had a violation.
 
 A heal takes three rounds to get a snapshot, about four to send 50 kB of snapshots at the 15 kB per round that a relay can
 spare, and then their spread and any outages. A 30-hop line with 2% outages is whole only 30% of the time, so its ends are
-often a few entries apart. The sequencer then [shortens its steps](../docs/protocol.md#the-log-engine), which costs the line and the
+often a few entries apart. The sequencer then [shortens its steps](../docs/design/protocol.md#the-log-engine), which costs the line and the
 flapping bridge about 0.5 points. A side that was cut off fits its own sites, and loses that gain when its branch loses.
 
 After `drift`, a node has about three new labels in 60 rounds.
-They [determine a turned antenna](../docs/drift.md) but not a moved obstacle, so neither the mesh nor `central` returns to the
+They [determine a turned antenna](../docs/operations/drift.md) but not a moved obstacle, so neither the mesh nor `central` returns to the
 earlier 87 points. The harm comes from one to three nodes that miss or misjudge their change. The 1.8 does not: a node
 had restarted 0.02 rounds before it was scored, had no model yet, and counts as 0 points.
 
@@ -117,7 +117,7 @@ sheafmesh cluster scenarios/city-12000-partition.toml --seed 101 --output runs/1
 
 - Time to target at 12,000 nodes is **2x** that of the 40-round run, and 1.5x that of 1,000 simulated nodes.
   Only the 600 to 1,500 nodes around each sequencer contribute to an entry, and the role
-  [moves through the city](../docs/protocol.md#the-log-engine).
+  [moves through the city](../docs/design/protocol.md#the-log-engine).
 - At 12,000 nodes the real network cut off six machines (1,440 nodes), and another machine (240 nodes) lost power for
   three rounds meanwhile. The heal is within the bound but **misses the 20-round target**: the snapshots need about 20
   rounds to spread through that area.

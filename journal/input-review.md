@@ -32,7 +32,7 @@ No node died.
 Left as they are:
 
 - Without ids, a row whose empty label is filled in later is stored again, and equal rows of two files are one sample.
-  Any other rule would be a guess about which rows are the same. docs/data.md says so.
+  Any other rule would be a guess about which rows are the same. docs/reference/data.md says so.
 - Cells such as `[1. 2.]` and `(1, 2)` are refused. NumPy's form has rounded or omitted values, and `(1,234)` is also a
   negative number in spreadsheets. Record arrays, UTF-16, gzip and directories of Parquet files are refused too.
 - `evaluate` stops with the cause at a row on which an encoder fails. Leaving the row out would raise the score.

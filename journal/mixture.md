@@ -1,6 +1,6 @@
 # One rule for the served model
 
-State: in the product. [The served model](../docs/mixture.md) has the rule. This page has the reasons, the measurements and what is open.
+State: in the product. [The served model](../docs/design/mixture.md) has the rule. This page has the reasons, the measurements and what is open.
 
 ## Problem
 

@@ -44,7 +44,7 @@ up to a whole deviation, so rounding adds little error and often gives equal fra
 
 On seeds 101 to 106: reference 54.0, degrees 53.6, UTM 53.2, degrees with 5% of (0, 0) rows 53.2, and metres from the
 base station divided by 20, which is what a user can do by hand, 51.3. With one site's input multiplied by 1,000, the
-other sites go from 51.4 to 51.0. One node alone, 500 samples of the example in `docs/deployment.md`, top-1: scaled
+other sites go from 51.4 to 51.0. One node alone, 500 samples of the example in `docs/operations/deployment.md`, top-1: scaled
 89.2, degrees 89.1, UTM 89.4, dBm 89.3, x / 1,000 with y * 1,000 88.6.
 
 ## Format version 3

@@ -31,7 +31,7 @@ Neither is enough alone: compare the first row with the fourth, and the third co
 - Wrong guess: that a twentieth of full sweeps would repair the top 8 with zeros. It gained 3 to 4 points of the 25 to 75 that were lost.
 - Wrong guess: that the leave-one-out error alone rejects interpolation for a permuted codebook. A wide kernel won by estimating the row's mean, so the values are centred.
 
-[The reference page](../docs/radio.md#measurements) has the figures of seeds 201 to 203. On seeds 101 to 103, before the served model became a mixture,
+[The reference page](../docs/operations/radio.md#measurements) has the figures of seeds 201 to 203. On seeds 101 to 103, before the served model became a mixture,
 `sweep_beams` was at most 2.1 points below full sweeps, and 3.9 in top-1.
 
 ## Stored labels in a dB fleet

@@ -7,7 +7,7 @@ so the choice of links decides how fast a city trains, and the obvious choice, e
 
 ## Choosing links
 
-[docs/planning.md](../docs/planning.md#how-links-are-chosen) has the four stages. The tree is a greedy broadcast schedule: the site whose next copy of an entry would arrive first
+[docs/operations/planning.md](../docs/operations/planning.md#how-links-are-chosen) has the four stages. The tree is a greedy broadcast schedule: the site whose next copy of an entry would arrive first
 gets the next child. That bounds a slow relay's children without a rule of its own. A child is chosen by its distance from the tree plus its range, so the tree covers
 the city before it fills it in.
 

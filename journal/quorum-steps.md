@@ -11,7 +11,7 @@ cohort in steps of 18.7 s, against 13% in 10 s. Without the quorum it counted 32
 
 ## Design
 
-[docs/round.md](../docs/round.md) has the rules. Where they depart from the model, the reason follows.
+[docs/design/round.md](../docs/design/round.md) has the rules. Where they depart from the model, the reason follows.
 
 | part | model | here | why |
 | --- | --- | --- | --- |

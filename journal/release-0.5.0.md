@@ -139,7 +139,7 @@ Not run: the benchmark of 20 nodes, an upgrade of running nodes in an open rollo
 | `make demo` on two idle cores, with no cached reference | Passes in 157 s after the installation. Release 0.4.0 took 116 in its own checks. |
 | The same, twice before that, on two cores that other jobs filled | **Both fail:** 6 `availability` violations; 24, and no heal. |
 | The README's two `pip` commands | They install 0.5.0 with its C library. PyTorch's download page was out of reach, so pip took a local file. |
-| 0.4.0 from a git URL, then `pip install --upgrade` from another | It adds the new dependency, and the example of `docs/deployment.md` runs. |
+| 0.4.0 from a git URL, then `pip install --upgrade` from another | It adds the new dependency, and the example of `docs/operations/deployment.md` runs. |
 
 The operator's examples of the README and the manual ran in order on two real nodes. Two failed because an earlier example had used their id or readings, and pass now. On full cores, the first request once got 503 after the example's 30 s.
 The manual's `simulate`, `cluster`, benchmark, systemd and GPU commands were not run in this check.

@@ -1,7 +1,7 @@
 # Returning the sums of a large fleet
 
 **Problem.** In release 0.4.0, 58% of the contributions were on time at 1,000 nodes and about 12% at 12,000; with 5M parameters, 28% and 2%.
-The targets were 80%, 50%, 45% and 40%. [The round's page](../docs/round.md) has the design and its figures. The earlier design is that of release 0.4.0, whose
+The targets were 80%, 50%, 45% and 40%. [The round's page](../docs/design/round.md) has the design and its figures. The earlier design is that of release 0.4.0, whose
 `benchmarks/log_protocol.py` measures it.
 
 ## Method

@@ -9,7 +9,7 @@ By 0.5.1 the mechanism had 67 bugs, and a sample's history had 30 fields.
 
 ## Decision
 
-The user declares the key: an id, or a source's name and a row index. Content only refuses. `storage/sources.py` has the two rules, and [the manual](../docs/data.md#rows-without-ids) the remedies.
+The user declares the key: an id, or a source's name and a row index. Content only refuses. `storage/sources.py` has the two rules, and [the manual](../docs/operations/ingestion.md#rows-without-ids) the remedies.
 
 - A source's id is a hash of its name and the node. The id also serves as a name, so a refusal can print the exact `--source` of a moved file, although the store keeps no path.
 - A history has 18 fields and no hash of a label. A row is compared with the stored label, and a corrected task ignores rows.

@@ -6,7 +6,7 @@ One entry can move an encoder's outputs by several times the disagreement thresh
 Release 0.5.1 [limited that movement](bugs/copies-disagree-at-bound.md) until the holders had confirmed it. A stream of 20 nodes then needed 55 to 80 rounds to its target, against 23 to 40 without the limit,
 and [a city nearly stopped learning](bugs/city-stops-learning.md). The limit made the whole fleet wait for its slowest holder.
 
-Now the holders serve late, and learn at full speed. [The protocol](../docs/protocol.md#scheduled-activation) has the rules.
+Now the holders serve late, and learn at full speed. [The protocol](../docs/design/protocol.md#scheduled-activation) has the rules.
 
 ## What the prototype found
 
@@ -111,7 +111,7 @@ So the promise gives such a holder the bound. Seed 7303 shows [an open bug](bugs
 
 ## The checker
 
-`agreement` uses the link model, the probes and the hashes in the statuses, and not the entries' own delays. [Reports](../docs/reports.md#agreement) has its rules.
+`agreement` uses the link model, the probes and the hashes in the statuses, and not the entries' own delays. [Reports](../docs/testing/reports.md#agreement) has its rules.
 From round 50 on it judges all copies of `label-stream` and `stream-partition`, and 48 to 66% of those of `stream-valley`. Two first versions blamed correct holders:
 
 - The most common copy can be the stale one, as in a pair, or if the majority loses a fork. Now both sides must have had time to fetch the other's entry.

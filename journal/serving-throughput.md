@@ -10,7 +10,7 @@ Unless stated otherwise, the figures are single runs on an AMD EPYC virtual mach
 ## Roofline
 
 One model takes 0.54M multiply-adds and 2.1 MB of weights for a row, and the L2 cache has 1 MB. The executor's products reach 110 to 170 GFLOP/s, so
-they need 6 to 10 us a row. One row alone is bound by reading the weights, at 35 to 60 us. A [mixture](../docs/mixture.md) multiplies both by its number of models.
+they need 6 to 10 us a row. One row alone is bound by reading the weights, at 35 to 60 us. A [mixture](../docs/design/mixture.md) multiplies both by its number of models.
 The `read` and `write` on loopback take 18 us. Without any Python, one core could thus answer about 36,000 requests/s with one model, and 21,000 with three.
 
 ## What was tried
@@ -48,7 +48,7 @@ It runs the node's own programs, on the same two cores and beside the same train
 
 ## Open
 
-[Serving](../docs/serving.md#performance) has the results.
+[Serving](../docs/reference/serving.md#performance) has the results.
 
 - **15,000 requests/s at a p99 of 5 ms is missed.** The server's one core is the bottleneck: at saturation the executor has about 40% of it, the kernel 28% and Python 32%.
   The trainer uses only a third of the other core. The next step is to run large batches on a native thread, while the event loop reads and writes.

@@ -3,7 +3,7 @@
 Measured before the [kernel head](kernel-head.md), which has later figures.
 
 All are from whole nodes on the simulator, on seeds from 101. A gain is over the same node without the sheaf, on the same
-encoders. The cities run 50 rounds: `district` with 100 nodes, and the 18 held-out [ray-traced sites](../docs/testbed-data.md).
+encoders. The cities run 50 rounds: `district` with 100 nodes, and the 18 held-out [ray-traced sites](../docs/testing/testbed-data.md).
 The first row of the gains and the synthetic city's rebuilt heads use the defaults. All other figures used a renewal of 10% and
 a `noise_ratio` of 1.5 (`sheaf/parameters.py`), which gains 0.2 points more on `district`.
 

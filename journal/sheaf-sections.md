@@ -4,7 +4,7 @@ This replaces the design of [sheaf-formulation.md](sheaf-formulation.md). Figure
 uncoupled head on the same encoders, for heads with under 50 labels, on tuning seeds 1 to 4 and tuning sites. "Cached" is a
 lockstep run on features of centrally trained encoders (beam 82.3, blockage 82.2 uncoupled). "Live" is the simulator at
 round 50 of `district` (beam 75.2, blockage 81.1), or a lockstep run on that run's features. Reported figures are in
-[docs/sheaf.md](../docs/sheaf.md).
+[docs/design/sheaf.md](../docs/design/sheaf.md).
 
 ## Problem
 

@@ -7,7 +7,7 @@ on real positions, a crossing road cost the first road 55 points on average. [Th
 
 ## Decision
 
-No label is rewritten or dropped on an inference. Rotations and units are [declared](../docs/drift.md), and local experts follow the rest.
+No label is rewritten or dropped on an inference. Rotations and units are [declared](../docs/operations/drift.md), and local experts follow the rest.
 
 - A declaration names the first sample of the new site, so it is exact under any clock, and is found again after a wipe. Its last eight ids did not suffice for that, since feedback does not return, so it also names the ends of files and batches. The node shifts the earlier labels, or converts the later readings, in memory.
 - The experts are a table beside the heads. They change no head and no encoder, so removing them gives exactly the node without any correction.

@@ -141,5 +141,5 @@ or 3.4 with the watermark, before any commit. With a write-ahead log it is 6.1.
 Real nodes wrote 23 and 44 GB, where 0.4.0 wrote 14 and 31, so the simulated 15 was too low. We did not split those
 bytes by record; the heads of three models in each round are the likely cause. The third seed did not finish, because its cores were overloaded.
 
-With [fewer refits of the slots and a larger log](busy-node.md), [real nodes](../docs/storage.md#bytes-written) write 19 to 35 GB, and 0.4.0 writes 16 to 39 beside them. In a simulation's first 32 rounds,
+With [fewer refits of the slots and a larger log](busy-node.md), [real nodes](../docs/reference/storage.md#bytes-written) write 19 to 35 GB, and 0.4.0 writes 16 to 39 beside them. In a simulation's first 32 rounds,
 a round changed 780 kB of the current heads and 610 kB of the slots'. In the next 32, those were 72 and 34 kB. Samples were 10 to 11 GB a day.

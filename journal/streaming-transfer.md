@@ -7,7 +7,7 @@ unverified, and a restart lost them. Replaced logs and the control plane each ha
 
 ## Design
 
-[The transfer](../docs/transfer.md) replaces all three. Entries and sums keep their chunks, since they are a few
+[The transfer](../docs/design/transfer.md) replaces all three. Entries and sums keep their chunks, since they are a few
 datagrams long and must not wait for a status.
 
 | question | chosen | rejected, and why |

@@ -6,7 +6,7 @@ The step size and the served average fell with the step count. A fleet whose lab
 weights of its first rounds, and a converged fleet hardly followed nightfall. The buffer kept only the newest rows, so a
 sensor at 100 Hz scored below one at 10 Hz, and nothing limited the samples that waited for a round.
 
-Figures are from lockstep unless marked. Seeds 1 to 3 tuned, and others are reported in [the docs](../docs/streams.md).
+Figures are from lockstep unless marked. Seeds 1 to 3 tuned, and others are reported in [the docs](../docs/design/streams.md).
 
 - *Stream*: points of 20 synthetic nodes with 10 to 30 initial labels and 0.2 to 5 more a round, on seed 1.
 - *Night*: `benchmarks/input_shift.py`, 40 rounds after the shift: five nodes with labels / one without.

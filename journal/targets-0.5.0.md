@@ -30,7 +30,7 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | A manifest reaches 99% in 5 rounds, all in 15 | 1.3 to 2.6; 6.4 to 12.2 with the earlier transfer; no training traffic | Met in that model ([control plane](control-plane.md)). |
 | The fleet's status is 10 rounds old, for 1% | 10 to 13 rounds, for 1.1%; 76 to 99% of the nodes | Missed ([summary](fleet-summary.md)). |
 | 45 MB in 4 hours | 2.6 hours at 100 nodes; 3.0 by extrapolation at 1,000 | Not run at 12,000. |
-| p99 of 2 ms at 1,000 requests/s | 1.1 to 1.9 ms; three seeds | Met ([serving](../docs/serving.md#performance)). |
+| p99 of 2 ms at 1,000 requests/s | 1.1 to 1.9 ms; three seeds | Met ([serving](../docs/reference/serving.md#performance)). |
 | 15,000 requests/s at a p99 of 5 ms, and twice Triton | That p99 holds at 5,000, and not at 10,000. The peak is 12,200 to 20,000, or 2.0 to 2.3 times Triton's | Missed: the server has one core ([throughput](serving-throughput.md)). Twice Triton's peak is met. |
 | p99 of 6 ms for the camera CNN | 2.6 to 3.1 ms; three seeds | Met. |
 | A gap of 0.5 s after a kill | At most 0.09 s over HTTP, and 0.11 s over gRPC; real processes | Met. |

@@ -47,7 +47,7 @@ tests of real processes and of stored fleets, and `tests/model/test_seeding.py`.
 | --- | --- | --- | --- |
 | `test_random_new_labels_do_not_replace_the_older_ones` | 4 | [The product](bugs/replaced-labels-are-blurred.md) | Fixed; the test is unchanged. |
 | `test_round_with_an_estimate_encodes_the_samples_once` | 2 | Four of its ten labels do not support the rotation, so the gain statistic is 1.3 to 1.9 against 1.5. The 58 other draws gave 1.5 to 3.1. | It takes 20 draws, with the old one. 17 must be corrected by ten labels, and all by 20. |
-| `test_members_return_to_a_wiped_node_that_starts_cut_off` | 3 | The members return. A later switch from `local` then takes one slot, as docs/mixture.md says. | They must return, and every later round must have them, or that replacement. |
+| `test_members_return_to_a_wiped_node_that_starts_cut_off` | 3 | The members return. A later switch from `local` then takes one slot, as docs/design/mixture.md says. | They must return, and every later round must have them, or that replacement. |
 | `test_disk_that_is_restored_with_its_clock_...` | 6 | It required a flag that stays false while a lost branch has weight. | The log must be in sync and at the peer's entry, and the flag must agree with the sources. |
 | `test_status_scores_the_served_model_in_every_round_after_a_lost_fork` | 1 of 8 | Its precondition wanted a weight in one given round. | It wants a slot then, and a mixture in a checked round. |
 | `test_node_without_a_privacy_budget_learns_as_well_as_...` | 2 of 8 | The true gap is 0.3 points with a deviation of 0.3, against a limit of 0.5. | The mean of five draws, against 0.75. That finds a gap of 1 point more often than before. |
@@ -87,7 +87,7 @@ Each new setting has so far exposed further tests, so more of them depend on rou
 
 ## CPUs without AVX-512
 
-At 139a2c3a, 38 tests failed on an AMD EPYC without AVX-512. The first command of [docs/testing.md](../docs/testing.md#other-cpus) turns AVX-512 off in all five libraries of a Xeon.
+At 139a2c3a, 38 tests failed on an AMD EPYC without AVX-512. The first command of [docs/testing/suite.md](../docs/testing/suite.md#other-cpus) turns AVX-512 off in all five libraries of a Xeon.
 With it, the three planted bugs were missed there too.
 
 | tests | cause | change |

@@ -511,7 +511,7 @@ Not reviewed: added tests other than replacements, the simulator's `publisher.py
 | test | change |
 | --- | --- |
 | `worse-than-alone`, `small-node-follows-neighbours` | **Closed as limits,** by "What a few labels cannot show" in docs/guarantees.md and `test_few_rows.py`. The first keeps its expected failure. The argument covers rules that compare on held-out rows. |
-| `export-waits-for-refit` | **Closed as a limit** in docs/models.md: a pinned model cannot be both exact and free of deleted samples. |
+| `export-waits-for-refit` | **Closed as a limit** in docs/reference/models.md: a pinned model cannot be both exact and free of deleted samples. |
 | `test_correlated_rows_move_the_weights_less_...` | One target in place of four, since each now counts as an observation. The limits are unchanged. |
 | `test_round_that_a_lone_node_committed_with_a_fast_clock_...` | **Narrower:** the fork's loser must serve a log that is in sync, but may keep its branch beside it. A fork that is lost in a catch-up now freezes the branch, which has 4 to 7% less error here. |
 | `test_node_with_two_rows_does_not_follow_...`, an expected failure since 0.4.0 | Removed: two rows are no evidence. `test_rollout_limits.py` has no expected failure left. |

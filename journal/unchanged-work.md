@@ -83,7 +83,7 @@ nodes from 0.210 to 0.187 CPU seconds a round, with identical checkpoints. Most 
 
 ## Open
 
-- At 100 labels a round, a node takes [more CPU than in 0.4.0](../docs/storage.md#bytes-written). At 200, `find_scene_clusters` is a quarter of py-spy's samples, and `find_scenes` 9%.
+- At 100 labels a round, a node takes [more CPU than in 0.4.0](../docs/reference/storage.md#bytes-written). At 200, `find_scene_clusters` is a quarter of py-spy's samples, and `find_scenes` 9%.
   [A busy node](busy-node.md) has the later changes.
 - Both CPU targets. Learning needs fewer kernel fits or fewer steps, which changes results. In a converged round, LOCAL is an eighth and the mesh a third.
 - Under a stream, each new label refits and rewrites the current model's heads: 0.8 MB a round while they have kernels.

@@ -5,8 +5,8 @@ from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
-MANUAL_PATHS = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("examples/*/*.md")]
-MARKDOWN_PATHS = [*MANUAL_PATHS, ROOT / "CHANGELOG.md", *ROOT.glob("journal/*.md"), *ROOT.glob("benchmarks/**/*.md")]
+MANUAL_PATHS = [ROOT / "README.md", *ROOT.glob("docs/**/*.md"), *ROOT.glob("examples/*/*.md")]
+MARKDOWN_PATHS = [*MANUAL_PATHS, ROOT / "CHANGELOG.md", *ROOT.glob("journal/**/*.md"), *ROOT.glob("benchmarks/**/*.md")]
 
 
 @cache
@@ -52,5 +52,14 @@ def test_repository_paths_in_the_manual_exist():
 
 def test_readme_links_to_every_page():
     readme = read_prose(ROOT / "README.md")
+    pages = [path.relative_to(ROOT) for path in ROOT.glob("docs/**/*.md")]
 
-    assert [path.name for path in ROOT.glob("docs/*.md") if f"(docs/{path.name})" not in readme] == []
+    assert [page for page in pages if f"({page})" not in readme] == []
+
+
+def test_pages_named_in_source_comments_exist():
+    paths = [path for name in ("audit", "benchmarks", "src", "tests") for path in (ROOT / name).rglob("*.py")]
+    pages = {page for path in paths for page in re.findall(r"\bdocs/[\w/-]+\.md", path.read_text(encoding="utf-8"))}
+
+    assert pages
+    assert [page for page in pages if not (ROOT / page).exists()] == []

@@ -12,10 +12,10 @@ Interval = tuple[float, float]
 EXEMPT_ROUNDS = 1.0  # After a start or a pause, by docs/guarantees.md.
 STALL_ROUNDS = 2.5  # By docs/guarantees.md.
 CURRENT_DISK_ROUNDS, CURRENT_DISK_SECONDS = 4.0, 5.0  # A disk is outdated after their sum, by docs/guarantees.md.
-CATCH_UP_ROUNDS = 13.0  # The smallest reconvergence bound, by docs/protocol.md.
+CATCH_UP_ROUNDS = 13.0  # The smallest reconvergence bound, by docs/design/protocol.md.
 START_TIMEOUT_SECONDS = 60.0
-TRAINER_START_SECONDS, DELETION_ROUNDS = 30.0, 2.0  # By docs/serving.md.
-RELOAD_ROUNDS = 10.0  # By docs/operations.md.
+TRAINER_START_SECONDS, DELETION_ROUNDS = 30.0, 2.0  # By docs/reference/serving.md.
+RELOAD_ROUNDS = 10.0  # By docs/operations/publishing.md.
 
 
 def get_service_intervals(history: History, node_id: str) -> Iterator[Interval]:

@@ -6,7 +6,7 @@ from audit.checks.availability import select_operations
 from audit.checks.result import Result
 from audit.history import History, Record
 
-TRIAL_ROUNDS, RELOAD_ROUNDS = 12, 10  # By docs/operations.md.
+TRIAL_ROUNDS, RELOAD_ROUNDS = 12, 10  # By docs/operations/publishing.md.
 
 
 def _get_manifest(status: Record) -> Record:

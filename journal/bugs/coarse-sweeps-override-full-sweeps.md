@@ -28,7 +28,7 @@ Two matrix products with at most 1,024 full sweeps, for such rows only. It was n
 ## What remains
 
 - A node without any full sweep still picks near its grid.
-- The status counts an unmeasured pick as a miss, as docs/tasks.md says. It showed 26 and 34 in those runs.
+- The status counts an unmeasured pick as a miss, as docs/reference/tasks.md says. It showed 26 and 34 in those runs.
 
 ## Attempts that failed
 

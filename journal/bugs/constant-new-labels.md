@@ -23,5 +23,5 @@ labels then replaced half of 1,000 good ones, and 50 replaced all. The safe choi
 ## Fix
 
 Equal labels from different places are a stuck receiver below 20 observations, and an obstacle from 56 on. In between, no label changes.
-A longer fault does replace the old labels, until the receiver works again. `docs/drift.md` states that limit.
+A longer fault does replace the old labels, until the receiver works again. `docs/operations/drift.md` states that limit.
 See [the filter](../drift-filter.md).

@@ -8,7 +8,7 @@
 
 ## How it showed
 
-The log had 400 for such a call, where docs/serving.md says 408.
+The log had 400 for such a call, where docs/reference/serving.md says 408.
 
 ## Cause
 

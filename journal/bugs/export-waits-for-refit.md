@@ -1,6 +1,6 @@
 # After a deletion, a stopped node or a pinned model cannot be exported
 
-- State: a limit, stated in docs/models.md: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`.
+- State: a limit, stated in docs/reference/models.md: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`.
 - Rank: 3
 - Promises: P148
 - Scripts: none

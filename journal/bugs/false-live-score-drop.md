@@ -32,5 +32,5 @@ The last column has 72,000 independent labels with hit rates of 50 to 90%, and a
 | the mean | 20, on 16 rows | 0 (over 300) | 0 (over 300) | 0 (16) | 0 (40) |
 
 The rule is the union of the last two rows, extended to 8 rows. On fresh seeds 101 to 103, none of 3,879 windows has a false alert, where about 100 had one.
-That bounds the rate only to about 0.1%. [The alerts take 1.3 to 3 times as many labels](../../docs/tasks.md#live-score).
+That bounds the rate only to about 0.1%. [The alerts take 1.3 to 3 times as many labels](../../docs/reference/tasks.md#live-score).
 On a tuning seed, the camera alerts in 2 to 4% of windows under every rule. Its model then scores near 0 on 32 consecutive frames or more, so those alerts are true.

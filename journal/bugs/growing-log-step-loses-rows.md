@@ -21,7 +21,7 @@ The earlier release's samples stayed outside the file's source, so each further 
 
 ## Cost
 
-A further value of the option. If two logs of a node share readings and labels, a new row of one can pair with a sample of the other; docs/data.md has the steps for that.
+A further value of the option. If two logs of a node share readings and labels, a new row of one can pair with a sample of the other; docs/reference/data.md has the steps for that.
 
 ## Attempts that failed
 

@@ -69,7 +69,7 @@ Three causes of wasted copies are fixed too. Each figure is one simulated run.
 | Snapshots take the [streaming transfer](../streaming-transfer.md). | 57 | |
 | That new snapshot is taken once the entries have an eighth of its size, not half. Old entries were 28% of the hub's backlog. | 42 | 36 to 44 on three seeds, without training |
 
-Twelve leaves with four sensors had not agreed after 149 rounds. That is beyond the eight that a hub can feed (docs/protocol.md).
+Twelve leaves with four sensors had not agreed after 149 rounds. That is beyond the eight that a hub can feed (docs/design/protocol.md).
 
 ## Cost
 

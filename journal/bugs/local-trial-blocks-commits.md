@@ -11,7 +11,7 @@ A lone node with rounds of 2 s had an encoder of two linear layers whose `forwar
 It committed rounds 5 to 35, and then only 46, 48 and 59. At 139a2c3a those were 46, 47 and 58. A node with one neighbour made 4 commits in about 60 rounds after a restart.
 The answers stayed right. `late_round_fraction` was only 0.15 to 0.25.
 
-[The manual](../../docs/models.md#limits-and-failures) says that a node with slow training commits in every round.
+[The manual](../../docs/reference/models.md#limits-and-failures) says that a node with slow training commits in every round.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 - State: open
 - Rank: 3
-- Promises: docs/forks.md, Retraining
+- Promises: docs/design/forks.md, Retraining
 - Scripts: none
 - Found by: a lead on wiped holders
 - Expected to fail: `tests/sync/log/test_pooled_deletions.py::test_deletion_of_a_fifth_of_the_weight_but_not_of_the_labels_starts_a_retraining`

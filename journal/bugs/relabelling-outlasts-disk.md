@@ -1,6 +1,6 @@
 # A relabelling succeeds before its erasure if the disk fails in between
 
-- State: closed: it is a limit, which docs/api.md states.
+- State: closed: it is a limit, which docs/reference/api.md states.
 - Rank: 3
 - Promises: P74, P87
 - Scripts: none

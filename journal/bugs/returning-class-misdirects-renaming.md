@@ -9,7 +9,7 @@
 ## How it showed
 
 In-process, a fleet published `[car, bus, bicycle]`, `[car, bus]`, `[car, bus, tram]` and `[bicycle, bus, streetcar]`. `publish` accepted each, and the stored cars then trained as streetcars.
-By [the manual](../../docs/changes.md), `streetcar` renames `tram`, whose index it has.
+By [the manual](../../docs/operations/rollouts.md), `streetcar` renames `tram`, whose index it has.
 
 ## Cause
 

@@ -8,7 +8,7 @@
 
 ## How it showed
 
-[The beam sets' study](../../docs/radio.md#beam-sets-at-95) adds one standard deviation to each coordinate. In the first round, the flag is true for 27, 33 and 51% of the rows at three sites.
+[The beam sets' study](../../docs/operations/radio.md#beam-sets-at-95) adds one standard deviation to each coordinate. In the first round, the flag is true for 27, 33 and 51% of the rows at three sites.
 On the test's straight road it is true for 22.5%.
 
 ## Cause

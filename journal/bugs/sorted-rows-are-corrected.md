@@ -17,4 +17,4 @@ The filter takes the rows' order for time. Runs of one beam then look like a stu
 
 ## Fix
 
-None has been tried. [The manual](../../docs/drift.md) requires the recorded order, but `ingest` does not check it.
+None has been tried. [The manual](../../docs/operations/drift.md) requires the recorded order, but `ingest` does not check it.

@@ -3,7 +3,7 @@
 - State: open: A new fleet of small nodes whose labels arrive as a stream closes 59 to 74% of its gap to central training by round 20, against a target of 90%.
 - Rank: 3
 - Scripts: none
-- Found by: [the measurement of the privacy budgets' cost](../../docs/privacy.md#what-it-costs)
+- Found by: [the measurement of the privacy budgets' cost](../../docs/design/privacy.md#what-it-costs)
 - Expected to fail: `tests/simulator/test_streamed_labels.py`
 
 ## How it showed

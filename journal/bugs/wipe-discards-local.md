@@ -32,7 +32,7 @@ A first version also allowed only 16 in a round, so that 8,192 samples took 34 r
 
 It has no record, and served `shared` until its idle `local` had had enough updates. In one tester's fleet that took up to 80 rounds, at 40 to 48 points in place of 92.
 
-Such a node now runs a [trial](../../docs/mixture.md#joining-a-trained-fleet) of `local` during its catch-up, and the usual comparison decides. It needs no detector of an unexplained site, and no wait.
+Such a node now runs a [trial](../../docs/design/mixture.md#joining-a-trained-fleet) of `local` during its catch-up, and the usual comparison decides. It needs no detector of an unexplained site, and no wait.
 A simulated node with 1,000 labels joins a neighbour with 10,000 of another site, on an encoder of four hidden units:
 
 | | first answer | 11 rounds later |

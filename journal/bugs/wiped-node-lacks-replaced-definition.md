@@ -15,7 +15,7 @@ It needed the replaced definition to fetch their encoder. A node wrote that only
 
 ## Fix
 
-A node keeps the definition that it runs before it tries a manifest. One that never ran the others' definition still needs [the files](../../docs/changes.md#rollouts).
+A node keeps the definition that it runs before it tries a manifest. One that never ran the others' definition still needs [the files](../../docs/operations/rollouts.md#rollouts).
 
 ## Cost
 

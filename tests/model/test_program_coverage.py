@@ -1,4 +1,4 @@
-"""Programs exist wherever docs/serving.md says so, and agree with PyTorch."""
+"""Programs exist wherever docs/reference/serving.md says so, and agree with PyTorch."""
 
 from dataclasses import replace as replace_fields
 

@@ -1,4 +1,4 @@
-"""Each change in the table of docs/changes.md, and its reversal, on a node that serves each source."""
+"""Each change in the table of docs/operations/rollouts.md, and its reversal, on a node that serves each source."""
 
 import msgspec
 import pytest

@@ -1,4 +1,4 @@
-"""The task of docs/tasks.md."""
+"""The task of docs/reference/tasks.md."""
 
 import numpy as np
 

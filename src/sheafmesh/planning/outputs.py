@@ -25,7 +25,7 @@ _DEFAULT_AREA = "main-area"
 _MAX_AREA_LENGTH = 26
 _SCENARIO_HEADER = """\
 # The sites and links of a plan, with the synthetic city's data. To add faults or label rates, write a file that
-# `extends` this one (docs/planning.md).
+# `extends` this one (docs/operations/planning.md).
 """
 
 

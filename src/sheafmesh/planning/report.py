@@ -1,4 +1,4 @@
-"""What `sheafmesh plan` reports. docs/planning.md defines each field."""
+"""What `sheafmesh plan` reports. docs/operations/planning.md defines each field."""
 
 import math
 from collections.abc import Iterable

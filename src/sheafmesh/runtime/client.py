@@ -376,7 +376,7 @@ class NodeClient:
         tolerance_db: float = advice.DEFAULT_TOLERANCE_DB,
         sweep_size: int = advice.DEFAULT_SWEEP_SIZE,
     ) -> BeamAdvice:
-        """Return all outputs of a beam task for one request. docs/radio.md describes them."""
+        """Return all outputs of a beam task for one request. docs/operations/radio.md describes them."""
         parameters = {"coverage": coverage, "tolerance_db": tolerance_db, "sweep_size": sweep_size}
         response = self._send_whole_request(task, inputs, request_id, BeamAdvice._fields[1:], parameters)
         round_number, (scores, beam_set, sweep_beams, is_outlier) = _decode_outputs(*response)

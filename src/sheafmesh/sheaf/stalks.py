@@ -1,6 +1,6 @@
 """One task's end of the sheaf on one node.
 
-Invariants of the default stalk that keep a head private (docs/sheaf.md):
+Invariants of the default stalk that keep a head private (docs/design/sheaf.md):
 
 - Only sections are sent, never a restriction map. Each round they are sent under a new random rotation.
 - Every peer gets the same sections. `antenna_peer_ids` changes only how the node uses them.

@@ -68,7 +68,7 @@ class SyncContext:
 
 
 class Fault(StrEnum):
-    """The check that a node's own results have failed. docs/faulty-nodes.md describes each."""
+    """The check that a node's own results have failed. docs/design/fault-detection.md describes each."""
 
     WRONG_WEIGHTS = "wrong_weights"
     WRONG_STEP = "wrong_step"

@@ -1,4 +1,4 @@
-"""The scenario file: its schema, its defaults and its validation. `docs/scenarios.md` is the reference."""
+"""The scenario file: its schema, its defaults and its validation. `docs/testing/scenarios.md` is the reference."""
 
 import math
 import os

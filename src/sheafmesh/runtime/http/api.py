@@ -1,4 +1,4 @@
-"""The management routes of a node, which its trainer answers. docs/api.md is their reference."""
+"""The management routes of a node, which its trainer answers. docs/reference/api.md is their reference."""
 
 import asyncio
 from contextlib import suppress

@@ -60,7 +60,7 @@ class HistoryRoutes:
 
 
 def describe_page(node_id: str, page: Page) -> dict[str, Any]:
-    """Return the JSON object. docs/history.md explains its fields."""
+    """Return the JSON object. docs/operations/history.md explains its fields."""
     return {
         "node": node_id,
         "step_minutes": page.step_minutes,

@@ -23,7 +23,7 @@ from sheafmesh.node.problems import PROBLEMS
 
 
 def describe_summary(summary: FleetSummary, age_rounds: float, round_seconds: float) -> dict[str, Any]:
-    """Return the JSON object. docs/operations.md explains its fields."""
+    """Return the JSON object. docs/operations/monitoring.md explains its fields."""
     encoders = {}
     for name, node_count in sorted(summary.encoders.items()):
         scored_count = summary.scored_encoders.get(name, 0)

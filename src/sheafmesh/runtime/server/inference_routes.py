@@ -1,4 +1,4 @@
-"""The routes of the Open Inference Protocol. docs/api.md is their reference."""
+"""The routes of the Open Inference Protocol. docs/reference/api.md is their reference."""
 
 import asyncio
 from collections.abc import Iterator

@@ -12,7 +12,7 @@ Invariants:
 - Every other entry becomes active in a round that `ACTIVATION.period_rounds` divides. A holder whose jobs take up to
   that long can therefore fit its heads in advance.
 
-docs/protocol.md has the rules, and journal/scheduled-activation.md the measurements.
+docs/design/protocol.md has the rules, and journal/scheduled-activation.md the measurements.
 """
 
 from collections import deque

@@ -1,4 +1,4 @@
-"""Deletion records, and the bounded set of them that a node knows. They belong to no branch (docs/forks.md)."""
+"""Deletion records, and the bounded set of them that a node knows. They belong to no branch (docs/design/forks.md)."""
 
 from collections.abc import Iterable
 from typing import Annotated

@@ -1,7 +1,7 @@
 """The holders' votes in a survey, and the sequencer's decisions from them.
 
 A tally has a fixed size and merges in any order, so nothing here depends on how surveys are routed.
-docs/faulty-nodes.md has the rules, and journal/faulty-nodes.md the measurements.
+docs/design/fault-detection.md has the rules, and journal/faulty-nodes.md the measurements.
 """
 
 import math

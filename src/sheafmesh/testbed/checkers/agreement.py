@@ -2,7 +2,7 @@
 
 In each probed round, the most common copy of an encoder is the reference. A holder beyond the threshold from it is a
 violation if working links (`paths.py`) have given each of both sides `FETCH_ROUNDS` to fetch the other's entry.
-docs/reports.md lists the exemptions.
+docs/testing/reports.md lists the exemptions.
 """
 
 from collections import Counter, defaultdict

@@ -1,1 +1,1 @@
-"""Runs a scenario on real processes. `launcher.py` describes the process tree; docs/cluster.md is the manual."""
+"""Runs a scenario on real processes. `launcher.py` has the process tree; docs/testing/cluster.md is the manual."""

@@ -1,4 +1,4 @@
-"""The content of `report.json`. `docs/reports.md` defines each field."""
+"""The content of `report.json`. `docs/testing/reports.md` defines each field."""
 
 import math
 from typing import Any

@@ -9,6 +9,7 @@ partition. The figures are those of the branch that most holders follow:
     steps, step_seconds            its entries with a contribution, and the time for each
     factor_bytes, bytes_per_round  of a step's factor, and of all factors in a round
     contributors, least            of the average step, and of the step with the fewest
+    members                        the holders that sent a sum for the average entry, counted or not
     counted, surveyed              the fractions of the cohort's weight in a step, and of the holders in its survey
     slot_seconds                   by which the sequencer expects most sums
     lag_seconds                    until 50, 90 and 99% of the holders had a head
@@ -141,6 +142,7 @@ def main():
             stack.enter_context(mock.patch.object(EngineHost, "counts_messages", arguments.count_messages))
         else:
             replace_training(stack, recorder.counts)
+        recorder.count_members(stack)
         if arguments.snapshot_index:
             require_snapshots(stack, arguments.snapshot_index)
 

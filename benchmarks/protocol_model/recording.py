@@ -1,13 +1,15 @@
-"""What a shard records at the start of each round. It reads the nodes' heads, so the engine needs no probes."""
+"""What a shard records at the start of each round. It reads the nodes' heads, and probes only contributions."""
 
 import gc
 import os
 from collections import Counter, defaultdict
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 
 from sheafmesh.mesh.wire import IP_UDP_HEADER_BYTES
+from sheafmesh.sync.log.contributor import Contributor
 from sheafmesh.testbed.simulator.observer import Observer
 
 TICKS_PER_ROUND = 100
@@ -69,6 +71,16 @@ class Recorder(EventCounter):
         self._directory, self._get_engine, self._city = directory, get_engine, city
         self._partition = next((event for event in city.scenario.events if event.kind == "partition"), None)
         self._positions = {}
+
+    def count_members(self, stack):
+        """Count each entry's contributions as `members/HASH`, until the `ExitStack` closes."""
+        contribute_update = Contributor._contribute_update
+
+        def count_member(contributor, base, *arguments):
+            self.counts[f"members/{base.hash.hex()}"] += 1
+            contribute_update(contributor, base, *arguments)
+
+        stack.enter_context(mock.patch.object(Contributor, "_contribute_update", count_member))
 
     def observe_datagram(self, sender, receiver, data, time, is_delivered):
         self.node_bytes[sender] += len(data) + IP_UDP_HEADER_BYTES

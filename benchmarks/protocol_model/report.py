@@ -64,7 +64,7 @@ class LogHistory:
             entry_hash = self.entries[entry_hash].parent
         return hashes
 
-    def describe_rounds(self, rounds, round_seconds):
+    def describe_rounds(self, rounds, round_seconds, counts):
         """Return the figures of the main branch's entries that were appended in `rounds`."""
         hashes = [item for item in self.list_branch(self.main_hash) if self.entries[item].round in rounds]
         entries = [self.entries[item] for item in hashes]
@@ -81,6 +81,7 @@ class LogHistory:
             "factor_bytes": round(factor_bytes / step_count),
             "bytes_per_round": round(factor_bytes / len(rounds)),
             "contributors": round(contributor_count / step_count),
+            "members": round(sum(counts[f"members/{entry.parent}"] for entry in entries) / max(1, len(entries))),
             "least": min((entry.contributor_count for entry in steps), default=0),
             "counted": f"{sum(entry.weight for entry in steps) / max(1, cohort_weight):.2f}",
             "slot_seconds": f"{round_seconds * sum(entry.slot_rounds for entry in steps) / step_count:.1f}",
@@ -129,10 +130,12 @@ class Report:
 
     def print_entries(self):
         """Print each entry of each log's main branch."""
+        counts = sum(self._counts, Counter())
         for sensor, log in self.logs.items():
             for entry in (log.entries[entry_hash] for entry_hash in reversed(log.list_branch(log.main_hash))):
                 print(
                     f"{sensor:8} entry {entry.index:3} time {entry.append_time:6.2f} slot {entry.slot_rounds:.2f}",
+                    f"members {counts[f'members/{entry.parent}']:4}",
                     f"contributors {entry.contributor_count:4} weight {entry.weight:5}",
                     f"next_cohort_weight {entry.cohort_weight:5} surveyed {entry.surveyed_count:5}",
                     f"factor_bytes {entry.factor_bytes:5} {entry.sequencer}",
@@ -162,7 +165,8 @@ class Report:
         if not rounds:
             return
         for sensor, log in self.logs.items():
-            _print_row(title, sensor, log.describe_rounds(rounds, self._scenario.round_seconds))
+            figures = log.describe_rounds(rounds, self._scenario.round_seconds, sum(self._counts, Counter()))
+            _print_row(title, sensor, figures)
         counts = sum(self._counts[rounds.start + 1 : rounds.stop + 1], Counter())
         node_bytes = np.concatenate(self._node_bytes[rounds.start + 1 : rounds.stop + 1])
         figures = {

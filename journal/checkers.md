@@ -115,7 +115,7 @@ Of 16 further bugs planted in storage, the HTTP API and the report, 7 passed the
 transactions, a missing record, a missing sample, the limits on large bodies and on pending writes, a changed beam count,
 and a node that never started. Each now has a test.
 
-## Exemptions that were wider than the contract
+## Exemptions that were wider than the promises
 
 | checker | before | now | test |
 | --- | --- | --- | --- |

@@ -70,7 +70,7 @@ Manifests are now signed under another prefix, which 0.5.1 refuses. Signatures u
 
 ## What remains
 
-- The review expected a net saving of 600 lines for classes and 400 for old programs. Classes saved about 220, since the migration takes 320. The deletions for old programs outside the storage saved about as much as the new manifest format added.
+- A design review had expected a net saving of 600 lines for classes and 400 for old programs. Classes saved about 220, since the migration takes 320. The deletions for old programs outside the storage saved about as much as the new manifest format added.
 - A node that misses the last renaming of 0.5.1 and is then upgraded keeps the earlier name as the id. Its labels of that class stop training until `class_ids` lists it, or train as another class if that name was reused. The changelog has the step.
 - A store from before 0.5.0 that has never committed a model records no classes, so its labels get those of the node's configuration at the upgrade.
 - A row that names one of two merged classes is stored under the compound id, since labels reach the store as vectors of the present classes. After a split it trains only once its file is ingested again. Passing ids with a batch would end that.

@@ -74,7 +74,7 @@ The question, written before the run: how much of the gap do the near cohort and
 and do the promises hold through the partition and the power cut? The models of learning omit the network, the engine's runs omit the learning,
 and the simulator with both would need about 2,500 GiB. The nodes' memory makes 130 hosts of 32 GiB the smallest cluster that answers it.
 
-The run was at f37ca643, less its last few commits,, with the fresh seed 2701, on 130 virtual machines of 8 AMD EPYC cores, 92 node processes on each. It cost 344 core-hours, start-up included.
+The run was at f37ca643, less its last few commits, with the fresh seed 2701, on 130 virtual machines of 8 AMD EPYC cores, 92 node processes on each. It cost 344 core-hours, start-up included.
 The references are the 5M model's, for this seed. They were trained at c295c9aa, which has the same trainers.
 
 **At round 30 the fleet scored 83.6 points, or 86.6% of the gap. The target is 84.7. It held 90% from round 55 on.** The worst group, the rooftops, closed 77%.

@@ -23,7 +23,7 @@ Picks within 1 dB on DeepSense scenarios 2 and 3, from 8 of 64 beam powers in dB
 
 I expected the conditional methods to win. They assume that a gap is random, but a radio omits a beam because it is weak, and a fill that is a few dB too high looks like a lobe.
 The minimum is best for that, and would be far from typical for a temperature or a coordinate. So a value gets its median, with the missing ones counted as the lowest, or its lower quartile if its values crowd at a floor.
-That rule was chosen on these two recordings. The pilot's script, on a real node, gave 95.2 and 93.7 before the quartile was added.
+That rule was chosen on these two recordings. The reproduction, on a real node, gave 95.2 and 93.7 before the quartile was added.
 
 ## Design
 

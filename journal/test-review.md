@@ -30,7 +30,7 @@ These checks are new, so they replace nothing, but they are wider than the promi
 | check | limit |
 | --- | --- |
 | `answers` in the fault schedules | 2 + 100 / sqrt(labels) points in place of 2, as a mean over the node's tasks: 6.5 at 500 labels, at most 22 for beams and 52 for blockage. A promoted node gets a new baseline, and a corrected one is exempt for 10 rounds. |
-| `python -m audit changes`, `rollout` and `shard` | A catch-up may take the fleet's bound of about 20 rounds. The limit was 13 until a run took 18.2. The contract allows the bound, and `run` keeps 13. `shard` does not check the budget, since its links have no proxy. |
+| `python -m audit changes`, `rollout` and `shard` | A catch-up may take the fleet's bound of about 20 rounds. The limit was 13 until a run took 18.2. The promise allows the bound, and `run` keeps 13. `shard` does not check the budget, since its links have no proxy. |
 | The references | Checkpoints are ranked with heads fitted once, and the winner is tested after 5 head rounds. On four pooled fits 0, 5, 8 and 30 rounds gave 89.3, 89.0, 88.9 and 88.8, so 5 is no handicap, but `central` may be 0.3 below its best. They share the node's objective, whose change took `central` on `district` from 82.9 to 82.8. |
 
 ## The weakenings of release 0.2.0
@@ -79,7 +79,7 @@ These checks are new, so they replace nothing, but they are wider than the promi
 | Tests of TorchScript, float16 packing, the delayed switch, probes and whole antenna heads | The mechanisms are gone, and their successors have tests. |
 | `test_progress.py`, `test_outer.py`: a branch loses weight with its labels | The training fraction now follows the holders' weight. The limits are unchanged. |
 | Fault seeds: other label counts, default privacy | The seeds that once failed keep their workload, and run with and without privacy. |
-| `regression` counts every fifth round, although all up to 30 are scored | As before, and as the contract states. |
+| `regression` counts every fifth round, although all up to 30 are scored | As before, and as the manual states. |
 | The cut-off node's gain is measured from its best earlier score | Stricter. |
 | The references and the rivals | Their heads come from the node's `Trainer`, so they have its kernels, and their encoders its layout. |
 | `test_reserve.py`: a file system of 8 MiB, from 4 | Another writer still fills it, and a case with larger commits was added. |

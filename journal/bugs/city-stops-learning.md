@@ -38,6 +38,6 @@ Smaller fleets are unchanged. In simulated `city-1000`, seed 803, confirmations 
 ## Cost
 
 In such a log, holders that are cut off for over two rounds can exceed the threshold until they have caught up. The stream's partition took one encoder to 0.18, and it agreed 15 rounds after the heal, of a bound of 58.
-That is the brief's promise, and narrower than the manual's was since the limit. Keeping the wider one means the stop above.
+That is the original requirement, and narrower than the manual's was since the limit. Keeping the wider one means the stop above.
 
 A survey can count holders several times: after that heal, one had 124,665 for a log with at most 6,343. A fleet of under 1,000 holders could thus stop waiting for a few entries. We have not seen that.

@@ -40,3 +40,61 @@ Simulated unless stated, at various commits before the latest, and on a busy mac
 | ResNet-18 on a GPU | Not run, for lack of one | Open ([devices](devices.md)). |
 | At most 50,000 lines in `src`; five known issues | 66,400; 16 | Missed. |
 | The audits pass on three fresh seeds | None passes | Missed ([release checks](release-0.5.0.md)). |
+
+## Releases 0.5.0 and 0.4.0, side by side
+
+[Performance](../docs/performance.md), [Storage](../docs/reference/storage.md) and [Serving](../docs/reference/serving.md#performance) have the commands. The *AdamW target* takes only AdamW for `central`, as release 0.4.0 did.
+These simulations are of release 0.5.0, at fd7e9ea0, on seeds 601 to 603:
+
+| scenario, rounds | mesh | local | central | rounds to target | to the AdamW target | harm |
+| --- | --- | --- | --- | --- | --- | --- |
+| Ten real cameras, 25 | 96.9, 97.3, 97.5 | 85.6, 85.3, 83.7 | 97.2, 96.2, 98.1 | 12, 5, 7 | 9, 5, 6 | 1.6, -1.3, 0.6 |
+| Ray-traced holdout, 25 | 69.8, 68.6, 72.0 | 63.0, 59.7, 61.7 | 73.3, 71.3, 73.9 | -, -, - | -, 16, - | 6.3, -0.4, 0.8 |
+| `district.toml`, 20 | 85.8, 86.1, 84.3 | 64.1, 64.4, 61.5 | 85.8, 86.6, 84.0 | 11, 11, 11 | 10, 10, 11 | -4.2, -5.8, -5.0 |
+
+Release 0.4.0, on the same seeds:
+
+| scenario, rounds | mesh | rounds to the AdamW target |
+| --- | --- | --- |
+| Ten real cameras, 25 | 97.2, 96.8, 97.1 | 8, 7, 6 |
+| Ray-traced holdout, 25 | 69.9, 70.8, 73.0 | not measured |
+| `district.toml`, 20 | 86.2, 86.6, 85.0 | 9, 9, 12 |
+
+The eight Raymobtime lidars ran on seeds 201 to 203, of which 202 also tuned constants. Their references are the recorded ones of release 0.4.0: `local` has
+27.8, 27.7 and 28.5, and AdamW's `central` 54.1, 54.6 and 56.7.
+
+| release | mesh | rounds to the AdamW target |
+| --- | --- | --- |
+| 0.5.0, at fd7e9ea0; scored in rounds 20 and 25 only | 52.5, 53.1, 53.0 at round 25 | at most 20, at most 20, - |
+| 0.4.0, at e8aefe6 | 52.7, 52.5, 52.5 at round 50 | 35, 35, - |
+
+100 real processes of `district.toml`, with the releases in turn:
+
+| release | rounds to target | to the AdamW target | points at round 20 | CPU seconds per node and round | kB written per node and round |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0, at fd7e9ea0 | 12, 12, 14 | 11, 11, 13 | 85.4, 85.9, 83.5 | 0.29, 0.27, 0.29 | 532, 525, 515 |
+| 0.4.0 | | 10, 10, 10 | 86.4, 86.6, 84.8 | 0.25, 0.24, 0.26 | 926, 848, 890 |
+
+One real node's writes:
+
+| state | release | GB a day | CPU seconds a round | peak PSS, MiB |
+| --- | --- | --- | --- | --- |
+| No new labels, rounds 193 to 384 | 0.5.0 | 0.46, 0.63 | 0.09, 0.15 | 466, 473 |
+| | 0.4.0 | 17, 29 | 0.47, 0.76 | 345, 362 |
+| 100 labels a round in 10 requests, rounds 1 to 32 | 0.5.0 | 31 to 34 | 2.1 to 2.6 | 523 to 551 |
+| | 0.4.0 | 40 to 45 | 1.6 to 1.7 | 404 to 426 |
+| The same, rounds 33 to 64 | 0.5.0 | 19 to 35 | 2.1 to 2.5 | 599 to 742 |
+| | 0.4.0 | 16 to 39 | 1.9 to 2.4 | 478 to 535 |
+
+Its predictions:
+
+| measurement | 0.5.0 | 0.4.0 | Triton |
+| --- | --- | --- | --- |
+| 80 labels, 1,000 requests/s: p99 in ms | 1.5, 1.9, 1.1 | 92, 68, 153 | |
+| The built-in CNN on 45 x 80 images, 100/s | 3.1, 2.6, 2.9 | 8.0, 11, 15 | |
+| 2,000 labels, 5,000/s | 1.9, 2.0, 0.9 | 23, 205, 251 | 51, 358, 11 |
+| 2,000 labels, 10,000/s | 81, 7.0, 15 | 183, 4,003, 3,278 | 4,522, 8,022, 729 |
+| 2,000 labels, 15,000/s | 3,906, 4,109, 200 | 731, 5,888, 7,020 | |
+| Answers a second, of 20,000 (Triton: of 10,000) | 13,500, 12,200, 20,000 | 19,700, 10,000, 13,600 | 6,600, 5,300, 9,500 |
+| The longest gap at 100/s with a kill of the server or the trainer, in s | 0.09, 0.06, 0.08 | 2.4, 2.9, 3.9 | |
+| PSS with 80 labels, in MiB | 293, 292, 292 | 231, 235, 234 | |

@@ -49,11 +49,12 @@ def read_records(config: NodeConfig, patterns: Sequence[str]) -> dict[str, bytes
 
 def read_newest_readings(config: NodeConfig, sensor: str) -> Readings | None:
     """Return the sensor's newest readings of the configured shape, in a database of any format, or None if none is."""
-    query = "SELECT id, checksum, value FROM samples WHERE instr(value, ?) ORDER BY rowid DESC"
+    condition = "typeof(value) = 'integer' OR instr(value, ?)"
+    query = f"SELECT id, checksum, value FROM samples WHERE {condition} ORDER BY rowid DESC"
     samples, size_bytes = list[StoredSample](), 0
     with _connect_unmigrated(config) as connection:
         for row in connection.execute(query, (msgspec.msgpack.encode(sensor),)):
-            array = decode_sample(schema.verify_row("samples", *row)).inputs.get(sensor)
+            array = decode_sample(schema.verify_sample(connection, *row)).inputs.get(sensor)
             if array and matches_input_shape(array.shape, config.get_input_shape(sensor)):
                 samples.append(StoredSample({sensor: array}, {}))
                 size_bytes += len(array.data)

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import Struct
 
 from sheafmesh.serving.beam_sets import CalibrationSnapshot
+from sheafmesh.storage.sample_ids import FEEDBACK_BOOT_ID_BYTES, format_feedback_id
 from sheafmesh.storage.types import FloatArray, Readings
 
 MAX_AGE_SECONDS = 600.0
@@ -41,7 +42,7 @@ class RequestLog:
         self._entries: OrderedDict[str, LoggedRequest] = OrderedDict()
         self.prediction_size = prediction_size
         self.beam_counts: Mapping[str, int] = {}  # Those of the served models, which each new entry records.
-        self._numbers, self._boot_id = count(), secrets.token_hex(8)
+        self._numbers, self._boot_id = count(), secrets.token_hex(FEEDBACK_BOOT_ID_BYTES)
         self.size_bytes, self.limit_bytes = 0, MAX_LOG_BYTES
 
     def add_request(self, request_id: str, inputs: Mapping[str, Readings], now: float) -> LoggedRequest:
@@ -75,7 +76,7 @@ class RequestLog:
     def list_sample_ids(self, entry: LoggedRequest) -> list[str]:
         """Return the id of each row's sample. They never recur, even if a client's request ids do after a restart."""
         row_count = len(next(iter(entry.inputs.values())))
-        return [f"feedback-{self._boot_id}-{entry.number}-{row}" for row in range(row_count)]
+        return [format_feedback_id(self._boot_id, entry.number, row) for row in range(row_count)]
 
 
 def _are_equal(first: Mapping[str, Readings], second: Mapping[str, Readings]) -> bool:

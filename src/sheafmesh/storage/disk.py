@@ -7,10 +7,14 @@ Only opening the database, the commits of a node that does not serve yet, and de
 (`reserve.py`). The log keeps what it takes, since another program could take released space, until another file
 needs it.
 
+After its first commit, the store appends new samples with ids to the value log (`value_log.py`). Their rows stay in an
+open transaction until the next other write, and the reserve grows to cover that transaction.
+
 If the disk refuses the writes that opening needs, the store is read-only, and each write first tries to open it again.
 
 SQLite overwrites deleted rows with zeros, but keeps copies in the write-ahead log until that is emptied, and now and
-then in the unused middle of a page that a row has left (`scrubbing.py`). A deletion ends only once both are erased.
+then in the unused middle of a page that a row has left (`scrubbing.py`). A deletion ends only once both are erased,
+and the value log's copies too.
 """
 
 import logging
@@ -19,12 +23,15 @@ import os
 import shutil
 import sqlite3
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext, suppress
+from dataclasses import replace
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 from pathlib import Path
 
-from sheafmesh.config import NodeConfig
+import numpy as np
+
+from sheafmesh.config import NodeConfig, StorageSettings
 from sheafmesh.storage import schema
 from sheafmesh.storage.correction_file import (
     DIGEST_PARAMETERS,
@@ -47,22 +54,30 @@ from sheafmesh.storage.files import (
     lock_data_directory,
     sync_path,
 )
+from sheafmesh.storage.logged_rows import AdditionWriter
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import (
     BUSY_TIMEOUT_SECONDS,
+    attach_value_log,
     connect_database,
     connect_without_writes,
     describe_owner,
     read_format_version,
+    read_manifest,
     refuse_migration,
+    write_manifest,
 )
 from sheafmesh.storage.reserve import STEP_BYTES, Reserve, ResultT
+from sheafmesh.storage.row_lookup import Row, RowLookup
 from sheafmesh.storage.sample_history import SampleHistory
+from sheafmesh.storage.sample_inserter import Outcome
 from sheafmesh.storage.scrubbing import scrub_table
 from sheafmesh.storage.source_names import add_source_names, list_source_names
 from sheafmesh.storage.sources import SampleKeys
-from sheafmesh.storage.store import Store
-from sheafmesh.storage.types import Commit, SampleSelection
+from sheafmesh.storage.store import SampleReceipt, Store
+from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
+from sheafmesh.storage.value_log import SIZE_MASK, Addition, choose_offset, measure_entries
+from sheafmesh.storage.value_log_writer import ValueLogWriter
 from sheafmesh.storage.watermark import WATERMARK_FILENAME, read_watermark, write_watermark
 from sheafmesh.storage.write_ahead_log import INDEX_BYTES, WriteAheadLog
 
@@ -78,6 +93,10 @@ MAX_WAL_CHECKPOINT_PAGES = 2**14
 # A write that fails for lack of space is retried at most this often, each time with more of the reserve in the log.
 RESERVED_RETRY_COUNT = 16
 CORRECTION_STEP_ROW_COUNT = 4096
+# Limits of one addition to the value log, and in rows also of its tail, which readers and a recovery must parse.
+MAX_ADDITION_BYTES, MAX_TAIL_ROW_COUNT = 2**22, 1024
+# The reserve takes four times a commit's bytes. Under random ids, a row and its eviction can change four pages.
+TAIL_COMMIT_BYTES_PER_ROW = schema.PAGE_BYTES
 _PAGE_COUNT_OFFSET = 28  # In the database's header (sqlite.org/fileformat2.html).
 MIN_STEP_FRACTION = 1 / 64  # Of a deletion's step. It fits the smallest reserve.
 
@@ -99,6 +118,8 @@ class DiskStore(Store):
         self._migrate_record = migrate_record
         self._corrections: CorrectionFile | None = None
         self._has_committed = self._has_failed_commit = self._uses_reserve = self._is_writable = False
+        self._value_log = ValueLogWriter(self._path)
+        self._tail_row_count = self._tail_bytes = self._commit_bytes = self._last_addition_number = 0
         with ExitStack() as cleanup:
             with schema.translate_errors(str(self._path)):
                 cleanup.enter_context(lock_data_directory(self._path.parent, lock_descriptor))
@@ -109,6 +130,7 @@ class DiskStore(Store):
                 self._reserve = Reserve(self._path.parent)
             cleanup.callback(self._reserve.allocate_space)  # Closing deletes the log and its index.
             cleanup.callback(self._create_empty_log)
+            cleanup.callback(self._value_log.close)
             self._open_files = cleanup.enter_context(ExitStack())
             try:
                 self._open_database()
@@ -126,9 +148,10 @@ class DiskStore(Store):
                 self._write_with_reserve(partial(self._run_migration, migrate))
             if not self.manifest.owner:
                 self._write_with_reserve(partial(self._update_manifest, owner=describe_owner(config)))
-            with self._begin_transaction() as manifest:
+            with self._begin_transaction():
                 self._check_totals()
-                self._check_sample_count(manifest)
+                self._check_sample_count()
+            self._recover_value_log()
             self.set_classes(config)
             if self.manifest.needs_vacuum:
                 self._vacuum_database()
@@ -146,8 +169,105 @@ class DiskStore(Store):
             self._write_with_reserve(partial(super().write_commit, commit, withdrawn_count, pins_model))
         else:
             super().write_commit(commit, withdrawn_count, pins_model)
-        self._has_committed = True
+        self._has_committed, self._commit_bytes = True, commit_bytes
         self._reserve.cover_commit(commit_bytes)
+
+    def _append_samples(
+        self, sample_ids: Sequence[str], batch: SampleBatch, settings: StorageSettings, arrival_time: float
+    ) -> SampleReceipt | None:
+        """An erasure relies on an empty tail, so none starts while one is due."""
+        is_erasing = self.manifest.erased_sample_count < self.manifest.withdrawn_sample_count
+        if is_erasing or not (self._has_committed and 0 < len(batch) <= MAX_TAIL_ROW_COUNT):
+            return None
+        if batch.count_bytes() > MAX_ADDITION_BYTES or len(set(sample_ids)) < len(sample_ids):
+            return None
+        with self._begin_transaction() as manifest:
+            lookup = RowLookup(self._connection, manifest, self._label_codec, sample_ids, batch, False)
+            if not all(map(lookup.are_rows_new, steps := list(lookup.iterate_steps()))):
+                return None
+        rows = list(chain.from_iterable(steps))
+        if (offset := self._prepare_addition(rows, settings)) is None:
+            return None
+        with self._begin_transaction("IMMEDIATE") as manifest:
+            self._verify_running()
+            writer = AdditionWriter(self._connection, manifest)
+            addition = Addition(offset, arrival_time, {row.sample_id: row.value for row in rows})
+            addition = writer.apply_addition(addition, rows, settings)
+            write_manifest(self._connection, manifest)
+            self._commit_addition(addition, manifest)
+        sequences = np.arange(manifest.last_sequence - len(rows), manifest.last_sequence) + 1
+        first_stored_sequence = writer.min_sequence + 1 if addition.evicted_count else 0
+        return SampleReceipt(
+            added=replace(batch, sequences=sequences, first_stored_sequence=first_stored_sequence),
+            evicted_count=addition.evicted_count,
+            sample_count=manifest.sample_count,
+            outcomes=[Outcome.ADDED] * len(rows),
+        )
+
+    def _prepare_addition(self, rows: Sequence[Row], settings: StorageSettings) -> int | None:
+        """Return the offset for `rows` in the value log, or None if that or the reserve cannot have room for them."""
+        size_bytes, extent = measure_entries({row.sample_id: row.value for row in rows}), self.manifest.value_log_extent
+        if size_bytes > SIZE_MASK:
+            return None
+        has_room = extent is not None and choose_offset(extent.position, size_bytes) + size_bytes <= extent.stop
+        if self._tail_row_count and (not has_room or self._tail_row_count + len(rows) > MAX_TAIL_ROW_COUNT):
+            self._update_manifest()
+        # The evicted values may be in the database, whose pages are then zeroed.
+        tail_bytes = (self._tail_row_count + len(rows)) * TAIL_COMMIT_BYTES_PER_ROW + (
+            self._tail_bytes + size_bytes
+        ) // 4
+        if not self._reserve.cover_commit(self._commit_bytes + tail_bytes):
+            return None
+        if not has_room:
+            file_bytes, extent = self.manifest.value_log_bytes, None
+            with schema.translate_errors(self._location), suppress(OSError):
+                extent = self._value_log.allocate_extent(
+                    self._connection, file_bytes, size_bytes, settings.sample_limit_bytes
+                )
+            if extent is not None:
+                self._update_manifest(value_log_extent=extent, value_log_bytes=max(file_bytes, extent.stop))
+        return None if extent is None else choose_offset(extent.position, size_bytes)
+
+    def _commit_addition(self, addition: Addition, manifest: schema.Manifest) -> None:
+        """Make the open transaction's last `addition` durable. `manifest` includes it."""
+        assert manifest.value_log_extent is not None
+        number = manifest.transaction_count
+        try:
+            self._value_log.append_addition(addition, manifest.value_log_extent.salt, number, manifest.last_sequence)
+        except OSError:
+            self._discard_failed_commit()
+            raise
+        self.manifest, self._last_addition_number = manifest, number
+        self._tail_row_count += len(addition.values)
+        self._tail_bytes += addition.stop - addition.offset
+        self._write_watermark(syncs_file=False)
+
+    def _read_tail(self, manifest: schema.Manifest) -> list[Addition]:
+        tail = super()._read_tail(manifest)
+        if manifest.transaction_count + len(tail) < self._last_addition_number:
+            raise CorruptStorageError(f"the value log has lost transaction {self._last_addition_number}")
+        return tail
+
+    def _lock_values(self) -> AbstractContextManager[object]:
+        """The writer reuses no space during its own transactions."""
+        return nullcontext()
+
+    def _recover_value_log(self) -> None:
+        """Commit the tail, unless the disk refuses that. The first commit then does so."""
+        with suppress(OSError):
+            self._value_log.truncate_file(self.manifest.value_log_bytes)
+        with schema.translate_errors(self._location):
+            has_tail = read_manifest(self._connection).transaction_count < self.manifest.transaction_count
+        if has_tail:
+            self._commit_tail()
+
+    def _commit_tail(self) -> None:
+        try:
+            self._update_manifest()
+        except CorruptStorageError:
+            raise
+        except StorageError as error:
+            logger.warning("the newest samples stay only in the value log until the disk accepts a write: %s", error)
 
     def _prepare_lookup(self, keys: SampleKeys) -> None:
         """A row may be the sample of a postponed record."""
@@ -210,6 +330,7 @@ class DiskStore(Store):
                 scrub_table(self._connection, self._descriptor, "samples")
                 if self.manifest.has_missing_samples:  # Their histories have had labels.
                     scrub_table(self._connection, self._descriptor, "histories")
+                self._value_log.erase_unused_space(self._connection)
                 self._erase_log()
             self._write_with_reserve(partial(self._update_manifest, erased_sample_count=withdrawn_count))
         return False
@@ -366,6 +487,8 @@ class DiskStore(Store):
         """Close the database and release the directory."""
         with suppress(StorageError):
             self._discard_failed_commit()
+            if self._tail_row_count:
+                self._commit_tail()
         self._cleanup.close()
 
     def _prepare_file(self, watermark: int) -> None:
@@ -422,7 +545,7 @@ class DiskStore(Store):
         with suppress(OSError):
             create_missing_file(Path(f"{self._path}-wal"), self._path)
 
-    def _open_connection(self) -> sqlite3.Connection:
+    def _open_connection(self) -> schema.StoreConnection:
         """Return a configured connection, which has created the log and its index."""
         with schema.translate_errors(str(self._path)), ExitStack() as cleanup:
             for suffix in ("-wal", "-shm"):  # SQLite would not report that a lack of space prevents their creation.
@@ -440,7 +563,7 @@ class DiskStore(Store):
                 """
             )
             cleanup.pop_all()
-        return connection
+        return attach_value_log(connection, self._path)
 
     def _run_migration(self, migrate: schema.Migration) -> None:
         with self._begin_write() as manifest:
@@ -476,6 +599,7 @@ class DiskStore(Store):
     def _empty_log(self, mode: str = "TRUNCATE") -> None:
         """Move the log's pages to the database, in checkpoint `mode`. Waiting for a reader would delay commits."""
         self._ensure_writable()
+        self._connection.rollback()  # The next write repeats the tail.
         self._connection.execute("PRAGMA busy_timeout = 0")
         try:
             if self._connection.execute(f"PRAGMA wal_checkpoint({mode})").fetchone()[0]:
@@ -532,24 +656,29 @@ class DiskStore(Store):
             )
             self._discard_failed_commit()
             raise
+        self._tail_row_count = self._tail_bytes = 0
+        self._write_watermark()
+
+    def _write_watermark(self, syncs_file: bool = True) -> None:
         try:
-            write_watermark(self._path.parent, manifest.transaction_count)
+            write_watermark(self._path.parent, self.manifest.transaction_count, syncs_file)
         except OSError as error:  # The transaction is durable, and the previous watermark remains a lower bound.
             logger.warning("cannot write %s: %s", WATERMARK_FILENAME, error)
 
     def _discard_failed_commit(self) -> None:
-        """Remove a failed commit from the log. If the disk refuses that too, the error says what is unknown."""
-        if self._has_failed_commit:
-            event = "a restart"
-            try:
+        """Remove a failed commit from its log. If the disk refuses that too, the error says what is unknown."""
+        event = "a restart"
+        try:
+            self._value_log.discard_refused_addition()
+            if self._has_failed_commit:
                 self._log.discard_uncommitted_frames()
                 self._has_failed_commit, event = False, "a power cut"
                 os.fsync(self._log.descriptor)
-            except OSError as error:
-                raise StorageError(
-                    f"{self._location}: {error.strerror}; until the disk accepts a write, "
-                    f"{event} may still apply the last refused change"
-                ) from error
+        except OSError as error:
+            raise StorageError(
+                f"{self._location}: {error.strerror}; until the disk accepts a write, "
+                f"{event} may still apply the last refused change"
+            ) from error
 
     @contextmanager
     def _begin_transaction(self, mode: str = "DEFERRED") -> Iterator[schema.Manifest]:
@@ -569,7 +698,7 @@ class DiskStore(Store):
 
 
 def _estimate_logged_bytes(earlier: schema.Manifest, later: schema.Manifest) -> int:
-    """Return what new samples have added to the write-ahead log between two manifests, whatever they have evicted."""
+    """Return the most that new samples have added to the write-ahead log between two manifests."""
     row_count = later.last_sequence - earlier.last_sequence
     sample_bytes = row_count * later.sample_bytes // max(later.sample_count, 1)
     transaction_count = min(later.transaction_count - earlier.transaction_count, row_count)

@@ -6,6 +6,9 @@ import msgspec
 import numpy as np
 
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample
+from sheafmesh.storage.sample_ids import find_feedback_group
+
+_GROUP_MEMBER_MASK = 2**44 - 1
 
 # By sensor. A sensor whose reading is missing has no entry.
 ReadingHashes = dict[str, int]
@@ -23,7 +26,11 @@ def hash_values(*values: object) -> int:
 
 def hash_id(sample_id: str) -> int:
     """Return what remains of a removed sample's id."""
-    return hash_bytes(sample_id.encode())
+    id_hash = hash_bytes(sample_id.encode())
+    if group := find_feedback_group(sample_id):
+        # A stream's evictions then share a page of the index of hashes. Otherwise each would write its own.
+        return hash_bytes(group.encode()) & ~_GROUP_MEMBER_MASK | id_hash & _GROUP_MEMBER_MASK
+    return id_hash
 
 
 def hash_readings(sample: StoredSample, is_rounded: bool = False) -> ReadingHashes:

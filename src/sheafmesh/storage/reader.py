@@ -18,6 +18,7 @@ from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, St
 from sheafmesh.storage.files import ensure_temporary_directory
 from sheafmesh.storage.fingerprints import hash_readings
 from sheafmesh.storage.label_codec import LabelCodec, collect_unlisted_ids
+from sheafmesh.storage.logged_rows import create_tail_views, inline_values, replay_tail
 from sheafmesh.storage.ragged import pad_readings
 from sheafmesh.storage.reading_index import ReadingIndex
 from sheafmesh.storage.sample_encoding import (
@@ -32,6 +33,7 @@ from sheafmesh.storage.sample_history import HistoryTable
 from sheafmesh.storage.sources import SampleKeys, Source
 from sheafmesh.storage.types import AppliedUpdate, Checkpoint, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.storage.unlocked_reads import WriteDetector
+from sheafmesh.storage.value_log import Addition, ValueLog
 from sheafmesh.storage.watermark import read_watermark
 
 BUSY_TIMEOUT_SECONDS = 2.0
@@ -44,10 +46,15 @@ _INDEX_ERROR_CODES = (sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY, sqlite3.
 ReadGuard = Callable[[], AbstractContextManager[object]]
 
 
-def connect_database(uri: str, first_statement: str = "") -> sqlite3.Connection:
+def connect_database(uri: str, first_statement: str = "") -> schema.StoreConnection:
     """Open a connection with explicit transactions, which one thread at a time may use."""
     connection = sqlite3.connect(
-        uri, uri=True, timeout=BUSY_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False
+        uri,
+        uri=True,
+        timeout=BUSY_TIMEOUT_SECONDS,
+        isolation_level=None,
+        check_same_thread=False,
+        factory=schema.StoreConnection,
     )
     try:
         connection.executescript(f"{first_statement}; PRAGMA cache_size = -{PAGE_CACHE_KIB}")
@@ -57,17 +64,25 @@ def connect_database(uri: str, first_statement: str = "") -> sqlite3.Connection:
     return connection
 
 
-def connect_without_writes(path: Path) -> sqlite3.Connection:
+def attach_value_log(connection: schema.StoreConnection, database_path: Path) -> schema.StoreConnection:
+    """Return `connection`, which can then read the values in the value log of `database_path`."""
+    connection.value_log = ValueLog(database_path)
+    return connection
+
+
+def connect_without_writes(path: Path) -> schema.StoreConnection:
     """Open a database that no process writes, with the index of its log in memory instead of in a file."""
     if Path(f"{path}-wal").exists():
-        return connect_database(f"{path.as_uri()}?mode=ro&vfs=unix-none", "PRAGMA locking_mode = EXCLUSIVE")
-    return connect_database(f"{path.as_uri()}?immutable=1")
+        connection = connect_database(f"{path.as_uri()}?mode=ro&vfs=unix-none", "PRAGMA locking_mode = EXCLUSIVE")
+    else:
+        connection = connect_database(f"{path.as_uri()}?immutable=1")
+    return attach_value_log(connection, path)
 
 
 class StoreReader:
     """Read access to a store. Each method sees one consistent, durable state and verifies what it returns."""
 
-    def __init__(self, connection: sqlite3.Connection, location: str, read_guard: ReadGuard = nullcontext) -> None:
+    def __init__(self, connection: schema.StoreConnection, location: str, read_guard: ReadGuard = nullcontext) -> None:
         self._label_codec = LabelCodec()
         self._read_guard = read_guard
         self._connection = connection
@@ -91,28 +106,38 @@ class StoreReader:
     def check_manifest(self, watermark: int, config: NodeConfig | None) -> None:
         """Raise if the database has lost transactions, or belongs to another node than that of `config`."""
         with self._begin_transaction() as manifest:
+            if value_log := self._connection.value_log:
+                stored = read_manifest(self._connection)
+                value_log.check_tail(stored.value_log_extent, stored.transaction_count, stored.value_log_bytes)
             if manifest.transaction_count < watermark:
                 raise CorruptStorageError(f"it holds {manifest.transaction_count} of {watermark} durable transactions")
         if config is not None and manifest.owner not in ("", owner := describe_owner(config)):
             raise StorageError(f"{self._location} belongs to node {manifest.owner}, not to node {owner}")
 
     def copy_database(self, path: Path) -> None:
-        """Write the database, as of one transaction, to the empty file `path`. The node can commit meanwhile."""
-        with self._begin_transaction(), closing(sqlite3.connect(path)) as copy:
+        """Write the store, as of one transaction, to the one empty file `path`. The node can commit meanwhile."""
+        with self._begin_transaction(), closing(connect_database(path.resolve().as_uri())) as copy:
             try:
                 self._connection.backup(copy)
+                manifest, value_log = read_manifest(self._connection), self._connection.value_log
+                if value_log and manifest.value_log_bytes:
+                    attach_value_log(copy, value_log.database_path).executescript("PRAGMA journal_mode = OFF; BEGIN")
+                    replay_tail(copy, manifest, self._read_tail(manifest))
+                    inline_values(copy, manifest)
+                    write_manifest(copy, manifest)
+                    copy.commit()
             except sqlite3.OperationalError as error:  # The fault may be that of either disk.
                 raise StorageError(f"cannot copy {self._location} to {path}: {error}") from error
 
     def check_contents(self) -> None:
         """Raise `CorruptStorageError` unless all pages are intact, and all records and samples match a checksum."""
         self.load_checkpoint()
-        with self._begin_transaction() as manifest:
+        with self._begin_transaction():
             self._check_structure(reads_values=True)
             self._check_totals()
-            self._check_sample_count(manifest)
-            for row in self._select_samples("id, checksum, value", ALL_SAMPLES):
-                schema.verify_row("samples", *row)
+            self._check_sample_count()
+            for _, *row in self._select_samples("id, checksum, value", ALL_SAMPLES):
+                schema.verify_sample(self._connection, *row)
 
     def set_classes(self, config: NodeConfig) -> None:
         """Read and write the labels of classification tasks as vectors of the classes of `config`."""
@@ -149,7 +174,7 @@ class StoreReader:
     def load_sample_ids(self, selection: SampleSelection = ALL_SAMPLES) -> list[str]:
         """Return the ids of the selected samples, oldest first."""
         with self._begin_transaction():
-            return [sample_id for (sample_id,) in self._select_samples("id", selection)]
+            return [sample_id for _, sample_id in self._select_samples("id", selection)]
 
     def locate_sample(self, sample_id: str) -> tuple[int, float]:
         """Return the sample's sequence and time of arrival, or raise `UnknownSampleError`."""
@@ -255,9 +280,9 @@ class StoreReader:
         """Return the ids and the unpadded `array_names` of a page of the selection. Its first may have any size."""
         sample_ids: list[str] = []
         samples, size = [], StackedSize()
-        with self._begin_transaction() as manifest:
-            self._check_sample_count(manifest)
-            for sample_id, checksum, value in self._select_samples("id, checksum, value", selection, offset, limit):
+        with self._begin_transaction():
+            self._check_sample_count()
+            for _, sample_id, checksum, value in self._select_samples("id, checksum, value", selection, offset, limit):
                 sample = self._decode_row(sample_id, checksum, value)
                 samples.append(sample if array_names is None else sample.select_arrays(array_names))
                 if size.add_sample(sample_id, samples[-1]) > max_bytes and sample_ids:
@@ -274,13 +299,13 @@ class StoreReader:
         """Yield a function that reads the selected ids and samples, all from one transaction."""
 
         def read_samples() -> Iterator[tuple[str, StoredSample]]:
-            query = f"SELECT id, checksum, value FROM samples WHERE {condition} ORDER BY rowid"
-            for row in self._connection.execute(query, parameters):
+            query = f"SELECT rowid, id, checksum, value FROM samples WHERE {condition} ORDER BY rowid"
+            for _, *row in self._connection.execute(query, parameters):
                 yield row[0], self._decode_row(*row).select_arrays(array_names)
 
         output_error = None
-        with self._begin_transaction() as manifest:
-            self._check_sample_count(manifest)
+        with self._begin_transaction():
+            self._check_sample_count()
             condition, parameters = self._build_condition(selection)
             try:
                 yield read_samples
@@ -293,7 +318,7 @@ class StoreReader:
         """Describe a page of the selected samples."""
         summaries = []
         with self._begin_transaction():
-            rows = self._select_samples("rowid, arrival_time, id, checksum, value", selection, offset, limit)
+            rows = self._select_samples("arrival_time, id, checksum, value", selection, offset, limit)
             for sequence, arrival_time, sample_id, checksum, value in rows:
                 sample = self._decode_row(sample_id, checksum, value)
                 vectors, unlisted_labels = {}, {}
@@ -308,8 +333,8 @@ class StoreReader:
 
     def list_labelled_sequences(self, task: str) -> list[int]:
         """Return the sequences of the samples with a label or a reading named `task`, oldest first."""
-        with self._begin_transaction() as manifest:
-            self._check_sample_count(manifest)
+        with self._begin_transaction():
+            self._check_sample_count()
             query = f"SELECT rowid, array_names FROM samples WHERE {schema.IS_STORED} ORDER BY rowid"
             decode_names = cache(schema.decode_array_names)
 
@@ -337,16 +362,16 @@ class StoreReader:
         replaced_peers, peers = msgspec.msgpack.decode(override, type=tuple[tuple[Peer, ...], tuple[Peer, ...]])
         return peers if replaced_peers == configured_peers else configured_peers
 
-    def _decode_row(self, sample_id: str, checksum: int, value: bytes) -> StoredSample:
-        sample = self._label_codec.decode_sample(schema.verify_row("samples", sample_id, checksum, value))
+    def _decode_row(self, sample_id: str, checksum: int, column: object) -> StoredSample:
+        sample = self._label_codec.decode_sample(schema.verify_sample(self._connection, sample_id, checksum, column))
         return self._label_codec.expand_labels(sample)
 
     def _select_samples(
         self, columns: str, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT
     ) -> sqlite3.Cursor:
-        """Return `columns` of the selected samples, oldest first."""
+        """Return the rowid and `columns` of the selected samples, oldest first. A view needs the rowid."""
         condition, parameters = self._build_condition(selection)
-        query = f"SELECT {columns} FROM samples WHERE {condition} ORDER BY rowid LIMIT ? OFFSET ?"
+        query = f"SELECT rowid, {columns} FROM samples WHERE {condition} ORDER BY rowid LIMIT ? OFFSET ?"
         return self._connection.execute(query, (*parameters, limit, offset))
 
     def _build_condition(self, selection: SampleSelection) -> tuple[str, list[float]]:
@@ -368,8 +393,9 @@ class StoreReader:
             raise UnknownSampleError(sample_id)
         return int(row[0])
 
-    def _check_sample_count(self, manifest: schema.Manifest) -> None:
-        row_count = self._connection.execute("SELECT count(*) FROM samples").fetchone()[0]
+    def _check_sample_count(self) -> None:
+        manifest = read_manifest(self._connection)
+        row_count = self._connection.execute("SELECT count(*) FROM main.samples").fetchone()[0]
         row_count -= self._connection.execute("SELECT count(*) FROM pending_deletions").fetchone()[0]
         if row_count != manifest.sample_count:
             raise CorruptStorageError(f"table samples has {row_count} rows, expected {manifest.sample_count}")
@@ -400,14 +426,40 @@ class StoreReader:
 
     @contextmanager
     def _begin_transaction(self, mode: str = "DEFERRED") -> Iterator[schema.Manifest]:
-        """Yield the manifest inside a transaction, which commits unless the block raises."""
-        with self._read_guard(), schema.translate_errors(self._location):
-            self._connection.execute(f"BEGIN {mode}")
+        """Yield the manifest inside a transaction that includes the value log's tail.
+
+        An IMMEDIATE one stays open unless its block commits or raises, and the next call resumes it. A rollback loses
+        nothing, since such a transaction holds only the tail.
+        """
+        connection, stays_open = self._connection, False
+        with self._read_guard(), schema.translate_errors(self._location), self._lock_values():
             try:
-                yield read_manifest(self._connection)
-                self._connection.commit()
+                if is_resumed := connection.in_transaction:
+                    yield read_manifest(connection)
+                else:
+                    connection.execute(f"BEGIN {mode}")
+                    manifest = read_manifest(connection)
+                    if tail := self._read_tail(manifest):
+                        self._include_tail(manifest, tail, may_write=mode == "IMMEDIATE")
+                    yield manifest
+                stays_open = is_resumed or mode == "IMMEDIATE"
             finally:
-                self._connection.rollback()
+                if not stays_open:
+                    connection.rollback()
+
+    def _lock_values(self) -> AbstractContextManager[object]:
+        return self._connection.value_log.lock_values() if self._connection.value_log else nullcontext()
+
+    def _read_tail(self, manifest: schema.Manifest) -> list[Addition]:
+        value_log = self._connection.value_log
+        return value_log.read_tail(manifest.value_log_extent, manifest.transaction_count) if value_log else []
+
+    def _include_tail(self, manifest: schema.Manifest, tail: Sequence[Addition], may_write: bool) -> None:
+        if may_write:
+            replay_tail(self._connection, manifest, tail)
+            write_manifest(self._connection, manifest)
+        else:
+            create_tail_views(self._connection, manifest, tail)
 
 
 def read_manifest(connection: sqlite3.Connection) -> schema.Manifest:
@@ -491,11 +543,12 @@ def _explain_copy_errors(path: Path) -> Iterator[None]:
         ) from error
 
 
-def connect_reader(path: Path) -> tuple[sqlite3.Connection, ReadGuard]:
+def connect_reader(path: Path) -> tuple[schema.StoreConnection, ReadGuard]:
     """SQLite's locks are in the index of the log, which cannot be created without write access or free space."""
     with schema.translate_errors(str(path)):
         try:
-            return connect_database(f"{path.as_uri()}?mode=ro", "PRAGMA user_version"), nullcontext
+            connection = connect_database(f"{path.as_uri()}?mode=ro", "PRAGMA user_version")
+            return attach_value_log(connection, path), nullcontext
         except sqlite3.OperationalError as error:
             if error.sqlite_errorcode & 0xFF not in _INDEX_ERROR_CODES:
                 raise

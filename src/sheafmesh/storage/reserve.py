@@ -33,10 +33,11 @@ class Reserve:
         """Return the size of the file."""
         return self._path.stat().st_size if self._path.exists() else 0
 
-    def cover_commit(self, commit_bytes: int) -> None:
+    def cover_commit(self, commit_bytes: int) -> bool:
         """Make room for such a commit: the log holds its new and its erased pages, and the database may grow.
 
         A serving node's commits may not use the reserve, so its growth leaves them as much. Later calls complete it.
+        Return whether it is complete.
         """
         needed_bytes = RESERVE_BYTES * round(4 * commit_bytes / RESERVE_BYTES)
         if self.size_bytes < RESERVE_BYTES + needed_bytes:
@@ -45,6 +46,7 @@ class Reserve:
                 target_bytes = min(RESERVE_BYTES + needed_bytes, spare_bytes // RESERVE_BYTES * RESERVE_BYTES)
                 self.size_bytes = max(self.size_bytes, target_bytes)
         self.allocate_space()
+        return self.get_allocated_bytes() >= RESERVE_BYTES + needed_bytes
 
     def allocate_space(self, start_offset: int | None = None) -> None:
         """Allocate as much of `size_bytes` as the disk has room for, by default from the end of the file."""

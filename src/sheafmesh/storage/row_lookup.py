@@ -146,7 +146,8 @@ class RowLookup:
         if len(values) < len(rows):
             return set()
         query = f"SELECT id, value FROM samples WHERE id IN {format_placeholders(len(values))} AND {schema.IS_STORED}"
-        return {key for key, value in self._connection.execute(query, list(values)) if value == values[key]}
+        stored = self._connection.execute(query, list(values))
+        return {key for key, column in stored if schema.resolve_value(self._connection, column) == values[key]}
 
     def find_history(self, row: Row) -> SampleHistory | None:
         """Return the sample that the row's key names, or None for a free key. Raise if it names other content.

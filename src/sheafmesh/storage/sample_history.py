@@ -149,11 +149,7 @@ class HistoryTable:
 
     def save_histories(self, histories: Sequence[SampleHistory]) -> None:
         """Insert or replace 1 to `MAX_ROW_COUNT` histories."""
-        rows = []
-        for history in histories:
-            value = msgspec.msgpack.encode(history)
-            checksum = schema.compute_checksum(str(history.sequence), value)
-            rows.append((history.sequence, history.id_hash, history.eviction_index, checksum, value))
+        rows = list(map(encode_history_row, histories))
         if len(rows) == 1:
             self._execute("REPLACE INTO histories VALUES (?, ?, ?, ?, ?)", rows[0])
         else:
@@ -167,6 +163,13 @@ class HistoryTable:
         for start in range(0, len(rows), MAX_ROW_COUNT):
             delete_rows(self._connection, "histories", [row[0] for row in rows[start : start + MAX_ROW_COUNT]])
         return [decode_history_row(*row) for row in rows]
+
+
+def encode_history_row(history: SampleHistory) -> tuple[object, ...]:
+    """Return the columns of the table `histories`."""
+    value = msgspec.msgpack.encode(history)
+    checksum = schema.compute_checksum(str(history.sequence), value)
+    return history.sequence, history.id_hash, history.eviction_index, checksum, value
 
 
 def decode_history_row(sequence: int, checksum: object, value: object) -> SampleHistory:

@@ -1,4 +1,4 @@
-"""The ids of a source's rows, and the spellings of a numeric or timestamp id."""
+"""The ids of a source's rows and of feedback, and the spellings of a numeric or timestamp id."""
 
 import re
 from collections.abc import Collection
@@ -9,6 +9,9 @@ _ROW_ID = re.compile(rf"({_SOURCE_ID.pattern})-[0-9]+")
 _DIGEST_ID = re.compile(r"[0-9a-f]{32}-[1-9][0-9]*")
 _INTEGER_ID = re.compile(r"(-?[0-9]+)(\.0+)?")
 _TIMESTAMP_ID = re.compile(r"([0-9-]{10}[ T][0-9:]{8})(?:\.([0-9]+))?(Z|[-+][0-9:]+|)")
+# Releases before 0.6.0 had 8 bytes. Their ids belong to no group, since their hashes are stored.
+FEEDBACK_BOOT_ID_BYTES = 10
+_FEEDBACK_ID = re.compile(rf"(feedback-[0-9a-f]{{{2 * FEEDBACK_BOOT_ID_BYTES}}}-[0-9]*?)[0-9]{{1,2}}-[0-9]+")
 _MAX_ZERO_COUNT = 9  # After the decimal point of an id, as in a time with nanoseconds.
 _TIMESTAMP_DIGIT_COUNTS = (0, 3, 6, 9)  # Of the fraction, in the units from seconds to nanoseconds.
 
@@ -31,6 +34,16 @@ def format_row_id(source_id: int, row_index: int) -> str:
 def parse_source_id(sample_id: str) -> int:
     """Return the source in a result of `format_row_id`, which an export keeps, or `NO_SOURCE` for another id."""
     return int(match[1], 16) if (match := _ROW_ID.fullmatch(sample_id)) else NO_SOURCE
+
+
+def format_feedback_id(boot_id: str, request_number: int, row_index: int) -> str:
+    """Return the id of a sample from feedback. `boot_id` has `FEEDBACK_BOOT_ID_BYTES` in hexadecimal."""
+    return f"feedback-{boot_id}-{request_number}-{row_index}"
+
+
+def find_feedback_group(sample_id: str) -> str | None:
+    """Return the prefix that the `format_feedback_id` of 100 consecutive requests share, or None for another id."""
+    return match[1] if (match := _FEEDBACK_ID.fullmatch(sample_id)) else None
 
 
 def is_digest_id(sample_id: str) -> bool:

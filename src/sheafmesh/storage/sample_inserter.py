@@ -19,8 +19,14 @@ from sheafmesh.storage.fingerprints import ReadingHashes, hash_id, hash_values
 from sheafmesh.storage.row_lookup import Row, RowLookup, is_label_outdated
 from sheafmesh.storage.sample_encoding import StoredSample
 from sheafmesh.storage.sample_history import SampleHistory
-from sheafmesh.storage.sample_ids import is_digest_id, is_integer_id, parse_source_id
-from sheafmesh.storage.sample_writer import SampleWriter, replace_labels, resize_beam_index, select_changed_labels
+from sheafmesh.storage.sample_ids import is_integer_id
+from sheafmesh.storage.sample_writer import (
+    SampleWriter,
+    create_history,
+    replace_labels,
+    resize_beam_index,
+    select_changed_labels,
+)
 
 
 class Outcome(Enum):
@@ -117,13 +123,7 @@ class SampleInserter(SampleWriter):
         return Outcome.EVICTED_BEFORE if history.eviction_index else Outcome.DELETED_BEFORE
 
     def _create_history(self, row: Row) -> SampleHistory:
-        self._manifest.last_sequence += 1
-        history = SampleHistory(self._manifest.last_sequence, self._arrival_time, parse_source_id(row.sample_id))
-        # An export of a store of 0.1.0 has its digest ids, and the readings of its files in float32.
-        if is_digest_id(row.sample_id) and all(array.dtype != "<f8" for array in row.sample.inputs.values()):
-            history.is_rounded = self._manifest.has_rounded_readings = True
-        history.inputs = row.get_readings(history)
-        return history
+        return create_history(self._manifest, row, self._arrival_time)
 
     def _add_sample(self, history: SampleHistory, sample_id: str, value: bytes) -> None:
         self._count_sample(history, len(value), sign=1)

@@ -19,9 +19,10 @@ from sheafmesh.storage.errors import CorruptStorageError, StorageFullError, Unkn
 from sheafmesh.storage.fingerprints import hash_id
 from sheafmesh.storage.label_codec import LabelCodec
 from sheafmesh.storage.reading_index import ReadingIndex
+from sheafmesh.storage.row_lookup import Row
 from sheafmesh.storage.sample_encoding import StoredArray, StoredLabel, StoredSample, decode_sample
 from sheafmesh.storage.sample_history import HistoryTable, SampleHistory, decode_history_row
-from sheafmesh.storage.sample_ids import list_timestamp_spellings
+from sheafmesh.storage.sample_ids import is_digest_id, list_timestamp_spellings, parse_source_id
 from sheafmesh.storage.statements import MAX_ROW_COUNT, delete_rows, insert_rows
 
 # Only the histories of the newest evicted samples are kept. Those of deleted samples are kept for ever.
@@ -35,6 +36,25 @@ SELECT samples.rowid, id, samples.checksum, samples.value, histories.checksum, h
 FROM samples LEFT JOIN histories ON histories.rowid = samples.rowid
 WHERE samples.rowid >= ? AND samples.rowid NOT IN (SELECT rowid FROM pending_deletions) ORDER BY samples.rowid LIMIT ?
 """
+
+
+def create_history(manifest: schema.Manifest, row: Row, arrival_time: float) -> SampleHistory:
+    """Return the history of a new sample, which takes the next sequence of `manifest`."""
+    manifest.last_sequence += 1
+    history = SampleHistory(manifest.last_sequence, arrival_time, parse_source_id(row.sample_id))
+    # An export of a store of 0.1.0 has its digest ids, and the readings of its files in float32.
+    if is_digest_id(row.sample_id) and all(array.dtype != "<f8" for array in row.sample.inputs.values()):
+        history.is_rounded = manifest.has_rounded_readings = True
+    history.inputs = row.get_readings(history)
+    return history
+
+
+def encode_sample_row(
+    history: SampleHistory, sample_id: str, value: bytes, reference: int | None = None
+) -> tuple[object, ...]:
+    """Return `SAMPLE_COLUMNS`, with any `reference` to the value log in place of `value`."""
+    names, checksum = schema.encode_array_names(decode_sample(value)), schema.compute_checksum(sample_id, value)
+    return history.sequence, sample_id, history.arrival_time, names, checksum, reference or value
 
 
 def replace_labels(sample: StoredSample, labels: Mapping[str, StoredLabel | None]) -> StoredSample:
@@ -145,7 +165,8 @@ class SampleWriter:
         with closing(self._execute(_SELECT_OLDEST_SAMPLES, (self.min_sequence, max_count))) as cursor:
             for sequence, sample_id, checksum, value, *history_columns in cursor:
                 history = decode_history_row(sequence, *history_columns)
-                self._count_sample(history, len(schema.verify_row("samples", sample_id, checksum, value)), sign=-1)
+                size_bytes = len(schema.verify_sample(self._connection, sample_id, checksum, value))
+                self._count_sample(history, size_bytes, sign=-1)
                 manifest.evicted_sample_count += 1
                 history.mark_removed(sample_id, manifest.evicted_sample_count)
                 histories.append(history)
@@ -185,8 +206,7 @@ class SampleWriter:
         """Insert up to `MAX_ROW_COUNT` samples, by their histories, ids and values. The caller counts them."""
         rows = []
         for history, sample_id, value in samples:
-            names, checksum = schema.encode_array_names(decode_sample(value)), schema.compute_checksum(sample_id, value)
-            rows.append((history.sequence, sample_id, history.arrival_time, names, checksum, value))
+            rows.append(encode_sample_row(history, sample_id, value))
             history.id_hash = None
             self.min_sequence = min(self.min_sequence, history.sequence)
         insert_rows(self._connection, schema.SAMPLE_COLUMNS, rows)

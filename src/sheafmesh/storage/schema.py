@@ -16,6 +16,7 @@ import msgspec
 
 from sheafmesh.storage.errors import CorruptStorageError, StorageError, StorageFullError, select_error_type
 from sheafmesh.storage.sample_encoding import StoredSample
+from sheafmesh.storage.value_log import SIZE_MASK, Extent, ValueLog
 
 DATABASE_FILENAME = "node.sqlite"
 FORMAT_VERSION = 6
@@ -31,6 +32,7 @@ CREATE_SOURCE_NAMES = (
 )
 # Queries say `rowid`, which `sequence` names, because a damaged schema could silently make the two differ.
 # The large column of a table is its last, so that a query of the others reads no overflow pages.
+# An integer in `samples.value` refers to the value log.
 CREATE_SAMPLE_TABLES = f"""
 CREATE TABLE samples (sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, arrival_time REAL NOT NULL,
                       array_names BLOB NOT NULL, checksum INTEGER NOT NULL, value BLOB NOT NULL);
@@ -56,12 +58,24 @@ SAMPLE_COLUMNS = "samples (rowid, id, arrival_time, array_names, checksum, value
 INSERT_SAMPLE = f"INSERT INTO {SAMPLE_COLUMNS} VALUES (?, ?, ?, ?, ?, ?)"
 # The condition that a row of `samples` is not deleted.
 IS_STORED = "rowid NOT IN (SELECT rowid FROM pending_deletions)"
+VALUE_BYTES = f"CASE typeof(value) WHEN 'integer' THEN value & {SIZE_MASK} ELSE length(value) END"
 _ARRIVAL_MODULUS = 2**31 - 1
 # The count, the bytes and the sum of `compute_arrival_checksum` of the selected samples.
 SELECT_TOTALS = f"""
-SELECT count(*), coalesce(sum(length(value)), 0),
-       coalesce(sum((rowid + CAST(abs(arrival_time) * 1e6 AS INTEGER)) % {_ARRIVAL_MODULUS}), 0) FROM samples
+SELECT count(*), coalesce(sum({VALUE_BYTES}), 0),
+       coalesce(sum((rowid + CAST(abs(arrival_time) * 1e6 AS INTEGER)) % {_ARRIVAL_MODULUS}), 0) FROM main.samples
 """
+
+
+class StoreConnection(sqlite3.Connection):
+    """A connection with the `value_log` of its database, if that is a file."""
+
+    value_log: ValueLog | None = None
+
+    def close(self) -> None:
+        super().close()
+        if self.value_log is not None:
+            self.value_log.close()
 
 
 class Manifest(msgspec.Struct):
@@ -119,6 +133,8 @@ class Manifest(msgspec.Struct):
     withdrawn_array_counts: dict[str, int] = {}
     # What continues the result of `count_lifetime_withdrawals` over a wipe or a restore.
     withdrawal_offsets: dict[str, int] = {}
+    value_log_extent: Extent | None = None
+    value_log_bytes: int = 0
 
     @property
     def needs_erasure(self) -> bool:
@@ -231,10 +247,21 @@ def verify_row(table: str, key: object, checksum: object, value: object) -> byte
     return value
 
 
+def resolve_value(connection: sqlite3.Connection, column: object) -> object:
+    """Return the unverified value for which the column `samples.value` stands."""
+    value_log: ValueLog | None = getattr(connection, "value_log", None)
+    return value_log.read_value(column) if value_log and isinstance(column, int) else column
+
+
+def verify_sample(connection: sqlite3.Connection, sample_id: object, checksum: object, column: object) -> bytes:
+    """Return the verified value of a row of `samples`."""
+    return verify_row("samples", sample_id, checksum, resolve_value(connection, column))
+
+
 def load_sample_row(connection: sqlite3.Connection, sequence: int) -> tuple[str, bytes]:
     """Return the id and the verified value of a sample that must have a row."""
     row = connection.execute("SELECT id, checksum, value FROM samples WHERE rowid = ?", (int(sequence),)).fetchone()
-    value = verify_row("samples", *(row or (sequence, None, None)))
+    value = verify_sample(connection, *(row or (sequence, None, None)))
     return row[0], value
 
 

@@ -6,7 +6,7 @@ stored round never decreases; a stored sample is removed only on request, or und
 A deletion takes effect in its first transaction. Further ones remove its rows, so that commits can run in between.
 """
 
-import sqlite3
+import secrets
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
@@ -42,14 +42,14 @@ class SampleReceipt(NamedTuple):
     """
 
     added: SampleBatch
-    extended_count: int
-    duplicate_count: int
-    skipped_count: int
-    previously_evicted_count: int
-    previously_deleted_count: int
     evicted_count: int
     sample_count: int
-    needs_reload: bool
+    extended_count: int = 0
+    duplicate_count: int = 0
+    skipped_count: int = 0
+    previously_evicted_count: int = 0
+    previously_deleted_count: int = 0
+    needs_reload: bool = False
     extended_sequences: Sequence[int] = ()
     outcomes: Sequence[Outcome] = ()  # Of each row.
 
@@ -62,7 +62,7 @@ class Store(StoreReader):
 
     manifest: schema.Manifest
 
-    def __init__(self, connection: sqlite3.Connection, location: str) -> None:
+    def __init__(self, connection: schema.StoreConnection, location: str) -> None:
         super().__init__(connection, location)
         self._is_stopping = False
 
@@ -118,11 +118,16 @@ class Store(StoreReader):
         if not isinstance(keys, Source) and len(keys) != len(batch):
             raise ValueError(f"got {len(keys)} sample ids for {len(batch)} rows")
         self._prepare_lookup(keys)
+        settings = settings or StorageSettings()
+        if not (isinstance(keys, Source) or evicts_added) and (
+            receipt := self._append_samples(keys, batch, settings, arrival_time)
+        ):
+            return receipt
         with self._begin_write() as manifest:
             lookup = RowLookup(self._connection, manifest, self._label_codec, keys, batch, restores_deleted)
             inserter = SampleInserter(self._connection, manifest, lookup, arrival_time)
             initial_state_id, outcomes = manifest.state_id, list[Outcome]()
-            for step_outcomes in inserter.insert_rows(settings or StorageSettings(), evicts_added):
+            for step_outcomes in inserter.insert_rows(settings, evicts_added):
                 self._verify_running()
                 outcomes += step_outcomes
             if evicted_count := inserter.evicted_count:
@@ -148,6 +153,12 @@ class Store(StoreReader):
             outcomes=outcomes,
         )
 
+    def _append_samples(
+        self, sample_ids: Sequence[str], batch: SampleBatch, settings: StorageSettings, arrival_time: float
+    ) -> SampleReceipt | None:
+        """Store the batch as an addition to a value log, or return None and change no sample."""
+        return None
+
     def _verify_running(self) -> None:
         if self._is_stopping:
             raise StorageError("the node is stopping")
@@ -164,7 +175,7 @@ class Store(StoreReader):
     def measure_samples(self, sequences: Sequence[int]) -> int:
         """Return the bytes of the stored samples of `sequences`."""
         with self._begin_transaction():
-            query = "SELECT length(value) FROM samples WHERE rowid = ?"
+            query = f"SELECT {schema.VALUE_BYTES} FROM samples WHERE rowid = ?"
             return sum(row[0] for sequence in sequences for row in self._connection.execute(query, (sequence,)))
 
     def extend_reading_index(self) -> bool:
@@ -276,6 +287,8 @@ class Store(StoreReader):
         with self._begin_transaction("IMMEDIATE") as manifest:
             yield manifest
             manifest.transaction_count += 1
+            if extent := manifest.value_log_extent:
+                manifest.value_log_extent = msgspec.structs.replace(extent, salt=2**63 | secrets.randbits(63))
             write_manifest(self._connection, manifest)
             self._commit_write(manifest)
 

@@ -2,7 +2,8 @@
 
 SQLite treats a missing, truncated or damaged write-ahead log as an interrupted transaction, and silently opens an
 older state. The watermark is synced after a transaction and before its result is reported, so a database below it has
-lost data.
+lost data. After an addition to the value log it is written, but not synced, which would double that addition's bytes.
+A power cut can then leave it too low, so `ValueLog.check_tail` looks for damage too.
 """
 
 import os
@@ -24,11 +25,12 @@ def read_watermark(directory: Path) -> int:
     return count if count > 0 and count == -negated_count else 0
 
 
-def write_watermark(directory: Path, transaction_count: int) -> None:
-    """Overwrite the watermark in place, which needs no free space, and sync it."""
+def write_watermark(directory: Path, transaction_count: int, syncs_file: bool = True) -> None:
+    """Overwrite the watermark in place, which needs no free space."""
     descriptor = os.open(directory / WATERMARK_FILENAME, os.O_WRONLY | os.O_CREAT, PRIVATE_MODE)
     try:
         os.pwrite(descriptor, _WATERMARK.pack(transaction_count, -transaction_count), 0)
-        os.fdatasync(descriptor)
+        if syncs_file:
+            os.fdatasync(descriptor)
     finally:
         os.close(descriptor)

@@ -7,11 +7,11 @@ import os
 import resource
 import shutil
 import signal
-import sqlite3
 import tempfile
-from contextlib import closing, suppress
+from contextlib import suppress
 from pathlib import Path
 
+from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.schema import DATABASE_FILENAME
 from sheafmesh.testbed.cluster.processes import libc
 
@@ -74,13 +74,9 @@ def copy_database(data_directory: Path, copy_directory: Path) -> None:
     """Make `copy_directory` a consistent backup of `data_directory`, whose node may be running."""
     erase_directory(copy_directory)
     copy_directory.mkdir()
-    path = data_directory / DATABASE_FILENAME
-    if path.exists():
-        with (
-            closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)) as source,
-            closing(sqlite3.connect(copy_directory / DATABASE_FILENAME)) as destination,
-        ):
-            source.backup(destination)
+    if (data_directory / DATABASE_FILENAME).exists():
+        with open_reader(data_directory) as reader:
+            reader.copy_database(copy_directory / DATABASE_FILENAME)
 
 
 def erase_directory(directory: Path) -> None:

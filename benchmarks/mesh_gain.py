@@ -20,6 +20,7 @@ from sheafmesh.control.figures import GAIN_SIGNS, describe_results, merge_node_s
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.serving.outcomes import BeamSetReplay
 from sheafmesh.tasks import SCORE_METRIC, get_tasks
+from sheafmesh.tasks.beam.layout import BeamLayout
 from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import load_scenario
@@ -53,7 +54,7 @@ def compute_figures(config, stream, rounds):
         predictions, labels = map(np.concatenate, zip(*(stream[name][number] for number in rounds), strict=True))
         figures[SCORE_METRIC].append(task.compute_metrics(predictions, labels).get(SCORE_METRIC, np.nan))
         if isinstance(task, BeamTask):
-            for figure, values in BeamSetReplay().replay_rows(predictions, labels).items():
+            for figure, values in BeamSetReplay(BeamLayout(labels.shape[1])).replay_rows(predictions, labels).items():
                 figures[figure] += values.tolist()
     return {figure: np.ma.masked_invalid(values).mean() for figure, values in figures.items()}
 

@@ -28,7 +28,7 @@ class Recording(NamedTuple):
 
     def create_node(self, seed, **arguments):
         tasks = {"beam": TaskDefinition(arguments=arguments)}
-        return VirtualNode(self.encoders, tasks, seed, self.arrays["beam"].shape[1])
+        return VirtualNode(self.encoders, tasks, seed, self.arrays["beam"].shape[-1])
 
 
 def load_recording(directory, case):

@@ -109,7 +109,7 @@ def test_batched_advice_equals_that_of_single_requests(monkeypatch, program, out
     async def check_replies(client):
         reference = fit_reference(compute_similarity_sketches(INPUTS["position"]))
         client.models.get_references = lambda: {"position": reference}
-        client.models.feedback.calibrators["beam"].get_threshold = lambda _: 2.5
+        client.models.feedback.calibrators["beam"][0].get_threshold = lambda _: 2.5
         expected = [(await client.send_requests([item], may_use_row_format=False))[0] for item in requests]
         client.models.feedback.request_log = log = RequestLog(0)
         compute_advice.reset_mock()

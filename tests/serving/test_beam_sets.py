@@ -8,6 +8,7 @@ import pytest
 from sheafmesh.serving.advice import TaskSchema
 from sheafmesh.serving.beam_sets import BeamSetCalibrator, CoverageTarget, select_beam_sets
 from sheafmesh.serving.feedback_state import FeedbackState
+from sheafmesh.tasks.beam.layout import BeamLayout
 
 BEST_BEAM = CoverageTarget(0.95, 0)
 
@@ -54,9 +55,9 @@ def test_late_or_batched_feedback_keeps_the_coverage_with_small_sets(delay, batc
     scores, powers = (1 / (1 + np.square(np.arange(64) - item) / 16) for item in (centres + np.c_[errors], centres))
     powers /= powers.max(axis=1, keepdims=True)
     state, batches, sets = FeedbackState(), np.arange(8000).reshape(-1, batch_size), []
-    state.apply_tasks({"beam": TaskSchema("scores", 64, True)})
+    state.apply_tasks({"beam": TaskSchema("scores", 64, BeamLayout(64))})
     for index, rows in enumerate(batches):
-        sets.append(select_beam_sets(scores[rows], state.calibrators["beam"].get_threshold(BEST_BEAM)))
+        sets.append(select_beam_sets(scores[rows], state.calibrators["beam"][0].get_threshold(BEST_BEAM)))
         state.record_prediction(state.request_log.add_request(str(index), {}, 0), "beam", scores[rows])
         if entry := state.request_log.get_request(str(index - delay), 0):
             state.calibrate_beam_sets(entry, "beam", powers[batches[index - delay]], False)
@@ -112,10 +113,10 @@ def test_number_of_trackers_is_bounded():
 def run_bursts(scores, powers, burst_size, target_count=1):
     """Return the sets of requests with one row each, whose feedback follows after every `burst_size` requests."""
     state, entries, sets = FeedbackState(), [], []
-    state.apply_tasks({"beam": TaskSchema("scores", 64, True)})
+    state.apply_tasks({"beam": TaskSchema("scores", 64, BeamLayout(64))})
     for row in range(len(scores)):
         target = CoverageTarget(0.95, 1e-6 * (row % target_count))
-        sets.append(select_beam_sets(scores[[row]], state.calibrators["beam"].get_threshold(target))[0])
+        sets.append(select_beam_sets(scores[[row]], state.calibrators["beam"][0].get_threshold(target))[0])
         entries.append(state.request_log.add_request(str(row), {}, 0))
         state.record_prediction(entries[-1], "beam", scores[[row]])
         if len(entries) % burst_size == 0:
@@ -197,16 +198,16 @@ def test_feedback_for_a_request_of_a_replaced_calibrator_does_not_calibrate():
     (scores, powers), state = create_stream(np.zeros(60), 0), FeedbackState()
 
     def serve_request(row):
-        threshold = state.calibrators["beam"].get_threshold(BEST_BEAM)
+        threshold = state.calibrators["beam"][0].get_threshold(BEST_BEAM)
         state.record_prediction(entry := state.request_log.add_request(str(row), {}, 0), "beam", scores[[row]])
         return entry, threshold
 
-    state.apply_tasks({"beam": TaskSchema("scores", 64, True)})
+    state.apply_tasks({"beam": TaskSchema("scores", 64, BeamLayout(64))})
     for row in range(30):
         state.calibrate_beam_sets(serve_request(row)[0], "beam", powers[[row]], False)
     entries = {row: serve_request(row)[0] for row in range(30, 40)}
     for beam_count in (32, 64):
-        state.apply_tasks({"beam": TaskSchema("scores", beam_count, True)})
+        state.apply_tasks({"beam": TaskSchema("scores", beam_count, BeamLayout(beam_count))})
     for row, entry in entries.items():
         state.calibrate_beam_sets(entry, "beam", powers[[row]], False)
 

@@ -23,7 +23,7 @@ def test_calibration_continues_only_with_the_same_beam_count(beam_count, expecte
     state.apply_tasks(describe_tasks(replace(CONFIG, beam_count=beam_count)))
     entry = state.request_log.get_request("b", 1)
     state.calibrate_beam_sets(entry, "beam", np.eye(beam_count, dtype=np.float32)[first_beam], False)
-    assert state.calibrators["beam"].get_threshold(CoverageTarget(0.95, 0)) == expected_threshold
+    assert state.calibrators["beam"][0].get_threshold(CoverageTarget(0.95, 0)) == expected_threshold
 
 
 @pytest.mark.parametrize("includes_best_beam", [False, True])
@@ -35,4 +35,4 @@ def test_sweeps_of_an_outage_do_not_calibrate(includes_best_beam):
 
     state.calibrate_beam_sets(entry, "beam", np.ones((40, 4), np.float32), includes_best_beam)
 
-    assert state.calibrators["beam"].get_threshold(CoverageTarget(0.95, 0)) == math.inf
+    assert state.calibrators["beam"][0].get_threshold(CoverageTarget(0.95, 0)) == math.inf

@@ -5,6 +5,7 @@ from sheafmesh.serving.advice import TaskSchema
 from sheafmesh.serving.beam_sets import CoverageTarget, select_beam_sets
 from sheafmesh.serving.feedback_state import FeedbackState
 from sheafmesh.serving.outcomes import add_tallies, compute_power_losses
+from sheafmesh.tasks.beam.layout import BeamLayout
 
 
 def test_loss_of_a_sweep_an_omitted_beam_and_an_index():
@@ -15,8 +16,8 @@ def test_loss_of_a_sweep_an_omitted_beam_and_an_index():
 
 def test_late_feedback_never_counts_more_beams_than_the_codebook_has():
     state, scores = FeedbackState(), np.float32([[4, 3, 2, 1]])
-    state.apply_tasks({"beam": TaskSchema("scores", 4, True)})
-    calibrator, target = state.calibrators["beam"], CoverageTarget(0.5, 1.0)
+    state.apply_tasks({"beam": TaskSchema("scores", 4, BeamLayout(4))})
+    calibrator, target = state.calibrators["beam"][0], CoverageTarget(0.5, 1.0)
     calibrator.add_rows(scores, scores / 4)
     beam_set = select_beam_sets(scores, calibrator.get_threshold(target))
     totals = []
@@ -31,13 +32,13 @@ def test_late_feedback_never_counts_more_beams_than_the_codebook_has():
 
 def test_figures_are_those_that_the_radio_saw():
     state, rng, target = FeedbackState(), np.random.default_rng(0), CoverageTarget(0.8, 3.0)
-    state.apply_tasks({"beam": TaskSchema("scores", 8, True)})
+    state.apply_tasks({"beam": TaskSchema("scores", 8, BeamLayout(8))})
     tallies, hits, losses, measured_count = {}, [], [], 0
     for index in range(600):
         scores, labels = rng.random((2, 1, 8), np.float32) ** 4 + np.float32(0.01)
         labels /= labels.max()
-        state.calibrators["beam"].get_threshold(CoverageTarget(0.99, 0.0))  # Another client's.
-        beam_set = select_beam_sets(scores, state.calibrators["beam"].get_threshold(target))
+        state.calibrators["beam"][0].get_threshold(CoverageTarget(0.99, 0.0))  # Another client's.
+        beam_set = select_beam_sets(scores, state.calibrators["beam"][0].get_threshold(target))
         entry = state.request_log.add_request(str(index), {"position": np.zeros((1, 2), np.float32)}, 0.0)
         state.record_prediction(entry, "beam", scores)
         state.outcomes.add_advice({"beam_set": beam_set})

@@ -7,6 +7,7 @@ With its predictive variance v, output k has the probability
     softmax_k(log_weights[k] - (u - centres[k])^2 / (2 v)),
 
 and the served outputs are (1 - weight) * the linear head's + weight * those probabilities.
+A task with several groups of outputs, such as the beams at each horizon, has one process for each, with one table.
 """
 
 import itertools
@@ -72,7 +73,10 @@ PARAMETERS = CodeParameters()
 
 
 class CodeModel(NamedTuple):
-    """The fitted arrays. The variance at the basis values f is `min_deviation`^2 + f^T `covariance` f + `noise`."""
+    """The fitted arrays. The variance at the basis values f is `min_deviation`^2 + f^T `covariance` f + `noise`.
+
+    With several groups of outputs, `coefficients` and `covariance` have a leading axis for them.
+    """
 
     frame: FloatArray
     coefficients: FloatArray
@@ -94,6 +98,11 @@ class CodeFit(NamedTuple):
     held_out_outputs: FloatArray
     overriding_sensors: frozenset[str]
 
+    @property
+    def output_shape(self) -> tuple[int, int]:
+        """The groups, and the outputs of each. Later outputs of the task have no code."""
+        return len(self.model.noise), len(self.model.centres)
+
     def encode_arrays(self, task: str) -> dict[str, FloatArray]:
         """Return the entries of `ModelState.private`."""
         return {f"{CODE_KEY_PREFIX}{task}/{self.sensor}/{name}": array for name, array in self.model._asdict().items()}
@@ -113,8 +122,15 @@ class CodeHead(nn.Module):
         coefficients, covariance, noise, centres, log_weights, weight = self.arrays
         basis = self.basis(inputs[self.sensor])
         weight = weight if weight_change is None else weight + weight_change
-        variances = (basis @ covariance * basis).sum(dim=1) + noise
-        probabilities = _decode_codes(basis @ coefficients, variances, centres, log_weights)
+        if coefficients.ndim == 1:
+            variances = (basis @ covariance * basis).sum(dim=1) + noise
+            probabilities = _decode_codes(basis @ coefficients, variances, centres, log_weights)
+        else:
+            products = (basis @ covariance.flatten(0, 1).T).unflatten(1, coefficients.shape)
+            variances = (products * basis[:, None]).sum(dim=2) + noise
+            probabilities = _decode_codes(basis @ coefficients.T, variances, centres, log_weights).flatten(1)
+        if probabilities.shape[1] < outputs.shape[1]:
+            probabilities = torch.cat([probabilities, outputs[:, probabilities.shape[1] :]], dim=1)
         return torch.where(probabilities.isnan(), outputs, torch.lerp(outputs, probabilities, weight))
 
 
@@ -145,7 +161,7 @@ def fit_code_head(
     """
     if not codes or len(fit.targets) < PARAMETERS.min_row_count:
         return None
-    targets = np.column_stack([code.codes for code in codes])
+    targets, *later_targets = np.stack([code.codes.reshape(len(fit.targets), -1).T for code in codes], axis=2)
     regressions = [
         item
         for name in readings
@@ -157,13 +173,22 @@ def fit_code_head(
         regressions, key=lambda item: _compute_error(item.held_out_codes - targets[:, item.code_index], codes[0])
     )
     code = codes[best.code_index]
-    held_out = (best.held_out_codes, np.full(len(targets), best.noise), code.centres, code.log_weights)
-    held_out_outputs = _decode_codes(*map(torch.from_numpy, held_out)).float().numpy()
-    centred = code.codes - code.codes.mean()
+    later = (_regress_basis(best.basis, best.frame, item[:, [best.code_index]]) for item in later_targets)
+    if len(groups := [best, *filter(None, later)]) <= len(later_targets):
+        return None
+    noises = np.array([item.noise for item in groups])
+    held_out = (np.column_stack([item.held_out_codes for item in groups]), noises, code.centres, code.log_weights)
+    held_out_outputs = np.full_like(fit.targets, np.nan)
+    output_shape = len(groups), len(code.centres)
+    held_out_outputs[:, : math.prod(output_shape)] = _decode_codes(*map(torch.from_numpy, held_out)).flatten(1).numpy()
+    centred = targets[~np.isnan(targets[:, 0]), best.code_index]
+    centred = centred - centred.mean()
     is_drive = centred[1:] @ centred[:-1] > PARAMETERS.min_drive_autocorrelation * (centred @ centred)
     overriding_sensors = frozenset(config.sensors if is_drive else ()).difference(readings)
-    weight = estimate_weight(fit, held_out_outputs, config.sensors, overriding_sensors)
-    arrays = (best.frame, best.coefficients, best.covariance, [best.noise], code.centres, code.log_weights, [weight])
+    weight = estimate_weight(fit, held_out_outputs, output_shape, config.sensors, overriding_sensors)
+    posteriors = [(item.coefficients, item.covariance) for item in groups]
+    coefficients, covariance = map(np.stack, zip(*posteriors, strict=True)) if later_targets else posteriors[0]
+    arrays = (best.frame, coefficients, covariance, noises, code.centres, code.log_weights, [weight])
     model = CodeModel(*(np.asarray(array, np.float32) for array in arrays))
     return CodeFit(best.sensor, model, held_out_outputs, overriding_sensors)
 
@@ -176,7 +201,7 @@ def list_code_sensors(config: NodeConfig) -> list[str]:
 
 def _decode_codes(codes: Tensor, variances: Tensor, centres: Tensor, log_weights: Tensor) -> Tensor:
     variances = variances.clamp(min=0) + PARAMETERS.min_deviation**2
-    return (log_weights - (codes[:, None] - centres).square() / (2 * variances[:, None])).softmax(dim=1)
+    return (log_weights - (codes[..., None] - centres).square() / (2 * variances[..., None])).softmax(dim=-1)
 
 
 class _ReadingBasis(nn.Module):
@@ -224,6 +249,7 @@ class _Regression(NamedTuple):
     held_out_codes: Matrix
     sensor: str = ""
     frame: FloatArray = np.zeros(1, np.float32)
+    basis: Matrix = np.zeros((0, 0))
 
 
 def _regress_readings(
@@ -233,7 +259,7 @@ def _regress_readings(
     with torch.no_grad():
         adapted = adapt_stored_readings(config, sensor, readings)
         values = adapted.double().numpy()
-        rows = np.flatnonzero(find_usable_readings(values))[-PARAMETERS.max_row_count :]
+        rows = np.flatnonzero(find_usable_readings(values) & ~np.isnan(targets[:, 0]))[-PARAMETERS.max_row_count :]
         values = values[rows]
         if len(values) < PARAMETERS.min_row_count:
             return []
@@ -245,12 +271,19 @@ def _regress_readings(
         ]
         regressions = []
         for frame in itertools.chain(*(_list_frames(item, translations) for item in candidates)):
-            basis = _ReadingBasis(frame)(adapted).double().numpy()
-            variances = np.ones((len(PARAMETERS.kernel_variances), basis.shape[1]))
-            variances[:, frame[0].size : -1] = np.array(PARAMETERS.kernel_variances)[:, None]
-            if np.isfinite(basis).all(axis=1).sum() >= PARAMETERS.min_row_count:
-                regressions.append(_regress_robustly(basis, variances, targets)._replace(sensor=sensor, frame=frame))
+            if regression := _regress_basis(_ReadingBasis(frame)(adapted).double().numpy(), frame, targets):
+                regressions.append(regression._replace(sensor=sensor))
     return regressions
+
+
+def _regress_basis(basis: Matrix, frame: FloatArray, targets: Matrix) -> _Regression | None:
+    """Return None if too few rows have both a reading and a code."""
+    is_fitted = np.asarray(np.isfinite(basis).all(axis=1) & ~np.isnan(targets[:, 0]))
+    if is_fitted.sum() < PARAMETERS.min_row_count:
+        return None
+    variances = np.ones((len(PARAMETERS.kernel_variances), basis.shape[1]))
+    variances[:, frame[0].size : -1] = np.array(PARAMETERS.kernel_variances)[:, None]
+    return _regress_robustly(basis, is_fitted, variances, targets)._replace(frame=frame, basis=basis)
 
 
 def _list_frames(statistics: Statistics, translations: Sequence[Translation]) -> list[FloatArray]:
@@ -261,10 +294,9 @@ def _list_frames(statistics: Statistics, translations: Sequence[Translation]) ->
     return [encode_state(Frame(statistics.mean, scale), 1, translations) for scale in scales]
 
 
-def _regress_robustly(basis: Matrix, prior_variances: Matrix, targets: Matrix) -> _Regression:
+def _regress_robustly(basis: Matrix, is_usable: np.ndarray, prior_variances: Matrix, targets: Matrix) -> _Regression:
     """Regress, and again without the outliers."""
-    is_fitted = np.asarray(np.isfinite(basis).all(axis=1))
-    is_fitted &= np.cumsum(is_fitted[::-1])[::-1] <= PARAMETERS.max_row_count
+    is_fitted = is_usable & (np.cumsum(is_usable[::-1])[::-1] <= PARAMETERS.max_row_count)
     first = _regress_codes(basis, is_fitted, prior_variances, targets)
     errors = np.abs(first.held_out_codes - targets[:, first.code_index])
     limit = PARAMETERS.outlier_deviations * math.hypot(1.5 * np.median(errors[is_fitted]), PARAMETERS.min_deviation)
@@ -311,16 +343,24 @@ def _compute_error(differences: Matrix, code: LabelCode) -> float:
 
 
 def estimate_weight(
-    fit: HeadFit, held_out_outputs: FloatArray, sensors: Sequence[str], overriding_sensors: frozenset[str]
+    fit: HeadFit,
+    held_out_outputs: FloatArray,
+    output_shape: tuple[int, int],
+    sensors: Sequence[str],
+    overriding_sensors: frozenset[str],
 ) -> float:
     """Return the weight at the posterior mean of its log odds, from the targets of each candidate's held-out picks.
 
     The encoders have trained on the rows, which flatters the linear head. So the prior favours the code head, unless
     the linear head has more sensors, or the rows come from few trajectories, which flatter a code.
     """
-    odds, changes = np.array(PARAMETERS.candidate_odds), np.nan_to_num(held_out_outputs - fit.held_out_outputs)
-    picks = np.array([(fit.held_out_outputs + weight * changes).argmax(axis=1) for weight in odds / (1 + odds)])
-    values = fit.targets[np.arange(len(fit.targets)), picks].astype(np.float64)
+    targets, outputs, code_outputs = (
+        item[:, : math.prod(output_shape)].reshape(-1, *output_shape)
+        for item in (fit.targets, fit.held_out_outputs, held_out_outputs)
+    )
+    odds, changes = np.array(PARAMETERS.candidate_odds), np.nan_to_num(code_outputs - outputs)
+    picks = np.stack([(outputs + weight * changes).argmax(axis=2) for weight in odds / (1 + odds)], axis=2)
+    values = np.take_along_axis(targets, picks, axis=2).sum(axis=1, dtype=np.float64).T
     losses, independence = values[values.sum(axis=1).argmax()] - values, fit.estimate_independence()
     squared_scores = np.square(losses.sum(axis=1)) / (np.square(losses).sum(axis=1) + 1e-9)
     low, high = PARAMETERS.prior_exponents

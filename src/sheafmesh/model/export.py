@@ -29,6 +29,8 @@ from sheafmesh.model.prototype import DEFAULT_EXAMPLE_LENGTH
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.unlabelled_outputs import find_unlabelled_outputs
 from sheafmesh.storage.files import write_output_file
+from sheafmesh.tasks.beam.forecast import BeamForecastTask
+from sheafmesh.tasks.beam.layout import POWERS_OUTPUT_NAME
 from sheafmesh.tasks.guard import GuardedTask
 from sheafmesh.tasks.isolation import USER_ERRORS
 
@@ -176,12 +178,24 @@ class _ExportedModel(NodeModel):
         outputs = super().forward(
             {name: _mark_missing_points(inputs[name]) if flag else inputs[name] for name, flag in flags}
         )
-        return {
-            task: values.masked_fill(torch.tensor(mask), torch.nan)
-            if (mask := self.unlabelled_outputs[task])
-            else values
-            for task, values in outputs.items()
-        }
+        tensors = []
+        for name, task in self.tasks.items():
+            values, mask = outputs[name], self.unlabelled_outputs[name]
+            values = values.masked_fill(torch.tensor(mask), torch.nan) if mask else values
+            if isinstance(task, BeamForecastTask):
+                tensors += values.unflatten(1, (-1, *task.layout.row_shape)).unbind(1)
+            else:
+                tensors.append(values)
+        return dict(zip(list_output_names(self), tensors, strict=True))
+
+
+def list_output_names(module: NodeModel) -> list[str]:
+    """Return the names of an exported model's outputs: each task's, and `TASK:powers_db` if it predicts powers."""
+    names = []
+    for name, task in module.tasks.items():
+        has_powers = isinstance(task, BeamForecastTask) and task.predicts_powers
+        names += [name, f"{name}:{POWERS_OUTPUT_NAME}"] if has_powers else [name]
+    return names
 
 
 def _mark_missing_points(readings: Tensor) -> Tensor:

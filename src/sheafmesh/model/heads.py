@@ -17,6 +17,7 @@ from torch import Tensor
 from sheafmesh.model.fusion import BIAS_FEATURE
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import Calibration, Task
+from sheafmesh.tasks.base import split_target_blocks
 from sheafmesh.tasks.features import RIDGE, scale_task_features
 from sheafmesh.tasks.stalk import Matrix
 
@@ -79,8 +80,9 @@ def complete_targets(task: Task, features: Tensor, values: FloatArray) -> FloatA
     targets = torch.from_numpy(values)
     if (is_missing := targets.isnan()).any():
         # Each column is fitted on its known rows. Targets that equal those outputs leave that fit unchanged.
-        heads, _ = solve_ridge(features * ~is_missing.T[..., None], targets.nan_to_num().T[..., None], RIDGE)
-        targets = torch.where(is_missing, features @ heads[:, 0].T, targets)
+        blocks = torch.from_numpy(split_target_blocks(values))
+        heads, _ = solve_ridge(features * ~blocks[..., :1].isnan(), blocks.nan_to_num(), RIDGE)
+        targets = torch.where(is_missing, features @ heads.flatten(0, 1).T, targets)
     return task.smooth_targets(targets.numpy())
 
 

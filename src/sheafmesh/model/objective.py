@@ -20,6 +20,7 @@ from sheafmesh.model.harmonics import compute_section_gradient, count_section_ha
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import Task, find_labelled_rows
+from sheafmesh.tasks.base import split_target_blocks
 from sheafmesh.tasks.features import partition_features, scale_task_features
 
 Mask = NDArray[np.bool_]
@@ -72,9 +73,7 @@ def prepare_targets(
     targets = limit_targets(task.compute_targets(labels[is_labelled]))
     values = np.full((len(labels), targets.shape[1]), np.nan, np.float32)
     values[is_labelled] = targets
-    is_missing = np.isnan(targets)
-    has_partial_row = (is_missing.any(axis=1) & ~is_missing.all(axis=1)).any()
-    problems = values.T[..., None] if has_partial_row else values[None]
+    problems = split_target_blocks(values)
     scales = scale_task_features(task, torch.ones(embedding_size + 1)).numpy()
     harmonics, harmonic_count = None, count_section_harmonics(embedding_size)
     if has_section and harmonic_count and len(problems) == 1 and (stalk := task.create_label_stalk()):

@@ -112,7 +112,9 @@ def fit_subset_heads(
             code_outputs = np.full_like(rows.targets, np.nan)
             code_outputs[rows.is_head_row] = served.code.held_out_outputs
             known_fraction = float(rows.is_head_row[indices].mean())  # The code head is fitted without the older rows.
-            weight = known_fraction * estimate_weight(fit, code_outputs[indices], names, served.code.overriding_sensors)
+            weight = known_fraction * estimate_weight(
+                fit, code_outputs[indices], served.code.output_shape, names, served.code.overriding_sensors
+            )
             fields["weight"] = weight - served.code.model.weight
         arrays |= {f"{SUBSET_KEY_PREFIX}{name}/{field}/{'/'.join(names)}": array for field, array in fields.items()}
     if len(fused) > MAX_ENUMERATED_SENSORS:

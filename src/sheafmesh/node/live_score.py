@@ -30,6 +30,7 @@ from sheafmesh.model.state import ModelState, RowIndices
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import SCORE_METRIC, Task, find_labelled_rows, get_tasks
+from sheafmesh.tasks.beam.layout import BeamLayout
 from sheafmesh.tasks.beam.task import POWER_FRACTION_METRIC, BeamTask, get_power_fraction
 
 LIVE_SCORE_RECORD = "live_score"
@@ -215,11 +216,16 @@ def _check_reference(
     """Discard the held-out reference if a partial sweep lacks its predicted beam, which is a miss for any model."""
     labels = rows.samples.labels[name]
     if isinstance(task, BeamTask) and any(
-        np.isnan(labels[rows.keys == item.key, np.frombuffer(item.values, "<f4").argmax()]).all()
+        _has_unmeasured_pick(task.layout, np.frombuffer(item.values, "<f4")[None], labels[rows.keys == item.key])
         for item in predictions
     ):
         return replace(window, reference=None, unchecked_row_count=0)
     return replace(window, unchecked_row_count=max(window.unchecked_row_count - len(predictions), 0))
+
+
+def _has_unmeasured_pick(layout: BeamLayout, prediction: FloatArray, labels: FloatArray) -> bool:
+    sweeps, picks = layout.select_sweeps(labels), layout.select_sweeps(prediction).argmax(axis=2, keepdims=True)
+    return bool((np.isnan(np.take_along_axis(sweeps, picks, axis=2))[..., 0] & ~np.isnan(sweeps).all(axis=2)).any())
 
 
 def decode_live_scores(config: NodeConfig, record: bytes | None) -> LiveScores:

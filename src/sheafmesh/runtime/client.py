@@ -61,6 +61,8 @@ from sheafmesh.storage.sources import EqualRows, SampleKeys, Source
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.base import Metrics, find_labelled_rows
+from sheafmesh.tasks.beam.layout import POWERS_OUTPUT_NAME
+from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.guard import GuardedTask
 from sheafmesh.tasks.isolation import RowIndices
 
@@ -95,13 +97,17 @@ class NodeRequestError(Exception):
 
 
 class BeamAdvice(NamedTuple):
-    """The durable round that answered, and a beam task's outputs, each with one entry for each row of the request."""
+    """The durable round that answered, and a beam task's outputs, each with one entry for each row of the request.
+
+    If the task has horizons, they are the second axis of all arrays but `is_out_of_distribution`.
+    """
 
     round: int
     scores: FloatArray
     beam_set: NDArray[np.bool_]  # (rows, beams)
     sweep_beams: NDArray[np.int32]  # (rows, sweep_size)
     is_out_of_distribution: NDArray[np.bool_]  # (rows,)
+    powers_db: FloatArray | None = None  # (rows, beams), only on request
 
 
 def encode_inference_request(
@@ -127,10 +133,8 @@ def encode_inference_request(
 
 def decode_inference_response(body: bytes, headers: Mapping[str, str]) -> tuple[int, FloatArray]:
     """Return the durable round and the (rows, outputs) values of the answer to `encode_inference_request`."""
-    json_length = int(headers[JSON_LENGTH_HEADER])
-    header = msgspec.json.decode(body[:json_length])
-    values = np.frombuffer(body[json_length:], "<f4").reshape(header["outputs"][0]["shape"])
-    return int(header["model_version"]), values
+    round_number, outputs = _decode_outputs(body, headers)
+    return round_number, outputs[0]
 
 
 def _decode_outputs(body: bytes, headers: Mapping[str, str]) -> tuple[int, list[NDArray[Any]]]:
@@ -350,20 +354,22 @@ class NodeClient:
         self.request_json("PUT", "/v1/peers", msgspec.json.encode({"peers": peers}))
 
     def predict(
-        self, task: str, inputs: Mapping[str, ArrayLike], request_id: str | None = None
+        self, task: str, inputs: Mapping[str, ArrayLike], request_id: str | None = None, *, output: str | None = None
     ) -> tuple[int, FloatArray]:
         """Return the last durable round that answered, and the (rows, outputs) values.
 
-        With a unique `request_id`, the rows form one request, which `send_feedback` can label.
+        With a unique `request_id`, the rows form one request, which `send_feedback` can label. `output` selects
+        another than the task's default output, such as "powers_db". A beam task's horizons are the second axis.
         """
+        output_names = [] if output is None else [output]
         if request_id is not None:
-            return decode_inference_response(*self._send_whole_request(task, inputs, request_id))
+            return decode_inference_response(*self._send_whole_request(task, inputs, request_id, output_names))
         arrays = {name: self._convert_readings(task, name, values) for name, values in inputs.items()}
         _count_rows(arrays)
         row_indices, answers = [], []
         for indices, group in iterate_dense_groups(arrays):
             row_indices.append(indices)
-            answers += _send_in_parts(partial(self._send_prediction, task), group, MAX_BATCH_ROWS)
+            answers += _send_in_parts(partial(self._send_prediction, task, output_names), group, MAX_BATCH_ROWS)
         return answers[-1][0], np.concatenate([values for _, values in answers])[np.concatenate(row_indices).argsort()]
 
     def advise_beams(
@@ -375,17 +381,20 @@ class NodeClient:
         coverage: float = advice.DEFAULT_COVERAGE,
         tolerance_db: float = advice.DEFAULT_TOLERANCE_DB,
         sweep_size: int = advice.DEFAULT_SWEEP_SIZE,
+        includes_powers: bool = False,
     ) -> BeamAdvice:
-        """Return all outputs of a beam task for one request. docs/operations/radio.md describes them."""
+        """Return the outputs of a beam task for one request. docs/operations/radio.md describes them."""
         parameters = {"coverage": coverage, "tolerance_db": tolerance_db, "sweep_size": sweep_size}
-        response = self._send_whole_request(task, inputs, request_id, BeamAdvice._fields[1:], parameters)
-        round_number, (scores, beam_set, sweep_beams, is_outlier) = _decode_outputs(*response)
-        return BeamAdvice(round_number, scores, beam_set, sweep_beams, is_outlier[:, 0])
+        output_names = BeamAdvice._fields[1 : None if includes_powers else -1]
+        response = self._send_whole_request(task, inputs, request_id, output_names, parameters)
+        round_number, (scores, beam_set, sweep_beams, is_outlier, *powers_db) = _decode_outputs(*response)
+        return BeamAdvice(round_number, scores, beam_set, sweep_beams, is_outlier[:, 0], *powers_db)
 
     def send_feedback(self, request_id: str, labels: Mapping[str, Any], includes_best_beam: bool = False) -> Any:
         """Store labels for a recent request durably, and return the counts of `ingest` and the `sample_ids`.
 
         `labels` has, by task, one item for each row: a label, a dictionary of the measured values by index, or None.
+        For a beam task with horizons, a row is a list with one such item for each horizon.
         An expired `request_id` raises `NodeRequestError` with the status 404.
         """
         body = {"id": request_id, "labels": _convert_label(labels), "includes_best_beam": bool(includes_best_beam)}
@@ -424,7 +433,7 @@ class NodeClient:
         pending, results, errors = [indices], [], []
         for part in pending:
             try:
-                results.append((part, self.predict(task, {name: rows[part] for name, rows in inputs.items()})[1]))
+                results.append((part, self._predict_columns(task, {name: rows[part] for name, rows in inputs.items()})))
             except NodeRequestError as error:
                 if error.status != http.client.INTERNAL_SERVER_ERROR:
                     raise
@@ -437,6 +446,13 @@ class NodeClient:
         if errors:
             logging.getLogger(__name__).warning("%d of %d rows are left out: %s", len(errors), len(indices), errors[0])
         return np.concatenate([part for part, _ in results]), np.concatenate([values for _, values in results])
+
+    def _predict_columns(self, name: str, inputs: Mapping[str, Readings]) -> FloatArray:
+        """Return the (rows, output_size) predictions that the task's `compute_metrics` takes."""
+        task = get_tasks(self.config)[name] if self.config else None
+        outputs = [None, POWERS_OUTPUT_NAME] if isinstance(task, BeamTask) and task.layout.has_powers else [None]
+        parts = [self.predict(name, inputs, output=output)[1] for output in outputs]
+        return np.hstack([values.reshape(len(values), -1) for values in parts])
 
     def _convert_readings(self, task: str, name: str, values: ArrayLike) -> Readings:
         array, shapes = convert_to_array(name, values), {}
@@ -457,8 +473,11 @@ class NodeClient:
         dense_arrays = {name: split_complex_values(pad_readings(rows)) for name, rows in arrays.items()}
         return self._send_inference_request(task, *encode_inference_request(dense_arrays, *options))
 
-    def _send_prediction(self, task: str, start: int, inputs: Mapping[str, Readings]) -> tuple[int, FloatArray]:
-        request = encode_inference_request({name: split_complex_values(rows) for name, rows in inputs.items()})
+    def _send_prediction(
+        self, task: str, output_names: Sequence[str], start: int, inputs: Mapping[str, Readings]
+    ) -> tuple[int, FloatArray]:
+        arrays = {name: split_complex_values(rows) for name, rows in inputs.items()}
+        request = encode_inference_request(arrays, output_names=output_names)
         return decode_inference_response(*self._send_inference_request(task, *request))
 
     def _send_inference_request(self, task: str, body: bytes, headers: dict[str, str]) -> tuple[bytes, dict[str, str]]:

@@ -71,8 +71,8 @@ class CalibrationSnapshot(Struct, frozen=True, gc=False):
 
 def compute_nonconformities(scores: FloatArray) -> FloatArray:
     """Return 0 for each row's highest score, and larger values for the other beams."""
-    maxima = scores.max(axis=1, keepdims=True)
-    ranks = (-scores).argsort(axis=1, kind="stable").argsort(axis=1)
+    maxima = scores.max(axis=-1, keepdims=True)
+    ranks = (-scores).argsort(axis=-1, kind="stable").argsort(axis=-1)
     return np.asarray(ranks + np.minimum((maxima - scores) / np.maximum(maxima, MIN_SCORE), 1), np.float32)
 
 

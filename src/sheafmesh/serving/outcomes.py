@@ -16,6 +16,7 @@ from sheafmesh.serving.advice import (
 from sheafmesh.serving.beam_sets import BeamSetCalibrator, CalibrationSnapshot, CoverageTarget, select_beam_sets
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import find_labelled_rows
+from sheafmesh.tasks.beam.layout import BeamLayout
 from sheafmesh.tasks.beam.task import MIN_POWER_RATIO, find_flat_rows
 
 POWER_LOSS, SET_SIZE, COVERAGE, MEASURED_COUNT = "power_loss_db", "beam_set_size", "coverage", "measured_beam_count"
@@ -52,9 +53,9 @@ def tally_rows(figures: RowFigures) -> dict[str, Tally]:
 
 
 def find_calibrating_rows(labels: FloatArray, includes_best_beam: bool) -> NDArray[np.bool_]:
-    """Neither an outage nor a partial sweep that may lack the best beam can show a miss."""
-    has_best_beam = find_labelled_rows(labels) if includes_best_beam else ~np.isnan(labels).any(axis=1)
-    return np.asarray(has_best_beam & ~find_flat_rows(labels))
+    """Neither an outage nor a partial sweep that may lack the best beam can show a miss. Beams are the last axis."""
+    is_flat = find_flat_rows(labels)  # So is a row without a label.
+    return np.asarray(~is_flat if includes_best_beam else ~(is_flat | np.isnan(labels).any(axis=-1)))
 
 
 def compute_power_losses(scores: FloatArray, labels: FloatArray) -> NDArray[np.float64]:
@@ -78,15 +79,18 @@ def compute_coverages(beam_sets: NDArray[np.bool_], labels: FloatArray, toleranc
 class BeamSetReplay:
     """Computes the figures that a stream of predictions would have if it were served at `DEFAULT_TARGET`."""
 
-    def __init__(self) -> None:
-        self._calibrator = BeamSetCalibrator()
+    def __init__(self, layout: BeamLayout) -> None:
+        self._layout, self._calibrators = layout, [BeamSetCalibrator() for _ in range(layout.sweep_count)]
 
-    def replay_rows(self, scores: FloatArray, labels: FloatArray) -> RowFigures:
-        """Return the figures of the next rows, which are full sweeps. The first few calibrate, and have no set."""
+    def replay_rows(self, predictions: FloatArray, labels: FloatArray) -> RowFigures:
+        """Return the figures of each full sweep of the next rows. The first few calibrate, and have no set."""
+        sweeps = self._layout.select_sweeps(labels)
+        is_full = find_calibrating_rows(sweeps, includes_best_beam=False)
+        scores, labels = self._layout.select_sweeps(predictions)[is_full], sweeps[is_full]
         thresholds = np.empty((len(scores), 1), np.float32)
-        for index in range(len(scores)):
-            thresholds[index] = self._calibrator.get_threshold(DEFAULT_TARGET)
-            self._calibrator.add_rows(scores[index : index + 1], labels[index : index + 1])
+        for index, sweep_index in enumerate(is_full.nonzero()[1].tolist()):
+            thresholds[index] = self._calibrators[sweep_index].get_threshold(DEFAULT_TARGET)
+            self._calibrators[sweep_index].add_rows(scores[index : index + 1], labels[index : index + 1])
         beam_sets, has_set = select_beam_sets(scores, thresholds), np.isfinite(thresholds[:, 0])
         return {
             POWER_LOSS: compute_power_losses(scores, labels),
@@ -105,16 +109,18 @@ class OutcomeLog:
     """Collects the sets that a server has answered, and the feedback. Any thread may call `add_advice`.
 
     A radio counts as measuring each set that it asked for, and the further beams that its feedback reports.
+    Each horizon of a request counts as a row.
     """
 
     def __init__(self) -> None:
-        self._set_counts: deque[tuple[int, int, int]] = deque()  # The rows, the beams in their sets, and all beams.
+        self._set_counts: deque[tuple[int, int, int]] = deque()  # The sets, the beams in them, and all beams.
         self._feedback: deque[tuple[bool, _Feedback]] = deque(maxlen=MAX_PENDING_COUNT)
         self._feedback_row_count, self._further_beam_count = 0, 0.0
 
     def add_advice(self, outputs: AdviceOutputs) -> None:
         if (beam_sets := outputs.get(BEAM_SET)) is not None:
-            self._set_counts.append((len(beam_sets), int(np.count_nonzero(beam_sets)), beam_sets.size))
+            set_count = beam_sets.size // beam_sets.shape[-1]
+            self._set_counts.append((set_count, int(np.count_nonzero(beam_sets)), beam_sets.size))
 
     def add_feedback(
         self, scores: FloatArray, labels: FloatArray, snapshot: CalibrationSnapshot, includes_best_beam: bool

@@ -19,7 +19,7 @@ _FLOAT32_BYTES = 4
 
 
 class LoggedRequest(Struct, gc=False):
-    """`beam_counts`, `predictions` and `snapshots` are by task.
+    """`beam_counts`, `predictions` and `snapshots` are by task. There is one snapshot for each horizon.
 
     It `is_ambiguous` once a request with other readings has used its id. It is in no reference cycle, and a
     garbage collection that traversed the log would stop the server for milliseconds.
@@ -31,7 +31,7 @@ class LoggedRequest(Struct, gc=False):
     size_bytes: int
     beam_counts: Mapping[str, int]
     predictions: dict[str, FloatArray] = {}
-    snapshots: dict[str, CalibrationSnapshot] = {}
+    snapshots: dict[str, list[CalibrationSnapshot]] = {}
     is_ambiguous: bool = False
 
 

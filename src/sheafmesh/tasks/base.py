@@ -114,6 +114,14 @@ class Task(ABC):
         return self
 
 
+def split_target_blocks(targets: FloatArray) -> FloatArray:
+    """Return (blocks, rows, size) for the widest equal blocks of columns within which each row is known or NaN."""
+    is_missing = np.isnan(targets)
+    boundaries = np.flatnonzero((is_missing[:, 1:] != is_missing[:, :-1]).any(axis=0)) + 1
+    size = int(np.gcd.reduce([*boundaries, targets.shape[1]]))
+    return targets.reshape(len(targets), -1, size).swapaxes(0, 1)
+
+
 def find_labelled_rows(labels: FloatArray) -> NDArray[np.bool_]:
     """Return whether each row of `labels` has at least one value."""
     return np.asarray(~np.isnan(labels).all(axis=1))

@@ -1,7 +1,6 @@
 """The blockage task: the probability that the link is blocked at each of several horizons."""
 
 from dataclasses import dataclass
-from itertools import pairwise
 from typing import TYPE_CHECKING, Annotated, Any
 
 import numpy as np
@@ -11,7 +10,7 @@ from numpy.typing import NDArray
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import SCORE_METRIC, Calibration, Metrics, Task
 from sheafmesh.tasks.features import partition_features
-from sheafmesh.tasks.labels import MISSING_INDEX, check_values, convert_to_matrix
+from sheafmesh.tasks.labels import MISSING_INDEX, check_horizons, check_values, convert_to_matrix
 
 if TYPE_CHECKING:
     from torch import Tensor
@@ -43,9 +42,7 @@ class BlockageTask(Task):
     output_name = "probabilities"
 
     def __post_init__(self) -> None:
-        horizons = self.horizons_seconds
-        if not (horizons[0] >= 0 and all(first < second for first, second in pairwise((*horizons, np.inf)))):
-            raise ValueError(f"horizons_seconds = {list(horizons)}: expected ascending finite values of at least 0")
+        check_horizons(self.horizons_seconds)
 
     @property
     def output_size(self) -> int:  # type: ignore[override]

@@ -1,5 +1,7 @@
 """Conversions of label arrays that several tasks share. Each raises a `ValueError` that names the row and the value."""
 
+from collections.abc import Sequence
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -11,6 +13,24 @@ MISSING_INDEX = -1
 # In lower case. A task's class names take precedence over both.
 MISSING_WORDS = frozenset(("", "-", "na", "n/a", "#n/a", "nan", "none", "null"))
 BOOLEAN_WORDS = {"true": True, "yes": True, "false": False, "no": False}
+
+
+class RowError(ValueError):
+    """An invalid value in the row `row_index` of an array."""
+
+    def __init__(self, row_index: int, reason: str) -> None:
+        super().__init__(row_index, reason)
+        self.row_index, self.reason = row_index, reason
+
+    def __str__(self) -> str:
+        return f"row {self.row_index}: {self.reason}"
+
+
+def check_horizons(horizons_seconds: Sequence[float]) -> None:
+    """Raise `ValueError` unless the horizons are ascending, finite and at least 0."""
+    is_ascending = all(first < second for first, second in pairwise((*horizons_seconds, np.inf)))
+    if not is_ascending or min(horizons_seconds, default=0) < 0:
+        raise ValueError(f"horizons_seconds = {list(horizons_seconds)}: expected ascending finite values of at least 0")
 
 
 def parse_number(text: str) -> float | None:
@@ -44,12 +64,12 @@ def convert_to_matrix(array: NDArray[Any], column_count: int, *, allow_infinite:
 
 
 def check_values(values: NDArray[Any], is_invalid: NDArray[np.bool_], expected: str) -> None:
-    """Raise `ValueError` for the first element of `values` at which `is_invalid` is true."""
+    """Raise `RowError` for the first element of `values` at which `is_invalid` is true."""
     if is_invalid.any():
         index = tuple(np.argwhere(is_invalid)[0])
         value = values[index].item()
         text = f"{value:g}" if isinstance(value, float) else f"{value!r:.80}"
-        raise ValueError(f"row {index[0]}: got {text}, expected {expected}")
+        raise RowError(int(index[0]), f"got {text}, expected {expected}")
 
 
 def convert_indices(array: NDArray[Any], class_count: int, noun: str) -> FloatArray:

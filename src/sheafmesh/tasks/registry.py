@@ -1,12 +1,14 @@
 """Creates tasks from the `[tasks]` table of a fleet."""
 
 import dataclasses
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import msgspec
 
 from sheafmesh.config import InputError, NodeConfig, TaskDefinition, convert_table
 from sheafmesh.tasks.base import Task
+from sheafmesh.tasks.beam.forecast import BeamForecastTask
 from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.blockage import BlockageTask
 from sheafmesh.tasks.classification import ClassificationTask
@@ -15,7 +17,7 @@ from sheafmesh.tasks.guard import GuardedTask
 from sheafmesh.tasks.regression import RegressionTask
 
 BUILT_IN_TASKS: dict[str, type[Any]] = {
-    "beam": BeamTask,
+    "beam": BeamForecastTask,
     "blockage": BlockageTask,
     "classification": ClassificationTask,
     "regression": RegressionTask,
@@ -39,7 +41,7 @@ def get_tasks(config: NodeConfig) -> dict[str, Task]:
 
 
 def _bind_task(name: str, task: Task, config: NodeConfig) -> Task:
-    if type(task) in BUILT_IN_TASKS.values():
+    if type(task) in (BeamTask, *BUILT_IN_TASKS.values()):
         return task.bind_node(config)
     try:
         return GuardedTask(name, task.bind_node(config))
@@ -68,9 +70,36 @@ def create_task(name: str, definition: TaskDefinition) -> Task:
     return task
 
 
+def check_horizon_changes(
+    earlier_definitions: Iterable[Mapping[str, TaskDefinition]], definitions: Mapping[str, TaskDefinition]
+) -> None:
+    """Raise `InputError` if a beam task's stored labels would train as those of other horizons.
+
+    `earlier_definitions` are the tasks that nodes run.
+    """
+    horizons = _list_beam_horizons(definitions)
+    for earlier_horizons in map(_list_beam_horizons, earlier_definitions):
+        for name in sorted(earlier_horizons.keys() & horizons.keys()):
+            if earlier_horizons[name] != horizons[name]:
+                raise InputError(
+                    f"tasks.{name}.arguments.horizons_seconds = {horizons[name]}: the task's stored labels are for "
+                    f"{earlier_horizons[name] or 'no horizon'}; give the task with the new horizons another name"
+                )
+
+
+def _list_beam_horizons(definitions: Mapping[str, TaskDefinition]) -> dict[str, list[float]]:
+    """A plain beam task is omitted. Its labels have another size, so they are kept but not used."""
+    tasks = {
+        name: create_task(name, item) for name, item in definitions.items() if (item.factory or name).lower() == "beam"
+    }
+    return {name: list(task.horizons_seconds) for name, task in tasks.items() if isinstance(task, BeamForecastTask)}
+
+
 def _create_built_in_task(task_type: type[Any], arguments: dict[str, Any], field_name: str) -> Task:
     known_names = [field.name for field in dataclasses.fields(task_type)]
     for argument in arguments.keys() - set(known_names):
         raise InputError(f"{field_name}.arguments: {argument!r:.80} is not one of {', '.join(known_names)}")
     task: Task = convert_table(arguments, task_type, f"{field_name}.arguments")
+    if isinstance(task, BeamForecastTask) and not (task.horizons_seconds or task.predicts_powers):
+        return task.plain_task
     return task

@@ -15,6 +15,7 @@ class LabelCode(NamedTuple):
 
     Output k is the best one near the code `centres[k]`, with a relative frequency of `exp(log_weights[k])`.
     Adjacent outputs have centres about 1 apart.
+    The codes of a built-in task may also be (rows, groups), with NaN. Each column then decodes to the next outputs.
     """
 
     codes: Matrix

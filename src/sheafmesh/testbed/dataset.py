@@ -154,10 +154,10 @@ def _infer_beam_count(config: NodeConfig, splits: Sequence[dict[str, NDArray[Any
     """Return the width of the site's beam powers, or the default doubled until it exceeds every beam index."""
     beam_count = config.beam_count
     for name in config.tasks:
-        if isinstance(create_task(name, config.fleet.tasks[name]), BeamTask):
+        if isinstance(task := create_task(name, config.fleet.tasks[name]), BeamTask):
             for labels in (arrays[name] for arrays in splits if name in arrays):
-                if labels.ndim == 2 and labels.shape[1] > 1:
-                    return int(labels.shape[1])
+                if labels.ndim == 1 + len(task.layout.row_shape) and labels.shape[-1] > 1:
+                    return int(labels.shape[-1])
                 if labels.dtype.kind in "iuf":
                     while ((beam_count <= labels) & (labels < 2**16)).any():
                         beam_count *= 2

@@ -17,6 +17,9 @@ from numpy.typing import NDArray
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.config.site_changes import SiteChange
 from sheafmesh.storage.types import FloatArray, SampleBatch
+from sheafmesh.tasks import get_tasks
+from sheafmesh.tasks.beam.layout import BeamLayout
+from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.testbed.city import City
 from sheafmesh.testbed.input_shifts import shift_batch
 from sheafmesh.testbed.scenario import Event
@@ -171,12 +174,19 @@ class SampleSource(ABC):
         swept_count = self._city.nodes[index].group.swept_beam_count
         if swept_count is None or "beam" not in batch.labels:
             return batch
-        powers, rng = batch.labels["beam"], derive_rng(self._scenario.seed, "sweeps", index, round_number)
+        labels, rng = batch.labels["beam"], derive_rng(self._scenario.seed, "sweeps", index, round_number)
+        recording = self._city.nodes[index].recording
+        task = get_tasks(recording.config)["beam"] if recording else None
+        layout = task.layout if isinstance(task, BeamTask) else BeamLayout(labels.shape[1])
+        powers = layout.select_sweeps(labels).reshape(-1, layout.beam_count)
         is_swept = rng.permuted(np.broadcast_to(np.arange(powers.shape[1]) < swept_count, powers.shape), axis=1)
         powers = np.where(is_swept, powers, np.float32("nan"))
         peaks = np.fmax.reduce(powers, axis=1, keepdims=True)
-        powers /= np.where(peaks > 0, peaks, np.float32("nan"))
-        return replace(batch, labels={**batch.labels, "beam": powers})
+        peaks = np.where(peaks > 0, peaks, np.float32("nan"))
+        parts = [(powers / peaks).reshape(-1, layout.score_count)]
+        if labels.shape[1] > layout.score_count:  # The peaks in dB of a forecast task.
+            parts.append(labels[:, layout.score_count :] + 10 * np.log10(peaks).reshape(-1, layout.sweep_count))
+        return replace(batch, labels={**batch.labels, "beam": np.hstack(parts)})
 
     def _mask_dead_sensor(self, batch: SampleBatch, index: int, round_number: int) -> SampleBatch:
         events = self._dead_sensor_events.get(index, ())

@@ -12,7 +12,7 @@ from onnx_ir.passes.common import ClearMetadataAndDocStringPass, NameFixPass
 from onnxscript import optimizer
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
-from sheafmesh.model.export import TracedModel, build_module, trace_model
+from sheafmesh.model.export import TracedModel, build_module, list_output_names, trace_model
 from sheafmesh.model.onnx_export.operators import replace_operators, widen_bfloat16
 from sheafmesh.model.onnx_export.verification import PT2_ADVICE, draw_probes, get_size_symbol, verify_answers
 from sheafmesh.model.state import ModelState
@@ -24,7 +24,7 @@ OPSET_VERSION = 20
 def export_onnx_model(
     config: NodeConfig, model: ModelState, output_path: Path, dtypes: Mapping[str, torch.dtype] | None = None
 ) -> None:
-    """Write a graph with one input for each sensor, of `dtypes` or else float64, and one output for each task.
+    """Write a graph with one input for each sensor, of `dtypes` or else float64, and `list_output_names`.
 
     Raise `ValueError`, and write nothing, if the model cannot be converted or the result answers differently.
     """
@@ -32,18 +32,18 @@ def export_onnx_model(
     probes = list(draw_probes(traced, module))
     try:
         with _silence_exporter():
-            content = _convert_program(traced, list(module.tasks))
+            content = _convert_program(traced, list_output_names(module))
     except Exception as error:  # The graph has the operators of the user's code, and the converter has no common type.
         raise ValueError(f"ONNX cannot hold the model: {_describe_cause(error)}; {PT2_ADVICE}") from error
     verify_answers(content, traced, module, probes)
     write_output_file(output_path, content)
 
 
-def _convert_program(traced: TracedModel, task_names: list[str]) -> bytes:
+def _convert_program(traced: TracedModel, output_names: list[str]) -> bytes:
     converted = torch.onnx.export(
         replace_operators(traced.program),
         input_names=list(traced.shapes),
-        output_names=task_names,
+        output_names=output_names,
         opset_version=OPSET_VERSION,
         optimize=False,  # Its fusion of bounds into Clip can lose a constant. ONNX Runtime fuses operators itself.
         verbose=False,

@@ -12,7 +12,6 @@ from math import hypot
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.control.figures import GAIN_SIGNS
@@ -59,9 +58,18 @@ class _Block(NamedTuple):
     figures: tuple[RowFigures, ...]
 
 
-def select_comparable_rows(task: Task, labels: FloatArray) -> NDArray[np.bool_]:
+def mask_partial_sweeps(task: Task, labels: FloatArray) -> FloatArray:
     """The beams of a partial sweep follow the served model, so it would favour that model."""
-    return find_calibrating_rows(labels, False) if isinstance(task, BeamTask) else find_labelled_rows(labels)
+    if not isinstance(task, BeamTask):
+        return labels
+    is_full = find_calibrating_rows(task.layout.select_sweeps(labels), includes_best_beam=False)
+    masked = np.full_like(labels, np.nan)  # The comparison needs no peaks.
+    np.copyto(
+        masked[:, : task.layout.score_count],
+        labels[:, : task.layout.score_count],
+        where=is_full.repeat(task.beam_count, axis=1),
+    )
+    return masked
 
 
 class ComparisonWindow:
@@ -70,8 +78,8 @@ class ComparisonWindow:
     def __init__(self, config: NodeConfig) -> None:
         self._tasks, self._predictors = get_tasks(config), (Predictor(config), Predictor(config))
         self._blocks = {name: deque[_Block]() for name in self._tasks}
-        beam_tasks = [name for name, task in self._tasks.items() if isinstance(task, BeamTask)]
-        self._replays = {name: (BeamSetReplay(), BeamSetReplay()) for name in beam_tasks}
+        layouts = {name: task.layout for name, task in self._tasks.items() if isinstance(task, BeamTask)}
+        self._replays = {name: (BeamSetReplay(layout), BeamSetReplay(layout)) for name, layout in layouts.items()}
         self._models: tuple[ModelState, ModelState] | None = None
         self._predicted_row_count = 0
 
@@ -90,7 +98,7 @@ class ComparisonWindow:
         samples, keys, _ = rows.buffered
         selected = {}
         for name, indices in new_rows.items():
-            indices = indices[select_comparable_rows(self._tasks[name], samples.labels[name][indices])]
+            indices = indices[find_labelled_rows(mask_partial_sweeps(self._tasks[name], samples.labels[name][indices]))]
             if len(indices):  # The keys are pseudo-random.
                 selected[name] = np.sort(indices[keys[indices].argsort()[:max_row_count]])
         if not (self._models and selected):
@@ -105,7 +113,8 @@ class ComparisonWindow:
             for name in sorted(selected.keys() & served.keys() & baseline.keys()):
                 positions = all_indices.searchsorted(selected[name])
                 predictions = served[name][positions], baseline[name][positions]
-                self._add_block(name, round_number, samples.labels[name][selected[name]], predictions)
+                labels = mask_partial_sweeps(self._tasks[name], samples.labels[name][selected[name]])
+                self._add_block(name, round_number, labels, predictions)
         self._predicted_row_count += len(all_indices)
         if self._predicted_row_count >= MAX_PAIR_ROW_COUNT:
             self._models = None

@@ -11,7 +11,7 @@ from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node.live_score import LiveScores, find_new_rows
 from sheafmesh.node.results.baseline import BASELINE, Baseline
-from sheafmesh.node.results.comparison import MAX_ROUND_ROW_COUNT, Comparison, ComparisonWindow, select_comparable_rows
+from sheafmesh.node.results.comparison import MAX_ROUND_ROW_COUNT, Comparison, ComparisonWindow
 from sheafmesh.node.results.estimates import MIN_GROUP_COUNT
 from sheafmesh.node.results.sensors import find_sensor_faults
 from sheafmesh.node.results.status import BaselineState, SensorFault
@@ -37,7 +37,9 @@ class ResultMeter:
 
     def __init__(self, config: NodeConfig, get_job_time: Callable[[], float] = float) -> None:
         self._config, self._tasks = config, get_tasks(config)
-        self._replays = {name: BeamSetReplay() for name, task in self._tasks.items() if isinstance(task, BeamTask)}
+        self._replays = {
+            name: BeamSetReplay(task.layout) for name, task in self._tasks.items() if isinstance(task, BeamTask)
+        }
         self._baseline, self._window = Baseline(config, get_job_time), ComparisonWindow(config)
         self._unpaired_model: ModelState | None = None
         self._is_fit_pending = False
@@ -82,8 +84,5 @@ class ResultMeter:
     def _replay_predictions(self, live: LiveScores) -> Tallies:
         tallies: Tallies = {}
         for name in sorted(self._replays.keys() & live.new_predictions.keys()):
-            scores, labels = live.new_predictions[name]
-            if (is_sweep := select_comparable_rows(self._tasks[name], labels)).any():
-                figures = self._replays[name].replay_rows(scores[is_sweep], labels[is_sweep])
-                tallies = add_tallies(tallies, tally_rows(figures))
+            tallies = add_tallies(tallies, tally_rows(self._replays[name].replay_rows(*live.new_predictions[name])))
         return tallies

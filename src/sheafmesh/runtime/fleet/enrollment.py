@@ -43,6 +43,7 @@ from sheafmesh.runtime.fleet.revisions import LINK_KEYS
 from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME, decode_revocations, encode_revocations
 from sheafmesh.runtime.keys import load_identity, read_private_file, write_private_file
 from sheafmesh.storage.files import lock_directory, replace_file, sync_path
+from sheafmesh.tasks.registry import check_horizon_changes
 
 FLEET_FILENAME = "fleet.toml"
 AUTHORITY_FILENAME = "authority.key"
@@ -137,9 +138,12 @@ def lock_fleet_directory(directory: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
-def _check_classes(earlier_paths: Sequence[Path], fleet: FleetDefinition) -> None:
+def _check_task_changes(earlier_paths: Sequence[Path], fleet: FleetDefinition, replaces_classes: bool) -> None:
     distinct_paths = {path.read_bytes(): path for path in earlier_paths if path.exists()}.values()
-    check_class_replacement([configuration.load_fleet_definition(path).tasks for path in distinct_paths], fleet.tasks)
+    earlier_tasks = [configuration.load_fleet_definition(path).tasks for path in distinct_paths]
+    check_horizon_changes(earlier_tasks, fleet.tasks)
+    if not replaces_classes:
+        check_class_replacement(earlier_tasks, fleet.tasks)
 
 
 def _enroll_nodes(
@@ -199,8 +203,9 @@ def _enroll_nodes(
         with configuration.prefix_input_errors(str(manifest_path)):
             manifest = verify_document(manifest_path.read_bytes(), fleet.authority_key).decode_content()
         manifest.check_not_aborted(logs)
-    elif not replaces_classes:  # Otherwise `publish` compares the classes with those that the nodes run.
-        _check_classes([directory / "nodes" / node_id / FLEET_FILENAME for node_id in node_ids], fleet)
+    else:  # Otherwise `publish` compares the tasks with those that the nodes run.
+        earlier_paths = [directory / "nodes" / node_id / FLEET_FILENAME for node_id in node_ids]
+        _check_task_changes(earlier_paths, fleet, replaces_classes)
     if is_dry_run:
         return result
 

@@ -72,6 +72,7 @@ def publish_fleet(
                 f"this would undo; use the current directory, or delete {enrollment.MANIFEST_FILENAME} to publish "
                 "this one"
             )
+        transitions.check_horizons(previous, revision)
         if not replaces_classes:
             transitions.check_classes(previous, revision)
         if groups:

@@ -8,6 +8,7 @@ from sheafmesh.config import InputError, TaskDefinition, convert_table
 from sheafmesh.config.classes import check_class_replacement
 from sheafmesh.config.encoder_history import EncoderHistory
 from sheafmesh.control.manifest import FleetManifest, FleetRevision
+from sheafmesh.tasks.registry import check_horizon_changes
 
 Histories = dict[str, EncoderHistory]
 
@@ -170,6 +171,11 @@ def check_classes(previous: FleetManifest, revision: FleetRevision) -> None:
     """Raise `InputError` if `revision` replaces a class of a revision that nodes run, unless it has those of one."""
     earlier_tasks = [_list_tasks(item) for item in previous.list_revisions()]
     check_class_replacement(earlier_tasks, _list_tasks(revision))
+
+
+def check_horizons(previous: FleetManifest, revision: FleetRevision) -> None:
+    """Raise `InputError` if `revision` changes the horizons of a beam task that nodes run."""
+    check_horizon_changes(map(_list_tasks, previous.list_revisions()), _list_tasks(revision))
 
 
 def _list_tasks(revision: FleetRevision) -> dict[str, TaskDefinition]:

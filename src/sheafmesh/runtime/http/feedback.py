@@ -18,7 +18,7 @@ from sheafmesh.data.changes import load_changed_samples
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.samples import batches
-from sheafmesh.runtime.samples.arrays import convert_column
+from sheafmesh.runtime.samples.arrays import convert_column, pad_missing_rows
 from sheafmesh.runtime.samples.class_order import check_class_order, pad_probabilities
 from sheafmesh.runtime.samples.normalized_powers import NORMALIZED_SUFFIX, list_beam_tasks
 from sheafmesh.runtime.server.feedback_groups import decode_arrays, encode_arrays
@@ -43,10 +43,10 @@ class FeedbackRoutes:
         all_sample_ids = [sample_id for sample_ids in ids_by_request for sample_id in sample_ids]
         request_starts = np.cumsum([0, *map(len, ids_by_request)])
         for name, task in list_beam_tasks(self._config).items():
-            if name in labels and (beam_count := table["beam_counts"].get(name)) not in (None, task.output_size):
+            if name in labels and (beam_count := table["beam_counts"].get(name)) not in (None, task.beam_count):
                 raise web.HTTPConflict(
                     text=f"labels.{name}: the request was for beam_count = {beam_count}, "
-                    f"but the node now runs with {task.output_size}"
+                    f"but the node now runs with {task.beam_count}"
                 )
         converted_labels: dict[str, FloatArray] = {}
 
@@ -105,9 +105,9 @@ def _convert_feedback(
             raise InputError(f"labels.{name} = {rows!a:.80}: expected a list with one item for each request row")
         if len(rows) != row_count:
             raise InputError(f"labels.{name}: {len(rows)} items, expected one for each of the {row_count} request rows")
-        expanded = [_expand_row(f"{name}: row {index}", row, tasks[name]) for index, row in enumerate(rows)]
-        forms = (convert_column(name, form_rows) for form_rows in _split_forms(expanded))
-        columns[name] = [pad_probabilities(config, name, array, class_counts) for array in forms]
+        columns[name] = [
+            pad_probabilities(config, name, array, class_counts) for array in _convert_forms(name, rows, tasks[name])
+        ]
     # A reload may have removed a sensor since the request.
     readings = {name: inputs[name] for name in config.sensors if name in inputs}
     # Measured powers are never the normalised labels of an export.
@@ -117,17 +117,51 @@ def _convert_feedback(
     for name, arrays in columns.items():
         for array in arrays[1:]:
             converted = batches.convert_samples(config, readings | {name: array}).labels[name]
-            merged[name] = np.where(find_labelled_rows(converted)[:, None], converted, merged[name])
+            merged[name] = np.where(np.isnan(converted), merged[name], converted)
     return SampleBatch(batch.inputs, merged)
 
 
 def _convert_single_beams(config: NodeConfig, batch: SampleBatch) -> SampleBatch:
     """Return `batch` with the index of the best beam in place of each sweep that has only that beam's power."""
     labels = dict(batch.labels)
-    for name in list_beam_tasks(config).keys() & labels.keys():
-        is_single = np.count_nonzero(~np.isnan(labels[name]), axis=1) == 1
-        labels[name] = np.where(is_single[:, None], np.nan_to_num(labels[name]), labels[name])
+    for name, task in list_beam_tasks(config).items():
+        if name in labels:
+            sweeps, peaks = task.layout.select_sweeps(labels[name]), labels[name][:, task.layout.score_count :]
+            is_single = np.count_nonzero(~np.isnan(sweeps), axis=2, keepdims=True) == 1
+            sweeps = np.where(is_single, np.nan_to_num(sweeps), sweeps)
+            labels[name] = np.hstack([sweeps.reshape(len(sweeps), -1), peaks])
     return SampleBatch(batch.inputs, labels)
+
+
+def _convert_forms(name: str, rows: list[Any], task: Task) -> list[NDArray[Any]]:
+    """Return one array for each form of label among `rows`. With horizons, each sweep has a form of its own."""
+    horizons = task.layout.horizons_seconds if isinstance(task, BeamTask) else ()
+    if not horizons:
+        labels = [_expand_row(f"{name}: row {index}", row, task) for index, row in enumerate(rows)]
+        return [convert_column(name, items) for items in _split_forms(labels)]
+    sweeps = []
+    for index, row in enumerate(rows):
+        if row is not None and not (isinstance(row, list) and len(row) == len(horizons)):
+            raise InputError(
+                f"{name}: row {index}: got {row!a:.80}, expected a list with one item for each of the horizons "
+                f"{list(horizons)}: an index, powers or null"
+            )
+        for horizon, sweep in zip(horizons, row or [None] * len(horizons), strict=True):
+            sweeps.append(_expand_sweep(f"{name}: row {index}, horizon {horizon:g} s", sweep, task))
+    arrays = (pad_missing_rows(name, convert_column(name, items)) for items in _split_forms(sweeps))
+    return [array.reshape(len(rows), len(horizons), *array.shape[1:]) for array in arrays]
+
+
+def _expand_sweep(location: str, sweep: Any, task: Task) -> Any:
+    """Return `_expand_row` for the label of one horizon, whose errors could not be located in the joint array."""
+    if isinstance(sweep, list) and len(sweep) != _count_values(task):
+        raise InputError(f"{location}: got {len(sweep)} powers, expected {_count_values(task)}")
+    return _expand_row(location, sweep, task)
+
+
+def _count_values(task: Task) -> int:
+    """Return the number of values that an object of values by index can hold."""
+    return task.beam_count if isinstance(task, BeamTask) else task.label_size
 
 
 def _split_forms(rows: list[Any]) -> list[list[Any]]:
@@ -143,10 +177,10 @@ def _expand_row(location: str, row: Any, task: Task) -> Any:
         raise InputError(f"{location}: got {str(row).lower()}, expected a beam index or powers")
     if not isinstance(row, dict):
         return row
-    indices, values = _map_index_keys(task.label_size), [math.nan] * task.label_size
+    indices, values = _map_index_keys(size := _count_values(task)), [math.nan] * size
     for key, value in row.items():
         if key not in indices:
-            raise InputError(f"{location}: got the key {key!a:.80}, expected an index from 0 to {task.label_size - 1}")
+            raise InputError(f"{location}: got the key {key!a:.80}, expected an index from 0 to {size - 1}")
         if isinstance(value, (int, float)):
             values[indices[key]] = value
         elif value is not None:

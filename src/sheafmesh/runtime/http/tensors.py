@@ -25,6 +25,7 @@ from sheafmesh.runtime.samples.arrays import convert_readings
 from sheafmesh.serving import advice
 from sheafmesh.serving.beam_sets import MAX_COVERAGE, CoverageTarget
 from sheafmesh.storage.types import FloatArray, Readings
+from sheafmesh.tasks.beam.layout import BeamLayout
 
 JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
 NODE_HEADER = "Sheafmesh-Node"
@@ -88,7 +89,7 @@ class _RequestedOutput(msgspec.Struct):
 
 class _RequestHeader(msgspec.Struct):
     inputs: Annotated[list[_InputTensor], msgspec.Meta(min_length=1)]
-    outputs: Annotated[list[_RequestedOutput], msgspec.Meta(max_length=4)] = []
+    outputs: Annotated[list[_RequestedOutput], msgspec.Meta(max_length=5)] = []
     id: Annotated[str, msgspec.Meta(max_length=1024, pattern=r"^[^\ud800-\udfff]*\Z")] | None = None
     parameters: _RequestParameters = _RequestParameters()
 
@@ -107,8 +108,15 @@ class InferenceRequest(msgspec.Struct, frozen=True):
     input_format: InputFormat
     is_complete: bool = False  # True only if every value is a usable reading.
     advice_request: advice.AdviceRequest | None = None  # None if only the task's own output is requested.
+    beam_layout: BeamLayout | None = None
     # The name, byte offset and shape of each input, if the JSON header was cached: all are binary FP32.
     binary_tensors: Sequence[tuple[str, int, list[int]]] = ()
+
+    def select_output(self, predictions: FloatArray) -> FloatArray:
+        """Return the tensor `output_name` of the task's (rows, output_size) `predictions`."""
+        if (layout := self.beam_layout) and predictions.shape[1:] != layout.row_shape:
+            predictions = layout.select_sweeps(predictions).reshape(-1, *layout.row_shape)
+        return predictions.astype(_FP32, copy=False)
 
 
 def format_node_header(config: NodeConfig) -> str:
@@ -237,13 +245,13 @@ def _decode_request(
     advice_request = None
     if list(outputs) != [output_name]:
         target = CoverageTarget(parameters.coverage, parameters.tolerance_db)
-        advice_request = advice.AdviceRequest(outputs, target, parameters.sweep_size)
+        advice_request = advice.AdviceRequest(outputs, target, parameters.sweep_size, schema.layout)
     row_count, is_binary = header.inputs[0].shape[0], outputs.get(output_name, False)
     class_count = sum(output.parameters.classification for output in header.outputs)
     missing_row_count = row_count - int(np.count_nonzero(find_rows_with_readings(inputs)))
     input_format = describe_inputs(inputs)
     fields = (header.id, task, output_name, inputs, row_count, is_binary, class_count, missing_row_count, input_format)
-    return InferenceRequest(*fields, are_readings_complete(inputs), advice_request)
+    return InferenceRequest(*fields, are_readings_complete(inputs), advice_request, schema.layout)
 
 
 def _list_outputs(schema: advice.TaskSchema, task: str, header: _RequestHeader) -> dict[str, bool]:
@@ -318,7 +326,7 @@ def encode_inference_response(
 ) -> tuple[bytes, Headers]:
     """Return the body and the headers that answer `request` with `values`, of shape (row_count, outputs)."""
     response = (request.task, round_number, is_in_sync, request.missing_row_count)
-    values = values.astype(_FP32, copy=False)
+    values = request.select_output(values)
     if request.is_binary_output and not (request.class_count or request.advice_request):
         json_data, headers = _encode_plain_header(*response, request.output_name, values.shape)
         if request.id is not None:
@@ -342,9 +350,10 @@ def _encode_tensor(values: NDArray[Any], class_count: int, is_binary: bool) -> t
     """Return an output's JSON fields, and its binary data."""
     datatype, shape, labels = _DATATYPES[values.dtype.kind], values.shape, []
     if class_count:
+        values = values.reshape(-1, shape[-1])
         indices = np.argsort(-values, axis=1, kind="stable")[:, : min(class_count, values.shape[1])]
         labels = [f"{values[row, index]:f}:{index}" for row in range(len(values)) for index in indices[row]]
-        datatype, shape = "BYTES", indices.shape
+        datatype, shape = "BYTES", (*shape[:-1], indices.shape[1])
     if not is_binary:
         return {"datatype": datatype, "shape": shape, "data": labels or values.ravel().tolist()}, b""
     data = b"".join(struct.pack("<I", len(label)) + label.encode() for label in labels) or values.tobytes()

@@ -146,8 +146,10 @@ def summarize_outcomes(
 def find_unusable_rows(config: NodeConfig, batch: SampleBatch) -> NDArray[np.bool_]:
     """Return which rows of `batch` cannot train."""
     labels = dict(batch.labels)
-    for task in list_beam_tasks(config).keys() & labels.keys():
-        labels[task] = np.where(find_flat_rows(labels[task])[:, None], np.nan, labels[task])
+    for name, task in list_beam_tasks(config).items():
+        if name in labels:
+            is_flat = find_flat_rows(task.layout.select_sweeps(labels[name])).all(axis=1, keepdims=True)
+            labels[name] = np.where(is_flat, np.nan, labels[name])
     return ~find_trainable_rows(config, SampleBatch(batch.inputs, labels))
 
 

@@ -11,6 +11,7 @@ from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.config.classes import list_class_names
 from sheafmesh.storage.fingerprints import hash_values
 from sheafmesh.tasks import get_tasks
+from sheafmesh.tasks.beam.forecast import BeamForecastTask
 from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.classification import ClassificationTask
 from sheafmesh.tasks.labels import parse_number
@@ -90,6 +91,8 @@ def _describe_conversion(config: NodeConfig, name: str) -> str:
     values: object = definition.factory or name, definition.arguments
     if isinstance(task, BeamTask | ClassificationTask) and ":" not in (definition.factory or name):
         values = task.power_unit if isinstance(task, BeamTask) else None  # No other argument affects a label.
+        if isinstance(task, BeamForecastTask):
+            values = values, task.horizons_seconds
     return f"{name}{_CONVERSION_SUFFIX}:{hash_values(json.dumps(values, sort_keys=True, default=str))}"
 
 

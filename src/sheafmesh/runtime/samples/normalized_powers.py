@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import get_tasks
+from sheafmesh.tasks.beam.forecast import BeamForecastTask
 from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.labels import check_values, convert_to_matrix
 
@@ -39,6 +40,8 @@ def mark_normalized_labels(
 
 def convert_beam_labels(name: str, task: BeamTask, array: NDArray[Any], marker: NDArray[Any] | None) -> FloatArray:
     """Return `task.convert_labels(array)`, but take the rows that `marker` selects as stored labels."""
+    if isinstance(task, BeamForecastTask):
+        return _convert_forecast_labels(name, task, array, marker)
     if task.power_unit != "db" or array.shape[1:] != (task.beam_count,):
         return task.convert_labels(array)
     values = convert_to_matrix(array, task.beam_count, allow_infinite=True)
@@ -54,9 +57,28 @@ def convert_beam_labels(name: str, task: BeamTask, array: NDArray[Any], marker: 
                 "Adding a constant to a row in dB also decides it, and gives the same label"
             )
         return task.convert_labels(array)
-    if marker.dtype != bool or marker.ndim != 1:
-        raise ValueError(f"{name}{NORMALIZED_SUFFIX}: got {marker.dtype} of shape {marker.shape}, expected booleans")
+    _check_marker(name, marker)
     expected = f"linear powers with a maximum of 1; for powers in dB, set {name}{NORMALIZED_SUFFIX} to false"
     check_values(maxima, marker & is_labelled & ~is_normalized, expected)
     linear = replace(task, power_unit="linear").convert_labels(np.where(marker[:, None], values, np.nan))
     return np.where(marker[:, None], linear, task.convert_labels(values))
+
+
+def _convert_forecast_labels(
+    name: str, task: BeamForecastTask, array: NDArray[Any], marker: NDArray[Any] | None
+) -> FloatArray:
+    """Its own stored labels have a size of their own. Those of a plain task, from an earlier export, have no peak."""
+    if marker is None or task.power_unit != "db" or array.shape[1:] == (task.label_size,):
+        return task.convert_labels(array)
+    _check_marker(name, marker)
+    labels = task.convert_labels(array)
+    if marker.any():
+        is_marked = marker.reshape(-1, *[1] * (array.ndim - 1))
+        linear = replace(task, power_unit="linear").convert_labels(np.where(is_marked, array, np.nan))
+        labels[marker] = linear[marker]
+    return labels
+
+
+def _check_marker(name: str, marker: NDArray[Any]) -> None:
+    if marker.dtype != bool or marker.ndim != 1:
+        raise ValueError(f"{name}{NORMALIZED_SUFFIX}: got {marker.dtype} of shape {marker.shape}, expected booleans")

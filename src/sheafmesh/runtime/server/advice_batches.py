@@ -20,13 +20,13 @@ AdviceCallback = Callable[[advice.AdviceOutputs | Exception], None]
 
 
 class PendingAdvice(NamedTuple):
-    """A `request` with an `advice_request`, its `scores`, and the `threshold` with which its beam sets are served."""
+    """A `request` with an `advice_request`, its `scores`, and each horizon's threshold for its beam sets."""
 
     config: NodeConfig
     references: Mapping[str, SensorReference]
     request: InferenceRequest
     scores: FloatArray
-    threshold: float
+    thresholds: Sequence[float]
 
 
 class AdviceBatcher:
@@ -41,7 +41,7 @@ class AdviceBatcher:
             asyncio.get_running_loop().call_soon(self.answer_requests)
         request, options = pending.request, pending.request.advice_request
         assert options is not None
-        key = model, request.task, request.input_format, tuple(options.outputs), options.sweep_size
+        key = model, request.task, request.input_format, tuple(options.outputs), options.sweep_size, options.layout
         self._groups[key].append((pending, callback))
 
     def answer_requests(self) -> None:
@@ -62,7 +62,7 @@ def compute_group_advice(group: Sequence[PendingAdvice]) -> Sequence[advice.Advi
     if len(group) > 1:
         inputs = {sensor: np.concatenate([item.request.inputs[sensor] for item in group]) for sensor in inputs}
         scores = np.concatenate([item.scores for item in group])
-    thresholds = np.array([item.threshold for item in group], np.float32).repeat(row_counts)[:, None]
+    thresholds = np.array([item.thresholds for item in group], np.float32).repeat(row_counts, axis=0)
     try:
         outputs = advice.compute_advice(config, options, thresholds, references, inputs, scores, is_complete)
     except Exception as error:  # The other groups still need their replies.

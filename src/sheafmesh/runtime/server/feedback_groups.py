@@ -26,7 +26,6 @@ from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.http.middleware import build_json_response
 from sheafmesh.runtime.server.proxy import ManagementProxy, TrainerAbsentError
 from sheafmesh.serving.feedback_state import FeedbackState
-from sheafmesh.serving.outcomes import find_calibrating_rows
 from sheafmesh.serving.request_log import LoggedRequest
 from sheafmesh.storage.errors import StorageFullError
 from sheafmesh.storage.types import FloatArray
@@ -64,12 +63,14 @@ class PendingFeedback:
         return self.path, self.includes_best_beam, tuple(self.entry.beam_counts.items()), readings, forms
 
 
-def _describe_label_form(label: Any) -> Hashable:
+def _describe_label_form(label: Any, may_have_horizons: bool = True) -> Hashable:
     """An array's dtype follows from all its values, so booleans, strings and numbers must stay apart."""
     if isinstance(label, dict):
         return dict, frozenset(map(type, label.values())) - _NUMBER_TYPES
     if isinstance(label, list):
-        return len(label), frozenset(map(type, label)) - _NUMBER_TYPES
+        types = frozenset(map(type, label)) - _NUMBER_TYPES
+        has_horizons = not types.isdisjoint((dict, list)) and may_have_horizons
+        return len(label), frozenset(_describe_label_form(item, False) for item in label) if has_horizons else types
     return "number" if type(label) in _NUMBER_TYPES else type(label).__name__
 
 
@@ -153,7 +154,7 @@ class FeedbackGrouper:
     def _calibrate_beam_sets(self, group: Sequence[PendingFeedback], labels: Mapping[str, FloatArray]) -> None:
         includes_best_beam = group[0].includes_best_beam
         for task in labels.keys() & self._state.calibrators.keys():
-            is_calibrating, stop = find_calibrating_rows(labels[task], includes_best_beam).tolist(), 0
+            is_calibrating, stop = self._state.find_calibrating_rows(task, labels[task], includes_best_beam), 0
             for feedback in group:
                 rows = slice(stop, stop := stop + len(feedback.sample_ids))
                 self._state.record_outcomes(feedback.entry, task, labels[task][rows], includes_best_beam)

@@ -153,7 +153,7 @@ class ModelRepository:
         shapes = _get_input_shapes(schema.config)
         inputs, outputs = (
             [{"name": name, "datatype": "FP32", "shape": [-1, *shape]} for name, shape in items.items()]
-            for items in (shapes, {schema.tasks[task].output_name: (schema.tasks[task].output_size,)})
+            for items in (shapes, {schema.tasks[task].output_name: schema.tasks[task].output_shape})
         )
         versions = [str(model.description.round)] if model else []
         return {"name": task, "versions": versions, "platform": "sheafmesh", "inputs": inputs, "outputs": outputs}

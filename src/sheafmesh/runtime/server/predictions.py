@@ -1,12 +1,12 @@
 """A prediction from its request body to its response body, whichever way the request came in."""
 
 import asyncio
-import math
 import random
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
+import numpy as np
 from aiohttp import web
 from msgspec import Struct
 from msgspec.structs import replace
@@ -113,16 +113,17 @@ class PredictionService:
         now: float,
     ) -> Sequence[Reply | BaseException]:
         """Log the requests that have an id, and compute the advice of all in one pass."""
-        model, request, threshold = row_format.model, row_format.request, math.inf
+        model, request, thresholds = row_format.model, row_format.request, list[float]()
         for index, submission in enumerate(submissions if request.id or request.advice_request else ()):
-            threshold = self._take_threshold(request)  # No feedback changes it within this loop.
+            thresholds = self._take_thresholds(request)  # No feedback changes them within this loop.
             if request.id:
                 entry = self._feedback.request_log.add_request(*row_format.decode_row(submission.body), now)
                 self._feedback.record_prediction(entry, request.task, values[index : index + 1])
         scores, outputs = model.description.mask_outputs(request.task, values), {}
         if options := request.advice_request:
             config, references = row_format.config, self._select_references(model, request)
-            outputs = advice.compute_advice(config, options, threshold, references, inputs, scores, is_complete=True)
+            limits = np.array(thresholds, np.float32)
+            outputs = advice.compute_advice(config, options, limits, references, inputs, scores, is_complete=True)
             self._feedback.outcomes.add_advice(outputs)
         bodies, is_in_sync = [item.body for item in submissions], now <= model.description.in_sync_deadline
         bodies, headers = row_format.encode_responses(bodies, scores, outputs, is_in_sync)
@@ -185,8 +186,8 @@ class PredictionService:
         task, description = request.task, model.description
         scores, pending = description.mask_outputs(task, values), None
         if request.advice_request:
-            references, threshold = self._select_references(model, request), self._take_threshold(request)
-            pending = PendingAdvice(schema.config, references, request, scores, threshold)
+            references, thresholds = self._select_references(model, request), self._take_thresholds(request)
+            pending = PendingAdvice(schema.config, references, request, scores, thresholds)
         if entry:
             self._feedback.record_prediction(entry, task, values)
         is_in_sync = read_node_seconds() <= description.in_sync_deadline
@@ -210,12 +211,12 @@ class PredictionService:
             return self._advice.submit_request(model, pending, lambda item: submission.callback(encode_reply(item)))
         return submission.callback(encode_reply(None))
 
-    def _take_threshold(self, request: tensors.InferenceRequest) -> float:
-        """Return the threshold of the request's beam sets. Its calibrator counts the call as one request."""
-        options, calibrator = request.advice_request, self._feedback.calibrators.get(request.task)
-        if options and calibrator and advice.BEAM_SET in options.outputs:
-            return calibrator.get_threshold(options.target)
-        return math.inf
+    def _take_thresholds(self, request: tensors.InferenceRequest) -> list[float]:
+        """Return each horizon's threshold if the request has beam sets. Its calibrators count the call as a request."""
+        options = request.advice_request
+        if not (options and options.layout and advice.BEAM_SET in options.outputs):
+            return []
+        return self._feedback.take_thresholds(request.task, options.layout, options.target)
 
     def _select_references(self, model: LoadedModel, request: tensors.InferenceRequest) -> dict[str, SensorReference]:
         if not request.advice_request or advice.IS_OUT_OF_DISTRIBUTION not in request.advice_request.outputs:

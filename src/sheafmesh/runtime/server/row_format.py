@@ -66,9 +66,10 @@ class RowFormat:
         self, bodies: Sequence[bytes], values: FloatArray, advice_outputs: Mapping[str, NDArray[Any]], is_in_sync: bool
     ) -> tuple[list[bytes], Headers]:
         """Return the answer to each of `bodies` from its row of `values` and of `advice_outputs`, and their headers."""
-        arrays = {**advice_outputs, self.request.output_name: values.astype("<f4", copy=False)}
+        arrays = {**advice_outputs, self.request.output_name: self.request.select_output(values)}
         names = self.request.advice_request.outputs if self.request.advice_request else arrays
-        data = np.concatenate([np.ascontiguousarray(arrays[name]).view(np.uint8) for name in names], axis=1)
+        parts = [np.ascontiguousarray(arrays[name]).reshape(len(values), -1).view(np.uint8) for name in names]
+        data = np.concatenate(parts, axis=1)
         if is_in_sync not in self._response_heads:
             first_outputs = {name: rows[:1] for name, rows in advice_outputs.items()}
             request, round_number = replace(self.request, id=None), self.model.description.round

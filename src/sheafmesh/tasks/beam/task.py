@@ -12,11 +12,14 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import SCORE_METRIC, Metrics, Task
 from sheafmesh.tasks.beam.completion import complete_powers
 from sheafmesh.tasks.beam.experts import BeamExperts
+from sheafmesh.tasks.beam.layout import BeamLayout
 from sheafmesh.tasks.beam.ordering import estimate_beam_order
-from sheafmesh.tasks.beam.rotation import BeamRotations, estimate_rotations
+from sheafmesh.tasks.beam.rotation import estimate_rotations
 from sheafmesh.tasks.beam.stalk import BeamStalk
+from sheafmesh.tasks.drift.protocols import LabelExperts, Rotations
 from sheafmesh.tasks.features import partition_features
 from sheafmesh.tasks.labels import check_values, convert_indices, convert_to_matrix
+from sheafmesh.tasks.stalk import LabelStalk
 
 ONE_DECIBEL_POWER_RATIO = 10**-0.1
 MIN_POWER_RATIO = 1e-6
@@ -54,19 +57,20 @@ class BeamTask(Task):
     def output_size(self) -> int:  # type: ignore[override]
         return self.beam_count
 
+    @property
+    def layout(self) -> BeamLayout:
+        return BeamLayout(self.beam_count)
+
     def bind_node(self, config: NodeConfig) -> Self:
         return replace(self, beam_count=self.beam_count or config.beam_count)
 
     def convert_labels(self, array: NDArray[Any]) -> FloatArray:
         if array.shape[1:] != (self.beam_count,):
             return convert_indices(array, self.beam_count, "beam")
-        with np.errstate(over="ignore"):  # Rounding first makes a label, and its sample's id, independent of the dtype.
-            values = convert_to_matrix(array, self.beam_count, allow_infinite=True).astype(np.float32)
+        values = self._convert_powers(array)
         check_values(values, values == np.inf, "a finite power; NaN marks missing data")
         minima, maxima = (extremes[:, None] for extremes in _compute_extremes(values))
-        is_decibel = np.full(maxima.shape, self.power_unit == "db")
-        if self.power_unit in ("auto", "sign"):
-            is_decibel = (maxima <= 0) & (minima < 0)
+        is_decibel = self._find_decibel_rows(minima, maxima)
         if self.power_unit == "auto":
             expected = 'a power of known unit; set the task\'s power_unit to "db" or "linear"'
             check_values(maxima[:, 0], _find_ambiguous_rows(values), expected)
@@ -75,6 +79,27 @@ class BeamTask(Task):
         check_values(maxima, maxima == np.where(is_decibel, -np.inf, 0), "a positive power on at least one beam")
         with np.errstate(divide="ignore", invalid="ignore", over="ignore"):
             return np.asarray(np.where(is_decibel, 10 ** ((values - maxima) / 10), values / maxima), np.float32)
+
+    def compute_peaks_db(self, array: NDArray[Any]) -> FloatArray:
+        """Return the strongest power of each row of an `array` that `convert_labels` accepts.
+
+        It is NaN for an index, and for linear powers with a maximum of 1, which are relative.
+        """
+        if array.shape[1:] != (self.beam_count,):
+            return np.full(len(array), np.nan, np.float32)
+        minima, maxima = _compute_extremes(self._convert_powers(array))
+        with np.errstate(divide="ignore", invalid="ignore"):
+            linear_peaks = np.where(maxima == 1, np.nan, 10 * np.log10(maxima, dtype=np.float64))
+        return np.asarray(np.where(self._find_decibel_rows(minima, maxima), maxima, linear_peaks), np.float32)
+
+    def _convert_powers(self, array: NDArray[Any]) -> FloatArray:
+        with np.errstate(over="ignore"):  # Rounding first makes a label, and its sample's id, independent of the dtype.
+            return convert_to_matrix(array, self.beam_count, allow_infinite=True).astype(np.float32)
+
+    def _find_decibel_rows(self, minima: FloatArray, maxima: FloatArray) -> NDArray[np.bool_]:
+        if self.power_unit in ("auto", "sign"):
+            return np.asarray((maxima <= 0) & (minima < 0))
+        return np.full(maxima.shape, self.power_unit == "db")
 
     def compute_targets(self, labels: FloatArray) -> FloatArray:
         """Raise the powers to `choose_exponent`: real adjacent beams differ too little for a squared error.
@@ -95,13 +120,13 @@ class BeamTask(Task):
 
     def estimate_rotations(
         self, features: FloatArray, labels: FloatArray, periods: NDArray[np.intp], first_rows: NDArray[np.intp]
-    ) -> BeamRotations | None:
+    ) -> Rotations | None:
         if not len(rows := np.flatnonzero(~find_flat_rows(labels))):
             return None
         first_rows = rows.searchsorted(first_rows)
         return estimate_rotations(features[rows], labels[rows], periods[rows], first_rows, self._order_beams(labels))
 
-    def create_experts(self, labels: FloatArray) -> BeamExperts | None:
+    def create_experts(self, labels: FloatArray) -> LabelExperts | None:
         return BeamExperts(self._order_beams(labels)) if self.drift_correction else None
 
     def _order_beams(self, labels: FloatArray) -> NDArray[np.intp]:
@@ -111,7 +136,7 @@ class BeamTask(Task):
             return order
         return estimate_beam_order(labels[is_full_sweep].astype(np.float64), order)
 
-    def create_label_stalk(self) -> BeamStalk:
+    def create_label_stalk(self) -> LabelStalk:
         return BeamStalk()
 
     def compute_metrics(self, predictions: FloatArray, labels: FloatArray) -> Metrics:
@@ -158,7 +183,7 @@ def _find_ambiguous_rows(powers: FloatArray) -> NDArray[np.bool_]:
 
 def _compute_extremes(powers: FloatArray) -> tuple[FloatArray, FloatArray]:
     """Return each row's minimum and maximum over its measured beams, or NaN if it has none."""
-    return np.fmin.reduce(powers, axis=1), np.fmax.reduce(powers, axis=1)
+    return np.fmin.reduce(powers, axis=-1), np.fmax.reduce(powers, axis=-1)
 
 
 def find_flat_rows(labels: FloatArray) -> NDArray[np.bool_]:

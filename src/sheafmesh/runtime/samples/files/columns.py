@@ -25,6 +25,7 @@ from sheafmesh.runtime.samples.files.headings import (
 )
 from sheafmesh.storage.ragged import build_ragged, is_ragged
 from sheafmesh.tasks import Task, get_tasks
+from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.blockage import BlockageTask
 from sheafmesh.tasks.classification import ClassificationTask
 
@@ -52,6 +53,8 @@ class ColumnType(NamedTuple):
     @classmethod
     def from_task(cls, task: Task) -> "ColumnType":
         """Return the type of a task's labels."""
+        if isinstance(task, BeamTask):
+            return cls(ColumnKind.LABEL, task.layout.row_shape, (), task.layout.horizons_seconds)
         classes = task.classes if isinstance(task, ClassificationTask) else ()
         horizons = task.horizons_seconds if isinstance(task, BlockageTask) else ()
         return cls(ColumnKind.LABEL, (task.label_size,), classes, horizons)

@@ -64,7 +64,7 @@ def order_suffixes(suffixes: Sequence[Suffix], shape: tuple[int, ...], horizons:
     seconds = [_parse_seconds(suffix) for suffix in suffixes]
     if sorted(seconds) == list(horizons):
         return sorted(range(len(seconds)), key=seconds.__getitem__)
-    if horizons and any(len(suffix.words) > 1 for suffix in suffixes):  # Other horizons than the task's.
+    if horizons and any(len(suffix.words) > len(shape) for suffix in suffixes):  # Other horizons than the task's.
         return None
     if len(suffixes) == 1 and suffixes[0].words != ["0"]:
         return None

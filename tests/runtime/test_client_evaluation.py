@@ -10,7 +10,7 @@ ARRAYS = {"sensor": np.arange(8.0)[:, None], "beam": np.arange(8)}
 
 
 def create_client(failing_values, status):
-    def send_prediction(task, start, inputs):
+    def send_prediction(task, output_names, start, inputs):
         if np.isin(inputs["sensor"], failing_values).any():
             raise NodeRequestError("the adapter gave NaN", status)
         return 1, np.eye(BEAM_COUNT, dtype=np.float32)[inputs["sensor"][:, 0].astype(int)]
@@ -38,7 +38,10 @@ def test_other_failures_are_raised(failing_values, status):
 @pytest.mark.parametrize("beam_count", [BEAM_COUNT // 2, 2 * BEAM_COUNT])
 def test_node_with_another_beam_count_is_refused(beam_count):
     client = create_client([], 500)
-    client._send_prediction = lambda task, start, inputs: (1, np.ones((len(inputs["sensor"]), beam_count), np.float32))
+    client._send_prediction = lambda task, outputs, start, inputs: (
+        1,
+        np.ones((len(inputs["sensor"]), beam_count), np.float32),
+    )
 
     with pytest.raises(NodeRequestError, match=f"beam: the node answers with {beam_count} values"):
         client.evaluate(ARRAYS)

@@ -9,6 +9,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from sheafmesh.data.sketches import compute_similarity_sketches
 from sheafmesh.runtime.client import encode_inference_request
@@ -25,8 +26,10 @@ from sheafmesh.serving import advice
 from sheafmesh.serving.advice import describe_tasks
 from sheafmesh.serving.outliers import fit_reference
 from sheafmesh.serving.request_log import RequestLog
-from tests.support import CONFIG, create_samples
+from tests import support
+from tests.support import create_samples
 
+CONFIG = replace(support.CONFIG, beam_count=8)  # The size of the stub program's output.
 DESCRIPTION = ModelDescription(7, math.inf, {"beam": frozenset(CONFIG.sensors)}, {}, frozenset(), 0)
 INPUTS = {name: rows.astype(np.float32) for name, rows in create_samples(20)[1].inputs.items()}
 ROWS = [{name: rows[[index]] for name, rows in INPUTS.items()} for index in range(20)]

@@ -41,7 +41,7 @@ def test_mostly_missing_readings_keep_their_shape(monkeypatch):
         (tensor,) = json.loads(body[: int(headers[tensors.JSON_LENGTH_HEADER])])["inputs"]
         assert tensor["shape"][1:] == [16]
         header = json.dumps({"model_version": "1", "outputs": [tensor]}).encode()
-        return header + np.zeros(tensor["shape"], "<f4").tobytes(), {tensors.JSON_LENGTH_HEADER: len(header)}
+        return header + bytes(tensor["parameters"]["binary_data_size"]), {tensors.JSON_LENGTH_HEADER: len(header)}
 
     monkeypatch.setattr(client, "_send_request", send_request)
     assert len(client.predict("beam", {"radar": [[1.0] * 16, *[None] * 19]})[1]) == 20

@@ -179,7 +179,7 @@ def test_request_that_waits_for_the_trainer_is_decoded_once_and_repeated_only_af
         replies = asyncio.create_task(client.send_rows(ROWS[:1], may_use_row_format=False))
         await asyncio.sleep(0.1)
 
-        call_trainer.side_effect = lambda *arguments: arguments[-1](np.ones((1, 4), np.float32))
+        call_trainer.side_effect = lambda *arguments: arguments[-1](np.ones((1, 8), np.float32))
         if change == "model":
             client.publish_model(DESCRIPTION._replace(round=DESCRIPTION.round + 1))
         else:

@@ -178,12 +178,12 @@ class _ExportedModel(NodeModel):
         outputs = super().forward(
             {name: _mark_missing_points(inputs[name]) if flag else inputs[name] for name, flag in flags}
         )
-        tensors = []
+        tensors: list[Tensor] = []
         for name, task in self.tasks.items():
             values, mask = outputs[name], self.unlabelled_outputs[name]
             values = values.masked_fill(torch.tensor(mask), torch.nan) if mask else values
             if isinstance(task, BeamForecastTask):
-                tensors += values.unflatten(1, (-1, *task.layout.row_shape)).unbind(1)
+                tensors += torch.unflatten(values, 1, (-1, *task.layout.row_shape)).unbind(1)
             else:
                 tensors.append(values)
         return dict(zip(list_output_names(self), tensors, strict=True))

@@ -4,7 +4,7 @@
 
 In release 0.4.0, a sequencer with a wrong matrix product took seven healthy nodes from 91 to 74 points, and they stayed there after its
 revocation. Each assumed that its own replay was wrong, and adopted the sequencer's snapshot. In lockstep, one holder with updates scaled
-by -10 cost 52 others 55 points. [docs/operations/faulty-nodes.md](../docs/operations/faulty-nodes.md) has the rules and the present figures.
+by -10 cost 52 others 55 points. [docs/design/fault-detection.md](../docs/design/fault-detection.md) has the rules and the present figures.
 
 ## Refuse, vote or clip
 

@@ -17,6 +17,7 @@ A label names its classes by id, and [a renaming is declared](../docs/operations
 | The id of a class that was renamed before the upgrade | Its name at the upgrade | Its first published name, which `upgrade` would write into `class_ids`. That also suits a node that has missed a manifest, but each such fleet needs a step on every machine, and stored manifests need the entry added when they are read. |
 | A forgotten declaration | A class can have several ids | One id: the labels from before and after the mistake could never train together. Several ids also merge classes. |
 | The id of a merged class's new labels | A compound of all its ids | The first id, which was built first. An independent test showed that undoing the merge then made all those labels, and every export's, that one class. A column for each id in exports would still mislabel new rows. |
+| A row that names one part of a merged class | That part's id. The batch carries it beside the vector, as the text array `TASK:class_id`. | The compound id, as first built: after a split, 70 of 107 labels of one node no longer trained. Wider vectors would have reached the trainer. |
 | Classes without names | The id is the index | An id that includes the count. It would keep the old rule, that labels stop training when the count changes, but appending one class would need a declaration for every other. |
 | Where `class_ids` stands | In the task's `arguments` | A field of the task. As an argument it refits the heads like any other, and release 0.5.1 refuses it. |
 
@@ -73,5 +74,5 @@ Manifests are now signed under another prefix, which 0.5.1 refuses. Signatures u
 - A design review had expected a net saving of 600 lines for classes and 400 for old programs. Classes saved about 220, since the migration takes 320. The deletions for old programs outside the storage saved about as much as the new manifest format added.
 - A node that misses the last renaming of 0.5.1 and is then upgraded keeps the earlier name as the id. Its labels of that class stop training until `class_ids` lists it, or train as another class if that name was reused. The changelog has the step.
 - A store from before 0.5.0 that has never committed a model records no classes, so its labels get those of the node's configuration at the upgrade.
-- A row that names one of two merged classes is stored under the compound id, since labels reach the store as vectors of the present classes. After a split it trains only once its file is ingested again. Passing ids with a batch would end that.
+- An export during a merge has one column for the merged class, so only a backup keeps its parts apart. A relabelling from one part to the other changes nothing.
 - Only the node's log and `samples list` show unlisted labels. The status and the fleet's summary could count them.

@@ -23,7 +23,7 @@ The user declares the key: an id, or a source's name and a row index. Content on
 | Statistical alignment (0.4.0) | Nine bugs. |
 | Sources that content can restart and pair (0.5) | Five modules of patches: rounded copies, exported copies, imported rows, reference rows and inodes. |
 | Require ids | Always right, but refuses the ordinary drive log. |
-| **Declared sources** | Chosen. An overwritten or moved file needs `--source`. |
+| **Declared sources** | Chosen. A moved file needs `--source`. |
 | Write the corrections file before the store | Rejected: a deletion must succeed on a disk that has no room for its records. The file is written before the answer. |
 | Key a record by the id alone | Rejected: after a wipe, a new recording has the same keys, and its deletions would remove a restored backup's samples. So readings can veto a record. |
 | Remove `--equal-rows skip` | Rejected: a joined file would have no remedy. It now only leaves rows out. |
@@ -37,11 +37,43 @@ The user declares the key: an id, or a source's name and a row index. Content on
 
 A wrong guess: that any removed sample with an id might be such a sample, since only a hash remains of its id. The model test then gave one measurement's relabelling to another row of a discrete sensor. Removal now records whether the id was a digest.
 
+## An overwritten path
+
+The first version refused a path that was overwritten with new rows. A logger that rewrites `samples.npz` does that, as do several reproductions in their setup, and it had worked in every release.
+Now `ingest` offers a refused file again under the name `PATH#HASH`, where the hash is of its first reading. The node judges that attempt by the same rules, so it refuses it if it knows any row's readings.
+If it accepts it, the table `source_names` points the path to the new source. If it refuses that too, the user sees the first refusal.
+
+| option | result |
+| --- | --- |
+| Name every file after its path and first reading | Keys would be a function of the file alone. But an added sensor changes that reading, and a rolling log loses it. |
+| Number the recordings at a path | The numbers differ after a wipe, and a lookup would take one attempt for each earlier recording. |
+| Let the node choose from the first request | A client sends a large file in parts, and after a wipe the contradiction may be in any of them. |
+| **A second attempt, and a pointer** | Chosen. Whatever was accepted before gets the same keys. After a wipe, the second attempt finds the earlier source without the pointer. |
+
+The same attempts give a set of `.npy` files its earlier source once it gains a file that sorts first. A declared `--source`, `--first-row-index` or `--equal-rows store` gets no second attempt.
+
+A file whose readings were all edited also has no known reading. `storage/copy_check.py` refuses it if it equals the replaced source in float32, or if 90% of at least 16 label changes agree.
+The labels count only on a node with corrections: a calibration sweep has the same labels each time, and worked in 0.5.1. A file that is rounded more coarsely after all its rows were deleted cannot be told from a new one.
+
+## Copies of corrected sources
+
+Without the patches of 0.5, a rounded copy, an export or a backup with other keys returned deleted rows. Three rules end that, and only corrected samples pay for them.
+
+| copy | rule | against 0.5.1 |
+| --- | --- | --- |
+| A file with fewer digits | A corrected sample keeps its readings' hashes in float32, and some of those are indexed. A file is refused if it equals all of that source's samples at its row indices, or a run of 24 values around such a sample. | It also holds for one deleted row after a wipe. A copy of a source without corrections is stored again. |
+| An export | The same at its row indices, with the labels, unless the export has that source too. | It also holds if all rows were deleted. A mostly constant sensor's export is refused only if all its rows in a step agree. |
+| A backup | A record applies to the only sample with its readings at its row index, if the readings take 8 bytes and were unique where they were corrected. | The row index and the size are new conditions. |
+
+The last rule is the one place where content extends a correction to another key. A backup cannot be refused, and a warning in the log had left the deleted row in training.
+
+A wrong guess: that equal rows at the same indices always show a copy. A vehicle that parks in the same float32 cell every day has them, so the readings must vary.
+
 ## What users lose
 
-- A copy at another path with fewer digits is stored again, with its deleted rows. So is an export whose rows the node has from another path.
+- A rounded copy at another path is stored again if its source has no corrections. So is an export whose rows the node has from another path.
 - A recording that replaces a file of equal rows is no longer refused by its inode.
-- A backup that has a deleted row under another key keeps it. The node logs its id. That needs a wipe, an ingest from another path or after an upgrade from before 0.5.0, and then the older backup.
+- A backup from before 0.5.0 keeps a row that was deleted after an upgrade, a wipe and a new ingest. The node logs its id.
 - After a wipe, a relabelled sample from before 0.5.0 returns only through a file that is declared stored. With recurring readings, that declaration must precede the wipe.
 - A sample that 0.5.0 restored after a return from 0.5.1 is deleted again by the corrections file.
 
@@ -62,7 +94,7 @@ It finds 7 of 9 planted faults, and `test_corrections.py` has the other two.
 
 | earlier cases | step of the model |
 | --- | --- |
-| Grown, rolled, overwritten and moved logs; equal laps; a further sensor or task | `grow_log`, `roll_log`, `overwrite_file`, `move_file`, `add_arrays` |
+| Grown, rolled, overwritten and moved logs; equal laps; a further sensor or task | `grow_log`, `roll_log`, `overwrite_file`, `reuse_path`, `move_file`, `add_arrays` |
 | Joined, sorted and resampled copies | `send_copy` |
 | Corrected rows that are restored, also with other readings; removed labels | `restore_rows`, `relabel_samples` |
 | Each of those after a wipe, a restore, an interrupted deletion or an export; a replaced or reimaged machine | `lose_store`, `ingest_export`, `lose_corrections_file` |
@@ -74,15 +106,10 @@ Of the 57 reproductions about files and corrections that were run on real proces
 | script | result | twin, which passes |
 | --- | --- | --- |
 | `samples/equal_rows_of_two_files_are_merged` | Refused with the remedy, as in 0.5.1 | `--equal-rows=store`, which now takes several files |
-| `storage/added_npy_file_changes_source` | Refused with the remedy | `--source=drive` on both commands |
 | `storage/overwritten_recording_loses_first_rows` | Stores 140 of 180 rows | `--source=second --equal-rows=store` for the second recording |
 | `upgrades/growing_log_step_loses_rows` | Exits with 0, but its `skip` leaves out 100 new rows, with a note | `--skip-rows=N --equal-rows=store`, and then `--equal-rows=store` |
 | `samples/stopped_ingest_fills_disk_with_log` | Failed before this change too: the reserve grew into the last free space. Fixed. | |
 | `samples/repeated_readings_stall_deletion` | 5.0 s without a commit on one shared core. It passed on two, with 4.5 s. | |
-| `samples/export_exceeds_size_limit` | Its setup overwrites a file, and is refused with the remedy | A `--source` for each file |
-
-Reproductions of other bugs also reuse one scratch file for new rows, and now stop in their setup. A search of their text found four: `manifests/earlier_promotion_forces_later_rollout`, `manifests/missing_node_directory_undoes_changes`,
-`manifests/removed_setting_stays_in_force` and `user_code/adapter_exception_crashes_node`. Their twins give each `ingest` its own `--source`, and were not run. There may be more. So this break will be the one that users meet most often.
 
 ## Cost
 

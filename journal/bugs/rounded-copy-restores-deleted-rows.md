@@ -4,7 +4,7 @@
 - Rank: 2
 - Scripts: `copy_in_other_precision_restores_deleted_rows`
 - Found by: an independent model that tested the known issues
-- Tests: `tests/storage/test_rounded_copies.py`
+- Tests: `tests/storage/test_copies.py`, `tests/cli/test_overwritten_files.py`
 
 ## How it showed
 
@@ -26,3 +26,5 @@ refused and not merged, because a wrong merge would lose rows.
 Rows without ids are hashed once more, and their index grows by a quarter. The check does not find a copy with fewer
 digits than float32, a sorted one, one of under about 12 positions, or a copy of rows that an earlier version stored.
 Between other rows, a copy needs 24 positions. With 12 there too, chance runs refused a day of the test's route for 3 of 25 seeds; now they do for 0 of 60.
+
+Since 0.6.0, only corrected samples keep that hash ([sample keys](../sample-keys.md#copies-of-corrected-sources)).

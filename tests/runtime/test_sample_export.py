@@ -37,7 +37,7 @@ def test_export_fits_a_node_that_lost_a_sensor_and_a_task(names):
     body = batches.encode_export(config, *store.export_samples(SampleSelection(), array_names=("position", "beam")))
 
     assert store.add_samples(*batches.decode_samples(config, body)).duplicate_count == len(GIVEN_IDS)
-    assert store.relabel_samples(*batches.decode_labels(config, body)) == 0
+    assert store.relabel_samples(*batches.decode_labels(config, body)[:2]) == 0
 
 
 def test_arrays_may_have_the_names_of_numpy_parameters():

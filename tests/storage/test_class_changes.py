@@ -194,7 +194,7 @@ def test_earlier_name_that_reads_as_a_number_or_as_no_label_is_its_class(tmp_pat
 def test_file_narrows_the_labels_that_it_gave_to_merged_classes_once_those_are_split(tmp_path):
     arrays = ARRAYS | {"id": np.arange(3), "kind": np.array(CLASSES)}
     with DiskStore(config := build_class_config(tmp_path, ["car", "large"], large=["bus", "van"])) as store:
-        store.add_samples(*validate_samples(config, arrays))
+        store.add_samples(*validate_samples(config, arrays | {"kind": np.array(["car", "large", "large"])}))
     with DiskStore(config := build_class_config(tmp_path, CLASSES)) as store:
         with pytest.raises(SampleConflictError):
             store.add_samples(*validate_samples(config, arrays | {"kind": np.array(["car"] * 3)}))

@@ -22,7 +22,7 @@ from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage import correction_file, disk, schema
 from sheafmesh.storage.correction_file import CorrectionFile
-from sheafmesh.storage.errors import StorageError, StorageFullError
+from sheafmesh.storage.errors import AmbiguousSampleError, StorageError, StorageFullError
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import SampleBatch, SampleSelection
@@ -558,17 +558,54 @@ def test_export_of_another_recording_may_share_readings_with_a_stored_file(tmp_p
     assert len(load_beams(config)) == 7
 
 
-def test_restore_names_the_samples_that_were_deleted_under_other_keys(tmp_path, caplog):
+def test_corrections_reach_a_backup_that_has_the_file_under_another_path(tmp_path):
     add_rows(config := build_config(tmp_path), Source("drive"))
-    sample_ids = list(load_beams(config))
     write_backup(config, tmp_path / "backup")
     wipe_store(config)
     add_rows(config, Source("moved"))
-    correct_samples(config, [1, 7])
+    expected = correct_samples(config, [1, 7], [2])
+
+    for _ in range(2):
+        restore_backup(config)
+        assert list(load_beams(config).values()) == expected
+        expected = correct_samples(config, [0])  # The second one deletes the relabelled sample under its other key.
+    wipe_store(config)
+    with pytest.raises(AmbiguousSampleError):
+        add_rows(config, Source("moved"))
+    add_rows(config, Source("drive", equal_rows="skip"))
+    assert list(load_beams(config).values()) == expected
+
+
+@pytest.mark.parametrize(
+    ("backup_rows", "later_rows"),
+    [([1, 0, 2], [0, 1, 2]), ([0, 1, 1], [0, 1, 2]), ([0, 1, 2], [0, 1, 1])],
+    ids=["other index", "repeated in the backup", "repeated in the later file"],
+)
+def test_restore_keeps_and_names_a_sample_that_may_only_have_a_deleted_reading(
+    tmp_path, caplog, backup_rows, later_rows
+):
+    add_rows(config := build_config(tmp_path), Source("drive"), backup_rows)
+    sample_ids = list(load_beams(config))
+    write_backup(config, tmp_path / "backup")
+    wipe_store(config)
+    add_rows(config, Source("other"), later_rows)
+    correct_samples(config, [1])
     restore_backup(config)
 
     assert list(load_beams(config)) == sample_ids
-    assert f"delete them if they are copies: {sample_ids[1]} {sample_ids[7]}\n" in caplog.text
+    assert f"delete them if they are copies: {sample_ids[backup_rows.index(1)]}\n" in caplog.text
+
+
+def test_restore_keeps_a_discrete_reading_that_another_recording_had_at_the_same_index(tmp_path):
+    batch = SampleBatch({"position": np.c_[:20, :20]}, {"beam": BEAMS})
+    add_rows(config := build_config(tmp_path), Source("monday"), [0, 1, 2], batch)
+    write_backup(config, tmp_path / "backup")
+    wipe_store(config)
+    add_rows(config, Source("tuesday"), [3, 1, 4], batch)
+    correct_samples(config, [1])
+    restore_backup(config)
+
+    assert len(load_beams(config)) == 3
 
 
 def test_corrections_keep_their_order_under_a_clock_that_runs_backwards(config, monkeypatch):

@@ -10,13 +10,18 @@ import shutil
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from itertools import count
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from sheafmesh.migrations.database import open_store
+from sheafmesh.runtime.ingestion import SampleFile, add_file_samples
+from sheafmesh.runtime.samples.file_sources import list_fallback_sources
 from sheafmesh.storage import disk, row_lookup
 from sheafmesh.storage.errors import AmbiguousSampleError
+from sheafmesh.storage.sample_ids import format_source_id
+from sheafmesh.storage.source_names import find_source_id
 from sheafmesh.storage.sources import Source, slice_keys
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.runtime.support import build_config
@@ -182,6 +187,24 @@ class KeyModel:
         self.recordings.append(Recording(self.create_source(), numbers))
         self.ingest_recording(self.recordings[-1])
 
+    def reuse_path(self, recording):
+        """Overwrite the file and ingest it without options. The earlier recording remains under its source's id."""
+        if self.sensor != "continuous" or not recording.source or recording.source.first_row_index:
+            return
+        numbers = self.measure_rows()
+        if self.has_comparable_rows(recording.numbers, numbers):
+            path, batch = recording.source.name, self.build_batch(numbers)
+            with self.open_store() as store:
+                recording.source = Source(
+                    format_source_id(find_source_id(store._connection, store.manifest.owner, path))
+                )
+            fallback_sources = list_fallback_sources(Source(path), [path], batch)
+            file = SampleFile(path, Source(path), batch, fallback_sources)
+            add_file_samples(SimpleNamespace(add_samples=self.send_rows), file, restore_deleted=False)
+            self.stored |= dict.fromkeys(numbers, 0)
+            self.recordings.append(Recording(Source(fallback_sources[0].name), numbers))
+            self.check_state()
+
     def move_file(self, recording):
         if recording.source and self.has_known_reading(recording.numbers):
             message = self.read_refusal(self.create_source(), recording.numbers)
@@ -274,7 +297,7 @@ class KeyModel:
 
     def run_step(self):
         file_steps = [self.repeat_file, self.grow_log, self.add_arrays, self.roll_log, self.overwrite_file]
-        file_steps += [self.move_file, self.send_copy, self.restore_rows, self.restore_rows]
+        file_steps += [self.reuse_path, self.move_file, self.send_copy, self.restore_rows, self.restore_rows]
         other_steps = [self.add_recording, self.save_copies, self.ingest_export, self.lose_corrections_file]
         other_steps += [self.delete_samples, self.relabel_samples, self.lose_store] * 2
         step = self.choose_item(file_steps + other_steps)

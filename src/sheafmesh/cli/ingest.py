@@ -59,7 +59,7 @@ def run_ingest_command(
     All files are validated first. Samples that the node already has are skipped, so repeating the command is safe.
     """
     from sheafmesh.runtime.client import NodeRequestError
-    from sheafmesh.runtime.ingestion import open_node, read_sample_files
+    from sheafmesh.runtime.ingestion import add_file_samples, open_node, read_sample_files
     from sheafmesh.runtime.samples.conflicts import check_repeated_ids
     from sheafmesh.storage.errors import StorageError
     from sheafmesh.storage.sources import EqualRows, Source
@@ -74,7 +74,7 @@ def run_ingest_command(
         with open_node(config, url, is_installed=is_installed) as node:
             for file in files:
                 prefix = f"{file.name}: "
-                totals.update(node.add_samples(file.sample_ids, file.batch, restore_deleted))
+                totals.update(add_file_samples(node, file, restore_deleted))
     except (NodeRequestError, StorageError) as error:
         stored = f" ({totals['added_count']} samples of the files before it are stored)" * bool(totals["added_count"])
         exit_with_error(f"{prefix}{error}{stored}", get_exit_status(error, is_conflict_bad_input=True))

@@ -159,6 +159,7 @@ def relabel_samples(
     from sheafmesh.runtime.ingestion import apply_labels, open_node
     from sheafmesh.runtime.samples.batches import validate_labels
     from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
+    from sheafmesh.runtime.samples.merged_classes import find_label_ids
 
     config = load_node_config(config_path)
     has_selection = any(value is not None for value in (ids or None, since, until))
@@ -178,7 +179,7 @@ def relabel_samples(
             if path is not None and path.suffix.lower() != ".npz" and len(label_arrays) > 1:
                 _check_labels_present(label_arrays)
         with open_node(config, url, may_create=False, is_installed=is_installed) as node:
-            changed_count = apply_labels(config, node, sample_ids, label_arrays)
+            changed_count = apply_labels(config, node, sample_ids, label_arrays, find_label_ids(config, arrays))
     print(f"Changed the labels of {changed_count} of {len(sample_ids)} samples in {node.location}.")
 
 

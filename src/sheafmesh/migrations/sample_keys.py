@@ -1,12 +1,14 @@
 """Converts what format version 5 knew of samples' keys and corrections, in the store and in the corrections file.
 
-Every key stays: a source keeps its id under its name, and an alias keeps its sample. The hashes of labels, and all that
-served to match rows by their content, are dropped. The histories shrink, so the database does not grow.
+Every key stays: a source keeps its id under its name, and an alias keeps its sample. The hashes of labels are dropped,
+and so are those of readings in float32, except for corrected samples. The histories shrink, so the database does not
+grow.
 
 Version 5 counted a store's corrections. The versions that replace the count are far below those of the clock.
 """
 
 import sqlite3
+from collections import Counter
 from collections.abc import Iterator
 from typing import Any
 
@@ -16,6 +18,7 @@ from sheafmesh.migrations.class_ids import RecordLabelConverter
 from sheafmesh.migrations.earlier_classes import ClassList
 from sheafmesh.storage import schema
 from sheafmesh.storage.fingerprints import hash_values
+from sheafmesh.storage.reading_index import ReadingIndex
 from sheafmesh.storage.sample_encoding import StoredArray
 from sheafmesh.storage.sample_history import CorrectedContent, HistoryTable, SampleHistory
 from sheafmesh.storage.source_names import add_source_names
@@ -75,11 +78,14 @@ class _EarlierRecord(msgspec.Struct, array_like=True):
 def convert_sample_keys(connection: sqlite3.Connection, manifest: schema.Manifest) -> None:
     """Convert the tables `histories`, `readings` and `sources` of format version 5."""
     histories, source_ids = HistoryTable(connection), set[int]()
+    index, corrected_counts = ReadingIndex(connection, manifest.sensor_sets), Counter[int]()
     for old in _iterate_histories(connection):
         history = convert_history(old)
         if old.is_missing:  # Only the corrections file has its labels, so that record must count as later.
             history.restoration_version, history.label_versions = 0, {}
             history.missing_content, manifest.has_missing_samples = CorrectedContent({}, []), True
+        if history.rounded_inputs:
+            index.update_anchors(history, corrected_counts, manifest)
         histories.save_history(history)
         source_ids.add(old.source_id)
         for value in old.rounded_inputs.values():
@@ -141,6 +147,8 @@ def convert_history(old: EarlierHistory) -> SampleHistory:
         history.label_versions = dict.fromkeys(labelled_tasks, history.restoration_version)
     for task, labels in old.corrections.items():
         history.label_versions[task] = history.restoration_version + len(labels)
+    if old.source_id and (history.deletion_version or history.label_versions):
+        history.rounded_inputs = history.inputs | old.rounded_inputs
     return history
 
 
@@ -148,6 +156,7 @@ def migrate_record(converter: RecordLabelConverter, value: bytes) -> tuple[Sampl
     """The `RecordMigration` of a node's corrections file."""
     old = msgspec.msgpack.decode(value, type=_EarlierRecord)
     record = convert_history(old.history)
+    record.has_unique_readings, record.is_anchor = old.has_unique_readings, bool(record.rounded_inputs)
     if record.id_hash is None:
         sensors = [sensor for sensor in record.inputs if sensor not in old.removed_sensors]
         if old.history.is_restored:  # A task that it was restored without is not corrected.

@@ -615,6 +615,8 @@ def _encode_source(source: Source, start: int) -> str:
             "first_row_index": source.first_row_index + start,
             "is_later_part": start > 0,
         }
+    if source.replaced_name is not None:
+        parameters["replaced_source"] = source.replaced_name
     return f"&{urlencode(parameters)}"
 
 

@@ -1,5 +1,6 @@
 """Changes to a node's samples from files, whether the node is running or not."""
 
+import http
 import logging
 import math
 import time
@@ -19,16 +20,18 @@ from sheafmesh.migrations.database import open_store, open_store_reader
 from sheafmesh.runtime.client import NodeClient, NodeRequestError
 from sheafmesh.runtime.node_location import connect_verified, find_remote_node
 from sheafmesh.runtime.samples.batches import summarize_receipt, validate_labels, validate_samples
+from sheafmesh.runtime.samples.file_sources import list_fallback_sources, list_path_names
 from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
+from sheafmesh.runtime.samples.merged_classes import encode_label_ids, find_label_ids
 from sheafmesh.runtime.samples.normalized_powers import mark_normalized_labels
 from sheafmesh.storage.correction_file import CORRECTIONS_EXTENSION, CorrectionFile
 from sheafmesh.storage.disk import DiskStore
-from sheafmesh.storage.errors import DatabaseGrowthError, DirectoryLockedError, StorageError
+from sheafmesh.storage.errors import AmbiguousSampleError, DatabaseGrowthError, DirectoryLockedError, StorageError
 from sheafmesh.storage.ragged import is_ragged
 from sheafmesh.storage.sample_encoding import decode_sample, encode_samples
 from sheafmesh.storage.schema import DATABASE_FILENAME
 from sheafmesh.storage.sources import SampleKeys, Source, slice_keys
-from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
+from sheafmesh.storage.types import NO_LABEL_IDS, FloatArray, LabelIds, Readings, SampleBatch, SampleSelection
 
 if TYPE_CHECKING:
     from sheafmesh.runtime.daemon.erasure import Erasure
@@ -41,11 +44,12 @@ LOCK_POLL_SECONDS = 0.25
 
 
 class SampleFile(NamedTuple):
-    """The validated samples of a file."""
+    """The validated samples of a file. `fallback_sources` are the keys to try if the node refuses `sample_ids`."""
 
     name: str
     sample_ids: SampleKeys
     batch: SampleBatch
+    fallback_sources: Sequence[Source] = ()
 
 
 def read_sample_files(
@@ -64,15 +68,17 @@ def read_sample_files(
             raise InputError(
                 f"--source, --first-row-index and --skip-rows describe one file, but got {files[0].name} and {name}"
             )
-        file_source = source
+        file_source, path_names = source, []
         if source.name is None and "id" not in arrays:
             # `name` is one path, or lists all `.npy` files.
             file_paths = [path for path in paths if str(path) == name]
-            file_paths = file_paths or [path for path in paths if path.suffix.lower() == ".npy"]
-            file_source = replace(source, name=min(file_paths).resolve().as_uri())
+            path_names = list_path_names(file_paths or [path for path in paths if path.suffix.lower() == ".npy"])
+            file_source = replace(source, name=path_names[0])
         with prefix_input_errors(name):
-            files.append(SampleFile(name, *validate_samples(config, arrays, file_source)))
-        _log_incomplete_values(name, arrays, files[-1].batch)
+            keys, batch = validate_samples(config, arrays, file_source)
+        fallback_sources = list_fallback_sources(file_source, path_names, batch) if path_names else []
+        files.append(SampleFile(name, keys, batch, fallback_sources))
+        _log_incomplete_values(name, arrays, batch)
     return files
 
 
@@ -136,9 +142,10 @@ class StoppedNode:
 
     def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray]) -> int:
         """Replace the labels of the tasks in `labels`, and return the number of samples that changed."""
-        _, labels = validate_labels(self._config, {"id": np.array(sample_ids, dtype=str), **labels})
+        arrays = {"id": np.array(sample_ids, dtype=str), **labels}
+        labels, label_ids = validate_labels(self._config, arrays)[1], find_label_ids(self._config, arrays)
         _run_steps(self._create_erasure().poll_readers)
-        changed_count = self._store.relabel_samples(sample_ids, labels, self._config.settings.storage)
+        changed_count = self._store.relabel_samples(sample_ids, labels, self._config.settings.storage, label_ids)
         try:
             self._erase_old_copies(waits_for_readers=True)
         except StorageError as error:  # A failure would claim that no label has changed.
@@ -156,11 +163,28 @@ class StoppedNode:
         return Erasure(self._store, ModelArchive(self._config))
 
 
+def add_file_samples(node: StoppedNode | NodeClient, file: SampleFile, restore_deleted: bool) -> Any:
+    """Return `node.add_samples` for the first keys of `file` that the node accepts, or raise the first refusal."""
+    refusals: list[Exception] = []
+    for keys in (file.sample_ids, *file.fallback_sources):
+        try:
+            return node.add_samples(keys, file.batch, restore_deleted)
+        except (AmbiguousSampleError, NodeRequestError) as error:
+            if isinstance(error, NodeRequestError) and error.status != http.HTTPStatus.CONFLICT:
+                raise
+            refusals.append(error)
+    raise refusals[0]
+
+
 def apply_labels(
-    config: NodeConfig, node: StoppedNode | NodeClient, sample_ids: Sequence[str], labels: Mapping[str, FloatArray]
+    config: NodeConfig,
+    node: StoppedNode | NodeClient,
+    sample_ids: Sequence[str],
+    labels: Mapping[str, FloatArray],
+    label_ids: LabelIds = NO_LABEL_IDS,
 ) -> int:
     """Return `node.relabel_samples` for `labels` that the tasks of `config` have converted."""
-    arrays = mark_normalized_labels(config, labels)
+    arrays = mark_normalized_labels(config, labels) | encode_label_ids(label_ids)
     if isinstance(node, NodeClient):
         return node.relabel_samples(sample_ids, arrays, is_converted=True)
     return node.relabel_samples(sample_ids, arrays)

@@ -1,7 +1,9 @@
 """Converts between the store's samples and the records of `correction_file.py`, inside one transaction.
 
 A record applies to the sample that has its key, unless their readings differ: after a wipe or an eviction, the key may
-have named another sample. A record without such a sample becomes a deleted or a missing history.
+have named another sample. The same row has another key if its file had another path, so a record also applies to the
+only sample with its readings, at its row index of another source. Any other record becomes a deleted or a missing
+history.
 
 Of a sample's deletion, its restoration and each task's label, the greater version wins. So applying a record twice, or
 applying an outdated one, changes nothing, and the order of the records does not matter.
@@ -18,7 +20,11 @@ from sheafmesh.storage.fingerprints import hash_id
 from sheafmesh.storage.label_codec import LabelCodec
 from sheafmesh.storage.sample_encoding import decode_sample
 from sheafmesh.storage.sample_history import CorrectedContent, SampleHistory
+from sheafmesh.storage.sample_ids import format_row_id, parse_row_index
 from sheafmesh.storage.sample_writer import SampleWriter, replace_labels
+
+# Shorter readings, such as a discrete sensor's, are equal in different recordings by chance.
+MIN_IDENTIFYING_READING_BYTES = 8
 
 
 class CorrectionWriter(SampleWriter):
@@ -36,7 +42,7 @@ class CorrectionWriter(SampleWriter):
         for history in self._histories.iterate_originals(first_sequence - 1, last_sequence):
             if history.id_hash is not None:
                 if not history.eviction_index:
-                    yield history
+                    yield self._mark_unique_readings(history)
                 continue
             is_corrected = history.label_versions or history.restoration_version
             # The removal of a pending deletion writes its record.
@@ -46,7 +52,7 @@ class CorrectionWriter(SampleWriter):
                 labels = {task: label for task, label in sample.labels.items() if task in history.label_versions}
                 content = CorrectedContent(labels, list(sample.inputs))
                 history.mark_removed(sample_id, None)
-                yield replace(history, missing_content=content)
+                yield self._mark_unique_readings(replace(history, missing_content=content))
 
     def map_id_hashes(self) -> dict[int, int]:
         """Return the sequences of the rows of `samples`, by the hashes of their ids."""
@@ -61,13 +67,40 @@ class CorrectionWriter(SampleWriter):
         for record in records:
             versions = record.deletion_version, record.restoration_version, *record.label_versions.values()
             manifest.correction_version = max(manifest.correction_version, *versions)
-            if history := self._find_sample(record, sequences):
+            if history := self._find_sample(record, sequences) or self._find_copy(record):
                 is_changed |= self._merge_record(history, record)
                 continue
             is_changed = True
             if adds_absent:
                 self._add_absent_sample(record)
         return is_changed
+
+    def _mark_unique_readings(self, record: SampleHistory) -> SampleHistory:
+        """An imported record keeps what the store that had its whole source has found."""
+        if record.source_id and record.inputs and not record.is_imported:
+            record.has_unique_readings = self._list_equal_samples(record) in ([], [record.sequence])
+        return record
+
+    def _list_equal_samples(self, record: SampleHistory) -> list[int]:
+        """Return the sequences of up to two samples with the readings of `record`."""
+        return list(islice(self._index.find_equal_samples(record.inputs), 2))
+
+    def _find_copy(self, record: SampleHistory) -> SampleHistory | None:
+        """Return the stored sample that is the record's row under another source. It also takes the record's key."""
+        if not record.has_unique_readings or len(sequences := self._list_equal_samples(record)) != 1:
+            return None
+        history = self._histories.load_history(sequences[0])
+        if history.id_hash is not None or not history.source_id:
+            return None
+        sample_id, value = schema.load_sample_row(self._connection, history.sequence)
+        id_hash = hash_id(format_row_id(record.source_id, parse_row_index(sample_id)))
+        readings = decode_sample(value).select_arrays(list(record.inputs)).inputs.values()
+        if id_hash not in (record.id_hash, *record.other_id_hashes):
+            return None
+        if sum(len(array.data) for array in readings) < MIN_IDENTIFYING_READING_BYTES:
+            return None
+        history.add_id_hashes([id_hash])
+        return history
 
     def _find_sample(self, record: SampleHistory, sequences: Mapping[int, int]) -> SampleHistory | None:
         """Return the history of the record's sample: preferably a stored one, and last an evicted one."""
@@ -151,6 +184,7 @@ class CorrectionWriter(SampleWriter):
             manifest.last_sequence += 1
             self._add_alias(id_hash, replace(record, sequence=manifest.last_sequence), sequence)
         manifest.has_rounded_readings |= record.is_rounded
+        manifest.has_anchors |= record.is_anchor
         manifest.has_missing_samples |= record.missing_content is not None
         manifest.unhashed_deletion_count += record.is_deleted and not (record.inputs or record.arrival_time)
         if record.is_deleted and record.source_id and record.inputs:

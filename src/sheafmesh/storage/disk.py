@@ -68,7 +68,8 @@ from sheafmesh.storage.reader import (
     write_manifest,
 )
 from sheafmesh.storage.reserve import STEP_BYTES, Reserve, ResultT
-from sheafmesh.storage.row_lookup import Row, RowLookup
+from sheafmesh.storage.row_lookup import RowLookup
+from sheafmesh.storage.rows import Row
 from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.sample_inserter import Outcome
 from sheafmesh.storage.scrubbing import scrub_table

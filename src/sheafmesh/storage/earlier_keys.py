@@ -9,7 +9,8 @@ from collections.abc import Iterator
 from itertools import islice
 
 from sheafmesh.storage import schema
-from sheafmesh.storage.row_lookup import Row, RowLookup
+from sheafmesh.storage.row_lookup import RowLookup
+from sheafmesh.storage.rows import Row
 from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
 from sheafmesh.storage.sample_ids import NO_SOURCE, is_digest_id
 

@@ -39,6 +39,12 @@ def hash_readings(sample: StoredSample, is_rounded: bool = False) -> ReadingHash
     return {sensor: hash_reading(sensor, array) for sensor, array in sample.inputs.items()}
 
 
+def hash_rounded_readings(sample: StoredSample, readings: ReadingHashes) -> ReadingHashes:
+    """Return the exact hashes `readings` of `sample`, with those of its floating-point readings in float32."""
+    arrays = ((sensor, array) for sensor, array in sample.inputs.items() if array.dtype.kind == "f")
+    return readings | {sensor: _hash_in_float32(sensor, array) for sensor, array in arrays}
+
+
 def _hash_in_float32(sensor: str, array: StoredArray) -> int:
     with np.errstate(over="ignore"):
         return hash_values(sensor, (array.shape, array.decode_values().astype("<f4").tobytes()))

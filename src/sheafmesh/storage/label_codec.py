@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from sheafmesh.config.classes import COMPOUND_SEPARATOR, ClassIds, find_class_index, format_index_id, index_class_ids
 from sheafmesh.storage import sample_encoding
 from sheafmesh.storage.sample_encoding import ClassLabel, StoredArray, StoredLabel, StoredSample
-from sheafmesh.storage.types import FloatArray, SampleBatch
+from sheafmesh.storage.types import NO_LABEL_IDS, FloatArray, LabelIds, SampleBatch
 
 # By task and by the size of a label from before format version 6, the id of each of its values.
 MigratedClassIds = Mapping[str, Mapping[int, tuple[str, ...]]]
@@ -49,6 +49,12 @@ class ClassColumns:
         self.expand_label = lru_cache(_CACHED_LABEL_COUNT)(self._expand_label)
         self._find_columns = lru_cache(16)(self._compute_columns)  # Labels without zeros all have the same ids.
 
+    def narrow_label(self, label: ClassLabel | None, class_id: str) -> ClassLabel | None:
+        """Return `label` with `class_id` if that is an id of its only class, and otherwise unchanged."""
+        if label and class_id in self._indices and label.ids == (self.first_ids[self._indices[class_id]],):
+            return ClassLabel((class_id,), label.data)
+        return label
+
     def _expand_label(self, label: ClassLabel) -> StoredArray | None:
         """Return the vector of `label`, or None if one of its ids has no column."""
         if (columns := self._find_columns(label.ids)) is None:
@@ -71,7 +77,9 @@ class LabelCodec:
         self._migrated_class_ids = {task: ids for task, ids in (migrated_class_ids or {}).items() if task in class_ids}
         self._name_classes = lru_cache(_CACHED_LABEL_COUNT)(name_classes)
 
-    def encode_labels(self, task: str, labels: FloatArray) -> Iterator[StoredLabel | None]:
+    def encode_labels(
+        self, task: str, labels: FloatArray, label_ids: LabelIds = NO_LABEL_IDS
+    ) -> Iterator[StoredLabel | None]:
         """Yield the stored form of each row of `labels`, or None if it has no value."""
         rows = sample_encoding.encode_labels(labels)
         if task not in self.columns:
@@ -79,11 +87,14 @@ class LabelCodec:
         ids = self.columns[task].first_ids
         if labels.shape[1] != len(ids):
             raise ValueError(f"labels of task {task} have {labels.shape[1]} values, expected {len(ids)}")
-        return (row and self._name_classes(row, ids) for row in rows)
+        named_rows = (row and self._name_classes(row, ids) for row in rows)
+        if task in label_ids:
+            return map(self.columns[task].narrow_label, named_rows, label_ids[task].tolist())
+        return named_rows
 
     def encode_samples(self, batch: SampleBatch) -> Iterator[bytes]:
         """Yield the database value of each row of `batch`."""
-        labels = {task: self.encode_labels(task, rows) for task, rows in batch.labels.items()}
+        labels = {task: self.encode_labels(task, rows, batch.label_ids) for task, rows in batch.labels.items()}
         return sample_encoding.encode_samples(batch, labels)
 
     def decode_sample(self, value: bytes) -> StoredSample:

@@ -10,7 +10,7 @@ from sheafmesh.config import StorageSettings
 from sheafmesh.storage import schema
 from sheafmesh.storage.fingerprints import hash_readings
 from sheafmesh.storage.label_codec import LabelCodec
-from sheafmesh.storage.row_lookup import Row
+from sheafmesh.storage.rows import Row
 from sheafmesh.storage.sample_encoding import decode_sample
 from sheafmesh.storage.sample_history import encode_history_row
 from sheafmesh.storage.sample_writer import SampleWriter, create_history, encode_sample_row

@@ -1,6 +1,10 @@
-"""The table `readings`, which finds the samples that have a row's readings. It has one entry for each reading."""
+"""The table `readings`, which finds the samples that have a row's readings. It has one entry for each reading.
+
+The `rounded_inputs` of an anchor (`copy_check.py`) have further entries, which only `find_anchors` finds.
+"""
 
 import sqlite3
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from functools import cache
 from itertools import cycle, islice
@@ -8,10 +12,14 @@ from itertools import cycle, islice
 from sheafmesh.storage.fingerprints import ReadingHashes, hash_values
 from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.sample_ids import NO_SOURCE
+from sheafmesh.storage.schema import Manifest
 from sheafmesh.storage.statements import MAX_ROW_COUNT, format_placeholders, insert_rows
 
 # The keys are random, so entries that are inserted in their order share the writes of their pages.
 _SORTED_SAMPLE_COUNT = 2**16
+# Of a source's samples that one transaction corrects, the first so many are anchors, and then one in so many.
+ANCHOR_INTERVAL = 16
+_ANCHOR_KEY_SALT = hash_values("rounded")
 _SELECT_NEXT_ENTRY = """
 SELECT source_id, sequence FROM readings WHERE key = ? AND (source_id, sequence) >= (?, ?)
 ORDER BY source_id, sequence LIMIT 1
@@ -37,6 +45,16 @@ class ReadingIndex:
         """Undo `add_samples`. The history's `inputs` must not have changed since."""
         for entry in self._list_entries(history):
             self._execute("DELETE FROM readings WHERE key = ? AND source_id = ? AND sequence = ?", entry)
+
+    def update_anchors(self, history: SampleHistory, counts: Counter[int], manifest: Manifest) -> None:
+        """Make a newly corrected sample an anchor, if it is its turn. `counts` has the earlier ones, by source."""
+        count = counts[history.source_id]
+        counts[history.source_id] += 1
+        if count < ANCHOR_INTERVAL or count % ANCHOR_INTERVAL == 0:
+            entries = set(self._list_entries(history))
+            history.is_anchor = manifest.has_anchors = True
+            if history.sequence <= manifest.indexed_sequence:
+                insert_rows(self._connection, "readings", sorted(set(self._list_entries(history)) - entries))
 
     def find_equal_samples(self, readings: ReadingHashes, excluded_source_id: int | None = None) -> Iterator[int]:
         """Yield the sequences of the samples that have `readings`, for all sensors that both have.
@@ -68,11 +86,27 @@ class ReadingIndex:
                 return True
         return False
 
+    def find_anchors(self, hashes: Iterable[int], excluded_source_id: int) -> Iterator[tuple[int, int]]:
+        """Yield each of `hashes` that is in an anchor's `rounded_inputs`, with its sequence. Few suffice for each."""
+        keys = [value ^ _ANCHOR_KEY_SALT for value in hashes]
+        for start in range(0, len(keys), MAX_ROW_COUNT):
+            step = keys[start : start + MAX_ROW_COUNT]
+            query = (
+                f"SELECT key, sequence FROM readings WHERE key IN {format_placeholders(len(step))} AND source_id != ?"
+            )
+            for key, sequence in self._execute(
+                f"{query} LIMIT {MAX_ROW_COUNT}", [*step, excluded_source_id]
+            ).fetchall():
+                yield key ^ _ANCHOR_KEY_SALT, sequence
+
     def _list_entries(self, history: SampleHistory) -> list[tuple[int, int, int]]:
         sensors = tuple(sorted(history.inputs))
         if sensors not in self._sensor_sets:
             self._sensor_sets.append(sensors)
-        return [(key, history.source_id, history.sequence) for key in _compute_keys(sensors, history.inputs)]
+        keys = _compute_keys(sensors, history.inputs)
+        if history.is_anchor:
+            keys += [value ^ _ANCHOR_KEY_SALT for value in history.rounded_inputs.values()]
+        return [(key, history.source_id, history.sequence) for key in keys]
 
 
 def _compute_keys(sensors: tuple[str, ...], readings: ReadingHashes) -> list[int]:

@@ -2,16 +2,18 @@
 
 import sqlite3
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 from itertools import chain, islice
-from typing import NamedTuple
 
 from sheafmesh.storage import schema
+from sheafmesh.storage.copy_check import CopyCheck
 from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
 from sheafmesh.storage.fingerprints import ReadingHashes, hash_readings
 from sheafmesh.storage.label_codec import LabelCodec, is_narrowed_by
 from sheafmesh.storage.reading_index import ReadingIndex
 from sheafmesh.storage.row_digests import find_digested_samples
-from sheafmesh.storage.sample_encoding import ClassLabel, StoredLabel, StoredSample, decode_sample
+from sheafmesh.storage.rows import Row
+from sheafmesh.storage.sample_encoding import ClassLabel, StoredLabel, decode_sample
 from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
 from sheafmesh.storage.sample_ids import (
     NO_SOURCE,
@@ -36,20 +38,6 @@ _OTHER_FILE_REMEDIES = (
 )
 
 
-class Row(NamedTuple):
-    """The row at index `number` of a batch. `value` encodes `sample`."""
-
-    number: int
-    sample_id: str
-    value: bytes
-    sample: StoredSample
-    readings: ReadingHashes
-
-    def get_readings(self, history: SampleHistory) -> ReadingHashes:
-        """Return the hashes of the row's readings in the precision of `history`."""
-        return hash_readings(self.sample, is_rounded=True) if history.is_rounded else self.readings
-
-
 def is_label_outdated(stored: StoredLabel, label: StoredLabel) -> bool:
     """Return whether `stored` is from before a change of its task, so that a row's `label` takes its place."""
     if isinstance(stored, ClassLabel):
@@ -71,7 +59,9 @@ class RowLookup:
     ) -> None:
         self._connection, self._manifest, self._keys, self._batch = connection, manifest, keys, batch
         self._histories, self._index = HistoryTable(connection), ReadingIndex(connection, manifest.sensor_sets)
+        self._copies = CopyCheck(connection, self._index, codec)
         self.codec, self.restores_deleted = codec, restores_deleted
+        self.replaced_name = keys.replaced_name if isinstance(keys, Source) else None
         self.source_id = self._find_source_id(keys) if isinstance(keys, Source) else NO_SOURCE
 
     def iterate_steps(self) -> Iterator[list[Row]]:
@@ -89,16 +79,44 @@ class RowLookup:
 
     def check_rows(self) -> None:
         """Raise what storing the rows of a source would raise for their keys and their content."""
-        self.check_first_index()
+        self.check_source()
         for rows in self.iterate_steps():
             if self.are_rows_new(rows):
+                self.check_copies(rows)
                 continue
             repeated_ids = self.find_repeated_ids(rows)
-            for row in rows:
-                if row.sample_id not in repeated_ids and self.find_history(row) is None:
+            other_rows = [row for row in rows if row.sample_id not in repeated_ids]
+            self.check_copies(other_rows)
+            for row in other_rows:
+                if self.find_history(row) is None:
                     self.is_skipped(row)
 
-    def check_first_index(self) -> None:
+    def check_source(self) -> None:
+        """Raise if the batch as a whole contradicts the options of its source."""
+        self._check_first_index()
+        if self.replaced_name is None:
+            return
+        replaced_id = find_source_id(self._connection, self._manifest.owner, self.replaced_name)
+        if replaced_id != self.source_id:
+            self._copies.check_replacing_rows(chain.from_iterable(self.iterate_steps()), replaced_id)
+            if self._manifest.correction_version:  # Without corrections, repeated labels are no reason to refuse.
+                self._copies.check_replacing_labels(chain.from_iterable(self.iterate_steps()), replaced_id)
+
+    def check_copies(self, rows: Sequence[Row]) -> None:
+        """Raise if `rows` of one step repeat another source that has corrections."""
+        if not self._manifest.has_anchors:
+            return
+        if not isinstance(self._keys, Source):
+            if not self.restores_deleted:
+                self._copies.check_exported_rows(rows, self._exported_source_ids)
+        elif self._keys.equal_rows != "store":
+            self._copies.check_file_rows(rows)
+
+    @cached_property
+    def _exported_source_ids(self) -> set[int]:
+        return set() if isinstance(self._keys, Source) else set(map(parse_source_id, self._keys))
+
+    def _check_first_index(self) -> None:
         """Refuse a `first_row_index` that is too large, which would store the rows that overlap a second time.
 
         The first row then repeats the only sample with its readings. That may also be a held reading, unless rows are

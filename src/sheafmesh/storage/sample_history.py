@@ -46,10 +46,14 @@ class SampleHistory(msgspec.Struct, array_like=True):
     is_imported: bool = False  # It comes from a record, so its id is free for other readings.
     original_sequence: int | None = None
     other_id_hashes: list[int] = []  # Of the sample's other keys.
-    # The remaining fields describe samples that releases before 0.5.0 have stored.
+    # These three fields describe samples that releases before 0.5.0 have stored.
     is_rounded: bool = False  # The readings were stored and hashed in float32.
     had_digest_id: bool = False  # It is removed, and its id may have been a digest.
     has_unknown_id: bool = False  # Its id is a digest, although its row may have had an integer id.
+    # The remaining fields carry the corrections of a source's row over to its copies under other keys.
+    rounded_inputs: ReadingHashes = {}  # `hash_rounded_readings`, once the sample is corrected.
+    is_anchor: bool = False  # The reading index has its `rounded_inputs`.
+    has_unique_readings: bool = False  # In a record: its store knew no other sample with these readings.
 
     @property
     def is_deleted(self) -> bool:

@@ -36,6 +36,11 @@ def parse_source_id(sample_id: str) -> int:
     return int(match[1], 16) if (match := _ROW_ID.fullmatch(sample_id)) else NO_SOURCE
 
 
+def parse_row_index(sample_id: str) -> int:
+    """Return the row index in a result of `format_row_id`."""
+    return int(sample_id.partition("-")[2])
+
+
 def format_feedback_id(boot_id: str, request_number: int, row_index: int) -> str:
     """Return the id of a sample from feedback. `boot_id` has `FEEDBACK_BOOT_ID_BYTES` in hexadecimal."""
     return f"feedback-{boot_id}-{request_number}-{row_index}"

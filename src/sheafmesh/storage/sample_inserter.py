@@ -16,7 +16,8 @@ from sheafmesh.config import StorageSettings
 from sheafmesh.storage import schema
 from sheafmesh.storage.earlier_keys import EarlierKeys
 from sheafmesh.storage.fingerprints import ReadingHashes, hash_id, hash_values
-from sheafmesh.storage.row_lookup import Row, RowLookup, is_label_outdated
+from sheafmesh.storage.row_lookup import RowLookup, is_label_outdated
+from sheafmesh.storage.rows import Row
 from sheafmesh.storage.sample_encoding import StoredSample
 from sheafmesh.storage.sample_history import SampleHistory
 from sheafmesh.storage.sample_ids import is_integer_id
@@ -27,6 +28,7 @@ from sheafmesh.storage.sample_writer import (
     resize_beam_index,
     select_changed_labels,
 )
+from sheafmesh.storage.source_names import replace_source_id
 
 
 class Outcome(Enum):
@@ -63,14 +65,18 @@ class SampleInserter(SampleWriter):
         def enforce_limit() -> None:
             self.evicted_count += self.enforce_limit(settings, 1 if evicts_added else len(self.inserted_sequences))
 
-        self._lookup.check_first_index()
+        self._lookup.check_source()
+        if self._lookup.replaced_name is not None:
+            replace_source_id(self._connection, self._lookup.replaced_name, self._lookup.source_id)
         for rows in self._lookup.iterate_steps():
             if self._lookup.are_rows_new(rows):
+                self._lookup.check_copies(rows)
                 self._append_rows(rows, settings, evicts_added)
                 enforce_limit()
                 yield [Outcome.ADDED] * len(rows)
                 continue
             repeated_ids, evicted_count = self._lookup.find_repeated_ids(rows), self.evicted_count
+            self._lookup.check_copies([row for row in rows if row.sample_id not in repeated_ids])
             for row in rows:
                 is_repeated = row.sample_id in repeated_ids and self.evicted_count == evicted_count
                 outcome = Outcome.DUPLICATE if is_repeated else self._insert_row(row)
@@ -191,6 +197,7 @@ class SampleInserter(SampleWriter):
         history = self._create_history(row)
         history.deletion_version, history.restoration_version = missing.deletion_version, missing.restoration_version
         history.record_id, history.label_versions = missing.get_record_id(), missing.label_versions
+        history.rounded_inputs, history.is_anchor = missing.rounded_inputs, missing.is_anchor
         history.add_id_hashes({missing.id_hash, *missing.other_id_hashes} - {hash_id(row.sample_id)})
         labels = {task: missing.missing_content.labels.get(task) for task in missing.label_versions}
         sample = replace_labels(row.sample, labels)
@@ -217,6 +224,8 @@ class SampleInserter(SampleWriter):
             self._index.remove_sample(history)
         if history.is_deleted and not history.inputs and self._manifest.unhashed_deletion_count:
             self._manifest.unhashed_deletion_count -= 1
+        if not history.matches_readings(readings):
+            history.rounded_inputs, history.is_anchor = {}, False
         history.inputs = readings
         self._histories.save_history(history)
         if is_indexed:

@@ -6,6 +6,7 @@ to be removed. A removed sample keeps its history, so that sending it again does
 
 import math
 import sqlite3
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import closing
 
@@ -16,10 +17,10 @@ from msgspec.structs import replace
 from sheafmesh.config import StorageSettings
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import CorruptStorageError, StorageFullError, UnknownSampleError
-from sheafmesh.storage.fingerprints import hash_id
+from sheafmesh.storage.fingerprints import hash_id, hash_rounded_readings
 from sheafmesh.storage.label_codec import LabelCodec
 from sheafmesh.storage.reading_index import ReadingIndex
-from sheafmesh.storage.row_lookup import Row
+from sheafmesh.storage.rows import Row
 from sheafmesh.storage.sample_encoding import StoredArray, StoredLabel, StoredSample, decode_sample
 from sheafmesh.storage.sample_history import HistoryTable, SampleHistory, decode_history_row
 from sheafmesh.storage.sample_ids import is_digest_id, list_timestamp_spellings, parse_source_id
@@ -107,6 +108,7 @@ class SampleWriter:
         self._histories, self._index = HistoryTable(connection), ReadingIndex(connection, manifest.sensor_sets)
         self.min_sequence = 0  # No stored sample is older.
         self.replaced_sequences: list[int] = []
+        self._corrected_counts = Counter[int]()  # By source.
 
     def remove_pending_samples(self, step_fraction: float) -> None:
         """Remove the oldest rows of `pending_deletions`, up to `step_fraction` of the limits of one transaction."""
@@ -133,6 +135,7 @@ class SampleWriter:
         if not (labels := select_changed_labels(sample, labels, self._codec)):
             return False
         self._add_spellings(history, sample_id)
+        self._add_rounded_inputs(history, old_value)
         history.label_versions |= dict.fromkeys(labels, self._manifest.create_correction_version())
         self._histories.save_history(history)
         self._manifest.mark_unsaved(history.sequence, history.sequence)
@@ -240,6 +243,13 @@ class SampleWriter:
         if (spellings := list_timestamp_spellings(sample_id)) and not self._histories.has_any_id(spellings):
             history.add_id_hashes(map(hash_id, spellings))
 
+    def _add_rounded_inputs(self, history: SampleHistory, value: bytes) -> None:
+        """Let `copy_check.py` recognise a corrected sample, whose stored form is `value`."""
+        if not (history.source_id and history.inputs) or history.rounded_inputs:
+            return
+        history.rounded_inputs = hash_rounded_readings(decode_sample(value), history.inputs)
+        self._index.update_anchors(history, self._corrected_counts, self._manifest)
+
     def _assign_deletion_version(self, history: SampleHistory) -> None:
         """Give a pending deletion its version, unless a record of the corrections file has done so."""
         if history.deletion_version <= history.restoration_version:
@@ -256,6 +266,7 @@ class SampleWriter:
         self._execute("DELETE FROM samples WHERE rowid = ?", (history.sequence,))
         history.mark_removed(sample_id, None)
         self._add_spellings(history, sample_id)
+        self._add_rounded_inputs(history, value)
         self._histories.save_history(history)
         return len(value)
 

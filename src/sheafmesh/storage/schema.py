@@ -26,7 +26,7 @@ PAGE_BYTES = 2048
 CHECKSUM_PADDING = 2**32
 MAX_CORRECTION_RANGE_COUNT = 64
 
-# The ids that releases before 0.6.0 gave to the names of sources. The corrections file has a copy.
+# The ids of sources that do not follow from their names (`source_names.py`). The corrections file has a copy.
 CREATE_SOURCE_NAMES = (
     "CREATE TABLE IF NOT EXISTS source_names (name_hash INTEGER PRIMARY KEY, source_id INTEGER NOT NULL)"
 )
@@ -92,6 +92,7 @@ class Manifest(msgspec.Struct):
     peer_override: bytes | None = None
     sensor_sets: list[tuple[str, ...]] = []  # Each combination of readings that a sample has had.
     has_rounded_readings: bool = False  # Some histories have `is_rounded`.
+    has_anchors: bool = False  # Some histories have `is_anchor`.
     has_unknown_ids: bool = False  # Some histories have `has_unknown_id`.
     id_formats: tuple[str, ...] = ()  # Format strings that give other spellings under which ids are stored.
     # For `row_digests.py`: the deleted samples without reading hashes, and the arrays that their ids may digest.

@@ -11,10 +11,10 @@ from sheafmesh.storage.sample_ids import format_source_id, parse_source_name
 def find_source_id(connection: sqlite3.Connection, owner: str, name: str) -> int:
     """Return the id of the source `name` in the store of `owner`.
 
-    An export keeps the ids, so they differ between nodes. Releases before 0.6.0 derived them in other ways, and the
-    table `source_names` has those.
+    An export keeps the ids, so they differ between nodes. The table `source_names` has the exceptions: the ids that
+    releases before 0.6.0 derived in other ways, and that of the latest recording at an overwritten path.
     """
-    return _load_earlier_id(connection, name) or parse_source_name(name) or _hash_to_id(name, owner, [])
+    return _load_listed_id(connection, name) or parse_source_name(name) or _hash_to_id(name, owner, [])
 
 
 def find_unnamed_source_id(
@@ -22,8 +22,14 @@ def find_unnamed_source_id(
 ) -> int:
     """Return the id of the source of arrays that have neither a path nor a name.
 
-    Their name is a hash of the rows up to the first reading, so that a retry and a longer version find their samples.
+    Their name is `name_first_rows`, so that a retry and a longer version find their samples.
     """
+    name = name_first_rows(sensors, samples)
+    return _load_listed_id(connection, name) or _hash_to_id(name, owner, [])
+
+
+def name_first_rows(sensors: Collection[str], samples: Iterable[StoredSample]) -> str:
+    """Return a hash of `samples` up to the first one that has a reading."""
     leading_rows: list[object] = []
     for sample in samples:
         if sample.inputs:
@@ -31,8 +37,7 @@ def find_unnamed_source_id(
             leading_rows.append({sensor: readings.get(sensor, 0) for sensor in sorted(sensors)})
             break
         leading_rows.append(hash_values(sample.labels))
-    name = format_source_id(_hash_to_id(*leading_rows))
-    return _load_earlier_id(connection, name) or _hash_to_id(name, owner, [])
+    return format_source_id(_hash_to_id(*leading_rows))
 
 
 def list_source_names(connection: sqlite3.Connection) -> list[tuple[int, int]]:
@@ -45,7 +50,12 @@ def add_source_names(connection: sqlite3.Connection, names: Iterable[tuple[int, 
     connection.executemany("INSERT OR IGNORE INTO source_names VALUES (?, ?)", names)
 
 
-def _load_earlier_id(connection: sqlite3.Connection, name: str) -> int | None:
+def replace_source_id(connection: sqlite3.Connection, name: str, source_id: int) -> None:
+    """Make `source_id` the result of `find_source_id` for `name`."""
+    connection.execute("REPLACE INTO source_names VALUES (?, ?)", (_hash_to_id(name), source_id))
+
+
+def _load_listed_id(connection: sqlite3.Connection, name: str) -> int | None:
     row = connection.execute("SELECT source_id FROM source_names WHERE name_hash = ?", (_hash_to_id(name),)).fetchone()
     return int(row[0]) if row else None
 

@@ -1,9 +1,13 @@
 """The keys of rows without ids. Such a key is a source, which is one recording, and the row's index in it.
 
-The user names a source, and nothing in the store changes which keys a file has. Content only refuses:
+A source's name decides the keys of its rows. Content only refuses:
 
 1. A file is refused if one of its keys is known with other readings.
 2. It is also refused if a new key has the readings of a sample from elsewhere, unless `equal_rows` decides that case.
+3. It is also refused if it repeats a corrected source in another precision (`copy_check.py`).
+
+`ingest` offers a refused file again as a new recording at its path (`runtime/samples/file_sources.py`). By rule 2, that
+stores no row whose readings the store knows.
 
 journal/sample-keys.md has the alternatives.
 """
@@ -23,7 +27,7 @@ class Source:
     """The origin of consecutive rows without ids, and the options of `sheafmesh ingest` that apply to them.
 
     `name` may be the id of a source, as `format_source_id` writes it. Arrays that have neither a path nor a name are
-    named after their first reading.
+    named after their first reading. With `replaced_name`, that name denotes this source from now on.
     """
 
     name: str | None = None
@@ -31,6 +35,7 @@ class Source:
     equal_rows: EqualRows = "refuse"
     skipped_row_count: int = 0  # The source's rows below this index are stored under other keys.
     is_later_part: bool = False  # `first_row_index` also counts earlier parts of the same file.
+    replaced_name: str | None = None
 
     def __post_init__(self) -> None:
         if self.equal_rows not in get_args(EqualRows):
@@ -38,8 +43,9 @@ class Source:
                 f"--equal-rows = {self.equal_rows!a:.80}: expected refuse, skip or store; for a log whose first N rows "
                 "a release before 0.5.0 has stored, pass --skip-rows=N with --equal-rows=store"
             )
-        if self.name is not None and not (isinstance(self.name, str) and self.name and self.name.isprintable()):
-            raise InputError(f"--source = {self.name!a:.80}: expected one or more printable characters")
+        for option, name in (("--source", self.name), ("replaced_source", self.replaced_name)):
+            if name is not None and not (isinstance(name, str) and name and name.isprintable()):
+                raise InputError(f"{option} = {name!a:.80}: expected one or more printable characters")
         for option, value in (("--first-row-index", self.first_row_index), ("--skip-rows", self.skipped_row_count)):
             if not 0 <= value <= MAX_ROW_INDEX:
                 raise InputError(f"{option} = {value}: expected an integer from 0 to {MAX_ROW_INDEX}")
@@ -52,6 +58,8 @@ class Source:
             raise InputError("--equal-rows=store requires --source NAME, which tells a retry from new measurements")
         if self.first_row_index or self.skipped_row_count:
             raise InputError("--first-row-index and --skip-rows require --source NAME")
+        if self.replaced_name is not None:
+            raise InputError("replaced_source requires source")
 
 
 # The ids of a batch's rows, or their source.

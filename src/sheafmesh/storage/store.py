@@ -27,7 +27,7 @@ from sheafmesh.storage.sample_ids import format_source_id
 from sheafmesh.storage.sample_inserter import Outcome, SampleInserter
 from sheafmesh.storage.sample_writer import SampleWriter, replace_labels, select_changed_labels
 from sheafmesh.storage.sources import SampleKeys, Source
-from sheafmesh.storage.types import Commit, FloatArray, SampleBatch, SampleSelection
+from sheafmesh.storage.types import NO_LABEL_IDS, Commit, FloatArray, LabelIds, SampleBatch, SampleSelection
 
 RETAINED_COMMIT_COUNT = 1024
 INDEX_STEP_ROW_COUNT = 8192
@@ -230,12 +230,14 @@ class Store(StoreReader):
             SampleWriter(self._connection, manifest, self._label_codec).remove_pending_samples(step_fraction)
         return True
 
-    def measure_relabelling(self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray]) -> int:
+    def measure_relabelling(
+        self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray], label_ids: LabelIds = NO_LABEL_IDS
+    ) -> int:
         """Return the bytes that `relabel_samples` would add to the samples, or raise its `UnknownSampleError`."""
         added_bytes = 0
         with self._begin_transaction():
             resolved_ids = map(HistoryTable(self._connection).resolve_id, sample_ids)
-            for sample_id, row in zip(resolved_ids, self._iterate_label_rows(labels), strict=True):
+            for sample_id, row in zip(resolved_ids, self._iterate_label_rows(labels, label_ids), strict=True):
                 value = schema.load_sample_row(self._connection, self._find_rowid(sample_id))[1]
                 sample = self._label_codec.decode_sample(value)
                 changed_labels = select_changed_labels(sample, row, self._label_codec)
@@ -243,14 +245,18 @@ class Store(StoreReader):
         return added_bytes
 
     def relabel_samples(
-        self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray], settings: StorageSettings | None = None
+        self,
+        sample_ids: Sequence[str],
+        labels: Mapping[str, FloatArray],
+        settings: StorageSettings | None = None,
+        label_ids: LabelIds = NO_LABEL_IDS,
     ) -> int:
         """Replace the labels of the tasks in `labels`, and return the number of samples that changed."""
         with self._begin_write() as manifest:
             writer, initial_bytes = SampleWriter(self._connection, manifest, self._label_codec), manifest.sample_bytes
             changed_count = sum(
                 writer.relabel_sample(sample_id, row)
-                for sample_id, row in zip(sample_ids, self._iterate_label_rows(labels), strict=True)
+                for sample_id, row in zip(sample_ids, self._iterate_label_rows(labels, label_ids), strict=True)
             )
             if manifest.sample_bytes > initial_bytes:
                 writer.enforce_limit(settings or StorageSettings(), min_sample_count=1)
@@ -261,8 +267,10 @@ class Store(StoreReader):
         with self._begin_write() as manifest:
             manifest.peer_override = msgspec.msgpack.encode((configured_peers, peers))
 
-    def _iterate_label_rows(self, labels: Mapping[str, FloatArray]) -> Iterator[dict[str, StoredLabel | None]]:
-        columns = [self._label_codec.encode_labels(task, rows) for task, rows in labels.items()]
+    def _iterate_label_rows(
+        self, labels: Mapping[str, FloatArray], label_ids: LabelIds
+    ) -> Iterator[dict[str, StoredLabel | None]]:
+        columns = [self._label_codec.encode_labels(task, rows, label_ids) for task, rows in labels.items()]
         return (dict(zip(labels, row, strict=True)) for row in zip(*columns, strict=True))
 
     def _write_step(self, write: Callable[[float], ResultT], step_fraction: float) -> ResultT:

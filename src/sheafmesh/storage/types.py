@@ -10,6 +10,9 @@ from numpy.typing import NDArray
 FloatArray = NDArray[np.float32]
 # Rows of any integer or float dtype; `data/readings.py` describes them.
 Readings = NDArray[Any]
+# By classification task, the id of the part of a merged class that each row names, or an empty string.
+LabelIds = Mapping[str, NDArray[np.str_]]
+NO_LABEL_IDS: LabelIds = {}
 
 
 @dataclass(frozen=True)
@@ -35,6 +38,7 @@ class SampleBatch:
     first_stored_sequence: int = 0
     unrelated_withdrawal_counts: Mapping[str, int] = field(default_factory=dict)
     class_ids: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
+    label_ids: LabelIds = field(default_factory=dict)
 
     def __len__(self) -> int:
         return max((len(array) for array in self.inputs.values()), default=0)
@@ -55,6 +59,7 @@ class SampleBatch:
             {sensor: array[rows] for sensor, array in self.inputs.items()},
             {task: array[rows] for task, array in self.labels.items()},
             sequences=None if self.sequences is None else self.sequences[rows],
+            label_ids={task: ids[rows] for task, ids in self.label_ids.items()},
         )
 
 

@@ -113,12 +113,13 @@ def _convert_feedback(
     # Measured powers are never the normalised labels of an export.
     readings |= {name + NORMALIZED_SUFFIX: np.zeros(row_count, np.bool_) for name in list_beam_tasks(config)}
     batch = batches.convert_samples(config, readings | {name: arrays[0] for name, arrays in columns.items()})
-    merged = dict(batch.labels)
+    merged, label_ids = dict(batch.labels), dict(batch.label_ids)
     for name, arrays in columns.items():
         for array in arrays[1:]:
-            converted = batches.convert_samples(config, readings | {name: array}).labels[name]
-            merged[name] = np.where(np.isnan(converted), merged[name], converted)
-    return SampleBatch(batch.inputs, merged)
+            converted = batches.convert_samples(config, readings | {name: array})
+            merged[name] = np.where(np.isnan(converted.labels[name]), merged[name], converted.labels[name])
+            label_ids |= converted.label_ids
+    return SampleBatch(batch.inputs, merged, label_ids=label_ids)
 
 
 def _convert_single_beams(config: NodeConfig, batch: SampleBatch) -> SampleBatch:
@@ -130,7 +131,7 @@ def _convert_single_beams(config: NodeConfig, batch: SampleBatch) -> SampleBatch
             is_single = np.count_nonzero(~np.isnan(sweeps), axis=2, keepdims=True) == 1
             sweeps = np.where(is_single, np.nan_to_num(sweeps), sweeps)
             labels[name] = np.hstack([sweeps.reshape(len(sweeps), -1), peaks])
-    return SampleBatch(batch.inputs, labels)
+    return SampleBatch(batch.inputs, labels, label_ids=batch.label_ids)
 
 
 def _convert_forms(name: str, rows: list[Any], task: Task) -> list[NDArray[Any]]:

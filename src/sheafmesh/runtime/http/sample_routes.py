@@ -34,13 +34,16 @@ class _AdditionQuery(Section, frozen=True, kw_only=True):
     equal_rows: str = "refuse"
     skip_rows: int = 0
     is_later_part: bool = False
+    replaced_source: str | None = None
     derive_ids: bool = False
     restore_deleted: bool = False
     class_order: str = ""
 
     def build_source(self) -> Source:
         equal_rows = cast(EqualRows, self.equal_rows)  # `Source` validates it.
-        return Source(self.source, self.first_row_index, equal_rows, self.skip_rows, self.is_later_part)
+        return Source(
+            self.source, self.first_row_index, equal_rows, self.skip_rows, self.is_later_part, self.replaced_source
+        )
 
 
 class _RelabellingQuery(Section, frozen=True, kw_only=True):
@@ -136,11 +139,13 @@ class SampleRoutes:
                 counts["available_bytes"] = settings.sample_limit_bytes - manifest.sample_bytes
             return build_json_response(counts)
 
+        def relabel_stored_samples(store: Store) -> int:
+            sample_ids, labels, label_ids = batches.decode_labels(self._config, body, class_counts)
+            return store.relabel_samples(sample_ids, labels, settings, label_ids)
+
         async def relabel_and_erase() -> dict[str, object]:
             await self._driver.wait_for_readers()
-            changed_count = await self._driver.correct_samples(
-                lambda store: store.relabel_samples(*batches.decode_labels(self._config, body, class_counts), settings)
-            )
+            changed_count = await self._driver.correct_samples(relabel_stored_samples)
             try:
                 await self._driver.erase_old_copies(waits_for_readers=True)
             except StorageError as error:  # An error status would claim that no label has changed.

@@ -21,6 +21,7 @@ from sheafmesh.runtime.samples.archives import VALUES_SUFFIX, read_npz, unpack_a
 from sheafmesh.runtime.samples.arrays import convert_readings, pad_missing_rows
 from sheafmesh.runtime.samples.class_order import pad_probabilities
 from sheafmesh.runtime.samples.exported_classes import apply_class_order, encode_class_comment
+from sheafmesh.runtime.samples.merged_classes import CLASS_ID_SUFFIX, encode_label_ids, find_label_ids
 from sheafmesh.runtime.samples.normalized_powers import (
     NORMALIZED_SUFFIX,
     convert_beam_labels,
@@ -33,7 +34,7 @@ from sheafmesh.storage.ragged import get_lengths, is_ragged, remove_padding
 from sheafmesh.storage.sample_inserter import Outcome
 from sheafmesh.storage.sources import SampleKeys, Source
 from sheafmesh.storage.store import SampleReceipt
-from sheafmesh.storage.types import FloatArray, SampleBatch, SampleSelection, SampleSummary
+from sheafmesh.storage.types import FloatArray, LabelIds, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.tasks import Task, get_tasks
 from sheafmesh.tasks.beam.task import BeamTask, find_flat_rows
 from sheafmesh.tasks.classification import ClassificationTask
@@ -58,7 +59,8 @@ class _ParsedTime(float):
 
 def get_batch_arrays(batch: SampleBatch, config: NodeConfig | None = None) -> dict[str, NDArray[Any]]:
     """Return the arrays from which `convert_samples` gives `batch`. Without `config`, labels are in the node's unit."""
-    return {**batch.inputs, **(mark_normalized_labels(config, batch.labels) if config else batch.labels)}
+    labels = mark_normalized_labels(config, batch.labels) if config else batch.labels
+    return {**batch.inputs, **labels, **encode_label_ids(batch.label_ids)}
 
 
 def encode_samples(sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
@@ -93,9 +95,10 @@ def decode_samples(
 
 def decode_labels(
     config: NodeConfig, body: bytes, class_counts: Mapping[str, int] = {}
-) -> tuple[list[str], dict[str, FloatArray]]:
+) -> tuple[list[str], dict[str, FloatArray], LabelIds]:
     """Parse and validate the body of a `PATCH /v1/samples` request, or raise `InputError`."""
-    return validate_labels(config, _decode_body(config, body, class_counts))
+    arrays = _decode_body(config, body, class_counts)
+    return *validate_labels(config, arrays), find_label_ids(config, arrays)
 
 
 def _decode_body(config: NodeConfig, body: bytes, class_counts: Mapping[str, int]) -> dict[str, NDArray[Any]]:
@@ -244,7 +247,7 @@ def convert_samples(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> S
         readings = convert_readings(sensor, arrays[sensor], config.get_input_shape(sensor))
         readings = readings if is_ragged(readings) else narrow_readings(readings)
         inputs[sensor] = remove_padding(readings) if has_variable_length(config, sensor) else readings
-    return SampleBatch(inputs, _convert_label_arrays(config, arrays))
+    return SampleBatch(inputs, _convert_label_arrays(config, arrays), label_ids=find_label_ids(config, arrays))
 
 
 def validate_labels(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> tuple[list[str], dict[str, FloatArray]]:
@@ -266,6 +269,7 @@ def _check_arrays(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> Non
     known_names = ("id", *config.sensors, *config.tasks)
     row_count = next((len(arrays[name]) for name in known_names if name in arrays and arrays[name].ndim), 0)
     marker_names = [name + NORMALIZED_SUFFIX for name in list_beam_tasks(config)]
+    marker_names += [name + CLASS_ID_SUFFIX for name in config.tasks]
     for name, array in arrays.items():
         if name not in known_names and name not in marker_names:
             raise InputError(f"array {name!r:.80} is not one of this node's: {', '.join(known_names)}")

@@ -7,15 +7,15 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.runtime.ingestion import SampleFile
 from sheafmesh.storage.errors import SampleConflictError
 from sheafmesh.storage.memory import MemoryStore
-from sheafmesh.storage.sources import SampleKeys, Source
-from sheafmesh.storage.types import SampleBatch
+from sheafmesh.storage.sources import Source
 
 
-def check_repeated_ids(config: NodeConfig, files: Sequence[tuple[str, SampleKeys, SampleBatch]]) -> None:
-    """Raise `InputError` if an empty store would refuse a row of `files`, each of which has a name, ids and samples."""
-    id_files = [(name, keys, batch) for name, keys, batch in files if not isinstance(keys, Source)]
+def check_repeated_ids(config: NodeConfig, files: Sequence[SampleFile]) -> None:
+    """Raise `InputError` if an empty store would refuse a row of `files`."""
+    id_files = [(name, keys, batch) for name, keys, batch, _ in files if not isinstance(keys, Source)]
     counts = Counter(sample_id for _, sample_ids, _ in id_files for sample_id in sample_ids)
     settings = replace(config.settings.storage, sample_limit_bytes=sys.maxsize)
     with MemoryStore() as store:

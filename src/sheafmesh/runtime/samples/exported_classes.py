@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import InputError
 from sheafmesh.config.classes import COMPOUND_SEPARATOR, ClassIds, find_class_index, format_index_id, index_class_ids
+from sheafmesh.runtime.samples.merged_classes import CLASS_ID_SUFFIX
 
 _COMMENT_PREFIX = "sheafmesh classes of "
 _HASH_PREFIX = "\0"  # Of a class id of which only the hash is known.
@@ -49,6 +50,10 @@ def apply_class_order(
             continue
         if labels.shape[1:] == (len(column_ids),) and not _is_positional(column_ids, class_ids[task]):
             arrays[task] = _convert_columns(task, labels, column_ids, class_ids[task])
+            if part_ids := {class_id for ids in class_ids[task] for class_id in ids[1:]} & set(column_ids):
+                ids = np.array([class_id if class_id in part_ids else "" for class_id in column_ids])
+                is_one_class = np.count_nonzero(labels > 0, axis=1) == 1
+                arrays[task + CLASS_ID_SUFFIX] = np.where(is_one_class, ids[(labels > 0).argmax(axis=1)], "")
     return arrays
 
 

@@ -15,6 +15,7 @@ from sheafmesh.runtime.samples.files.columns import ArraySpecification, log_igno
 from sheafmesh.runtime.samples.files.csv_file import read_csv_arrays
 from sheafmesh.runtime.samples.files.matlab import read_matlab_arrays
 from sheafmesh.runtime.samples.files.parquet import read_parquet_arrays
+from sheafmesh.runtime.samples.merged_classes import CLASS_ID_SUFFIX
 from sheafmesh.runtime.samples.normalized_powers import NORMALIZED_SUFFIX
 
 __all__ = ["ArraySpecification", "read_array_files"]
@@ -69,7 +70,7 @@ def _read_npy_arrays(paths: Sequence[Path], specification: ArraySpecification) -
 
 def _rename_arrays(arrays: Mapping[str, NDArray[Any]], specification: ArraySpecification) -> Arrays:
     """Without `--columns`, every array must have one of the fleet's names, which validation checks."""
-    markers = {name: array for name, array in arrays.items() if name.endswith(NORMALIZED_SUFFIX)}
+    markers = {name: array for name, array in arrays.items() if name.endswith((NORMALIZED_SUFFIX, CLASS_ID_SUFFIX))}
     arrays = {name: array for name, array in arrays.items() if name not in markers}
     if specification.columns:
         arrays = specification.join_arrays(arrays)
@@ -78,6 +79,7 @@ def _rename_arrays(arrays: Mapping[str, NDArray[Any]], specification: ArraySpeci
         arrays = {name: array for name, array in arrays.items() if name not in specification.other_names}
     for marker_name, marker in markers.items():
         sources = {name: specification.columns.get(name, [name]) for name in arrays}
-        for name in (name for name in sources if list(sources[name]) == [marker_name.removesuffix(NORMALIZED_SUFFIX)]):
-            arrays[name + NORMALIZED_SUFFIX] = marker
+        marked_name, separator, suffix = marker_name.rpartition(":")
+        for name in (name for name in sources if list(sources[name]) == [marked_name]):
+            arrays[name + separator + suffix] = marker
     return arrays

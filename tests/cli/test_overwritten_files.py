@@ -1,0 +1,144 @@
+"""A logger may rewrite one path with each recording, and `ingest` needs no option for that."""
+
+from contextlib import nullcontext
+
+import numpy as np
+import pytest
+from typer.testing import CliRunner
+
+from sheafmesh.cli import app
+from sheafmesh.cli import ingest as ingest_command
+from sheafmesh.runtime import client
+from sheafmesh.runtime.ingestion import open_node
+from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.types import SampleSelection
+from tests.runtime.support import NodeProcess, build_config
+from tests.storage.test_corrections import wipe_store
+from tests.support import create_samples
+
+SAMPLES = create_samples(200)[1]
+POSITIONS, BEAMS = np.random.default_rng(0).normal(size=SAMPLES.inputs["position"].shape), SAMPLES.labels["beam"]
+
+
+@pytest.fixture
+def config(tmp_path, monkeypatch):
+    config = build_config(tmp_path)
+    monkeypatch.setattr(ingest_command, "load_node_config", lambda _: config)
+    monkeypatch.chdir(tmp_path)
+    return config
+
+
+def run_ingest(*arguments):
+    return CliRunner().invoke(app, ["ingest", "node.toml", *arguments])
+
+
+def ingest_rows(rows, *options, convert_positions=np.asarray, **other_arrays):
+    np.savez("log.npz", **{"position": convert_positions(POSITIONS[rows]), "beam": BEAMS[rows], **other_arrays})
+    return run_ingest("log.npz", *options)
+
+
+def list_stored_rows(config):
+    with open_reader(config.data_directory) as reader:
+        positions = reader.export_samples(SampleSelection())[1].inputs["position"]
+    return [POSITIONS.tolist().index(position) for position in positions.tolist()]
+
+
+def delete_rows(config, indices):
+    with open_reader(config.data_directory) as reader:
+        sample_ids = reader.load_sample_ids()
+    with open_node(config) as node:
+        node.delete_samples(SampleSelection(ids=[sample_ids[index] for index in indices]))
+
+
+@pytest.mark.parametrize("is_running", [False, True], ids=["stopped", "running"])
+def test_each_recording_at_a_path_can_repeat_grow_and_roll(config, monkeypatch, is_running):
+    monkeypatch.setattr(client, "MAX_SAMPLE_ROWS", 7)
+    with NodeProcess(config) if is_running else nullcontext():
+        for start in (0, 30, 60):
+            assert "Stored 10 " in ingest_rows(slice(start, start + 10)).stdout
+            delete_rows(config, [-1])
+            assert "Stored 0 " in ingest_rows(slice(start, start + 10)).stdout
+            assert "Stored 10 " in ingest_rows(slice(start, start + 20)).stdout
+            assert "--first-row-index" in ingest_rows(slice(start + 5, start + 30)).stderr
+            assert "Stored 10 " in ingest_rows(slice(start + 5, start + 30), "--first-row-index=5").stdout
+
+    assert list_stored_rows(config) == [row for row in range(90) if row % 30 != 9]
+
+
+def test_later_recording_gains_a_sensor(config):
+    ingest_rows(slice(10))
+    ingest_rows(slice(10, 20))
+
+    assert "10 stored samples gained" in ingest_rows(slice(10, 20), radar=SAMPLES.inputs["radar"][10:20]).stderr
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_deletions_of_all_recordings_at_a_path_hold(config, is_wiped):
+    for start in (0, 10, 20):
+        ingest_rows(slice(start, start + 10))
+    delete_rows(config, [3, 14, 25])
+    if is_wiped:
+        wipe_store(config)
+
+    for start in (20, 10, 30):
+        assert ingest_rows(slice(start, start + 10)).exit_code == 0
+    ingest_rows(slice(10))
+
+    assert set(range(10, 40)) - set(list_stored_rows(config)) == {14, 25}
+    assert 3 not in list_stored_rows(config)
+    assert len(set(rows := list_stored_rows(config))) == len(rows)
+
+
+@pytest.mark.parametrize(
+    ("rows", "convert_positions", "deleted_rows"),
+    [
+        (np.r_[:100], np.float32, []),
+        (np.r_[:100], np.float32, range(100)),
+        (np.r_[5:100], np.float32, [50]),
+        (np.r_[:100], lambda positions: positions.round(4), [50]),
+        (np.r_[:100], lambda positions: 1000 * positions, [50]),
+        (np.r_[99:-1:-1], np.asarray, [50]),
+        (np.r_[100:199, 50], np.asarray, [50]),
+    ],
+    ids=["float32", "all deleted", "without first rows", "4 decimals", "other unit", "reversed", "one known row"],
+)
+def test_edited_copy_at_the_same_path_is_refused(config, rows, convert_positions, deleted_rows):
+    ingest_rows(slice(100))
+    delete_rows(config, deleted_rows)
+
+    result = ingest_rows(rows, convert_positions=convert_positions)
+
+    assert result.exit_code == 2 and "--source NAME" in result.stderr
+    assert "Stored 0 " in ingest_rows(slice(100)).stdout
+    with open_reader(config.data_directory) as reader:
+        assert len(reader.load_sample_ids()) == 100 - len(deleted_rows)
+
+
+def test_recordings_may_have_equal_labels_on_a_node_without_corrections(config):
+    for start in (0, 100):
+        assert "Stored 100 " in ingest_rows(slice(start, start + 100), beam=BEAMS[:100]).stdout
+
+
+def test_file_that_is_sorted_in_place_adds_only_its_new_rows(config):
+    ingest_rows(slice(10))
+    delete_rows(config, [4])
+
+    assert "Stored 2 " in ingest_rows(np.r_[11:-1:-1], "--equal-rows=skip").stdout
+    assert list_stored_rows(config) == [0, 1, 2, 3, 5, 6, 7, 8, 9, 11, 10]
+
+
+@pytest.mark.parametrize("option", ["--source=drive", "--equal-rows=store"])
+def test_declared_file_starts_no_new_recording(config, option):
+    ingest_rows(slice(10), option)
+
+    assert ingest_rows(slice(10, 20), option).exit_code == 2
+    assert list_stored_rows(config) == list(range(10))
+
+
+def test_set_of_arrays_keeps_its_source_when_it_gains_a_file_that_sorts_first(config, tmp_path):
+    (tmp_path / "added").mkdir()
+    for path, array in {"position": POSITIONS, "beam": BEAMS, "added/radar": SAMPLES.inputs["radar"]}.items():
+        np.save(path, array)
+    run_ingest("position.npy", "beam.npy")
+
+    assert "200 stored samples gained" in run_ingest("position.npy", "beam.npy", "added/radar.npy").stderr

@@ -3,10 +3,11 @@
 import numpy as np
 import pytest
 
+from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import AmbiguousSampleError
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.sources import Source
-from sheafmesh.storage.types import SampleBatch, SampleSelection
+from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
 from tests.runtime.support import build_config
 from tests.storage.test_corrections import add_rows, correct_samples, load_beams, wipe_store
 
@@ -93,6 +94,10 @@ def test_export_returns_no_row_that_was_deleted_under_another_path(tmp_path, edi
 
     with pytest.raises(AmbiguousSampleError, match="--columns id= with --equal-rows=skip"):
         add_rows(config, exported_ids, batch=export)
+
+    with DiskStore(config) as store, pytest.raises(AmbiguousSampleError):
+        store.write_commit(Commit(1, {}, ()))  # A running node appends small batches on a faster path.
+        store.add_samples(exported_ids, export)
 
     receipt = add_rows(config, Source("export", equal_rows="skip"), batch=export)
     assert receipt["sample_count"] == sample_count + edited_row_count

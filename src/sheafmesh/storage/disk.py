@@ -71,6 +71,7 @@ from sheafmesh.storage.reserve import STEP_BYTES, Reserve, ResultT
 from sheafmesh.storage.row_lookup import RowLookup
 from sheafmesh.storage.rows import Row
 from sheafmesh.storage.sample_history import SampleHistory
+from sheafmesh.storage.sample_ids import parse_source_id
 from sheafmesh.storage.sample_inserter import Outcome
 from sheafmesh.storage.scrubbing import scrub_table
 from sheafmesh.storage.source_names import add_source_names, list_source_names
@@ -181,6 +182,8 @@ class DiskStore(Store):
         if is_erasing or not (self._has_committed and 0 < len(batch) <= MAX_TAIL_ROW_COUNT):
             return None
         if batch.count_bytes() > MAX_ADDITION_BYTES or len(set(sample_ids)) < len(sample_ids):
+            return None
+        if self.manifest.has_anchors and any(map(parse_source_id, sample_ids)):  # An export needs `check_copies`.
             return None
         with self._begin_transaction() as manifest:
             lookup = RowLookup(self._connection, manifest, self._label_codec, sample_ids, batch, False)

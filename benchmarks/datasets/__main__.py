@@ -14,6 +14,8 @@ from pathlib import Path
 
 import numpy as np
 
+from sheafmesh.testbed import deepsense
+
 Arrays = dict[str, np.ndarray]
 Sites = Iterator[tuple[str, Arrays, Arrays]]
 
@@ -59,7 +61,17 @@ def list_deepsense_sites(source_directory: Path) -> Sites:
         yield path.stem, select_rows(arrays, train_rows), select_rows(arrays, test_rows)
 
 
+def list_drive_sites(source_directory: Path) -> Sites:
+    """The positions and powers of each DeepSense scenario, in time order: the last rows are the test set."""
+    for number in deepsense.find_scenario_numbers(source_directory):
+        site = deepsense.load_site(source_directory, number)
+        arrays, row_count = {"position": site.positions_m, "beam": site.powers}, len(site.powers)
+        train_rows, test_rows = np.split(np.arange(row_count), [round((1 - TEST_FRACTION) * row_count)])
+        yield f"scenario{number}", select_rows(arrays, train_rows), select_rows(arrays, test_rows)
+
+
 CONVERTERS = {
+    "deepsense-drives": list_drive_sites,
     "deepsense5-camera": list_camera_sites,
     "raymobtime-lidar": list_lidar_sites,
     "deepsense-sites": list_deepsense_sites,

@@ -3,6 +3,9 @@
 Both fleets are simulated. In each round, the models that they serve predict the samples that arrive next. The true
 gain is the difference on those rows, from the round in which a node's baseline was trained.
 
+Samples arrive late in a round, so that the next job of either fleet has them. At the round's start, they would reach
+every linked node, whose job waits for entries, but miss the job of some unlinked ones (journal/operator-results.md).
+
     python -m benchmarks.mesh_gain SCENARIO --round-count 120
 """
 
@@ -20,11 +23,12 @@ from sheafmesh.control.figures import GAIN_SIGNS, describe_results, merge_node_s
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.serving.outcomes import BeamSetReplay
 from sheafmesh.tasks import SCORE_METRIC, get_tasks
-from sheafmesh.tasks.beam.layout import BeamLayout
 from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import load_scenario
 from sheafmesh.testbed.simulator.simulation import Simulation
+
+SAMPLE_DELAY_ROUNDS = 0.9
 
 
 class UnlinkedDeployment(Deployment):
@@ -34,10 +38,11 @@ class UnlinkedDeployment(Deployment):
 
 def predict_streams(deployment, round_count):
     """Return the last statuses, each node's first compared round, and by node and task each round's predictions."""
-    simulation, streams, first_rounds = Simulation(deployment), defaultdict(lambda: defaultdict(dict)), {}
+    simulation = Simulation(deployment, sample_delay_rounds=SAMPLE_DELAY_ROUNDS)
+    streams, first_rounds = defaultdict(lambda: defaultdict(dict)), {}
     predictors = [Predictor(deployment.build_node_config(index)) for index in simulation.hosts]
     for round_number in range(1, round_count):
-        simulation.run_until(round_number - 0.01)
+        simulation.run_until(round_number + SAMPLE_DELAY_ROUNDS - 0.01)
         for index, host in simulation.hosts.items():
             batch = deployment.samples.render_round_samples(index, round_number)
             if host.node and host.node.served and len(batch):
@@ -54,7 +59,7 @@ def compute_figures(config, stream, rounds):
         predictions, labels = map(np.concatenate, zip(*(stream[name][number] for number in rounds), strict=True))
         figures[SCORE_METRIC].append(task.compute_metrics(predictions, labels).get(SCORE_METRIC, np.nan))
         if isinstance(task, BeamTask):
-            for figure, values in BeamSetReplay(BeamLayout(labels.shape[1])).replay_rows(predictions, labels).items():
+            for figure, values in BeamSetReplay(task.layout).replay_rows(predictions, labels).items():
                 figures[figure] += values.tolist()
     return {figure: np.ma.masked_invalid(values).mean() for figure, values in figures.items()}
 

@@ -110,6 +110,29 @@ def test_baseline_does_no_work_without_new_labels():
     assert MeteredTrainer().run_rounds(5, lambda seed: create_sweeps(0, seed)).baseline_state.value == "waiting"
 
 
+def test_nodes_of_a_large_fleet_start_their_baselines_in_turn_and_then_finish_them(monkeypatch):
+    monkeypatch.setattr(baseline.Baseline, "_fit_model", fit_without_training)
+    trainer, first_rounds = MeteredTrainer(), []
+    trainer.run_rounds(1)
+    baselines = [
+        baseline.Baseline(msgspec.structs.replace(LONE_CONFIG, id=f"pole-{index}"), float) for index in range(80)
+    ]
+    training_counts = []
+    for round_number in range(90):
+        trainer.trainer.add_samples(create_sweeps(4, round_number))
+        models = [item.train_round(trainer.trainer, is_busy=False, is_fleet_large=True) for item in baselines]
+        training_counts.append(sum(item.state.value == "training" for item in baselines))
+        first_rounds += [round_number] * any(models)
+    assert first_rounds[0] <= 10
+    assert max(training_counts) <= 20
+    assert {item.state.value for item in baselines} == {"trained"}
+
+
+def fit_without_training(self, shared, is_frozen):
+    self._update_count += 1
+    return ModelState({}, {}), True
+
+
 def test_costly_baseline_spreads_its_work_over_rounds():
     node = MeteredTrainer(change_fleet(LONE_CONFIG, round_seconds=5e-4))
     assert node.run_rounds(12).baseline_state.value == "training"

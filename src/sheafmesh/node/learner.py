@@ -163,10 +163,12 @@ class Learner:
         link_weights, snapshots = self._sheaf.get_link_weights(), job.create_snapshots()
         sketches = buffer.get_rows().sketches
         # In a small fleet a step waits for every job, so the baseline cannot yield to that.
-        delays_large_fleet = bool(plan.full_cohort_sensors) and (self._trainer.is_late() or self._is_machine_busy())
-        is_busy = delays_large_fleet or self._get_job_time() > LIMITS.optional_fit_deadline_rounds
+        is_fleet_large = bool(plan.full_cohort_sensors)
+        is_busy = (
+            self._trainer.is_late() if is_fleet_large else self._get_job_time() > LIMITS.optional_fit_deadline_rounds
+        )
         measurements = self._result_meter.measure_round(
-            job.round, self._trainer, job.served_model, live_scores, is_busy
+            job.round, self._trainer, job.served_model, live_scores, is_busy, is_fleet_large
         )
         return JobResult(
             job.round,

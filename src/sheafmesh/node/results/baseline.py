@@ -5,6 +5,7 @@ serves, sends or stores anything. Pretrained encoders that are too costly to tra
 journal/operator-results.md compares it with nodes that really run alone.
 """
 
+import zlib
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from math import ceil
@@ -31,6 +32,9 @@ class BaselineParameters:
     min_new_row_count: int = 4
     """The first fit waits for this many new rows, without which nothing could be compared."""
     first_update_count: int = 16
+    start_group_count: int = 8
+    """In a large fleet, the nodes take their first updates in this many groups, one after the other. The first group
+    is a random sample that gives the fleet's gain early, and machines with many nodes see no peak of load."""
     max_interval_rounds: int = 16
     max_postponed_round_count: int = 7
     """Of any fit, while the node is busy."""
@@ -94,6 +98,8 @@ class Baseline:
         self._scheduler = _BudgetScheduler(config.fleet.round_seconds, get_job_time)
         self._wait_round_count, self._fit_count = BASELINE.start_round_count, 0
         self._fitted_row_count: int | None = None
+        start_group = zlib.crc32(config.id.encode()) % BASELINE.start_group_count
+        self._group_wait_round_count = start_group * (BASELINE.first_update_count + 1)
         self._restart_training(0)
 
     def _restart_training(self, withdrawn_count: int) -> None:
@@ -103,7 +109,7 @@ class Baseline:
         self._private: Mapping[str, FloatArray] = {}
         self._trainer: Trainer | None = None
 
-    def train_round(self, shared: Trainer, is_busy: bool) -> ModelState | None:
+    def train_round(self, shared: Trainer, is_busy: bool, is_fleet_large: bool = False) -> ModelState | None:
         """Do the work that is due after the round of the `shared` trainer.
 
         Return the baseline if this round has fitted it on the same rows, and it has had its first updates.
@@ -118,6 +124,12 @@ class Baseline:
         has_new_rows = buffer.added_row_count - self._fitted_row_count >= min_row_count
         is_due = self._wait_round_count <= (-BASELINE.max_postponed_round_count if is_busy else 0)
         if samples is None or not is_due or not (has_new_rows or self._trainer):
+            return None
+        if (
+            self.state is BaselineState.WAITING
+            and is_fleet_large
+            and -self._wait_round_count < self._group_wait_round_count
+        ):
             return None
         if shared.is_user_code_slow() and samples.get_cost().get_chunk_rows() > BASELINE.max_slow_chunk_rows:
             return None

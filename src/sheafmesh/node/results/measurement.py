@@ -48,7 +48,13 @@ class ResultMeter:
         self._sensor_faults: Mapping[str, SensorFault] = {}
 
     def measure_round(
-        self, round_number: int, trainer: Trainer, served_model: ModelState | None, live: LiveScores, is_busy: bool
+        self,
+        round_number: int,
+        trainer: Trainer,
+        served_model: ModelState | None,
+        live: LiveScores,
+        is_busy: bool,
+        is_fleet_large: bool = False,
     ) -> RoundMeasurements:
         """Call it after the round of `trainer`. `served_model` is from the previous one, and has predicted `live`."""
         previous, rows = self._rows, trainer.buffer.get_rows()
@@ -63,7 +69,7 @@ class ResultMeter:
             new_rows = {name: find_new_rows(name, previous, rows) for name in self._tasks}
             new_row_count = max(map(len, new_rows.values()))
             self._window.add_rows(round_number, rows, new_rows, self._choose_row_count(trainer))
-        baseline = self._baseline.train_round(trainer, is_busy) if served_model else None
+        baseline = self._baseline.train_round(trainer, is_busy, is_fleet_large) if served_model else None
         if not self._is_fit_pending:  # A fit that takes several rounds has the rows of its first.
             self._unpaired_model = baseline
         self._is_fit_pending = trainer.has_pending_fit

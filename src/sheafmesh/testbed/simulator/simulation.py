@@ -45,7 +45,10 @@ class Datagram(NamedTuple):
 
 
 class Simulation:
-    """Runs the hosts in `node_indices`, by default all, through the scenario's plan."""
+    """Runs the hosts in `node_indices`, by default all, through the scenario's plan.
+
+    A round's samples arrive `sample_delay_rounds` after its start, which must be less than 1.
+    """
 
     def __init__(
         self,
@@ -53,12 +56,13 @@ class Simulation:
         observer: Observer | None = None,
         node_indices: Iterable[int] | None = None,
         timing: Timing | None = None,
+        sample_delay_rounds: float = 0.0,
     ) -> None:
         self.deployment = deployment
         self.observer = observer or Observer()
         self.timing = timing or Timing(deployment.scenario.parameter_count)
         self.links = LinkModel(deployment.city)
-        self.time = BOOT_TIME
+        self.time, self._sample_delay_rounds = BOOT_TIME, sample_delay_rounds
         indices = range(len(deployment.node_ids)) if node_indices is None else sorted(node_indices)
         self.hosts = {index: Host(self, index) for index in indices}
         self.blocked_links: set[tuple[int, int]] = set()
@@ -146,7 +150,10 @@ class Simulation:
         self.schedule_call(round_number + 1, _ROUND_SOURCE, partial(self._start_round, round_number + 1))
         self.observer.observe_round(round_number, list(self.hosts.values()))
         for host in self.hosts.values():
-            host.supply_samples()
+            if self._sample_delay_rounds:
+                self.schedule_call(round_number + self._sample_delay_rounds, _ROUND_SOURCE, host.supply_samples)
+            else:
+                host.supply_samples()
             host.supply_requests(round_number)
 
     def _take_sequence(self, source: int) -> int:

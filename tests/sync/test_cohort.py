@@ -98,6 +98,16 @@ def test_cohort_of_a_large_log_is_full_unless_very_few_holders_can_contribute(el
     assert choose_rule(holders).is_cohort_full == is_full
 
 
+@pytest.mark.parametrize("punctual_fraction", [0.25, 0.5, 1.0])
+def test_the_punctual_holders_fill_the_cohort(punctual_fraction):
+    holders = create_holders(np.random.default_rng(3).integers(1, MAX_LEVEL + 1, 6000))
+    summary = survey_holders(holders)
+    rule = cohort.choose_rule(summary, CohortRule(), punctual_fraction)
+    member_count = count_members(holders[: int(punctual_fraction * len(holders))], rule)
+    assert member_count == pytest.approx(MEMBER_COUNT, rel=0.15)
+    assert cohort.estimate_cohort(summary, rule, punctual_fraction).member_count == pytest.approx(member_count, rel=0.1)
+
+
 def test_the_holders_with_most_labels_are_preferred():
     rich, poor = (cohort.compute_level(count, compute_budget(count)) for count in (100, 30))
     rule = choose_rule(create_holders([rich] * 150 + [poor] * 5000))

@@ -5,6 +5,9 @@ next entry. A holder with the value `v` is a member with the probability `min(1,
 threshold and weight factor, since the encoder would otherwise learn only the task of the richest holders. In a fleet
 with fewer holders than `member_count`, every probability and every factor is 1.
 
+A survey counts the holders at any distance, but only those whose sums can make the step become members. So the
+sequencer scales the counts by the *punctual fraction*, the part of the holders' value that its slot covers.
+
 A survey is several entries old and may be incomplete. Three rules keep the cohort bounded nevertheless:
 
 - A holder counts its value as at most `max_value_growth` times the least that it has recently reported.
@@ -235,12 +238,12 @@ def summarize_holder(candidate: Candidate, probability: float, weight: int) -> C
     return CohortSummary((TaskSummary(),) * candidate.task_index + (task,))
 
 
-def choose_rule(summary: CohortSummary, previous: CohortRule) -> CohortRule:
+def choose_rule(summary: CohortSummary, previous: CohortRule, punctual_fraction: float = 1.0) -> CohortRule:
     """Return the rule of the entry whose survey has `summary`, and whose parent has the rule `previous`."""
     if not summary.holder_count:
         return previous
     holder_count = max(summary.holder_count, int(PARAMETERS.min_survey_fraction * previous.holder_count))
-    member_counts = _count_members(summary) * (holder_count / summary.holder_count)
+    member_counts = _count_members(summary) * (punctual_fraction * holder_count / summary.holder_count)
     quota = _compute_quota(member_counts[:, 0])
     # A task with fewer holders than the quota gets code 0, with which all of them pass.
     threshold_codes = np.minimum((member_counts > quota).sum(axis=1), len(_THRESHOLDS) - 1)
@@ -253,12 +256,12 @@ def choose_rule(summary: CohortSummary, previous: CohortRule) -> CohortRule:
     return CohortRule(_encode_codes(threshold_codes), _encode_codes(factor_codes), holder_count, has_few_members)
 
 
-def estimate_cohort(summary: CohortSummary, rule: CohortRule) -> ExpectedCohort:
+def estimate_cohort(summary: CohortSummary, rule: CohortRule, punctual_fraction: float = 1.0) -> ExpectedCohort:
     """Return what the holders in `summary` are expected to contribute after an entry with `rule`."""
     member_count = weight = 0.0
     codes = rule.threshold_codes.ljust(len(summary.tasks), bytes([max(rule.threshold_codes, default=0)]))
     for task_index, (task, counts) in enumerate(zip(summary.tasks, _count_members(summary), strict=True)):
-        task_member_count = float(counts[codes[task_index]])
+        task_member_count = punctual_fraction * float(counts[codes[task_index]])
         member_count += task_member_count
         weight += task_member_count * max(1.0, task.mean_weight * get_weight_factor(rule, task_index))
     return ExpectedCohort(member_count, weight)

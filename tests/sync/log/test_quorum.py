@@ -9,6 +9,7 @@ from sheafmesh.sync import cohort
 from sheafmesh.sync.log import builder
 from sheafmesh.sync.log.contributor import Contributor
 from sheafmesh.sync.log.entry import EntryFields, StepTiming
+from sheafmesh.sync.log.membership import Membership
 from sheafmesh.sync.log.parameters import ENTRIES
 from sheafmesh.sync.log.return_times import ReturnTimes
 from sheafmesh.sync.log.schedule import choose_timing, compute_append_time
@@ -144,6 +145,24 @@ def test_young_log_samples_the_near_holders_and_an_older_one_reaches_the_far_one
     assert max(young_depths) + 4 <= max(old_depths)
     # No holder spends its budget on a sum that misses the step, and the near ones fill the cohort.
     assert len(young_depths) == sum(fields.contributor_count for fields, _ in young[1:]) > 6 * (len(young) - 1)
+
+
+def test_cohort_keeps_its_size_when_the_slot_grows(monkeypatch, steps):
+    monkeypatch.setattr(cohort, "PARAMETERS", dataclasses.replace(cohort.PARAMETERS, member_count=8))
+    monkeypatch.setattr(builder, "ENTRIES", dataclasses.replace(ENTRIES, early_step_count=10))
+    probability_sums, compute_probability = {}, Membership.compute_probability
+
+    def record_probability(membership, position):
+        probability = compute_probability(membership, position)
+        probability_sums.setdefault(position.head.index, {})[membership] = probability
+        return probability
+
+    monkeypatch.setattr(Membership, "compute_probability", record_probability)
+    run_round(create_deep_line(node_count=36), 22)
+
+    later_steps = [fields for fields, _ in steps[:-1] if fields.progress.step_count >= 8]
+    assert later_steps[-1].timing.slot > 1.4 * later_steps[0].timing.slot
+    assert all(5 < sum(probability_sums[fields.index].values()) < 10 for fields in later_steps)
 
 
 def test_sampled_cohort_waits_for_a_stalled_trunk_and_drops_a_sum_that_misses_its_step(monkeypatch, steps):

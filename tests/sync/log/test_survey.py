@@ -5,6 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.sync.cohort import CohortRule
 from sheafmesh.sync.log import builder
 from sheafmesh.sync.log.deletion_tracker import DeletionTracker
 from sheafmesh.sync.log.entry import GENESIS, Entry
@@ -136,3 +137,14 @@ def test_late_answers_of_a_deep_mesh_do_not_multiply_its_holders(surveys):
 
     assert max(surveys) == 60
     assert sum(surveys[-8:]) > 0.9 * 8 * 60
+
+
+def test_partition_shows_in_the_second_survey_of_a_sampled_cohort():
+    sequencer, holder_counts = SurveyBuffer(GENESIS), []
+    for index, holder_count in enumerate([900, 900, 100, 100, 100], 1):
+        head = Entry.create(replace(create_head(index).fields, cohort=CohortRule(holder_count=900)))
+        sequencer.set_head(head)
+        sequencer.add_survey(Survey(head.index, head.term_id, SubtreeStatistics(holder_count)))
+        holder_counts.append(sequencer.choose_survey().holder_count)
+
+    assert holder_counts == [900, 900, 900, 100, 100]

@@ -18,7 +18,7 @@ from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES
 from sheafmesh.sync.log.retraining import advance_branch, choose_initial_percentage
 from sheafmesh.sync.log.return_times import ReturnTimes
-from sheafmesh.sync.log.schedule import choose_timing
+from sheafmesh.sync.log.schedule import choose_timing, estimate_punctual_fraction
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Part
 from sheafmesh.sync.log.tally import Revert, advance_checks, record_revert
@@ -107,7 +107,7 @@ class EntryBuilder:
             factor = build_entry_factor(self._store.codec, total.values, weight, basis, plan, self._pretrained_fraction)
         term_start_index = index if is_new_term else parent.term_start_index
         mean_holder_count = parent.mean_holder_count if is_new_term else _update_holder_count(parent, statistics)
-        cohort, timing = self._plan_step(parent, statistics, weight, is_election, time)
+        cohort, timing = self._plan_step(parent, statistics, weight, is_election, is_handover, time)
         origin = self._choose_origin(head, time)
         term_nonce = self._generator.getrandbits(32) if is_new_term else parent.term_nonce
         if head is GENESIS:
@@ -154,7 +154,13 @@ class EntryBuilder:
         return Entry.create(schedule_activation(parent, fields, is_snapshot_awaited))
 
     def _plan_step(
-        self, parent: EntryFields, statistics: SubtreeStatistics, weight: int, is_election: bool, time: float
+        self,
+        parent: EntryFields,
+        statistics: SubtreeStatistics,
+        weight: int,
+        is_election: bool,
+        is_handover: bool,
+        time: float,
     ) -> tuple[CohortRule, StepTiming]:
         """Return who contributes to the next step, and when. An elected holder has surveyed only its own subtree."""
         if is_election:
@@ -162,13 +168,18 @@ class EntryBuilder:
         else:
             rule, return_times = choose_rule(statistics.cohort, parent.cohort), statistics.return_times
             cohort_weight = estimate_cohort(statistics.cohort, rule).weight
-            if rule.is_cohort_sampled:  # While labels arrive, more holders pass than a survey shows.
-                cohort_weight = max(cohort_weight, (weight + parent.weight) / 2)
         is_early = parent.progress.step_count < ENTRIES.early_step_count
         timing = choose_timing(
             parent.timing, return_times, cohort_weight, time, self._max_stale_rounds, rule.is_cohort_sampled, is_early
         )
-        return rule, timing
+        if is_election or not rule.is_cohort_sampled:
+            return rule, timing
+        # A successor is closer to the holders than the return times show.
+        fraction = 1.0 if is_handover else estimate_punctual_fraction(timing, return_times)
+        rule = choose_rule(statistics.cohort, parent.cohort, fraction)
+        # While labels arrive, more holders pass than a survey shows.
+        cohort_weight = max(estimate_cohort(statistics.cohort, rule, fraction).weight, (weight + parent.weight) / 2)
+        return rule, replace(timing, cohort_weight=round(cohort_weight))
 
     def _add_lead(self, ledger: Ledger, progress: Progress, label_count: int) -> Ledger:
         """Return `ledger` with the evidence that `lead_entry_count` further entries on `label_count` labels give."""

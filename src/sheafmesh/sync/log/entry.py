@@ -147,6 +147,11 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True, di
         return self.timing.slot > FRACTION_UNITS
 
     @property
+    def lacks_most_holders(self) -> bool:
+        """Whether this entry's survey or step shows that most holders do not reach its sequencer."""
+        return 2 * self.holder_count < self.mean_holder_count or 4 * self.weight < self.timing.cohort_weight
+
+    @property
     def is_broadcast(self) -> bool:
         """Whether nodes send this entry with each announcement. It starts a term, and is small without a step."""
         return self.index == self.term_start_index and not self.weight

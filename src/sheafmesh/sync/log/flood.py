@@ -47,6 +47,7 @@ class Flood:
         self._generator = generator
         self._unannounced_peers: list[str] = []
         self._told_peers: set[str] = set()
+        self._arrival_peers: set[str] = set()  # The live neighbours when the head arrived.
         self._batch_time = inf
         self._expired_key: ObjectKey | None = None
 
@@ -165,6 +166,16 @@ class Flood:
             self._channel.is_busy(),
         )
 
+    def is_announceable(self, peer_id: str) -> bool:
+        """Return whether a neighbour may hear of the head.
+
+        A head from the disk may be out of date. A node that moves must not carry a cut-off sequencer's entries to the
+        majority: their timeouts would never end, and their sums could not return.
+        """
+        position = self._state.position
+        is_carried = peer_id not in self._arrival_peers and position.head.fields.lacks_most_holders
+        return position.is_flooded and not (is_carried and position.upstream)
+
     def is_known_to(self, peer_id: str) -> bool:
         """Return whether a neighbour has the head. A busy node assumes that of each neighbour that it has told."""
         position = self._state.position
@@ -176,6 +187,7 @@ class Flood:
         """Push a new head to the neighbours whose requests include it, and begin to announce it to the others."""
         position, key = self._state.position, self._state.position.head.key
         self._unannounced_peers = peer_ids = self.list_uninformed_peers(key) if position.is_flooded else []
+        self._arrival_peers = set(self._channel.port.get_live_peers())
         self._uploader.record_position(self._modality, position)
         self._generator.shuffle(peer_ids)
         peer_ids.sort(key=lambda peer_id: peer_id in self.announcements and not self.announcements[peer_id].is_at_head)
@@ -218,7 +230,7 @@ class Flood:
         is_blocked = bool(upload.pending) and upload.credit_bytes <= 0
         if (
             request.needs_answer
-            and position.is_flooded
+            and self.is_announceable(peer_id)
             and (is_blocked or (is_idle and upload.find_chunk(time) is None))
         ):
             self._channel.send_message(peer_id, self.create_announcement(peer_id), time)

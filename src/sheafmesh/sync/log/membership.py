@@ -55,11 +55,7 @@ class Membership:
 
     def compute_probability(self, position: FloodPosition) -> float:
         """Return the probability that the holder is a member after the head of `position`."""
-        if self._is_replaced:
-            return 0.0
-        candidate = self._earlier.record_level(self.level)
-        hop_count = 0 if position.head.fields.append_time >= self._surveyed_time else position.depth
-        return cohort.compute_probability(position.head.fields.cohort, candidate, hop_count)
+        return 0.0 if self._is_replaced else self._compute_punctual_probability(position)
 
     def is_member(self, position: FloodPosition) -> bool:
         """Return whether the holder contributes to the step after the head of `position`."""
@@ -77,8 +73,13 @@ class Membership:
         return cohort.scale_weight(update, factor)
 
     def summarize_holder(self, position: FloodPosition, can_contribute: bool) -> CohortSummary:
-        """Return the holder's part of the survey."""
-        if self._is_replaced or not (can_contribute and self.value):
+        """Return the holder's part of the survey. It does not depend on the slot, which the next entry may move."""
+        if not (can_contribute and self.value):
             return cohort.summarize_holder(self._earlier.record_level(0), 0.0, 0)
         candidate = self._earlier.record_level(self.level)
-        return cohort.summarize_holder(candidate, self.compute_probability(position), self.weight)
+        return cohort.summarize_holder(candidate, self._compute_punctual_probability(position), self.weight)
+
+    def _compute_punctual_probability(self, position: FloodPosition) -> float:
+        candidate = self._earlier.record_level(self.level)
+        hop_count = 0 if position.head.fields.append_time >= self._surveyed_time else position.depth
+        return cohort.compute_probability(position.head.fields.cohort, candidate, hop_count)

@@ -140,8 +140,8 @@ class Relay:
         )
 
     def get_announcement(self, peer_id: str) -> Announcement | None:
-        """Describe the head, unless the neighbour has it, or it comes from this node's disk and may be out of date."""
-        is_news = self.state.position.is_flooded and not self.flood.is_known_to(peer_id)
+        """Describe the head, unless the neighbour has it or must not hear of it."""
+        is_news = self.flood.is_announceable(peer_id) and not self.flood.is_known_to(peer_id)
         return self.flood.create_announcement(peer_id) if is_news else None
 
     def receive_message(self, peer_id: str, message: AnyMessage, time: float) -> None:

@@ -54,6 +54,11 @@ class ReturnTimes(msgspec.Struct, array_like=True, frozen=True):
                 return _get_bin_rounds(bin_index)
         return 0.0
 
+    def compute_fraction(self, rounds: float) -> float:
+        """Return the fraction of the total value that has returned after `rounds`. It is 1 without holders."""
+        value = sum(value for bin_index, value in self.values.items() if _get_bin_rounds(bin_index) <= rounds)
+        return value / self.total_value if self.values else 1.0
+
 
 def _get_bin_rounds(bin_index: int) -> float:
     return _MIN_ROUNDS * math.exp2(bin_index / _BINS_PER_DOUBLING)

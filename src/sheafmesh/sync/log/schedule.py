@@ -75,6 +75,15 @@ def estimate_append_time(head: EntryFields) -> float:
     return compute_append_time(head, head.timing.cohort_weight // 2)
 
 
+def estimate_punctual_fraction(timing: StepTiming, return_times: ReturnTimes) -> float:
+    """Return the fraction of the holders' value whose sums can make a step with `timing`.
+
+    Its lower limit bounds the cohort if the holders are faster than they have reported.
+    """
+    max_return_rounds = max(timing.slot_rounds, 1 - timing.append_phase / FRACTION_UNITS)
+    return max(STEP.early_slot_quantile, return_times.compute_fraction(max_return_rounds))
+
+
 def choose_timing(
     parent: StepTiming,
     return_times: ReturnTimes,

@@ -6,6 +6,8 @@ A holder reports once for each entry that it follows. Its report stays under tha
 Invariant: a survey counts each holder at most once, however late its parts arrive and whichever routes they take.
 """
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from sheafmesh.sync.log.entry import Entry
@@ -30,7 +32,7 @@ class SurveyBuffer:
         self._head = head
         self._surveys: dict[_SurveyKey, SubtreeStatistics] = {}
         self._new_parts: dict[_SurveyKey, SubtreeStatistics] = {}  # Since the last `take_surveys` or `choose_survey`.
-        self._kept_key: _SurveyKey | None = None  # The last choice, if it may serve again.
+        self._kept_keys: Collection[_SurveyKey] = ()  # The surveys that may serve again without a new part.
         self.holder_count = 0
         """The number of reports in the fullest survey."""
 
@@ -73,24 +75,26 @@ class SurveyBuffer:
 
         The counts are those of the latest survey that is nearly the fullest, among those that have grown since the last
         call. That is the head's in a shallow mesh, also just after a partition, and an earlier entry's in a deep one.
-        Late parts arrive irregularly, so while there are any, a survey also serves for one further entry. No survey of
-        a sampled cohort's log is complete, so there all kept ones compete. The requests of the holders and relays are
-        those of all new parts.
+        Late parts arrive irregularly, so while there are any, the choice also serves for one further entry. No survey
+        of a sampled cohort's log is complete, so there all grown ones do. Older ones would hide a partition. The
+        requests of the holders and relays are those of all new parts.
         """
         new_parts, self._new_parts = self._new_parts, {}
         latest = SubtreeStatistics()
         for (_, term_id), part in new_parts.items():
             # A score as a successor holds only for the sequencer of its own term.
             latest = latest.merge(part if term_id == self._head.term_id else replace(part, best_holder=None))
-        is_sampled = self._head.fields.cohort.is_cohort_sampled
-        keys = [key for key in self._surveys if is_sampled or key in new_parts or key == self._kept_key]
+        keys = [key for key in self._surveys if key in new_parts or key in self._kept_keys]
         if not keys:
             return SubtreeStatistics()
         min_holder_count = SUMS.min_survey_fraction * max(self._surveys[key].holder_count for key in keys)
         key = max(key for key in keys if self._surveys[key].holder_count >= min_holder_count)
         chosen = self._surveys[key]
         has_late_parts = key[0] < self._head.index or chosen.holder_count < self.holder_count
-        self._kept_key = key if key in new_parts and (has_late_parts or self._head.fields.is_slow) else None
+        if self._head.fields.cohort.is_cohort_sampled:
+            self._kept_keys = new_parts.keys()
+        else:
+            self._kept_keys = [key] if key in new_parts and (has_late_parts or self._head.fields.is_slow) else []
         return replace(
             latest,
             holder_count=chosen.holder_count,

@@ -12,12 +12,15 @@ import asyncio
 import json
 import subprocess
 import sys
+from contextlib import nullcontext
+from functools import partial
 
 import numpy as np
 import uvloop
 
-from benchmarks.node_limits.fleet import Workload, read_memory_bytes, read_totals, run_fleet
+from benchmarks.node_limits.fleet import STORED_ROW_COUNT, Workload, read_memory_bytes, read_totals, run_fleet
 from benchmarks.node_limits.load import RadioLoad
+from benchmarks.node_limits.volume import mount_volume, read_device_bytes
 from sheafmesh.config.schema import ComputeSettings
 
 SECONDS_PER_DAY = 86_400
@@ -25,15 +28,18 @@ WARM_UP_SECONDS = 10
 MAX_ROW_COUNT, MAX_FRAME_COUNT = 100_000, 2_000  # Beyond these, the rows repeat.
 MEMORY_INTERVAL_SECONDS = 0.5
 KILL_DELAY_SECONDS = 5
+TURNOVER_RATE_HZ = 300
 
 
 class Phase:
     """One period of load on a running node, and what the node spent in it."""
 
-    def __init__(self, node, workload, rate_hz, duration_seconds, feedback_connection_count=0, run_action=None):
+    def __init__(
+        self, node, workload, rate_hz, duration_seconds, feedback_connection_count=0, run_action=None, other_tasks=()
+    ):
         max_row_count = MAX_FRAME_COUNT if workload.has_frames else MAX_ROW_COUNT
         samples = workload.draw_samples(min(round(rate_hz * duration_seconds) + 1, max_row_count))
-        self.load = RadioLoad(node.config.http_address, samples, feedback_connection_count)
+        self.load = RadioLoad(node.config.http_address, samples, feedback_connection_count, other_tasks)
         self.peak_memory_bytes = 0
         initial_totals, initial_counters = read_totals(node), node.client.get_status()["counters"]
         uvloop.run(self._apply_load(node, rate_hz, duration_seconds, run_action))
@@ -89,11 +95,19 @@ def measure_advice(node, workload, options):
 
 
 def measure_writes(node, workload, options):
-    Phase(node, workload, 10, options.write_warm_up_seconds, options.connection_count)
-    phase = Phase(node, workload, 10, 2 * options.seconds, options.connection_count)
-    return {
-        "GB written a day at 10 labels a second": phase.written_bytes / (2 * options.seconds) * SECONDS_PER_DAY / 1e9
-    }
+    """Measure the steady state, in which feedback for both tasks has replaced the ingested samples."""
+    run_phase = partial(
+        Phase, node, workload, feedback_connection_count=options.connection_count, other_tasks=["blockage"]
+    )
+    stored_count = 0
+    while stored_count < options.turnover_count * STORED_ROW_COUNT:
+        stored_count += len(run_phase(TURNOVER_RATE_HZ, WARM_UP_SECONDS).load.stored_rows)
+    run_phase(10, options.write_warm_up_seconds)
+    initial_bytes = read_device_bytes(node) if options.own_volume else 0
+    sizes = {"GB written a day at 10 labels a second": run_phase(10, options.write_seconds).written_bytes}
+    if options.own_volume:
+        sizes["The same at the device, with the file system's journal"] = read_device_bytes(node) - initial_bytes
+    return {row: size_bytes / options.write_seconds * SECONDS_PER_DAY / 1e9 for row, size_bytes in sizes.items()}
 
 
 def measure_frames(node, workload, options):
@@ -134,7 +148,10 @@ def run_case(name, options):
     # An earlier release has no such setting.
     has_limit = options.memory_limit_mib and "memory_limit_bytes" in ComputeSettings.__struct_fields__
     settings = [f"compute.memory_limit_bytes={options.memory_limit_mib * 2**20}"] if has_limit else []
-    with run_fleet(workload, options.node_cores, options.other_cores, settings) as node:
+    with (
+        mount_volume() if options.own_volume and name == "writes" else nullcontext() as volume,
+        run_fleet(workload, options.node_cores, options.other_cores, settings, volume and volume.directory) as node,
+    ):
         return CASES[name](node, workload, options)
 
 
@@ -170,7 +187,10 @@ def main():
     )
     parser.add_argument("--advice-rate", type=int, default=5000)
     parser.add_argument("--seconds", type=float, default=60, help="of the feedback case; the others are in proportion")
-    parser.add_argument("--write-warm-up-seconds", type=float, default=30, help="the heads settle in about 25 rounds")
+    parser.add_argument("--write-warm-up-seconds", type=float, default=240, help="the heads settle in about 25 rounds")
+    parser.add_argument("--write-seconds", type=float, default=480, help="the heads are renewed about every 40 rounds")
+    parser.add_argument("--own-volume", action="store_true", help="also count the writes at a loop device; needs root")
+    parser.add_argument("--turnover-count", type=float, default=1.25, help="of the store, before the writes count")
     parser.add_argument("--memory-limit-mib", type=int, default=1024, help="the node's setting; 0 is its default")
     parser.add_argument("--repeat-count", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)

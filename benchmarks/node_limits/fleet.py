@@ -39,8 +39,11 @@ class Workload:
 
 
 @contextmanager
-def run_fleet(workload, node_cores, other_cores, node_settings=()):
-    """Yield the measured `NodeProcess` once it serves. `node_settings` are as for `--set`."""
+def run_fleet(workload, node_cores, other_cores, node_settings=(), node_directory=None):
+    """Yield the measured `NodeProcess` once it serves. `node_settings` are as for `--set`.
+
+    Its files are in `node_directory`, by default in TMPDIR.
+    """
     authority, frame_encoders = Authority.generate(), {"camera": EncoderDefinition(input_shape=FRAME_SHAPE)}
     fleet = FleetDefinition(
         name="limits",
@@ -64,7 +67,9 @@ def run_fleet(workload, node_cores, other_cores, node_settings=()):
                 peers=(peers[1 - index],),
                 listen_address=peer.address,
                 http_address=peer.address,
-                data_directory=str(Path(directory, peer.id, "data")),
+                data_directory=str(
+                    Path(node_directory if node_directory and not index else directory, peer.id, "data")
+                ),
                 settings=apply_overrides(Settings(), ["storage.sample_overflow=evict_oldest", limit, *node_settings]),
             )
             nodes.append(node := NodeProcess(config, authority.issue_identity(peer.id), samples, cores))

@@ -110,13 +110,17 @@ class ConnectionPool:
 
 
 class RadioLoad:
-    """Asks for advice on the rows of `samples` in turn. `stored_rows` has the row of each acknowledged sample id."""
+    """Asks for advice on the rows of `samples` in turn. `stored_rows` has the row of each acknowledged sample id.
 
-    def __init__(self, http_address, samples, feedback_connection_count):
+    Feedback has the powers of the advised sweep, and the labels of `other_tasks`.
+    """
+
+    def __init__(self, http_address, samples, feedback_connection_count, other_tasks=()):
         host, _, port = http_address.partition(":")
         self.advice = ConnectionPool((host, int(port)), ADVICE_CONNECTION_COUNT)
         self.feedback = ConnectionPool((host, int(port)), feedback_connection_count)
         self.stored_rows, self._samples, self._sends_feedback = {}, samples, feedback_connection_count > 0
+        self._other_tasks = other_tasks
         self._decibels = np.round(10 * np.log10(samples.labels["beam"].clip(min=1e-4), dtype=float) - 60, 2)
         first_row = samples.select_rows(slice(1)).inputs
         body, headers = encode_inference_request(first_row, ID_PLACEHOLDER, OUTPUT_NAMES)
@@ -153,7 +157,9 @@ class RadioLoad:
         powers = self._decibels[row].tolist()
         sweep = np.frombuffer(advice_body[-4 * SWEEP_SIZE :], "<i4").tolist()
         beams = sweep if row % FULL_SWEEP_INTERVAL else range(len(powers))
-        body = msgspec.json.encode({"id": request_id, "labels": {"beam": [{beam: powers[beam] for beam in beams}]}})
+        labels = {task: self._samples.labels[task][row : row + 1].tolist() for task in self._other_tasks}
+        labels["beam"] = [{beam: powers[beam] for beam in beams}]
+        body = msgspec.json.encode({"id": request_id, "labels": labels})
         data = _encode_request("/v1/feedback", body, {})
         self.feedback.submit_request(time.monotonic(), data, partial(self._record_sample, row))
 

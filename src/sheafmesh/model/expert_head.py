@@ -28,6 +28,8 @@ MIN_SENSOR_FRACTION = 0.9  # A sensor counts if this fraction of the rows has it
 WIDTH_NEIGHBOR_RANK = 2  # The softmax's temperature is the anchors' median squared distance to this neighbour,
 MIN_WIDTH = 1e-5  # and at least this. Like `REACH`, it is a squared distance over the variance of the points.
 REACH = 0.25
+# Stored anchors stay while they have moved by less than this squared distance, in temperatures, and their answers less.
+MAX_ANCHOR_MOVEMENT, MAX_ANSWER_CHANGE = 0.1, 0.01
 _EMBEDDING_LAYER, _READING_LAYER = 0, 2
 # A module's anchors are padded to a multiple of this, so that a new sample rarely needs a new program.
 _ANCHOR_BLOCK_SIZE = 64
@@ -74,6 +76,33 @@ def find_expert_table(
     return ExpertTable(sequences[rows[changes.anchors]], changes.is_changed, changes.answers, rotation)
 
 
+class EncodedExperts(NamedTuple):
+    """The entries of `ModelState.private` for `table`, and the `sequences` of the anchors that they have."""
+
+    table: ExpertTable
+    sequences: Sequences
+    arrays: dict[str, FloatArray]
+
+    def approximates(self, later: "EncodedExperts") -> bool:
+        """Return whether these arrays may serve in place of `later`. An eviction changes the size of all of them."""
+        if self.table is not later.table or self.arrays.keys() != later.arrays.keys():
+            return False
+        if not np.isin(later.sequences, self.sequences).all():
+            return False
+        rows, squared_distance = self.sequences.searchsorted(later.sequences), 0.0
+        for key, array in self.arrays.items():
+            if key.endswith("/answers") and not np.allclose(array[rows], later.arrays[key], atol=MAX_ANSWER_CHANGE):
+                return False
+            if "/anchors/" in key:
+                layer_key = key.replace("/anchors/", "/layer/")
+                (layer, scale), (later_layer, later_scale) = self.arrays[layer_key], later.arrays[layer_key]
+                if layer != later_layer or bool(scale) != bool(later_scale):
+                    return False
+                changes = later.arrays[key] * (scale / (later_scale or 1)) - array[rows]
+                squared_distance += float(np.square(changes).sum(axis=1).mean())
+        return squared_distance < MAX_ANCHOR_MOVEMENT
+
+
 def encode_expert_head(
     name: str,
     sensors: Sequence[str],
@@ -81,12 +110,13 @@ def encode_expert_head(
     features: TaskFeatures,
     sequences: Sequences,
     calibration: Calibration,
-) -> dict[str, FloatArray]:
-    """Return the entries of `ModelState.private` for the anchors among `sequences`, the rows of `features`."""
+    previous: EncodedExperts | None = None,
+) -> EncodedExperts:
+    """Encode the anchors among `sequences`, the rows of `features`, or return `previous` if that approximates them."""
     points = _select_points(features)
-    _, anchors, rows = np.intersect1d(table.sequences, sequences[points.rows], return_indices=True)
+    anchor_sequences, anchors, rows = np.intersect1d(table.sequences, sequences[points.rows], return_indices=True)
     if len(anchors) <= WIDTH_NEIGHBOR_RANK or not (is_changed := table.is_changed[anchors]).any():
-        return {}
+        return EncodedExperts(table, anchor_sequences, {})
     joined = np.hstack(points.values)[rows]
     distances = compute_squared_distances(joined - joined.mean(axis=0), joined - joined.mean(axis=0))
     width = max(float(np.median(np.sort(distances, axis=1)[:, WIDTH_NEIGHBOR_RANK])), MIN_WIDTH)
@@ -98,7 +128,9 @@ def encode_expert_head(
     for index, layer, scale, values in zip(*points[1:], strict=True):
         arrays[f"layer/{sensors[index]}"] = np.array([layer, scale / np.sqrt(width)])
         arrays[f"anchors/{sensors[index]}"] = values[rows] / np.sqrt(width)
-    return {get_kernel_prefix(name, EXPERTS) + key: array.astype(np.float32) for key, array in arrays.items()}
+    arrays = {get_kernel_prefix(name, EXPERTS) + key: array.astype(np.float32) for key, array in arrays.items()}
+    encoded = EncodedExperts(table, anchor_sequences, arrays)
+    return previous if previous and previous.approximates(encoded) else encoded
 
 
 def _select_points(features: TaskFeatures) -> _Points:

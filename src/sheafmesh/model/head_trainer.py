@@ -13,7 +13,7 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import TrainingRows
 from sheafmesh.data.duplicates import find_possible_stops, locate_rows
 from sheafmesh.model import site_tracking, validation
-from sheafmesh.model.expert_head import encode_expert_head
+from sheafmesh.model.expert_head import EncodedExperts, encode_expert_head
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext, KernelFit
 from sheafmesh.model.mixing import compute_readings_lead
@@ -82,6 +82,7 @@ class HeadTrainer:
         self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = 0
         self._readings_fits: dict[str, tuple[list[FloatArray], KernelFit | None]] = {}  # With the arrays behind each.
+        self._experts: dict[str, EncodedExperts] = {}
         self.progress, self.novelty = HeadProgress(), NoveltyTracker()
 
     def start_round(
@@ -185,8 +186,16 @@ class HeadTrainer:
                 lead_fits.append((head.fit, head.kernels[READINGS]))
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
             if table := estimate.expert_tables.get(name):
-                sensors = self._config.sensors
-                heads |= encode_expert_head(name, sensors, table, features, sequences[rows], head.calibration)
+                self._experts[name] = encode_expert_head(
+                    name,
+                    self._config.sensors,
+                    table,
+                    features,
+                    sequences[rows],
+                    head.calibration,
+                    self._experts.get(name),
+                )
+                heads |= self._experts[name].arrays
             arrays, subsets = self._fit_subset_heads(
                 name, head, rows, labels[name], subset_features[name], fusion, is_unfused
             )

@@ -32,6 +32,8 @@ class KernelParameters:
     first_step_count: int = 16
     # Stored centres serve while half of the new ones would lie within this fraction of the mean squared distance.
     max_centre_shift: float = 0.02
+    # Or within this multiple of the centres' distance from each other, as new rows of the same site do.
+    max_centre_spacing_ratio: float = 1.25
     max_prior_norm_ratio: float = 2.0  # Of the prior mean to the coupled head.
 
 
@@ -64,14 +66,16 @@ class Kernel(NamedTuple):
         return self.evaluate_scaled_rows((layers - self.frames[:, 0]) * self.frames[:, 1])
 
     def covers_rows(self, layers: Tensor) -> bool:
-        """Return whether, for each sensor and layer, half of the rows lie within `max_centre_shift` of a centre."""
+        """Return whether, for each sensor and layer, half of the rows lie near a centre."""
         if layers.transpose(0, 1).shape != self.centres.shape:
             return False
         rows = ((layers - self.frames[:, 0]) * self.frames[:, 1]).permute(1, 2, 0, 3)
         centres = self.centres.transpose(1, 2)
         shifts = torch.cdist(rows, centres).square().amin(dim=3).median(dim=2).values
         mean_distances = 2 * centres.var(dim=2).sum(dim=2)
-        return bool(((shifts <= PARAMETERS.max_centre_shift * mean_distances) & (mean_distances > 0)).all())
+        spacings = torch.cdist(centres, centres).square().kthvalue(2, dim=3).values.median(dim=2).values
+        limits = (PARAMETERS.max_centre_shift * mean_distances).maximum(PARAMETERS.max_centre_spacing_ratio * spacings)
+        return bool(((shifts <= limits) & (mean_distances > 0)).all())
 
     def evaluate_scaled_rows(self, scaled: Tensor) -> Tensor:
         """Like `evaluate_rows`, for rows in the frame of the centres."""

@@ -14,6 +14,8 @@ from sheafmesh.storage.types import FloatArray
 
 # They are renewed once `HeadProgress.rate` sums to this. The stepped weights then lag by half of their time constant.
 MAX_HELD_RATE = 0.5
+# In a slot of the mixture only the tuning and the choice of the centres lag, so those fits hold from their start.
+MAX_FROZEN_HELD_RATE = 1.0
 # With 300 to 500 rows, holding lost 0.3 to 0.5 points. With 800 to 2,900 it lost under 0.2.
 MIN_ROW_COUNT = 1024
 
@@ -27,11 +29,12 @@ class KernelSchedule:
         self._held_rate = 0.0
         self._is_holding = self._was_holding = False
 
-    def start_fit(self, progress: HeadProgress, row_count: int) -> None:
+    def start_fit(self, progress: HeadProgress, row_count: int, is_frozen: bool) -> None:
         """Decide whether the fit holds."""
-        is_settled = compute_scheduled_rate(progress.age_rounds) < REFIT_TOLERANCE
+        is_settled = is_frozen or compute_scheduled_rate(progress.age_rounds) < REFIT_TOLERANCE
         rate, self._was_holding = self._held_rate + progress.rate, self._is_holding
-        self._is_holding = is_settled and row_count >= MIN_ROW_COUNT and rate < MAX_HELD_RATE
+        max_rate = MAX_FROZEN_HELD_RATE if is_frozen else MAX_HELD_RATE
+        self._is_holding = is_settled and row_count >= MIN_ROW_COUNT and rate < max_rate
         self._held_rate = rate if self._is_holding else 0.0
 
     def get_step_count(self, progress: HeadProgress) -> int | None:

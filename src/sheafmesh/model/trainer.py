@@ -212,7 +212,7 @@ class Trainer:
                 self._last_fit = self._last_fit._replace(encoders=encoders, entry_ids=entry_ids)
         else:
             rows = buffer.get_rows()
-            fit = self._pending_fit or self._start_fit(encoders, entry_ids, progress, private)
+            fit = self._pending_fit or self._start_fit(encoders, entry_ids, progress, private, plan)
             # The rows that arrived in an earlier round of the fit still count as new.
             progress = fit.progress = max(progress, fit.progress, key=attrgetter("rate"))
             task_rows, subset_rows = fit.locate_rows(rows.keys)
@@ -347,10 +347,11 @@ class Trainer:
         entry_ids: EntryIds,
         progress: HeadProgress,
         private: Mapping[str, FloatArray],
+        plan: TrainingPlan,
     ) -> PendingFit:
         rows, schedule = self.buffer.get_rows(), self._kernel_schedule
         average = schedule.average if self._last_fit and private is self._last_fit.private else {}
-        schedule.start_fit(progress, len(rows.keys))
+        schedule.start_fit(progress, len(rows.keys), is_frozen=plan.is_frozen and plan.site is not None)
         task_rows = select_head_rows(self._sensors, rows.samples.labels, rows.repeat_ranks, rows.sequences)
         subset_rows = add_sensor_rows(self._sensors, rows, task_rows)
         head_keys, subset_keys = select_task_keys(task_rows, rows.keys), select_task_keys(subset_rows, rows.keys)

@@ -16,6 +16,7 @@ from sheafmesh.data.buffer import SampleBuffer, TrainingRows
 from sheafmesh.mixture.selection import Slot
 from sheafmesh.model.distillation import Distillation
 from sheafmesh.model.fusion import FUSION_KEY
+from sheafmesh.model.kernel_schedule import MIN_ROW_COUNT
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.reuse import renumber_rows
 from sheafmesh.model.site_tracking import SiteState
@@ -40,6 +41,8 @@ _STEP_COUNT_FACTOR = 5
 # Arrivals of less than this fraction of the rows cause one refit in each interval (journal/busy-node.md).
 MAX_UNFITTED_FRACTION = 1 / 16
 REFIT_INTERVAL_ROUNDS = 4
+# With a full buffer, new rows only replace old ones, and a refit cannot improve the heads of an unchanged site.
+FULL_MAX_UNFITTED_FRACTION, FULL_REFIT_INTERVAL_ROUNDS = 1 / 4, 32
 
 
 class FrozenModel:
@@ -168,14 +171,17 @@ class FrozenModel:
         plan = self._plan_training(buffer) if unfetched else self._plan_refit(buffer, site)
         rows = buffer.get_rows()
         previous_rows, self._rows = self._rows, rows
+        max_unfitted_fraction, interval_rounds = MAX_UNFITTED_FRACTION, REFIT_INTERVAL_ROUNDS
+        if rows.evicted_row_count and len(rows.keys) >= MIN_ROW_COUNT:
+            max_unfitted_fraction, interval_rounds = FULL_MAX_UNFITTED_FRACTION, FULL_REFIT_INTERVAL_ROUNDS
         # Consecutive slots refit in different rounds.
-        interval = (shared.round + self._id * REFIT_INTERVAL_ROUNDS // 2) // REFIT_INTERVAL_ROUNDS
+        interval = (shared.round + self._id * interval_rounds // 2) // interval_rounds
         has_same_site = previous is not None and site is not None and previous.estimate is site.estimate
         has_same_site &= (previous_rows or rows).get_unit_factors() == rows.get_unit_factors()
         if previous_rows and previous and site and has_same_site and plan.is_frozen:
             if previous.rows == site.rows and rows.added_row_count == self._fitted_row_stop:
                 return False
-            has_few_arrivals = rows.added_row_count - self._fitted_row_stop < MAX_UNFITTED_FRACTION * len(rows.keys)
+            has_few_arrivals = rows.added_row_count - self._fitted_row_stop < max_unfitted_fraction * len(rows.keys)
             is_replaced = rows.replaced_row_count >= self._fitted_row_stop
             if has_few_arrivals and not is_replaced and (interval == self._fitted_interval or shared.is_late()):
                 self.result = renumber_rows(self.result, previous_rows, rows)

@@ -23,7 +23,7 @@ class ArchiveLimits(NamedTuple):
     """A large model is saved less often, so that the archive adds at most `bytes_per_round` of writes."""
 
     interval_rounds: int = 30
-    bytes_per_round: int = 100_000
+    bytes_per_round: int = 40_000
     max_model_count: int = 12
     min_model_count: int = 3
     max_total_bytes: int = 256 * 2**20

@@ -13,6 +13,7 @@ from sheafmesh.data.retention import HISTORY_SPAN_RATIO, RECENT_FRACTION, comput
 from sheafmesh.model.embeddings import select_head_rows
 from sheafmesh.model.fitting import load_sensor_rows
 from sheafmesh.storage.memory import MemoryStore
+from sheafmesh.tasks import get_tasks
 from tests.data.support import build_batch, build_config
 from tests.data.test_retention import build_samples, create_drives
 
@@ -83,7 +84,8 @@ def test_rows_that_arrive_between_two_rounds_are_copied_only_if_they_are_kept():
 
 def select_beam_rows(samples):
     row_count, sensors = len(samples), load_sensor_rows(build_config((2,)), samples)
-    return select_head_rows(sensors, samples.labels, np.zeros(row_count, np.intp), np.arange(row_count))["beam"]
+    tasks = get_tasks(build_config((2,)))
+    return select_head_rows(tasks, sensors, samples.labels, np.zeros(row_count, np.intp), np.arange(row_count))["beam"]
 
 
 @pytest.mark.parametrize(("is_shuffled", "expected_recent_count"), [(False, 2048), (True, 3584)])

@@ -9,6 +9,7 @@ from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.embeddings import select_head_rows
 from sheafmesh.model.fitting import load_sensor_rows
 from sheafmesh.storage.types import SampleBatch
+from sheafmesh.tasks import get_tasks
 from tests.data.support import build_config
 
 CLASS_COUNT = 6
@@ -44,7 +45,9 @@ def iterate_head_sequences(config, samples):
         buffer.add_samples(samples.select_rows(batch_rows))
         rows = buffer.get_rows()
         sensors = load_sensor_rows(config, rows.samples)
-        head_rows = select_head_rows(sensors, rows.samples.labels, rows.repeat_ranks, rows.sequences)["vehicle"]
+        head_rows = select_head_rows(
+            get_tasks(config), sensors, rows.samples.labels, rows.repeat_ranks, rows.sequences
+        )["vehicle"]
         np.testing.assert_array_equal(rows.samples.labels["vehicle"], samples.labels["vehicle"][rows.sequences])
         yield batch_rows[-1] + 1, rows.sequences[head_rows]
 

@@ -278,13 +278,14 @@ class SampleBuffer:
         scenes = find_scenes(self._reading_digests.values, sketches, self._compute_label_sketches())
         masks, sequences = [index.find_present_rows() for index in self._indexes.values()], self._sequences.values
         groups = []  # Each has rows, their ranks, their label runs, its fraction of the limit and its recent fraction.
-        for values in self._list_labels():
-            recent_fraction = retention.compute_recent_fraction(values)
-            for rows in retention.list_output_rows(values):
+        for name, task in get_tasks(self._config).items():
+            values = self._columns[name].values
+            recent_fraction, is_labelled = retention.compute_recent_fraction(values), task.find_labelled_outputs(values)
+            for rows in retention.list_output_rows(is_labelled):
                 groups.append(
                     (rows, rank_rows(scenes[rows]), retention.number_label_runs(values[rows]), 1.0, recent_fraction)
                 )
-            for rows in retention.list_sensor_rows(values, masks):
+            for rows in retention.list_sensor_rows(is_labelled, masks):
                 runs = retention.number_label_runs(values[rows])
                 groups.append((rows, rank_rows(scenes[rows]), runs, retention.MIN_SENSOR_FRACTION, 1.0))
         row_bytes = np.sum([column.compute_row_bytes() for column in self._columns.values()], axis=0)

@@ -163,15 +163,17 @@ class _Loader:
 
         Each value has its own parts, so that the rows of one do not displace those of another.
         """
-        is_rare = np.isnan([sample.labels[task].decode_values() for sample in loaded.values()]).mean(axis=0) > 0.5
+        find_outputs = get_tasks(self._config)[task].find_labelled_outputs
+        loaded_labels = np.array([sample.labels[task].decode_values() for sample in loaded.values()], np.float32)
+        is_rare = find_outputs(loaded_labels).mean(axis=0) < 0.5
         if not is_rare.any():
             return []
-        stride, probes, labels = _compute_probe_stride(len(sequences), len(loaded)), list[int](), []
+        stride, probes, outputs = _compute_probe_stride(len(sequences), len(loaded)), list[int](), []
         probed_sequences = sequences[select_spread_indices(len(sequences), stride)]
         for samples, batch in self._read_chunks(task, probed_sequences):
             probes += samples
-            labels.append(batch.labels[task][:, is_rare])
-        output_rows = retention.list_output_rows(np.concatenate(labels)) if labels else []
+            outputs.append(find_outputs(batch.labels[task])[:, is_rare])
+        output_rows = retention.list_output_rows(np.concatenate(outputs)) if outputs else []
         masks = (np.isin(probed_sequences, np.array(probes)[rows]) for rows in output_rows)
         return [sequences[np.repeat(mask, stride)[: len(sequences)]] for mask in masks]
 

@@ -117,15 +117,15 @@ def number_label_runs(labels: FloatArray) -> Indices:
     return np.cumsum(np.any(values != np.concatenate([values[:1], values[:-1]]), axis=1), dtype=np.intp)
 
 
-def list_output_rows(labels: FloatArray) -> list[Indices]:
-    """Return the rows that have each of a task's label values, once for values that are missing together."""
-    masks = {mask.tobytes(): mask for mask in ~np.isnan(labels).T}
+def list_output_rows(is_labelled: NDArray[np.bool_]) -> list[Indices]:
+    """Return the rows of each column of `Task.find_labelled_outputs`, once for columns that are equal."""
+    masks = {mask.tobytes(): mask for mask in is_labelled.T}
     return list(map(np.flatnonzero, masks.values()))
 
 
-def list_sensor_rows(labels: FloatArray, sensor_masks: Collection[NDArray[np.bool_]]) -> list[Indices]:
+def list_sensor_rows(is_labelled: NDArray[np.bool_], sensor_masks: Collection[NDArray[np.bool_]]) -> list[Indices]:
     """Return the part of each of `list_output_rows` that has a sensor, for each sensor that some of its rows lack."""
-    return [rows[mask[rows]] for rows in list_output_rows(labels) for mask in sensor_masks if not mask[rows].all()]
+    return [rows[mask[rows]] for rows in list_output_rows(is_labelled) for mask in sensor_masks if not mask[rows].all()]
 
 
 def find_surplus_rows(repeat_ranks: Indices, label_runs: Indices, limit: int) -> NDArray[np.bool_]:

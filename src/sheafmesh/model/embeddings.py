@@ -36,6 +36,7 @@ from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.types import FloatArray, SampleBatch
+from sheafmesh.tasks import Task
 from sheafmesh.tasks.features import RIDGE, TaskFeatures
 from sheafmesh.tasks.isolation import USER_ERRORS
 
@@ -261,23 +262,31 @@ class EmbeddingCache:
 
 
 def select_head_rows(
-    sensors: Mapping[str, SensorRows], labels: Mapping[str, FloatArray], repeat_ranks: RowIndices, sequences: Sequences
+    tasks: Mapping[str, Task],
+    sensors: Mapping[str, SensorRows],
+    labels: Mapping[str, FloatArray],
+    repeat_ranks: RowIndices,
+    sequences: Sequences,
 ) -> dict[str, RowIndices]:
     """Return the indices of each task's retained labelled rows, as many as the cost of the encoders allows."""
     head_rows = {}
     for task, values in labels.items():
         select_output_rows = _create_row_selector(sensors, values, repeat_ranks, sequences)
-        head_rows[task] = np.unique(np.concatenate(list(map(select_output_rows, list_output_rows(values)))))
+        output_rows = list_output_rows(tasks[task].find_labelled_outputs(values))
+        head_rows[task] = np.unique(np.concatenate(list(map(select_output_rows, output_rows))))
     return head_rows
 
 
 def add_sensor_rows(
-    sensors: Mapping[str, SensorRows], rows: TrainingRows, head_rows: Mapping[str, RowIndices]
+    tasks: Mapping[str, Task],
+    sensors: Mapping[str, SensorRows],
+    rows: TrainingRows,
+    head_rows: Mapping[str, RowIndices],
 ) -> dict[str, RowIndices]:
     """Return `head_rows` and the newest rows of each sensor, which are older than those after its outage."""
     masks, result = [sensor_rows.is_usable for sensor_rows in sensors.values()], dict(head_rows)
     for task in head_rows:
-        for indices in list_sensor_rows(rows.samples.labels[task], masks):
+        for indices in list_sensor_rows(tasks[task].find_labelled_outputs(rows.samples.labels[task]), masks):
             if np.isin(indices, head_rows[task]).sum() < LIMITS.sensor_head_rows:
                 runs = number_label_runs(rows.samples.labels[task][indices])
                 newest = select_rows(rows.repeat_ranks[indices], runs, rows.sequences[indices], LIMITS.sensor_head_rows)
@@ -285,16 +294,18 @@ def add_sensor_rows(
     return result
 
 
-def remove_outdated_labels(sensors: Mapping[str, SensorRows], rows: TrainingRows) -> TrainingRows:
+def remove_outdated_labels(
+    tasks: Mapping[str, Task], sensors: Mapping[str, SensorRows], rows: TrainingRows
+) -> TrainingRows:
     """Return `rows`, in which an old row that a head takes for one output has no label for those with newer rows."""
     labels = dict(rows.samples.labels)
-    for task, head_rows in select_head_rows(sensors, labels, rows.repeat_ranks, rows.sequences).items():
-        if len(list_output_rows(labels[task])) > 1:
-            select_output_rows = _create_row_selector(sensors, labels[task], rows.repeat_ranks, rows.sequences)
-            labels[task] = labels[task].copy()
-            for column in labels[task].T:
-                own_rows = select_output_rows(np.flatnonzero(~np.isnan(column)))
-                column[np.setdiff1d(head_rows, own_rows, assume_unique=True)] = np.nan
+    for task, values in rows.samples.labels.items():
+        if len(output_rows := list_output_rows(is_labelled := tasks[task].find_labelled_outputs(values))) > 1:
+            select_output_rows = _create_row_selector(sensors, values, rows.repeat_ranks, rows.sequences)
+            own_rows = {indices.tobytes(): select_output_rows(indices) for indices in output_rows}
+            head_rows, labels[task] = np.unique(np.concatenate(list(own_rows.values()))), values.copy()
+            for column, mask in zip(labels[task].T, is_labelled.T, strict=True):
+                column[np.setdiff1d(head_rows, own_rows[np.flatnonzero(mask).tobytes()], assume_unique=True)] = np.nan
     return rows._replace(samples=SampleBatch(rows.samples.inputs, labels))
 
 

@@ -14,6 +14,7 @@ from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import NominalScheduler
 from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.types import FloatArray, SampleBatch
+from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.features import TaskFeatures
 
 
@@ -54,5 +55,6 @@ def compute_task_features(
     """
     cache = EmbeddingCache(config)
     sensors = sensors or load_sensor_rows(config, samples)
-    task_rows = select_head_rows(sensors, samples.labels, np.zeros(len(samples), np.intp), np.arange(len(samples)))
+    repeat_ranks, sequences = np.zeros(len(samples), np.intp), np.arange(len(samples))
+    task_rows = select_head_rows(get_tasks(config), sensors, samples.labels, repeat_ranks, sequences)
     return cache.compute_task_features(sensors, task_rows, encoders, fusion, NominalScheduler(math.inf))

@@ -183,7 +183,7 @@ class Trainer:
         movement = 1.0 if has_new_withdrawals(private, buffer) else measure_movement(private, encoders, label_count)
         is_idle = plan.is_converged and buffer.samples is self._loaded_samples and movement < 1
         fitted_private = self._load_samples(private) | {WITHDRAWALS_KEY: _encode_withdrawals(buffer)}
-        current_rows = remove_outdated_labels(self._sensors, buffer.get_rows())
+        current_rows = remove_outdated_labels(get_tasks(config), self._sensors, buffer.get_rows())
         corrected, indices = self._head_trainer.start_round(current_rows, private, movement)
         progress = self._head_trainer.progress
         if has_new_withdrawals(private, buffer):  # The next round may withdraw more, so this one's scale must be right.
@@ -352,8 +352,9 @@ class Trainer:
         rows, schedule = self.buffer.get_rows(), self._kernel_schedule
         average = schedule.average if self._last_fit and private is self._last_fit.private else {}
         schedule.start_fit(progress, len(rows.keys), is_frozen=plan.is_frozen and plan.site is not None)
-        task_rows = select_head_rows(self._sensors, rows.samples.labels, rows.repeat_ranks, rows.sequences)
-        subset_rows = add_sensor_rows(self._sensors, rows, task_rows)
+        tasks = get_tasks(self._config)
+        task_rows = select_head_rows(tasks, self._sensors, rows.samples.labels, rows.repeat_ranks, rows.sequences)
+        subset_rows = add_sensor_rows(tasks, self._sensors, rows, task_rows)
         head_keys, subset_keys = select_task_keys(task_rows, rows.keys), select_task_keys(subset_rows, rows.keys)
         return PendingFit(encoders, head_keys, subset_keys, progress, average, entry_ids)
 

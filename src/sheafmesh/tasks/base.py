@@ -60,6 +60,10 @@ class Task(ABC):
         """Return the (rows, targets) values that a head regresses on, of about unit scale, for labelled rows."""
         return labels
 
+    def find_labelled_outputs(self, labels: FloatArray) -> NDArray[np.bool_]:
+        """Return, for each value of `labels`, whether its row teaches that output. Each output keeps its own rows."""
+        return np.asarray(~np.isnan(labels))
+
     def convert_outputs(self, outputs: "Tensor") -> "Tensor":
         """Convert a head's (rows, targets) outputs to (rows, output_size) predictions, with exportable operators."""
         return outputs

@@ -145,6 +145,12 @@ class GuardedTask(Task):
         check = partial(_check_finite, shape=held_out_outputs.shape[1:])
         return self._call_optional("calibrate_outputs", lambda x: Calibration(*map(check, x)), held_out_outputs, labels)
 
+    def find_labelled_outputs(self, labels: FloatArray) -> NDArray[np.bool_]:
+        def check(mask: Any) -> NDArray[np.bool_]:
+            return _check_finite(mask, labels.shape).astype(np.bool_)
+
+        return self._call_optional("find_labelled_outputs", check, labels)
+
     def smooth_targets(self, targets: FloatArray) -> FloatArray:
         return self._call_optional("smooth_targets", partial(_check_finite, shape=targets.shape), targets)
 

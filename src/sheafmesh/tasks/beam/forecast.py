@@ -111,6 +111,10 @@ class BeamForecastTask(BeamTask):
         scale, offset = self._compute_calibration(labels)
         return np.asarray((values - offset) / scale, np.float32)
 
+    def find_labelled_outputs(self, labels: FloatArray) -> NDArray[np.bool_]:
+        has_sweep = ~np.isnan(self.layout.select_sweeps(labels)).all(axis=2)
+        return np.hstack([has_sweep.repeat(self.beam_count, axis=1), ~np.isnan(labels[:, self.layout.score_count :])])
+
     def calibrate_outputs(self, held_out_outputs: FloatArray, labels: FloatArray) -> Calibration:
         return self._compute_calibration(labels)
 

@@ -115,6 +115,10 @@ class BeamTask(Task):
             targets[is_partial] /= (targets[is_partial].sum(axis=1, keepdims=True) / TARGET_WIDTH_BEAMS).clip(min=1)
         return targets
 
+    def find_labelled_outputs(self, labels: FloatArray) -> NDArray[np.bool_]:
+        """A partial sweep has a target for every beam."""
+        return np.broadcast_to(~np.isnan(labels).all(axis=1, keepdims=True), labels.shape)
+
     def get_feature_scales(self, embedding_size: int) -> FloatArray:
         return partition_features(embedding_size, favors_first_quarter=False)
 

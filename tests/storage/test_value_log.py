@@ -2,8 +2,11 @@
 
 import errno
 import itertools
+import multiprocessing
 import os
+import resource
 import shutil
+import signal
 from contextlib import suppress
 from pathlib import Path
 
@@ -278,6 +281,26 @@ def test_refused_addition_keeps_the_earlier_ones_of_the_round(tmp_path):
         add_rows(20, 1)(store)
     with open_store(tmp_path) as store:
         assert store.load_sample_ids() == ["sample-000000", "sample-000001", "sample-000020"]
+
+
+def test_tail_can_be_read_while_the_disk_refuses_every_write(tmp_path):
+    def read_samples():
+        with open_store(tmp_path) as store:
+            store.add_samples(*create_rows(0, 1000, 190))
+            commit_round(1)(store)
+            for first_index in range(1000, 2000, 100):
+                store.add_samples(*create_rows(first_index, 100, 20))
+            signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+            resource.setrlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+            assert len(store.list_samples(ALL_SAMPLES)) == 2000
+            with pytest.raises(StorageError):
+                store.add_samples(*create_rows(3000, 1, 20))
+            with open_reader(tmp_path) as reader:
+                assert len(store.list_samples(ALL_SAMPLES)) == len(reader.list_samples(ALL_SAMPLES)) == 2000
+
+    (process := multiprocessing.get_context("fork").Process(target=read_samples)).start()
+    process.join()
+    assert process.exitcode == 0
 
 
 def test_random_operations_agree_with_a_store_without_a_value_log(tmp_path, small_segments):

@@ -185,7 +185,7 @@ class DiskStore(Store):
             return None
         if self.manifest.has_anchors and any(map(parse_source_id, sample_ids)):  # An export needs `check_copies`.
             return None
-        with self._begin_transaction() as manifest:
+        with self._begin_transaction("IMMEDIATE") as manifest:
             lookup = RowLookup(self._connection, manifest, self._label_codec, sample_ids, batch, False)
             if not all(map(lookup.are_rows_new, steps := list(lookup.iterate_steps()))):
                 return None
@@ -578,7 +578,7 @@ class DiskStore(Store):
         try:
             with schema.translate_errors(self._location):
                 try:
-                    self._connection.execute("VACUUM")
+                    self._connection.executescript("PRAGMA temp_store = DEFAULT; VACUUM")
                 finally:
                     self._empty_log()
             self._update_manifest(needs_vacuum=False)

@@ -435,8 +435,11 @@ class StoreReader:
         with self._read_guard(), schema.translate_errors(self._location), self._lock_values():
             try:
                 if is_resumed := connection.in_transaction:
-                    yield read_manifest(connection)
+                    with nullcontext() if mode == "IMMEDIATE" else _keep_changes_in_memory(connection):
+                        yield read_manifest(connection)
                 else:
+                    if connection.value_log and connection.value_log.has_file():
+                        connection.execute("PRAGMA temp_store = MEMORY")  # For the views, also on a full disk.
                     connection.execute(f"BEGIN {mode}")
                     manifest = read_manifest(connection)
                     if tail := self._read_tail(manifest):
@@ -460,6 +463,16 @@ class StoreReader:
             write_manifest(self._connection, manifest)
         else:
             create_tail_views(self._connection, manifest, tail)
+
+
+@contextmanager
+def _keep_changes_in_memory(connection: sqlite3.Connection) -> Iterator[None]:
+    """A read would otherwise displace an open transaction's pages to the disk, which may be full."""
+    connection.execute(f"PRAGMA cache_spill = {2**30}")
+    try:
+        yield
+    finally:
+        connection.execute("PRAGMA cache_spill = 1")  # The size of the cache is then the limit.
 
 
 def read_manifest(connection: sqlite3.Connection) -> schema.Manifest:

@@ -112,6 +112,10 @@ class ValueLog:
             os.close(self._descriptor)
             self._descriptor = None
 
+    def has_file(self) -> bool:
+        """Return whether the node has ever appended to a value log."""
+        return self._open_file() is not None
+
     def read_value(self, reference: int) -> bytes:
         """Return the unverified value of a row."""
         return self._read_bytes(max(reference, 0) >> SIZE_BITS, reference & SIZE_MASK)

@@ -22,20 +22,21 @@ The changes are simulated. Tuning used scenarios 1 to 3 and the camera of scenar
 
 | event | 2 | 4 | 6 | 16 | 32 | 64 | 128 | the experts add: mean, worst | suspected moves |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| none | 79.7 | 79.7 | 79.7 | 80.0 | 80.3 | 80.4 | 80.8 | 0.0, 0 | 0 of 6 |
-| declared rotation | 65.4 | 77.2 | 77.1 | 81.1 | 80.1 | 80.0 | 80.5 | 0.0, 0 | 0 |
-| declared, but none | 79.1 | 79.7 | 79.7 | 80.0 | 80.3 | 80.4 | 80.9 | 0.0, 0 | 0 |
-| declared unit, no factor | 75.7 | 77.4 | 79.7 | 80.0 | 79.4 | 80.0 | 80.8 | 0.0, 0 | 0 |
-| rotation | 13.1 | 13.2 | 13.5 | 20.8 | 24.2 | 71.7 | 75.8 | 14.7, 0 | 6 |
-| obstacle | 54.2 | 54.1 | 54.1 | 55.6 | 67.2 | 77.3 | 80.9 | 7.3, 0 | 0 |
-| lane, 4 m away | 79.7 | 79.4 | 79.5 | 79.1 | 78.1 | 77.3 | 79.7 | -0.7, -16 | 0 |
-| crossing road | 79.7 | 79.1 | 79.0 | 79.0 | 77.4 | 75.1 | 69.5 | -0.7, -27 | 1 |
-| 16 random labels | 79.8 | 79.4 | 79.2 | 77.0 | 78.2 | 78.5 | 79.2 | 0.0, 0 | 0 |
-| 16 stuck labels | 80.0 | 79.6 | 79.3 | 78.1 | 78.3 | 78.6 | 79.7 | 0.0, 0 | 0 |
+| none | 79.7 | 79.7 | 79.7 | 79.9 | 80.2 | 80.5 | 80.8 | 0.0, 0 | 0 of 6 |
+| declared rotation | 62.1 | 75.8 | 77.0 | 80.4 | 79.9 | 79.9 | 81.2 | 0.0, 0 | 0 |
+| declared, but none | 78.7 | 79.6 | 79.5 | 79.9 | 80.1 | 80.5 | 80.8 | 0.0, 0 | 0 |
+| declared unit, no factor | 75.7 | 77.4 | 79.8 | 79.9 | 79.4 | 80.0 | 80.8 | 0.0, 0 | 0 |
+| rotation | 13.1 | 13.2 | 13.5 | 55.1 | 72.9 | 77.1 | 77.0 | 27.5, 0 | 6 |
+| the same before [the site's switch](#one-switch-for-the-whole-site) | 13.1 | 13.2 | 13.5 | 20.8 | 24.2 | 71.7 | 75.8 | 14.7, 0 | 6 |
+| obstacle | 54.1 | 54.2 | 54.1 | 55.5 | 67.1 | 77.4 | 80.9 | 7.3, 0 | 0 |
+| lane, 4 m away | 79.8 | 79.4 | 79.4 | 79.1 | 79.7 | 79.9 | 79.8 | -0.1, -3 | 0 |
+| crossing road | 79.7 | 79.2 | 78.9 | 78.9 | 77.4 | 75.5 | 68.7 | -0.8, -34 | 1 |
+| 16 random labels | 79.8 | 79.7 | 79.2 | 77.0 | 77.8 | 78.5 | 79.2 | 0.0, 0 | 0 |
+| 16 stuck labels | 79.9 | 79.6 | 79.3 | 77.5 | 78.4 | 78.6 | 79.6 | 0.0, 0 | 0 |
 
 A run has recovered once it is within 5 points of the unchanged site. The median run takes 4 labels after a declared rotation. After an obstacle, the mean is there at 64 labels, but at least half of the runs need 128.
 After an undeclared rotation, at least half are still short at 128. The first road's loss beside a crossing road is mostly that of the heads.
-The means include steps of 2 to 6 labels, in which no expert starts; over 16 to 128 labels, the lane and the road each cost about 1.2 points.
+The means include steps of 2 to 6 labels, in which no expert starts; over 16 to 128 labels, the lane costs about 0.2 points and the road 1.4. Before the site's switch, each cost 1.2, and 16 and 27 at worst.
 
 Labels in recorded drives, and cameras, were measured only on the tuning sites.
 
@@ -61,7 +62,7 @@ or after positions that were 100 times as large, where both units train. No real
 ## Options for the experts
 
 Offline, on the tuning sites' rows. Without experts, an unchanged site scores 81, a rotation 12, 15, 19, 31 after 16, 32, 64, 128 labels, and an obstacle 54, 54, 54, 65.
-The last design scores 12, 21, 71, 76 and 54, 59, 74, 81. Its lane costs 0.5, and its crossing road 1.6, or 45 at worst. Each row compares with the design of its time.
+The design of this table scores 12, 21, 71, 76 and 54, 59, 74, 81. Its lane costs 0.5, and its crossing road 1.6, or 45 at worst. Each row compares with the design of its time.
 
 | option | result | kept |
 | --- | --- | --- |
@@ -71,7 +72,7 @@ The last design scores 12, 21, 71, 76 and 54, 59, 74, 81. Its lane costs 0.5, an
 | Another road by the rank of the nearest distance | 0.55 for one road against 0.8 for two, with overlap | No |
 | Another road by Hotelling's T², without the direction along the road | Leaving that direction out doubles the power | Yes |
 | A least effect in that test | Level on real sites. Without it, chance ended a followed rotation in 1 of 3 synthetic seeds | Yes |
-| The gated variant: a lower cost for the shift that the whole site shows | Rotation 64 against 39 at 32 labels, and 73 against 66 at 64; crossing road -4.6 against -2.1 | Yes, behind the test of the road |
+| The gated variant: a lower cost for the shift that the whole site shows | Rotation 64 against 39 at 32 labels, and 73 against 66 at 64; crossing road -4.6 against -2.1 | Replaced by the site's switch |
 | That test from 4 observations, in place of 6.5 | Rotation 61 at 32 labels; crossing road -5.5 | No: the road wins |
 | No least number of observations | A rotation on drives scores 73; their crossing road -23 | No: the road wins |
 | A switch at 2 standard errors, in place of 3 | Rotation 73 against 71; crossing road -5.5 against -2.2 | No |
@@ -82,6 +83,29 @@ The last design scores 12, 21, 71, 76 and 54, 59, 74, 81. Its lane costs 0.5, an
 | A distance that weighs each coordinate by the labels | Crossing road -6.3 | No |
 
 An estimate takes about 50 ms, where the earlier one took 94 to 206.
+
+## One switch for the whole site
+
+We had concluded that a fast rotation and a safe road conflict. That was wrong: each anchor had found its own switch and tested its own few rows.
+With one split for the whole site, the mean of the same statistic separates 18 rotations from 36 roads on the tuning sites at 16 labels: at most 2.2, against at least 2.6.
+So `site_switch.py` runs the same search once over the site's newest 256 rows, and the test of the road uses its split. An anchor adopts the shift only if its own later rows support it.
+
+Offline, on the three tuning sites with six seeds, beside a kernel regression. An unchanged site scores 78 to 79.
+
+| option | rotation at 16, 32, 64, 128 labels | lane; crossing road, mean gain | kept |
+| --- | --- | --- | --- |
+| Before | 12, 24, 71, 76 | -1.0; -1.5 | |
+| A lower significance for the site's shift | 12, 28, 72, 76 | -1.0; -2.9 | No |
+| That, larger groups, and a test of the road from 4.5 observations | 12, 61, 69, 75 | -1.7; -0.8 | No |
+| The site's switch, beside the gated costs | 53, 64, 72, 76 | -1.0; -0.1 | No |
+| **The site's switch alone** | 53, 64, 72, 76 | -1.0; -0.1 | Yes |
+
+It needs 12 observations, so 8 recorded drives give the same results as before, and so should the 5 labels of a node in `drift.toml`. That scenario was not run again.
+The test of the road rejects about one rotation in ten. On the noisiest site, the search misses a third of them.
+
+**False experts under partial sweeps.** A new node's first sweeps miss the best beam, and later look like a period with another shift. Experts then answered for half of a stationary site, at a cost of 0.9 points,
+on two of three seeds. Those rows were at most 18% of an anchor's, and the heads follow such a majority. So the experts end once nine in ten changed anchors have under a fifth of outdated rows.
+The same rule for each anchor alone ended the expert of a busy obstacle, whose neighbours still misled the heads.
 
 ## Options for the declared estimate
 
@@ -94,7 +118,7 @@ The reference `central` uses this estimate for every move. On the six cases of `
 
 ## What fails
 
-- An undeclared rotation takes over five times the labels that it did, and stays about 5 points short until it is declared. On the tuning camera it reached only 60 and 73 of 95 points at 64 and 128 labels.
+- An undeclared rotation takes about three times the labels that it did, and stays about 4 points short until it is declared. On the tuning camera, before the site's switch, it reached only 60 and 73 of 95 points at 64 and 128 labels.
 - A few drives cannot tell a rotation from another road, so the experts ignore them. They may still raise a suspicion, also a false one.
 - The synthetic city's large drifts move the road too, and often count as another road. With seed 4 and 8 labels a round, one of two nodes rose from 10 to 52 points in 10 rounds, and fell to 24 when its expert ended 8 rounds later.
 - [A road beside an obstacle](bugs/road-ends-local-expert.md) can end its expert.
@@ -117,7 +141,7 @@ These scripts of earlier bugs rely on a removed inference, by their descriptions
 ## Next
 
 1. Let the neighbours' suspicions of a move raise a node's alert, since a node with 5 labels cannot suspect one. That would shorten the time until an operator declares it.
-2. Answer a shifted area with the heads' outputs, shifted, from a head that is fitted on unshifted labels. The table stays about 5 points short at 128 labels.
+2. Answer a shifted area with the heads' outputs, shifted, from a head that is fitted on unshifted labels. The table stays about 4 points short at 128 labels.
 3. Test each later row against the earlier ones, which would keep an obstacle's rows beside a new road.
 4. Give `local` the experts.
 5. Measure the removal of `origins.py` and `magnification.py`.

@@ -84,9 +84,9 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | target | measured | verdict |
 | --- | --- | --- |
 | A declared rotation recovers in 6 labels | 4 in the median run; 77.1 of 79.7 points at 6. Two real sites that were not tuned on, three seeds each, labels in random order ([site changes](site-changes.md)) | Met. |
-| An undeclared rotation recovers in 64 | 71.7 of 80.4 at 64, and 75.8 of 80.8 at 128 | Missed: the test that protects a new road needs those labels. |
+| An undeclared rotation recovers in 64 | 72.9 of 80.2 at 32, and 77.1 of 80.5 at 64, from 24.2 and 71.7 | Met on average. At least half of the runs stay over 5 points short until it is declared. |
 | An obstacle recovers in 64 | 77.3 of 80.4 on average, but at least half of the runs need 128 to be within 5 points | Met only on average. |
-| A new lane or road costs at most 3 more than no correction | 1.2 each on average; 16 and 27 at worst | Met. |
+| A new lane or road costs at most 3 more than no correction | 0.1 and 0.8 on average; 3 and 34 at worst | Met. |
 | An unchanged site loses under 0.5 | 0.0 | Met. |
 | `drift.toml` both ways | At round 200, seed 0: 74.9 points declared, 42.8 undeclared, and 65.9 with 0.5.1 | Run. Declared, it closes 99% of the gap. Undeclared, with 5 labels a node, it loses 23 points against 0.5.1 and misses its expectation. |
 | Labels are stored by class id, and no change of configuration rewrites one | 42 cases of earlier bugs and random steps agree with a model; the five known issues are gone. On 300 random histories of 0.5.1 that were not tuned on, every store trains the same classes ([class ids](class-ids.md)) | Met. It saved about 220 lines, not 600. |

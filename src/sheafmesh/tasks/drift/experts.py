@@ -5,7 +5,8 @@ elsewhere only lower the evidence that it needs, or show that its new rows are o
 
 1. Each row gets a reference: the mean target of its neighbours, in which older ones weigh more.
 2. For each anchor, `switches.py` finds the best sequence of the task's experts over its nearest rows, in order of
-   arrival. The anchor has changed if that has a credible switch.
+   arrival. The anchor has changed if that has a credible switch, or if its rows support one that
+   `site_switch.py` finds for the whole site.
 3. Steps 1 and 2 are repeated with the shifts undone, which gives references that blend no two periods.
 4. A change is discarded if `separation.py` tells its rows from the earlier ones by their readings, or has too few.
    Rows that it tells apart are of another road, and the search is repeated without them.
@@ -24,7 +25,9 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.drift.observations import Indices, Neighborhoods, find_frame_gaps
 from sheafmesh.tasks.drift.protocols import LabelExperts
 from sheafmesh.tasks.drift.separation import measure_separation
-from sheafmesh.tasks.drift.switches import Evidence, are_similar, find_credible_paths, find_noisy_paths, wrap_shifts
+from sheafmesh.tasks.drift.site_switch import SiteSwitch, adopt_site_switch, find_site_switch
+from sheafmesh.tasks.drift.switches import PARAMETERS as SWITCH_PARAMETERS
+from sheafmesh.tasks.drift.switches import Evidence, are_similar, find_credible_paths, wrap_shifts
 from sheafmesh.tasks.features import compute_squared_distances
 
 
@@ -44,9 +47,6 @@ class ExpertParameters:
     switch_cost: float = 1.2  # One observation cannot exceed it.
     shift_row_cost: float = 0.05
     constant_row_cost: float = 0.15
-    # The whole site has shifted if that gains this much. An anchor then switches to that shift at the lower cost.
-    site_switch_cost: float = 2.0
-    site_shift_cost: float = 0.5
     # Anchors share one test of separation if their last experts differ by at most this fraction of the shifts,
     # and the ages of their switches by at most this ratio.
     group_shift_fraction: float = 0.125
@@ -63,6 +63,9 @@ class ExpertParameters:
     # An anchor stays unchanged if more than the first number of its nearest rows (the second) are of another road.
     other_road_row_counts: tuple[int, int] = (1, 16)
     answer_row_count: int = 3
+    # The heads follow a majority better than the experts. So those answer only while a tenth of the changed anchors
+    # have this fraction of contradicting rows. A new node's first partial sweeps, which miss the best beam, are fewer.
+    min_outdated_fraction: float = 0.2
 
 
 PARAMETERS = ExpertParameters()
@@ -100,7 +103,8 @@ class _Site(NamedTuple):
 class _Switches(NamedTuple):
     """Each anchor's last expert, its last row under a different one or -1, and its last row that is not ignored.
 
-    `row_experts` and `is_ignored` are those of each row in the path of its nearest anchor.
+    `row_experts` and `is_ignored` are those of each row in the path of its nearest anchor. `outdated_fractions` is
+    the share of each anchor's rows that contradict its last expert.
     """
 
     last_experts: Indices
@@ -108,6 +112,8 @@ class _Switches(NamedTuple):
     last_rows: Indices
     row_experts: Indices
     is_ignored: Mask
+    outdated_fractions: FloatArray
+    site_switch: SiteSwitch | None
 
     @property
     def is_changed(self) -> Mask:
@@ -176,6 +182,8 @@ def _search_rows(
     switches = _find_switches(site, _average_other_rows(site, weights, unshifted_targets))
     if not switches.is_changed.any():
         return None, is_other_road
+    if np.quantile(switches.outdated_fractions[switches.is_changed], 0.9) < PARAMETERS.min_outdated_fraction:
+        return None, is_other_road
 
     is_same_road, is_tested = _test_roads(site, switches, readings)
     is_changed, suspected_rotation = is_same_road & is_tested, _find_rotation(site, switches, is_same_road)
@@ -206,37 +214,29 @@ def _find_switches(site: _Site, references: FloatArray) -> _Switches:
     gains = site.experts.compute_gains(site.targets, references)
     gains[:, 1:shift_count] -= PARAMETERS.shift_row_cost
     gains[:, shift_count:] -= PARAMETERS.constant_row_cost
-    costs = np.full(gains.shape[1], PARAMETERS.switch_cost, np.float32)
-    costs[:shift_count] = _compute_shift_costs(site, gains[:, :shift_count])
 
     neighbor_count = int(np.clip(PARAMETERS.neighbor_fraction * row_count, *PARAMETERS.neighbor_count_range))
     neighbors = Neighborhoods.find_nearest(site.distances, neighbor_count)
     kernel = 1 - neighbors.distances / (1.0001 * neighbors.distances.max(axis=1, keepdims=True) + 1e-12)
     counts = neighbors.share_weights(np.ones_like(kernel), site.frame_gaps)
     weights = neighbors.share_weights(kernel, site.frame_gaps, site.label_runs)
-    paths = find_credible_paths(gains, Evidence(*neighbors, counts, weights), costs, shift_count)
+    evidence = Evidence(*neighbors, counts, weights)
+    paths = find_credible_paths(gains, evidence, PARAMETERS.switch_cost, shift_count)
+    if site_switch := find_site_switch(gains[:, :shift_count], site.distances, site.frame_gaps, site.label_runs):
+        paths = adopt_site_switch(paths, site_switch, gains, evidence, shift_count)
 
     is_changed, anchors = paths.switch_steps >= 0, np.arange(len(neighbors.rows))
     steps = (neighbors.rows[site.cells] < np.arange(row_count)[:, None]).sum(axis=1).clip(max=kernel.shape[1] - 1)
+    is_current = are_similar(paths.experts, paths.experts[:, -1:], shift_count, SWITCH_PARAMETERS.min_shift_fraction)
     return _Switches(
         last_experts=paths.experts[:, -1],
         last_earlier_rows=np.where(is_changed, neighbors.rows[anchors, paths.switch_steps], -1),
         last_rows=np.where(paths.is_ignored, -1, neighbors.rows).max(axis=1),
         row_experts=np.where(is_changed[site.cells], paths.experts[site.cells, steps], 0),
         is_ignored=paths.is_ignored[site.cells, steps],
+        outdated_fractions=np.average(~is_current, axis=1, weights=kernel).astype(np.float32),
+        site_switch=site_switch,
     )
-
-
-def _compute_shift_costs(site: _Site, gains: FloatArray) -> FloatArray:
-    """Return the cost of a switch to each shift, which is lower for one that the whole site's newest rows show."""
-    rows = np.arange(len(gains))[None, -PARAMETERS.neighbor_count_range[1] :]
-    whole_site = Neighborhoods(rows, np.zeros(rows.shape, np.float32))
-    weights = whole_site.share_weights(np.ones(rows.shape, np.float32), site.frame_gaps, site.label_runs)
-    costs = np.full(gains.shape[1], PARAMETERS.site_switch_cost, np.float32)
-    (scores,) = find_noisy_paths(gains, rows, weights, costs)[1]
-    if scores.argmax() in (0, len(costs)):
-        return np.full_like(costs, PARAMETERS.switch_cost)
-    return np.asarray((PARAMETERS.site_shift_cost + scores.max() - scores[:-1]).clip(max=PARAMETERS.switch_cost))
 
 
 def _test_roads(site: _Site, switches: _Switches, readings: FloatArray) -> tuple[Mask, Mask]:
@@ -262,7 +262,21 @@ def _test_roads(site: _Site, switches: _Switches, readings: FloatArray) -> tuple
     excesses = statistics - 1 - PARAMETERS.min_separation_effect * observation_counts
     is_same_road[changed] = excesses <= PARAMETERS.max_separation_excess * excess_factors
     is_tested[changed] = observation_counts >= PARAMETERS.min_separation_observation_count * count_factors
+    if site_switch := switches.site_switch:
+        is_member = switches.is_changed & site_switch.match_experts(switches.last_experts, site.experts.shift_count)
+        is_same_road[is_member], is_tested[is_member] = _test_site_road(site, site_switch, readings, count), True
     return is_same_road, is_tested
+
+
+def _test_site_road(site: _Site, switch: SiteSwitch, readings: FloatArray, neighbor_count: int) -> bool:
+    """Return whether the rows since `switch` are of the earlier road, by the mean separation at all anchors."""
+    neighbors = Neighborhoods.find_nearest(site.distances, neighbor_count)
+    weights = neighbors.share_weights((~switch.is_ignored[neighbors.rows]).astype(np.float32), site.frame_gaps)
+    is_later = neighbors.rows >= switch.first_row
+    separation = measure_separation(readings, site.targets, neighbors.rows, weights * ~is_later, weights * is_later)
+    excesses = separation.statistics - 1 - PARAMETERS.min_separation_effect * separation.observation_counts
+    mean_excess = np.average(excesses, weights=separation.observation_counts.clip(max=1))
+    return bool(mean_excess <= PARAMETERS.max_separation_excess)
 
 
 def _find_rotation(site: _Site, switches: _Switches, is_changed: Mask) -> SuspectedRotation | None:

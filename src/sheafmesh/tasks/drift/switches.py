@@ -56,9 +56,9 @@ class Paths(NamedTuple):
     switch_steps: Indices
 
 
-def find_credible_paths(gains: FloatArray, evidence: Evidence, costs: FloatArray, shift_count: int) -> Paths:
-    """`gains` are (rows, experts), of which the first `shift_count` are shifts. `costs` are of a switch to each."""
-    experts = find_noisy_paths(gains, evidence.rows, evidence.weights, costs)[0]
+def find_credible_paths(gains: FloatArray, evidence: Evidence, switch_cost: float, shift_count: int) -> Paths:
+    """`gains` are (rows, experts), of which the first `shift_count` are shifts."""
+    experts = _find_noisy_paths(gains, evidence.rows, evidence.weights, switch_cost)
     is_noise, steps = experts == gains.shape[1], np.arange(experts.shape[1])
     is_refused = np.zeros_like(is_noise)
     for _ in range(PARAMETERS.max_tested_segment_count):
@@ -88,11 +88,14 @@ def _test_switches(
     later_weights = evidence.weights * later
     lead_scores = _compute_z_scores(leads, variances, evidence.weights * earlier, later_weights)
     is_explained = np.vecdot(later_weights, expert_gains - _interpolate_gain(gains, PARAMETERS.min_gain_fraction)) > 0
+    return np.asarray((lead_scores > PARAMETERS.min_z_score) & is_explained & are_rows_near(evidence, earlier, later))
 
+
+def are_rows_near(evidence: Evidence, earlier: Mask, later: Mask) -> Mask:
+    """Return whether each anchor's `later` rows lie around it like its `earlier` ones, and not beside it."""
     distance_ranks = evidence.distances.argsort(axis=1).argsort(axis=1) / evidence.rows.shape[1]
     distance_scores = _compute_z_scores(distance_ranks, 1 / 12, evidence.counts * earlier, evidence.counts * later)
-    is_near = distance_scores < PARAMETERS.max_distance_z_score
-    return np.asarray((lead_scores > PARAMETERS.min_z_score) & is_explained & is_near)
+    return np.asarray(distance_scores < PARAMETERS.max_distance_z_score)
 
 
 def _interpolate_gain(gains: FloatArray, fraction: float) -> float:
@@ -100,19 +103,16 @@ def _interpolate_gain(gains: FloatArray, fraction: float) -> float:
     return float((1 - fraction) * gains.mean() + fraction * gains.max(axis=1).mean())
 
 
-def find_noisy_paths(
-    gains: FloatArray, rows: Indices, weights: FloatArray, costs: FloatArray
-) -> tuple[Indices, FloatArray]:
+def _find_noisy_paths(gains: FloatArray, rows: Indices, weights: FloatArray, switch_cost: float) -> Indices:
     """Like `find_best_paths`, with the state of unexplained rows as a last expert."""
     noise_gain = _interpolate_gain(gains, PARAMETERS.noise_gain_fraction)
     all_gains = np.pad(gains, ((0, 0), (0, 1)), constant_values=noise_gain)
-    return find_best_paths(all_gains, rows, weights, np.append(costs, PARAMETERS.noise_cost_fraction * costs.max()))
+    costs = switch_cost * np.append(np.ones(gains.shape[1]), PARAMETERS.noise_cost_fraction)
+    return find_best_paths(all_gains, rows, weights, costs.astype(np.float32))
 
 
-def find_best_paths(
-    gains: FloatArray, rows: Indices, weights: FloatArray, costs: FloatArray
-) -> tuple[Indices, FloatArray]:
-    """Return the best expert for each of the (anchors, steps) `rows`, and the best total that ends with each expert."""
+def find_best_paths(gains: FloatArray, rows: Indices, weights: FloatArray, costs: FloatArray) -> Indices:
+    """Return the best expert for each of the (anchors, steps) `rows`. `costs` are of a switch to each expert."""
     anchors = np.arange(len(rows))
     scores = np.zeros((len(rows), gains.shape[1]), np.float32)
     history = []
@@ -125,7 +125,7 @@ def find_best_paths(
     for step, (has_switched, best_experts) in reversed(list(enumerate(history))):
         paths[:, step] = experts
         experts = np.where(has_switched[anchors, experts], best_experts, experts)
-    return paths, scores
+    return paths
 
 
 def are_similar(first: Indices, second: Indices, shift_count: int, shift_fraction: float) -> Mask:

@@ -21,6 +21,7 @@ from sheafmesh.config import InputError, NodeConfig, load_node_config, prefix_in
 if TYPE_CHECKING:
     from sheafmesh.storage.reader import StoreReader
     from sheafmesh.storage.types import SampleSelection
+    from sheafmesh.tasks.beam.forecast import BeamForecastTask
 
 app = typer.Typer(
     help="List, export, delete and relabel a node's samples.", no_args_is_help=True, rich_markup_mode=None
@@ -71,19 +72,35 @@ def list_samples(
     if as_json:
         print(json.dumps({"samples": samples}))
         return
+    tasks = _list_forecast_tasks(config)
     print("id\tarrival_time\tsensors\tlabels")
     for sample in samples:
-        labels = [f"{task}={_format_label(values)}" for task, values in sample["labels"].items()]
+        labels = [f"{task}={_format_label(values, tasks.get(task))}" for task, values in sample["labels"].items()]
         labels += [f"{task}=unlisted:{'+'.join(ids)}" for task, ids in sample.get("unlisted_labels", {}).items()]
         arrival_time = sample["arrival_time"] or "unknown"
         print(sample["id"], arrival_time, "+".join(sample["sensors"]), " ".join(labels), sep="\t")
 
 
-def _format_label(values: list[float | None]) -> str:
-    """Return a short label's values, or the index of a long one's greatest."""
+def _list_forecast_tasks(config: NodeConfig) -> dict[str, "BeamForecastTask"]:
+    """It imports no user's task."""
+    from sheafmesh.tasks.registry import list_forecast_tasks
+
+    return {name: task.bind_node(config) for name, task in list_forecast_tasks(config.fleet.tasks).items()}
+
+
+def _format_label(values: list[float | None], task: "BeamForecastTask | None") -> str:
+    """Return a short label's values, or the index of a long one's greatest, or that of each horizon's sweep."""
+    if task and len(values) == task.label_size:
+        starts = range(0, task.layout.score_count, task.beam_count)
+        return f"argmax:{','.join(_format_argmax(values[start : start + task.beam_count]) for start in starts)}"
     if len(values) > MAX_PRINTED_LABEL_VALUES:
-        return f"argmax:{values.index(max(value for value in values if value is not None))}"
+        return f"argmax:{_format_argmax(values)}"
     return ",".join("nan" if value is None else f"{value:.4g}" for value in values)
+
+
+def _format_argmax(values: list[float | None]) -> str:
+    known_values = [value for value in values if value is not None]
+    return str(values.index(max(known_values))) if known_values else "nan"
 
 
 @app.command("export")

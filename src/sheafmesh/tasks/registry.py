@@ -87,12 +87,16 @@ def check_horizon_changes(
                 )
 
 
+def list_forecast_tasks(definitions: Mapping[str, TaskDefinition]) -> dict[str, BeamForecastTask]:
+    """Return the built-in beam tasks that have horizons or powers. It calls no user's factory."""
+    names = [name for name, item in definitions.items() if (item.factory or name).lower() == "beam"]
+    tasks = {name: create_task(name, definitions[name]) for name in names}
+    return {name: task for name, task in tasks.items() if isinstance(task, BeamForecastTask)}
+
+
 def _list_beam_horizons(definitions: Mapping[str, TaskDefinition]) -> dict[str, list[float]]:
     """A plain beam task is omitted. Its labels have another size, so they are kept but not used."""
-    tasks = {
-        name: create_task(name, item) for name, item in definitions.items() if (item.factory or name).lower() == "beam"
-    }
-    return {name: list(task.horizons_seconds) for name, task in tasks.items() if isinstance(task, BeamForecastTask)}
+    return {name: list(task.horizons_seconds) for name, task in list_forecast_tasks(definitions).items()}
 
 
 def _create_built_in_task(task_type: type[Any], arguments: dict[str, Any], field_name: str) -> Task:

@@ -41,9 +41,12 @@ from benchmarks.protocol_model.report import Report
 from benchmarks.protocol_model.scenarios import build_scenario, require_snapshots
 from sheafmesh.mesh import transfer
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult, UpdateResult
+from sheafmesh.node.checkpoint import PRIVATE_RECORD
 from sheafmesh.node.exchange import Exchange
 from sheafmesh.node.learner import JobResult
+from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.sync.log import parameters
+from sheafmesh.tasks.registry import get_tasks
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.simulator.host import Host
 from sheafmesh.testbed.simulator.simulation import Simulation
@@ -58,6 +61,10 @@ class RandomLearner:
     def __init__(self, config, private, sheaf_state, seed, *_):
         self._rng = np.random.default_rng(seed)
         self._budget_bytes = config.fleet.budget_bytes
+        self._heads = {  # A node without heads serves no model.
+            name: np.zeros(task.compute_targets(np.eye(1, task.label_size, dtype="f4")).size, np.float32)
+            for name, task in get_tasks(config).items()
+        }
 
     def run_update_job(self, get_plan):
         if (plan := get_plan()) is None:
@@ -75,14 +82,20 @@ class RandomLearner:
             for sensor, weights in encoders.items()
         }
         projections = dict.fromkeys(job.link_secrets, create_projection(self._budget_bytes, len(job.link_secrets)))
-        return JobResult(job.round, TrainingResult(ModelState(encoders, {}), updates, None), {}, projections, {})
+        training = TrainingResult(ModelState(encoders, self._heads), updates, None)
+        return JobResult(job.round, training, {PRIVATE_RECORD: encode_arrays(self._heads)}, projections, {})
+
+
+def replace_learner(stack):
+    """Let whole nodes run with `RandomLearner`."""
+    stack.enter_context(mock.patch("sheafmesh.node.core.Learner", RandomLearner))
+    stack.enter_context(mock.patch("sheafmesh.node.exchange.validate_message", len))
 
 
 def replace_training(stack, counts):
-    """Let whole nodes run with `RandomLearner`, and add their counters to `counts`."""
+    """Let whole nodes run with `RandomLearner` and without samples, and add their counters to `counts`."""
+    replace_learner(stack)
     stack.enter_context(mock.patch.object(Exchange, "count_event", lambda exchange, name: counts.update([name])))
-    stack.enter_context(mock.patch("sheafmesh.node.core.Learner", RandomLearner))
-    stack.enter_context(mock.patch("sheafmesh.node.exchange.validate_message", len))
     stack.enter_context(mock.patch.object(Host, "_ingest_samples", lambda *_: None))
 
 

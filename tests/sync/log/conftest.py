@@ -1,8 +1,11 @@
+import contextlib
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
+from benchmarks.protocol_model.host import EngineHost
+from benchmarks.protocol_model.numerics import replace_numerics
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult, UpdateResult
 from sheafmesh.node.learner import JobResult
 from sheafmesh.sync.log import builder
@@ -61,3 +64,12 @@ def random_updates(monkeypatch):
     """Replace training, for tests of the protocol alone."""
     monkeypatch.setattr("sheafmesh.node.core.Learner", RandomLearner)
     monkeypatch.setattr(Host, "_ingest_samples", lambda *_: None)
+
+
+@pytest.fixture
+def engine_hosts(monkeypatch):
+    """Run only the log engine and the outbox, without the log's arithmetic."""
+    monkeypatch.setattr("sheafmesh.testbed.simulator.simulation.Host", EngineHost)
+    with contextlib.ExitStack() as stack:
+        replace_numerics(stack)
+        yield

@@ -1,3 +1,4 @@
+from benchmarks.protocol_model.recording import EventCounter
 from sheafmesh.testbed.simulator.simulation import create_simulation
 
 # With this many samples a holder has no privacy budget to spend, so it contributes in every round.
@@ -9,6 +10,18 @@ def create_line(sensor_sets, topology="line", sample_count=UNLIMITED_SAMPLE_COUN
     group = {"name": "n", "node_count": len(sensor_sets), "sensor_sets": sensor_sets, "packet_loss": 0}
     group |= {"sample_count_range": [sample_count] * 2}
     return create_simulation(["encoder.sync=log"], group=[group], topologies={"main-area": topology}, **keys)
+
+
+def create_engine_line(sensor_sets, sample_counts=None):
+    """Return a lossless line with 0.1M parameters, for the `engine_hosts` fixture. Its observer counts the events."""
+    counts = sample_counts or [UNLIMITED_SAMPLE_COUNT] * len(sensor_sets)
+    groups = [
+        {"name": f"n{index}", "node_count": 1, "sensor_sets": [sensors], "sample_count_range": [count] * 2}
+        | {"packet_loss": 0}
+        for index, (sensors, count) in enumerate(zip(sensor_sets, counts, strict=True))
+    ]
+    keys = {"topologies": {"main-area": "line"}, "parameter_count": 100_000}
+    return create_simulation(["encoder.privacy=off"], EventCounter(), group=groups, **keys)
 
 
 def get_encoder_statuses(simulation, sensor="camera"):

@@ -1,13 +1,11 @@
 """The protocol at a congested hub. The nodes run the log engine without training, with messages of their real sizes."""
 
-import contextlib
 from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.protocol_model.host import EngineHost
-from benchmarks.protocol_model.numerics import compute_snapshot_bytes, replace_numerics
+from benchmarks.protocol_model.numerics import compute_snapshot_bytes
 from sheafmesh.config import EncoderDefinition
 from sheafmesh.model.state import count_parameters
 from sheafmesh.node.definition import get_layouts
@@ -24,13 +22,7 @@ ALL_SENSORS = "camera+lidar+radar+position"
 # The bound's terms for detection, an election and the snapshot's request.
 FIXED_BOUND_ROUNDS = 12
 
-
-@pytest.fixture(autouse=True)
-def engine_hosts(monkeypatch):
-    monkeypatch.setattr("sheafmesh.testbed.simulator.simulation.Host", EngineHost)
-    with contextlib.ExitStack() as stack:
-        replace_numerics(stack)
-        yield
+pytestmark = pytest.mark.usefixtures("engine_hosts")
 
 
 def create_healed_star(leaf_count, sensors, heal_round=45):

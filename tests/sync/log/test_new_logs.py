@@ -4,8 +4,10 @@ import pytest
 
 from sheafmesh.sync import cohort
 from sheafmesh.sync.log.order import BranchOrder
+from sheafmesh.sync.log.parameters import ENTRIES
+from sheafmesh.testbed.deployment import Deployment
 from tests.sync.log.radar_fleet import create_star, store_site_samples
-from tests.sync.log.support import create_line, cut_link, get_relay, run_round
+from tests.sync.log.support import create_engine_line, create_line, cut_link, get_relay, run_round
 
 
 @pytest.mark.parametrize("heal_round", [14, 17])
@@ -40,4 +42,17 @@ def test_log_with_a_sampled_cohort_outranks_a_pair_that_has_more_entries_and_les
 
     assert head.index < pair_head.index
     assert head.fields.progress.evidence > pair_head.fields.progress.evidence > 0
+    assert BranchOrder().is_preferred(head.summary, pair_head.summary)
+
+
+@pytest.mark.usefixtures("engine_hosts")
+def test_log_with_long_steps_outranks_a_pair_of_its_age_that_has_more_entries(monkeypatch):
+    pair = create_engine_line(["camera"] * 2, sample_counts=[20, 20])
+    pair.run_until(7.5)
+    monkeypatch.setattr(Deployment, "draw_min_job_rounds", lambda *_: 1.5)
+    fleet = create_engine_line(["camera"] * 4)
+    fleet.run_until(7.5)
+    pair_head, head = (simulation.hosts[0].engine._holders["camera"].head for simulation in (pair, fleet))
+
+    assert head.index <= ENTRIES.new_log_rounds < pair_head.index
     assert BranchOrder().is_preferred(head.summary, pair_head.summary)

@@ -82,16 +82,13 @@ def select_active_entry(entries: Sequence[Entry], round_number: float) -> Entry:
     return next((entry for entry in reversed(entries) if get_activation_round(entry) <= round_number), entries[0])
 
 
-def is_within_delay(entries: Sequence[Entry], head: Entry) -> bool:
-    """Return whether a holder with the chain `entries` still has an entry of the branch of `head` that is not active.
-
-    It serves the same weights as the others for as long as it replays the missing entries, and takes no snapshot.
-    """
+def find_common_entry(entries: Sequence[Entry], head: Entry) -> Entry | None:
+    """Return the last of a holder's `entries` that is known to be on the branch of `head`."""
     for entry in reversed(entries):
         precedes_term = entry.term_id == head.fields.previous_term_id and entry.index < head.fields.term_start_index
         if precedes_term or entry.is_in_term_of(head):
-            return get_activation_round(entry) >= head.fields.round
-    return False
+            return entry
+    return None
 
 
 class JobForecast:

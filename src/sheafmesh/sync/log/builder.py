@@ -193,12 +193,14 @@ class EntryBuilder:
     def _choose_origin(self, head: Entry, time: float) -> int:
         """The random part orders logs that start in the same thousandth of a round.
 
-        An established log outranks every new one. A city's steps are slower than those of a few isolated holders, so
-        its log is established as soon as its cohort is sampled.
+        An established log outranks every new one. A fleet's steps are slower than those of a few isolated holders, so
+        its log is established with its last entry that may precede their age limit, or once its cohort is sampled.
         """
         if head is GENESIS:
             return int(time * FRACTION_UNITS) * _ORIGIN_DRAW_COUNT + self._generator.randrange(1, _ORIGIN_DRAW_COUNT)
-        is_new = head.index < ENTRIES.new_log_entry_count and not head.fields.cohort.is_cohort_sampled
+        first_round = head.fields.origin // (_ORIGIN_DRAW_COUNT * FRACTION_UNITS)
+        age_rounds = max(head.index, floor(time + head.fields.extra_step_rounds) - first_round)
+        is_new = age_rounds < ENTRIES.new_log_rounds and not head.fields.cohort.is_cohort_sampled
         return head.fields.origin if is_new else 0
 
     def _is_snapshot_due(self, parent: EntryFields, statistics: SubtreeStatistics, is_new_term: bool) -> bool:

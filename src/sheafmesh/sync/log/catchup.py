@@ -10,11 +10,11 @@ from math import inf
 from typing import NamedTuple
 
 from sheafmesh.mesh.blobs import Blob
-from sheafmesh.sync.log.activation import get_activation_round, is_within_delay
+from sheafmesh.sync.log.activation import find_common_entry, get_activation_round
 from sheafmesh.sync.log.chain import Chain, Replay
 from sheafmesh.sync.log.channel import estimate_message_bytes
 from sheafmesh.sync.log.entry import GENESIS, Entry, Kind, ObjectKey, get_hash_key
-from sheafmesh.sync.log.parameters import CATCH_UP
+from sheafmesh.sync.log.parameters import ACTIVATION, CATCH_UP
 from sheafmesh.sync.log.store import ObjectStore
 
 
@@ -78,8 +78,9 @@ class CatchUp:
             self.needs_snapshot = self._is_rejected = False
             return []
         self.behind_since = min(self.behind_since, time)
-        is_long = is_replay_excessive(len(plan.keys), plan.missing_bytes, self._store) and not self._must_replay(head)
-        is_stalled = self._stalled_head_count > self._max_stalled_head_count
+        can_skip = not self._must_replay(head)
+        is_long = can_skip and is_replay_excessive(len(plan.keys), plan.missing_bytes, self._store)
+        is_stalled = can_skip and self._stalled_head_count > self._max_stalled_head_count
         self.needs_snapshot = is_long or is_stalled or not plan.keys
         # While a new snapshot is on its way, a long replay would only take its budget.
         self._waiting_head_count *= is_long
@@ -103,18 +104,40 @@ class CatchUp:
     def _is_improvement(self, chain: Chain, time: float) -> bool:
         """Return whether to follow `chain`, which does not reach the head yet.
 
-        It need not outrank a fork of which no entry is active. Its own entries would otherwise be served too late.
+        It need not outrank a fork of which no entry is active, nor any if it ends in the entries that the others serve.
+        Its own entries would otherwise be served too late.
         """
         if self._store.order.is_preferred(chain.tip.summary, self.chain.tip.summary):
             return True
         if chain.tip.hash in self.chain.offsets or chain.base != self.chain.base:
             return False
+        if get_activation_round(chain.tip) > time - ACTIVATION.period_rounds:
+            return True
         fork_entries = (entry for entry in self.chain.entries if entry.hash not in chain.offsets)
         return all(get_activation_round(entry) > time for entry in fork_entries)
 
     def _must_replay(self, head: Entry) -> bool:
-        """Return whether a snapshot would replace entries that this holder can still serve in time."""
-        return not self._min_start_index and is_within_delay(self.chain.entries, head)
+        """Return whether a replay agrees sooner than a snapshot, although it may have more bytes.
+
+        A snapshot agrees only from its activation on, and one on request shortens the delay of all that still replay.
+        So only the missing entries that are already active count against a replay, until such a request is granted.
+        """
+        entry = find_common_entry(self.chain.entries, head)
+        if entry is None or self._is_rejected or self._min_start_index > entry.index:
+            return False
+        overdue_rounds = head.fields.round - get_activation_round(entry)
+        if head.fields.skipped_round_count or self._has_requested_snapshot(head, entry):
+            return overdue_rounds <= 0
+        max_bytes = CATCH_UP.snapshot_request_ratio * self._store.snapshot_bytes
+        max_entry_count = max_bytes // estimate_message_bytes(entry.fields.next_factor_bytes)
+        return overdue_rounds <= min(max_entry_count, ACTIVATION.max_delay_rounds)
+
+    def _has_requested_snapshot(self, head: Entry, common_entry: Entry) -> bool:
+        """Return whether a snapshot entry with a short delay is known between both entries."""
+        entry = self._store.find_entry((Kind.ENTRY, head.term_id, head.fields.snapshot_index))
+        if entry is None or entry.index <= common_entry.index:
+            return False
+        return entry.fields.activation_delay <= ACTIVATION.max_snapshot_delay_rounds
 
     def _list_ancestors(self, head: Entry) -> Iterator[tuple[ObjectKey, Entry | None, Entry]]:
         """Yield from the head on each key, its entry if that is known, and the oldest known entry so far."""
@@ -188,12 +211,28 @@ class CatchUp:
 
 
 def _estimate_gap_bytes(entry: Entry, first_index: int, entry_bytes: int) -> int:
-    """Return the size of the ancestors of `entry` from `first_index` on. Its `logged_bytes` give their mean size."""
+    """Return the size of the ancestors of `entry` from `first_index` on. `logged_bytes` start at a snapshot."""
     fields, count = entry.fields, entry.index - first_index
     logged_count = entry.index - 1 - fields.snapshot_index
-    if logged_count > 0:
-        entry_bytes = estimate_message_bytes((fields.logged_bytes - len(fields.factor)) // logged_count)
-    return count * entry_bytes
+    if logged_count <= 0:
+        return count * entry_bytes
+    mean_bytes = estimate_message_bytes((fields.logged_bytes - len(fields.factor)) // logged_count)
+    return count * mean_bytes + max(0, count - logged_count) * max(0, entry_bytes - mean_bytes)
+
+
+def count_missed_entries(previous: Entry, head: Entry) -> int | None:
+    """Return how many entries up to `head` the branch of `previous` lacks, or None if their terms do not tell."""
+    if previous is GENESIS or previous.is_in_term_of(head):
+        return head.index - previous.index
+    if head.fields.previous_term_id == previous.term_id:
+        first_index = head.fields.term_start_index
+    elif previous.fields.previous_term_id == head.term_id:
+        first_index = previous.fields.term_start_index
+    elif previous.fields.previous_term_id == head.fields.previous_term_id:
+        first_index = min(previous.fields.term_start_index, head.fields.term_start_index)
+    else:
+        return None
+    return head.index + 1 - min(first_index, previous.index + 1)
 
 
 def is_replay_excessive(entry_count: int, missing_bytes: float, store: ObjectStore) -> bool:

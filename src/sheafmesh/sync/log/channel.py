@@ -6,6 +6,7 @@ it, for the sums and for the neighbours that have no other source.
 
 from collections import deque
 from math import ceil, inf
+from statistics import median_low
 
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES, PAYLOAD_OVERHEAD_BYTES
@@ -24,7 +25,7 @@ def estimate_message_bytes(factor_bytes: int) -> int:
 class Channel:
     """`reception_times` has when each neighbour was last heard, and `failure_times` when it last failed to take a sum.
 
-    `training_rounds` is how long training takes.
+    `training_rounds` is how long training takes, and `timer_delay_rounds` how long the process waits for a CPU.
     """
 
     def __init__(self, port: SyncPort, budget_bytes: int, uplink_bytes_per_round: float = inf) -> None:
@@ -34,6 +35,8 @@ class Channel:
         self.reception_times: dict[str, float] = {}
         self.failure_times: dict[str, float] = {}
         self.uplink_bytes_per_round = uplink_bytes_per_round
+        self.timer_delay_rounds = 0.0
+        self._timer_delays = deque([0.0] * FLOOD.timer_delay_sample_count, FLOOD.timer_delay_sample_count)
         self._set_round_trip(FLOOD.initial_round_trip_rounds)
         self._round_trip_count = 0
         self._samples: deque[float] = deque(maxlen=FLOOD.round_trip_sample_count)
@@ -71,7 +74,7 @@ class Channel:
 
     def add_hop_delay(self, path_delay: int, head: Entry) -> int:
         """Return this node's path delay through a neighbour that has `path_delay`."""
-        hop_rounds = self._round_trip / 2 + self.estimate_sum_rounds(head)
+        hop_rounds = self._one_way_rounds + self.estimate_sum_rounds(head)
         return min(path_delay + max(1, round(FRACTION_UNITS * hop_rounds)), MAX_FRACTION)
 
     def record_round_trip(self, rounds: float) -> None:
@@ -82,6 +85,16 @@ class Channel:
         self._samples.append(rounds)
         rounds = min(rounds, FLOOD.max_round_trip_ratio * min(self._samples), 4 * self._round_trip)
         self._set_round_trip(self._round_trip + smoothing * (rounds - self._round_trip))
+
+    def record_timer_delay(self, rounds: float) -> None:
+        """Take how late a timer has run. A message and its answer wait as long if the machines are saturated."""
+        self._timer_delays.append(rounds)
+        self.timer_delay_rounds = median_low(self._timer_delays)
+        self._set_round_trip(self._round_trip)
+
+    def estimate_stall_rounds(self, hop_count: int) -> float:
+        """Return how much later an entry arrives if all nodes of its path wait for a CPU as long as this one."""
+        return min(FLOOD.max_transit_ratio * hop_count * self.timer_delay_rounds, FLOOD.max_stall_rounds)
 
     def compute_timeout(self, attempt: int = 0) -> float:
         """Return how long to wait for an answer to request number `attempt`, in rounds."""
@@ -98,5 +111,6 @@ class Channel:
         return ceil((time + max(self.compute_timeout(), FLOOD.poll_rounds / 2)) / FLOOD.poll_rounds) * FLOOD.poll_rounds
 
     def _set_round_trip(self, rounds: float) -> None:
-        self._round_trip = rounds
-        self._timeout = min(max(FLOOD.min_timeout_rounds, 2 * rounds), FLOOD.max_timeout_rounds)
+        """Answers come too rarely in an overload for their round trips to follow it, so the timers give a minimum."""
+        self._round_trip, self._one_way_rounds = rounds, max(rounds / 2, self.timer_delay_rounds)
+        self._timeout = min(max(FLOOD.min_timeout_rounds, 4 * self._one_way_rounds), FLOOD.max_timeout_rounds)

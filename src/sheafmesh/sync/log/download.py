@@ -2,7 +2,7 @@
 
     objects        source                                          moves when
     the new head   an announcer                                    it is silent for a timeout
-    backlog        an upstream neighbour, or a holder at the head  it sends nothing for a quarter round
+    backlog        an upstream neighbour, or one that has it       it stalls (`backlog.py`)
     next entries   the neighbour that took the last sum            another takes a sum
 
 A node asks for the next entry in advance, a *standing request*, and for several once an entry is late. They are then
@@ -15,10 +15,11 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from math import inf
 
+from sheafmesh.sync.log.backlog import BacklogFetcher
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import FRACTION_UNITS, Kind, ObjectKey
 from sheafmesh.sync.log.flood import Flood
-from sheafmesh.sync.log.messages import Announcement, Chunk, Request, Span, create_spans
+from sheafmesh.sync.log.messages import Announcement, Chunk, EntryQuery, Request, Span, create_spans
 from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD
 from sheafmesh.sync.log.schedule import estimate_append_time
 from sheafmesh.sync.log.state import LogState, Role
@@ -49,11 +50,7 @@ class Downloader:
         self._attempt_counts: Counter[tuple[str, ObjectKey]] = Counter()
         self._first_request_times: dict[tuple[str, ObjectKey], float] = {}
 
-        self._backlog: dict[ObjectKey, int] = {}
-        self._backlog_source: str | None = None
-        self._backlog_time = self._progress_time = -inf
-        self._received_bytes = 0
-        self._was_snapshot_needed = False
+        self._backlog = BacklogFetcher(modality, state.position, channel, store, flood.uploads)
 
         self._standing_request: tuple[str, Span] | None = None
         self._push_source: str | None = None
@@ -85,6 +82,7 @@ class Downloader:
         previous, position = self._position, self._state.position
         if position.head.is_in_term_of(previous.head):
             self._record_arrival(time)
+        self._backlog.start_position(position, time)
         fields = position.head.fields
         self._position, self._head_request, self.timer = position, None, -inf
         if position.upstream and self._standing_request == (position.upstream[0], Span(position.head.key)):
@@ -127,6 +125,12 @@ class Downloader:
             return
         self.timer = -inf
 
+    def receive_query(self, peer_id: str, query: EntryQuery, time: float) -> None:
+        """Take a neighbour's query for an entry, or its reply."""
+        if self._backlog.receive_query(peer_id, query, time):
+            self._due_peers.setdefault(peer_id, False)
+            self.timer = -inf
+
     def receive_chunk(self, peer_id: str, chunk: Chunk, is_new: bool, time: float) -> None:
         """Take a chunk that the store has seen."""
         self.timer, request, channel = -inf, (peer_id, chunk.key), self._channel
@@ -141,10 +145,8 @@ class Downloader:
         if is_new and self._head_request and chunk.key == self._head_request[1]:
             self._head_request, self._attempt_counts[request] = request, 0
             self._head_time = time + channel.compute_chunk_timeout(chunk)
-        elif is_new and chunk.key in self._backlog:
-            self._progress_time, self._backlog_time = time, self._compute_backlog_poll_time(time)
-            self._received_bytes += len(chunk.data)
-            if self._received_bytes >= CATCH_UP.renewal_fraction * channel.budget_bytes:
+        elif is_new and chunk.key in self._backlog.masks:
+            if self._backlog.record_chunk(chunk, time):
                 self._due_peers.setdefault(peer_id, False)
         elif is_new and self._head_request is None and chunk.key[2] > self._position.head.index:
             if chunk.key[1] == self._position.head.term_id:
@@ -156,8 +158,9 @@ class Downloader:
         """Send the requests that are due, and return the time of the next."""
         if time < self.timer:
             return self.timer
-        head = self._position.head
+        head, backlog = self._position.head, self._backlog
         demand, standing_keys = self._collect_demand(time)
+        is_deferring = time < backlog.deferral_end_time
         self.timer = self._update_head_request(demand, time)
         masks: defaultdict[str, dict[ObjectKey, int]] = defaultdict(dict)
         keys = {key for key in demand if (key[2] <= head.index if key[1] == head.term_id else key not in standing_keys)}
@@ -166,39 +169,42 @@ class Downloader:
             masks[peer_id][key] = self._get_missing_mask(key, -1)
             keys.discard(key)
         sorted_keys = sorted(keys, key=lambda key: (key[2], key[0]))[: CATCH_UP.max_object_count]
-        self._backlog = {key: mask for key in sorted_keys if (mask := self._get_missing_mask(key, demand[key]))}
-        if (source := self._update_backlog_source(time)) is not None:
-            masks[source] |= self._backlog
+        backlog.masks = {key: mask for key in sorted_keys if (mask := self._get_missing_mask(key, demand[key]))}
+        if (source_id := self._update_backlog_source(time)) is not None:
+            masks[source_id] |= backlog.masks
         needs_next = self._needs_entries or bool(standing_keys)
-        if self._head_request is None and (needs_next or self._position.served_peers):
+        if is_deferring or time < backlog.deferral_end_time:
+            self.timer = min(self.timer, max(time, backlog.deferral_end_time))
+        elif self._head_request is None and (needs_next or self._position.served_peers):
             self.timer = min(self.timer, self._poll_upstream(time))
-        standing_request = self._choose_standing_request(time) if needs_next or self._push_source else None
+        is_subscribing = (needs_next or self._push_source) and not backlog.is_lagging
+        standing_request = self._choose_standing_request(time) if is_subscribing else None
         if standing_request != self._standing_request:
             for peer_id, _ in filter(None, (self._standing_request, standing_request)):
                 self._due_peers.setdefault(peer_id, False)
             self._standing_request = standing_request
         needs_snapshot = self.is_snapshot_needed(time)
-        if needs_snapshot and not self._was_snapshot_needed and (receiver_id := self._get_report_receiver()):
+        if needs_snapshot and not self._backlog.is_snapshot_needed and (receiver_id := self._get_report_receiver()):
             self._due_peers.setdefault(receiver_id, False)
-        self._was_snapshot_needed = needs_snapshot
+        self._backlog.is_snapshot_needed = needs_snapshot
         for peer_id in dict.fromkeys([*masks, *self._requested_keys, *self._due_peers]):
             if peer_id in self._due_peers or self._is_request_outdated(peer_id, masks[peer_id]):
                 self._send_request(peer_id, masks[peer_id], time)
             if not masks[peer_id]:
                 self._requested_keys.pop(peer_id, None)
-        self.timer = min(self.timer, inf if source is None else self._backlog_time)
+        self.timer = min(self.timer, backlog.timer)
         return self.timer
 
     def _record_arrival(self, time: float) -> None:
         """Note that a later entry of the head's term has begun to arrive. A late one lengthens the next requests."""
-        if time > self._late_time + FLOOD.late_rounds:
+        if time > self._late_time + FLOOD.late_rounds + self._position.deferral_rounds:
             self._standing_end_time = time + FLOOD.standing_rounds
 
     def _is_request_outdated(self, peer_id: str, masks: dict[ObjectKey, int]) -> bool:
         """A backlog that has only shrunk waits for the next poll, since children often change their sources."""
         requested_keys = self._requested_keys.get(peer_id, set())
         is_head_source = self._head_request is not None and self._head_request[0] == peer_id
-        if peer_id == self._backlog_source and masks and not is_head_source:
+        if peer_id == self._backlog.source_id and masks and not is_head_source:
             return not masks.keys() <= requested_keys
         return masks.keys() != requested_keys
 
@@ -264,11 +270,15 @@ class Downloader:
         flood, head, requests = self._flood, self._position.head, []
         for peer_id in flood.list_greater_announcers(time):
             source = flood.announcements[peer_id]
-            if self._needs_entries or source.key in demand:
+            if source.term_id == head.term_id and time < self._backlog.deferral_end_time:
+                continue
+            if self._needs_entries or source.key in demand or self._backlog.is_lagging:
                 requests.append((peer_id, source.key))
             elif flood.list_uninformed_peers(source.key) or self._must_store_head(source):
                 # With only the header, a holder's request for the entry would cross each link twice more.
-                requests.append((peer_id, (Kind.HEADER, *source.key[1:]) if source.is_busy else source.key))
+                # Another term of an established log ends a fork, so all holders behind this node need its entry.
+                is_header = source.is_busy and (source.term_id == head.term_id or source.origin > 0)
+                requests.append((peer_id, (Kind.HEADER, *source.key[1:]) if is_header else source.key))
         if requests or head.key not in demand:
             return requests
         return [
@@ -327,6 +337,11 @@ class Downloader:
             self._first_request_times[best] = time
         self._head_request, self._head_time = best, time + self._compute_head_timeout(best, counts[best])
         counts[best] += 1
+        if (repeat_count := counts.total() - FLOOD.forcing_attempt) >= 0:
+            # The sources probably wait for their budgets. Quick requests would take this node's, for its children.
+            wait_rounds = min(repeat_count * FLOOD.request_backoff_rounds, CATCH_UP.source_timeout_rounds)
+            self._head_time = max(self._head_time, self._channel.compute_poll_time(time + wait_rounds))
+            counts[best] = max(counts[best], FLOOD.forcing_attempt)
         self._due_peers.setdefault(best[0], False)
         return self._head_time
 
@@ -335,34 +350,24 @@ class Downloader:
         factor = 1 + FLOOD.fetch_hop_timeouts * fetch_depth
         return min(factor * self._channel.compute_timeout(attempt), FLOOD.max_timeout_rounds)
 
-    def list_backlog_sources(self, time: float) -> list[str]:
+    def list_snapshot_sources(self, time: float) -> list[str]:
         """Return the upstream neighbours and the holders at the head, or those of them that were heard recently."""
         flood, position = self._flood, self._state.position
-        holder_ids = [peer for peer in flood.list_announcers(position.head.key) if flood.announcements[peer].is_at_head]
+        holder_ids = [
+            peer_id
+            for peer_id, item in flood.announcements.items()
+            if item.is_at_head and item.term_id == position.head.term_id and item.entry_index >= position.head.index
+        ]
         peer_ids = list(dict.fromkeys([*holder_ids, *position.upstream]))
         return [peer_id for peer_id in peer_ids if self._channel.has_heard(peer_id, time - 1)] or peer_ids
 
     def _update_backlog_source(self, time: float) -> str | None:
-        """Begin with the parent, and then try in turn the neighbours that have the backlog or can fetch it."""
-        source, upstream = self._backlog_source, self._position.upstream
-        if not self._backlog or not upstream:
-            source = None
-        elif source is None:
-            source, self._progress_time = upstream[0], time
-            self._due_peers.setdefault(source, False)
-        elif time >= self._backlog_time:
-            if time > self._progress_time + CATCH_UP.source_timeout_rounds:
-                peer_ids = self.list_backlog_sources(time)
-                source = peer_ids[(peer_ids.index(source) + 1) % len(peer_ids) if source in peer_ids else 0]
-                self._progress_time = time
-            self._due_peers[source] = True
-        self._backlog_source = source
-        return source
-
-    def _compute_backlog_poll_time(self, time: float) -> float:
-        """A long backlog mostly waits for its source's budget, which frequent polls and their answers would take."""
-        is_long = len(self._backlog) > CATCH_UP.max_repair_count
-        return self._channel.compute_poll_time(time + is_long * CATCH_UP.long_poll_delay_rounds)
+        backlog, had_source = self._backlog, self._backlog.source_id is not None
+        is_poll_due = backlog.update_source(time)
+        backlog.send_queries(time)
+        if backlog.source_id is not None and (is_poll_due or not had_source):
+            self._due_peers[backlog.source_id] = is_poll_due or self._due_peers.get(backlog.source_id, False)
+        return backlog.source_id
 
     def _poll_upstream(self, time: float) -> float:
         """While the next entry is late, poll each upstream neighbour until it answers, and then once per round.
@@ -398,20 +403,18 @@ class Downloader:
             standing_span if peer_id == standing_peer_id else None,
             has_credit,
             self._due_peers.pop(peer_id, False) or needs_credit,
-            self._was_snapshot_needed and peer_id == self._get_report_receiver(),
+            self._backlog.is_snapshot_needed and peer_id == self._get_report_receiver(),
             self._is_trunk or time < self._standing_end_time or self._position.head.fields.is_broadcast,
         )
         channel.send_message(peer_id, request, time)
         self._requested_keys[peer_id], self._request_times[peer_id] = set(masks), time
-        if peer_id == self._backlog_source:
-            # The first poll comes early, so that it replaces the credit which a failed link is wasting.
-            compute_time = self._compute_backlog_poll_time if request.needs_answer else channel.compute_poll_time
-            self._received_bytes, self._backlog_time = 0, compute_time(time)
+        if peer_id == self._backlog.source_id:
+            self._backlog.record_request(request.needs_answer, time)
 
     def _get_report_receiver(self) -> str | None:
         """Return the neighbour that is told of the need for a snapshot."""
-        if self._backlog_source or self._standing_request is None:
-            return self._backlog_source or next(iter(self._position.upstream), None)
+        if self._backlog.source_id or self._standing_request is None:
+            return self._backlog.source_id or next(iter(self._position.upstream), None)
         return self._standing_request[0]
 
     def _get_missing_mask(self, key: ObjectKey, mask: int) -> int:

@@ -24,6 +24,7 @@ class Election:
         self.label_count = 0
         self._link_count = len(config.peers)
         self._due_time = inf
+        self._hop_count = 0  # That the awaited entry must travel.
         self._max_jitter = self._random_priority = 0.0
         self._awaited_position: FloodPosition | None = None
         self._timeout = timeout
@@ -41,7 +42,8 @@ class Election:
         position = self._awaited_position
         priority = 2 * log1p(self.label_count * self._link_count) + self._random_priority
         jitter = self._max_jitter * max(0.0, 1 - priority / ELECTION.max_priority)
-        return self._due_time + jitter + (self._timeout.get_remaining_rounds(position) if position else 0.0)
+        due_time = self._due_time + jitter + self._channel.estimate_stall_rounds(self._hop_count)
+        return due_time + (self._timeout.get_remaining_rounds(position) if position else 0.0)
 
     def record_election(self, time: float) -> None:
         """Note that this holder has started a term without a handover."""
@@ -50,6 +52,7 @@ class Election:
     def schedule_at(self, time: float, max_jitter: float = 0.0) -> None:
         """Append at most `max_jitter` after `time`, or after the fleet's epoch if that is later."""
         self._due_time, self._max_jitter, self._awaited_position = max(0.0, time), max_jitter, None
+        self._hop_count = 0
         # An exponential tail puts few holders ahead of the others, however many there are.
         self._random_priority = self._generator.expovariate(1.0)
 
@@ -74,3 +77,4 @@ class Election:
         else:
             self.schedule_at(start_time, 1.0)
             self._awaited_position = position
+        self._hop_count = position.depth

@@ -320,6 +320,8 @@ class LogEngine:
         if not 0 <= time - self._time <= SUMS.max_call_gap_rounds and max(time, self._time) > 1:
             for holder in self._holders.values():
                 holder.restart_timeout(time)
+        elif self._time < (timer := self.get_timer()) <= time:
+            self._channel.record_timer_delay(time - timer)
         self._time = time
 
 

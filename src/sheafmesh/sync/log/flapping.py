@@ -4,7 +4,7 @@ Such a path carries only a part of the budget, and every outage leaves a backlog
 partition or a power cut counts as one outage, however long it lasts. journal/entry-size.md has the measurements.
 """
 
-from math import exp2
+from math import ceil, exp2
 
 import numpy as np
 
@@ -24,9 +24,9 @@ class OutageCounter:
         self._indices_by_term: dict[int, int] = {}
         self._outage_count = self._time = 0.0
 
-    def record_head(self, head: Entry, time: float) -> None:
-        """Take a new head from a neighbour."""
-        if head.index > 1 + self._indices_by_term.get(head.term_id, head.index):
+    def record_head(self, head: Entry, deferral_rounds: float, time: float) -> None:
+        """Take a new head from a neighbour. A gap within the last head's `deferral_rounds` is no outage."""
+        if head.index > 1 + ceil(deferral_rounds) + self._indices_by_term.get(head.term_id, head.index):
             self._outage_count, self._time = 1 + self._outage_count * _compute_decay(time - self._time), time
         put_item(self._indices_by_term, head.term_id, head.index, ELECTION.max_tracked_term_count)
 

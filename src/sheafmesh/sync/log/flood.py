@@ -18,7 +18,7 @@ from sheafmesh.sync.log.entry import Entry, Kind, ObjectKey
 from sheafmesh.sync.log.messages import Announcement, Chunk, DeletionReport, Request
 from sheafmesh.sync.log.parameters import ELECTION, FLOOD
 from sheafmesh.sync.log.route import extend_path
-from sheafmesh.sync.log.state import FloodPosition, LogState, Role
+from sheafmesh.sync.log.state import FloodPosition, LogState, Role, compute_max_transit_rounds
 from sheafmesh.sync.log.store import ObjectStore, put_item
 from sheafmesh.sync.log.timeout import PartitionTimeout
 from sheafmesh.sync.log.upload import Upload, Uploader
@@ -86,7 +86,8 @@ class Flood:
         for peer_id, head in self.announcements.items():
             if head.term_id == own.term_id and head.entry_index <= own.index:
                 continue
-            is_current = abs(time - head.round) < max_age and head.key != self._expired_key
+            is_current = -max_age < time - head.round < max_age + compute_max_transit_rounds(head.path_delay)
+            is_current &= head.key != self._expired_key
             if is_current and self._store.order.is_preferred(head.summary, own.summary):
                 peer_ids.append(peer_id)
         return peer_ids
@@ -111,8 +112,9 @@ class Flood:
     def get_expiry_time(self) -> float:
         """Return when the head expires, unless it is extended first."""
         position = self._state.position
-        head_time = position.timeout_start_time - min(position.arrival_delay, FLOOD.max_head_age_at_arrival_rounds)
+        head_time = position.timeout_start_time - min(position.outage_rounds, FLOOD.max_head_age_at_arrival_rounds)
         lifetime_rounds = self.timeout.get_remaining_rounds(position) + FLOOD.expiry_margin_rounds
+        lifetime_rounds += self._channel.estimate_stall_rounds(position.depth)
         return head_time + lifetime_rounds if position.is_flooded else inf
 
     def record_expiry(self) -> None:

@@ -100,6 +100,13 @@ class Request(Message, tag=1, frozen=True):
     is_essential: bool = False  # Whether the standing span is served without admission.
 
 
+class EntryQuery(Message, tag=8, frozen=True):
+    """The sender lacks this entry, and its source has not sent it. If it `is_reply`, the sender can send it."""
+
+    key: ObjectKey
+    is_reply: bool = False
+
+
 class SumRequest(Message, tag=2, frozen=True):
     """Grants an offer if it `is_first`, or else asks for the sum's missing chunks. The span's key has the grant id."""
 
@@ -268,6 +275,7 @@ class SumBody(msgspec.Struct, array_like=True, frozen=True):
 AnyMessage = (
     Announcement
     | Request
+    | EntryQuery
     | SumRequest
     | Chunk
     | Offer

@@ -13,6 +13,11 @@ class FloodParameters:
     expiry_margin_rounds: int = 2
     # For its expiry, a head that arrives late counts as at most this old.
     max_head_age_at_arrival_rounds: int = 2
+    # A hop with an announcement, a request and its repetitions takes up to this multiple of its one-way delay.
+    max_transit_ratio: float = 6.0
+    # A node's timeouts grow with the median of this many timers' delays, by at most that long.
+    timer_delay_sample_count: int = 7
+    max_stall_rounds: float = 32.0
     message_lifetime_rounds: float = 0.4
     max_neighbor_count: int = 256
 
@@ -34,8 +39,9 @@ class FloodParameters:
     local_overload_rounds: float = 12.0
     # The limit outlasts the overload by this long, since entries would otherwise grow until it returns.
     size_limit_rounds: float = 256.0
-    # A child that asks this often has no other source.
+    # A child that asks this often, of any sources, has no other. Each further request waits that much longer.
     forcing_attempt: int = 3
+    request_backoff_rounds: float = 0.03
     batch_size: int = 3
     batch_timeouts: float = 0.7
     # After this time, a node announces its head even if it can admit no child.
@@ -277,7 +283,7 @@ class EntryParameters:
     min_relay_backlog_fraction: float = 0.2
     # What a relay sends for each child beside the factor: the entry's header, its announcement, and the sum's grant.
     child_overhead_bytes: int = 410
-    new_log_entry_count: int = 6
+    new_log_rounds: int = 6
     min_snapshot_interval: int = 4
     # Below this training fraction, the deviation from the anchor is not worth a third of a congested hub's backlog.
     max_stationary_fraction: float = 0.02
@@ -299,12 +305,14 @@ class CatchUpParameters:
     min_congested_rounds: float = 4.0
     max_object_count: int = 48
     max_in_flight_count: int = 32
-    # A source that has sent nothing for this long is replaced, and after that long its encoding of a snapshot too.
+    # A source that has sent nothing for this long is replaced, or after that long if it has answered a poll.
     source_timeout_rounds: float = 0.25
     stall_rounds: float = 1.0
     # A node that lacks more entries than a short outage costs polls their source this much later.
     max_repair_count: int = 2
     long_poll_delay_rounds: float = 0.2
+    # It also requests no new head for this long. Its backlog becomes active first, and would get half of the bytes.
+    head_deferral_rounds: float = 2.7
     max_waiting_head_count: int = 6
     # A stalled plan is given up after this many heads, or after as many as a new snapshot of all encoders would take.
     min_stalled_head_count: int = 4

@@ -7,7 +7,7 @@ relay keeps the snapshot and the entries after it for when its next link is up.
 
 from math import inf
 
-from sheafmesh.sync.log.catchup import get_snapshot_key, is_replay_excessive
+from sheafmesh.sync.log.catchup import count_missed_entries, get_snapshot_key, is_replay_excessive
 from sheafmesh.sync.log.channel import estimate_message_bytes
 from sheafmesh.sync.log.download import Downloader
 from sheafmesh.sync.log.entry import GENESIS, Entry, Kind, ObjectKey
@@ -47,14 +47,8 @@ class SnapshotPrefetcher:
 
     def _is_fork_long(self, loser: Entry, winner: Entry) -> bool:
         """Return whether the holders that follow `loser` will ask for a snapshot when they get `winner`."""
-        if loser is GENESIS or loser.term_id == winner.term_id:
+        if loser is GENESIS or loser.is_in_term_of(winner) or not (missed_count := count_missed_entries(loser, winner)):
             return False
-        if winner.fields.previous_term_id == loser.term_id:
-            first_index = winner.fields.term_start_index
-        elif loser.fields.previous_term_id in (winner.term_id, winner.fields.previous_term_id):
-            first_index = loser.fields.term_start_index
-        else:
-            return False
-        entry_count = winner.index + 1 - first_index if first_index <= loser.index else 0
+        entry_count = missed_count - winner.fields.activation_delay  # They replay the entries that are not active.
         missing_bytes = entry_count * estimate_message_bytes(winner.fields.next_factor_bytes)
         return is_replay_excessive(entry_count, missing_bytes, self._snapshots.logs[self._modality].store)

@@ -23,6 +23,7 @@ from sheafmesh.sync.log.messages import (
     Chunk,
     Complaint,
     DeletionReport,
+    EntryQuery,
     Offer,
     Rejection,
     Release,
@@ -98,7 +99,7 @@ class Relay:
         self.flood = Flood(modality, self.state, channel, self.store, uploader, self.generator)
         self.downloader = Downloader(modality, self.state, channel, self.store, self.flood)
         self.modality, self.snapshots = modality, snapshots
-        snapshots.logs[modality] = SnapshotLog(self.store, self.downloader.list_backlog_sources, self._handle_snapshot)
+        snapshots.logs[modality] = SnapshotLog(self.store, self.downloader.list_snapshot_sources, self._handle_snapshot)
         self._prefetcher = SnapshotPrefetcher(modality, self.downloader, snapshots)
         self.rivals = Rivals(self.state, channel, self.store)
         self._uploader = uploader
@@ -157,6 +158,8 @@ class Relay:
                 if message.needs_snapshot:
                     self._update_prefetch(time)
                 self.wake_transfers()
+            case EntryQuery():
+                self.downloader.receive_query(peer_id, message, time)
             case Chunk():
                 self._receive_chunk(peer_id, message, time)
             case SumRequest():
@@ -260,7 +263,7 @@ class Relay:
         is_greater = self.store.order.is_preferred(entry.summary, self.state.position.head.summary)
         if is_greater and (position := self.flood.create_position(entry, peer_id, time)):
             self.flood.timeout.record_arrival(position)
-            self._outages.record_head(entry, time)
+            self._outages.record_head(entry, self.state.position.deferral_rounds, time)
             self.state.set_flood_position(position)
             self.start_flood(time)
         else:

@@ -22,7 +22,13 @@ Invariants:
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
-from sheafmesh.sync.log.entry import GENESIS, Entry
+from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, Entry
+from sheafmesh.sync.log.parameters import FLOOD
+
+
+def compute_max_transit_rounds(path_delay: int) -> float:
+    """Return how long an entry can take on a path with `path_delay` whose links are all up."""
+    return FLOOD.max_transit_ratio * path_delay / FRACTION_UNITS
 
 
 class Role(Enum):
@@ -58,15 +64,27 @@ class FloodPosition:
     fetch_depth: int = 0
     one_way_rounds: int = 0
     path: bytes = b""  # See `route.py`.
+    deferral_rounds: float = 0.0  # For which this node or its parent may request backlog in place of the next head.
 
     @property
     def arrival_delay(self) -> float:
         return max(0.0, self.arrival_time - self.head.fields.append_time)
 
     @property
+    def transit_rounds(self) -> float:
+        """The part of `arrival_delay` that the path's round trips explain. The next entry may be as much slower."""
+        return min(self.arrival_delay, compute_max_transit_rounds(self.path_delay))
+
+    @property
+    def outage_rounds(self) -> float:
+        """The rest of `arrival_delay`, for which the head has waited for a link."""
+        return self.arrival_delay - self.transit_rounds
+
+    @property
     def timeout_start_time(self) -> float:
-        """The time from which all timeouts for the next entry count: the arrival, plus what the step may add."""
-        return self.arrival_time + max(0.0, self.head.fields.extra_step_rounds - int(self.arrival_delay))
+        """The time from which all timeouts for the next entry count: the arrival, plus what step and path may add."""
+        step_rounds = max(0.0, self.head.fields.extra_step_rounds - int(self.outage_rounds))
+        return self.arrival_time + step_rounds + self.transit_rounds + self.deferral_rounds
 
 
 class LogState:

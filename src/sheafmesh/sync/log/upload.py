@@ -22,7 +22,7 @@ from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry, Kind, ObjectKey
 from sheafmesh.sync.log.flapping import FlappingEstimate
 from sheafmesh.sync.log.messages import CHUNK_BYTES, Announcement, Chunk, Request, expand_spans
-from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, FLOOD, SUMS
+from sheafmesh.sync.log.parameters import ACTIVATION, CATCH_UP, ENTRIES, FLOOD, SUMS
 from sheafmesh.sync.log.state import FloodPosition
 from sheafmesh.sync.log.store import ObjectStore
 
@@ -112,14 +112,21 @@ class Upload:
                 is_streamed = self.request.is_essential and not blob.is_complete and key in self.standing_keys
                 if key == self.admitted_key or key[0] is Kind.HEADER or is_streamed:
                     return ChunkRank(), key, blob, get_first_index(mask)
-                unsent_mask, entry = mask & ~blob.sent_mask, self.store.find_entry(key)
-                due_time = max(time, get_activation_round(entry)) if entry else time
+                unsent_mask, due_time = mask & ~blob.sent_mask, max(time, self._estimate_activation_round(key))
                 rank = ChunkRank(is_backlog=True, due_time=due_time, is_copy=not unsent_mask)
                 if best is None or rank < best[0]:
                     best = rank, key, blob, get_first_index(unsent_mask or mask)
             elif blob.is_complete:
                 del self.pending[key]
         return best
+
+    def _estimate_activation_round(self, key: ObjectKey) -> float:
+        """An entry that is still arriving would otherwise overtake the complete ones before it."""
+        kind, scope, index = key
+        for offset in range(min(index, ACTIVATION.max_delay_rounds)):
+            if entry := self.store.find_entry((kind, scope, index - offset)):
+                return get_activation_round(entry) + offset - offset % ACTIVATION.period_rounds
+        return -inf
 
 
 class Uploader:

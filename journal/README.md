@@ -124,6 +124,8 @@ Start with [the targets](targets.md) and [the run at full size](full-size.md).
 - [radio-loop](radio-loop.md): Feedback, beam sets and out-of-distribution readings.
 - [partial-sweeps](partial-sweeps.md): Training on a few measured beams.
 - [beam-labels](beam-labels.md): The targets of the beam and blockage tasks.
+- [beam-forecasts](beam-forecasts.md): Beam prediction ahead in time, and predicted powers.
+- [blockage-in-a-mesh](blockage-in-a-mesh.md): What nodes at one site gain for blockage, and why not more.
 - [task-figures](task-figures.md): The built-in tasks on real recordings, at release 0.2.0.
 - [deepsense](deepsense.md): Results on the DeepSense 6G drives.
 - [site-changes](site-changes.md): Declared changes of a site, and local experts.

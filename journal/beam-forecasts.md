@@ -38,3 +38,18 @@ All are one lone node after 20 rounds on seed 1, scored on other drives, with ho
 The last column also has each horizon's targets at full scale, where the first version divided them by the root of their number.
 
 **A missing horizon made one ridge problem for each column,** 384 of them in each step for three horizons with powers. Columns that are missing together now share one.
+
+## Results
+
+[The manual](../docs/operations/beam-forecasts.md#accuracy) has the means, on seeds that chose nothing. With measured powers as its input, the node had the best score at every site and horizon.
+With a position, the extrapolated sweep beat it one frame ahead at three of the four sites, by 4 to 27 points. The picked beam's power is the weakest figure: on the camera it is no better than the mean powers'
+own pick, since a mean over uncertain beams flattens the peak. A separate output for the peak would be the next step.
+
+The speed benchmark found one quadratic cost. The selection of a head's rows ran once for each label column, which was 21 of a round's 26 s with 8 horizons of 256 beams. Equal columns now share it.
+The manual's times of a round predate that, and the top-3 search without a sort.
+
+## Open
+
+- Feedback cannot add a later horizon to a stored sample, so a radio keeps each request until its last horizon.
+- A batch with a missing horizon omits the encoder section's loss.
+- No linked fleet was compared with lone nodes for this task.

@@ -101,7 +101,8 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | Its links keep the mesh shallow | 11.6 mean hops at 3,000 sites, against 26.2 for the nearest sites and 10.3 for all links in range | Met. |
 | Its predictions agree with simulation | On ten new cities of at most 1,200 sites, times are 10% short to 35% long at 5M, and 20 to 45% short at 0.1M | Met only roughly; not run at 12,000. |
 | `export` to ONNX gives the same answers | The default models and all 17 architectures, within 1e-5, or 0.005 in half precision ([ONNX](onnx-export.md)) | Met. |
-| `beam` with horizons and powers in dB | | Not started. |
+| `beam` with horizons and powers in dB | From 8 of 64 beams, 79.5 points at 0.5 s on real drives, against 18.6 for the last full sweep; powers within 0.85 dB, against 1.82 for their means. Seeds 101 to 103, one node ([forecasts](beam-forecasts.md)) | Met. |
+| `shared_antenna_peer_ids` brings blockage within 4 points of a central MLP | 72.5 with it and 73.0 without, against 82.1; seeds 101 to 103 ([blockage](blockage-in-a-mesh.md)) | Missed: it needs other nodes' heads. |
 
 ## The operator's features and the release
 

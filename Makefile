@@ -21,9 +21,11 @@ test: bytecode
 release-check: bytecode
 	.venv/bin/pytest $(PYTEST_OPTIONS) --release-checks --full-training
 
-# Under PYTHONDONTWRITEBYTECODE, each process that a test starts would otherwise compile the package, for a second.
+# Under PYTHONDONTWRITEBYTECODE, each process that a test starts would otherwise compile the package, for a second,
+# and each worker all tests.
 bytecode: .venv/installed
-	$(COMPILE) src
+	$(COMPILE) src audit benchmarks tests
+	-.venv/bin/python tests/suite/compile_tests.py
 
 lint: .venv/installed
 	.venv/bin/ruff check .

@@ -14,7 +14,8 @@ os.environ.update(SINGLE_THREAD_ENVIRONMENT)
 os.register_at_fork(after_in_child=gc.freeze)
 
 pytest_plugins = [
-    f"tests.suite.{name}" for name in ("browser", "markers", "reduced_training", "scheduling", "shared_results")
+    f"tests.suite.{name}"
+    for name in ("browser", "forked_fixtures", "markers", "reduced_training", "scheduling", "shared_results")
 ]
 
 ROUNDING_ERROR = 2e-7

@@ -1,4 +1,4 @@
-"""Lone nodes that serve each source."""
+"""Lone nodes that serve each source, and a trained fleet."""
 
 from functools import partial
 
@@ -14,6 +14,10 @@ from sheafmesh.node.saved_model import PinnedModel, encode_slot_heads, encode_sl
 from sheafmesh.storage.types import Commit
 from sheafmesh.sync.log.engine import LogEngine
 from tests.node.lone_node import LoneNode, change_fleet
+from tests.node.rollout_fleet import Fleet
+from tests.suite.forked_fixtures import create_forked_fixture
+
+trained_fleet = create_forked_fixture("trained_fleet", Fleet)
 
 
 def stop_log_training(monkeypatch):

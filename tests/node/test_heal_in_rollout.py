@@ -4,13 +4,12 @@ from msgspec.structs import replace
 
 from sheafmesh.mixture import selection
 from sheafmesh.node.readiness import EncoderState
-from tests.node.test_rollout import Fleet
 from tests.sync.log.support import block_downloads
 
 
-def test_node_whose_provisional_encoder_has_a_weight_serves_it_throughout_the_catch_up(monkeypatch):
+def test_node_whose_provisional_encoder_has_a_weight_serves_it_throughout_the_catch_up(trained_fleet, monkeypatch):
     monkeypatch.setattr(selection, "_may_have_weight", lambda *_: True)
-    fleet = Fleet()
+    fleet = trained_fleet
     simulation, host = fleet.simulation, fleet.hosts[0]
     larger = replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96, 96]})
     for other_host in fleet.hosts[1:]:

@@ -8,7 +8,6 @@ from sheafmesh.node import peer_definitions
 from sheafmesh.node.definition import compute_encoder_digests, describe_model, get_log_ids
 from tests.control.offline_fleet import OfflineFleet
 from tests.node.lone_node import LONE_CONFIG, change_encoder
-from tests.node.test_rollout import Fleet
 
 
 @pytest.mark.parametrize(
@@ -23,10 +22,12 @@ from tests.node.test_rollout import Fleet
         ),
     ],
 )
-def test_reinstalled_node_answers_during_an_unpublished_rollout_to_a_worse_encoder(has_custom_factory, request):
+def test_reinstalled_node_answers_during_an_unpublished_rollout_to_a_worse_encoder(
+    trained_fleet, has_custom_factory, request
+):
     if has_custom_factory:
         request.getfixturevalue("no_peer_definitions")
-    fleet = Fleet()
+    fleet = trained_fleet
     reinstalled, narrow = fleet.hosts[0], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]})
     parameter_count = len(reinstalled.node.served.model.encoders["radar"])
     for host in fleet.hosts:

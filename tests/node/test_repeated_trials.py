@@ -10,12 +10,11 @@ from sheafmesh.mixture.records import SELECTION_RECORD
 from sheafmesh.mixture.selection import Source
 from sheafmesh.storage.types import Commit
 from tests.node.lone_node import change_encoder, fix_comparisons
-from tests.node.test_rollout import Fleet
 
 
 @pytest.mark.parametrize("promotion_count", [1, 2])
-def test_trial_node_returns_to_the_log_that_its_neighbours_have_kept(promotion_count):
-    fleet = Fleet()
+def test_trial_node_returns_to_the_log_that_its_neighbours_have_kept(trained_fleet, promotion_count):
+    fleet = trained_fleet
     trial = fleet.hosts[3]
     for layer_count in (1, 2):
         narrow = replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1] * layer_count})
@@ -52,8 +51,8 @@ def test_node_that_an_earlier_release_promoted_returns_to_the_earlier_encoders(s
     assert lone.run_rounds(3)[-1].sources == (Source.SHARED,)
 
 
-def test_trial_node_that_is_wiped_does_not_serve_the_rejected_encoder():
-    fleet = Fleet()
+def test_trial_node_that_is_wiped_does_not_serve_the_rejected_encoder(trained_fleet):
+    fleet = trained_fleet
     trial, narrow = fleet.hosts[3], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]})
     for host in fleet.hosts:
         fleet.change_encoders(host, radar=narrow)

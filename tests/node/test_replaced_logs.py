@@ -11,14 +11,14 @@ from sheafmesh.node.stored_logs import StoredLogs
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.simulator.fault_search import run_seed
 from tests.node.lone_node import LoneNode, change_fleet, fix_comparisons
-from tests.node.test_rollout import Fleet, roll_out_larger_encoder
+from tests.node.test_rollout import roll_out_larger_encoder
 from tests.sync.log.support import cut_link
 from tests.sync.log.test_forks import compute_distance
 
 
 @pytest.fixture
-def fleet():
-    return keep_first_definition(Fleet())
+def fleet(trained_fleet):
+    return keep_first_definition(trained_fleet)
 
 
 def keep_first_definition(fleet):
@@ -100,10 +100,12 @@ def test_wiped_node_that_took_the_new_log_follows_the_reversal(fleet, monkeypatc
 
 
 @pytest.mark.parametrize("is_draft", [False, True])
-def test_node_that_never_served_an_earlier_definition_returns_to_it_only_with_other_holders(monkeypatch, is_draft):
+def test_node_that_never_served_an_earlier_definition_returns_to_it_only_with_other_holders(
+    trained_fleet, monkeypatch, is_draft
+):
     """All comparisons favour the served encoder. The first node has joined after the change to that."""
     fix_comparisons(monkeypatch, Comparison(-50, 5, 300), 2, min_row_count=10)
-    fleet = Fleet()
+    fleet = trained_fleet
     first, larger = fleet.hosts[0].config.fleet, replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96]})
     earlier_fleets = (replace(first, encoders=first.encoders | {"radar": larger}), first)
     deployment, build_config = fleet.simulation.deployment, fleet.simulation.deployment.build_node_config
@@ -157,11 +159,11 @@ def test_node_that_is_wiped_after_the_rollout_needs_no_substitute(fleet):
 
 @pytest.mark.parametrize("has_custom_factory", [False, True])
 def test_wiped_node_without_the_earlier_definition_does_not_follow_a_trial_of_a_rejected_encoder(
-    has_custom_factory, request
+    trained_fleet, has_custom_factory, request
 ):
     if has_custom_factory:
         request.getfixturevalue("no_peer_definitions")
-    fleet = Fleet()
+    fleet = trained_fleet
     for host in fleet.hosts:
         fleet.restart_node(host, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]}))
     fleet.hosts[1].node.finish_rollout()

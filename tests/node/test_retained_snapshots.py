@@ -12,8 +12,8 @@ from sheafmesh.node.stored_logs import StoredLogs, decode_log_snapshot
 from sheafmesh.sync.log.contributor import get_private_log_key
 from sheafmesh.sync.records import get_engine_key
 from sheafmesh.testbed.scoring import score_model
+from tests.node.rollout_fleet import Fleet
 from tests.node.test_replaced_logs import keep_first_definition, wipe_node
-from tests.node.test_rollout import Fleet
 from tests.sync.log.test_forks import compute_distance
 
 MAX_LOSS_POINTS = 2
@@ -52,8 +52,8 @@ def test_wiped_nodes_behind_lossy_links_score_as_before_also_after_a_restart():
     np.testing.assert_array_equal(small.node.served.model.encoders["radar"], weights)
 
 
-def test_snapshot_crosses_nodes_that_lack_the_log_and_the_transfer_ends():
-    fleet = roll_out_narrow_encoder(keep_first_definition(Fleet()))
+def test_snapshot_crosses_nodes_that_lack_the_log_and_the_transfer_ends(trained_fleet):
+    fleet = roll_out_narrow_encoder(keep_first_definition(trained_fleet))
     source, *relays, wiped = fleet.hosts
     for host in relays:
         host.node._stored_logs.apply_changes(dict.fromkeys(host.store.load_checkpoint().records))
@@ -67,7 +67,7 @@ def test_snapshot_crosses_nodes_that_lack_the_log_and_the_transfer_ends():
 
 
 def test_disk_from_the_first_rounds_takes_the_retained_weights_of_its_neighbours(monkeypatch):
-    monkeypatch.setattr("tests.node.test_rollout.TRAINED_ROUND", 3)
+    monkeypatch.setattr("tests.node.rollout_fleet.TRAINED_ROUND", 3)
     fleet = Fleet()
     host = fleet.hosts[2]
     image = host.store.copy_image()
@@ -84,7 +84,7 @@ def test_disk_from_the_first_rounds_takes_the_retained_weights_of_its_neighbours
 
 
 def test_disk_from_the_first_rounds_also_replaces_an_encoder_that_the_rollout_leaves_unchanged(monkeypatch):
-    monkeypatch.setattr("tests.node.test_rollout.TRAINED_ROUND", 3)
+    monkeypatch.setattr("tests.node.rollout_fleet.TRAINED_ROUND", 3)
     fleet = Fleet(sensor_sets=["position+radar"])
     host = fleet.hosts[2]
     image = host.store.copy_image()

@@ -8,13 +8,11 @@ from sheafmesh.mixture.selection import Selection, Source
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
 from sheafmesh.node.withdrawals import list_superseded_log_ids
 from tests.node.lone_node import LONE_CONFIG, fix_comparisons
-from tests.node.test_rollout import Fleet
 
 
-def change_to_earlier_file(monkeypatch, restoring_index=None):
+def change_to_earlier_file(fleet, monkeypatch, restoring_index=None):
     """Return a fleet whose comparisons reject the encoder of an earlier file. Node `restoring_index` has served it."""
     fix_comparisons(monkeypatch, Comparison(-50, 5, 300), 2, min_row_count=10)
-    fleet = Fleet()
     first, earlier = fleet.hosts[0].config.fleet, replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96]})
     earlier_fleets = (replace(first, encoders=first.encoders | {"radar": earlier}), first)
     deployment, build_config = fleet.simulation.deployment, fleet.simulation.deployment.build_node_config
@@ -29,8 +27,8 @@ def change_to_earlier_file(monkeypatch, restoring_index=None):
     return fleet
 
 
-def test_draft_that_one_holder_has_promoted_is_still_compared_on_the_others(monkeypatch):
-    fleet = change_to_earlier_file(monkeypatch)
+def test_draft_that_one_holder_has_promoted_is_still_compared_on_the_others(trained_fleet, monkeypatch):
+    fleet = change_to_earlier_file(trained_fleet, monkeypatch)
     promoted = fleet.hosts[1]
 
     promoted.node.finish_rollout()
@@ -52,8 +50,8 @@ def reinstall_holder(fleet, host, **fields):
     host.start_process()
 
 
-def test_draft_that_a_new_holder_has_promoted_is_still_compared_on_the_others(monkeypatch):
-    fleet = change_to_earlier_file(monkeypatch)
+def test_draft_that_a_new_holder_has_promoted_is_still_compared_on_the_others(trained_fleet, monkeypatch):
+    fleet = change_to_earlier_file(trained_fleet, monkeypatch)
     reinstall_holder(fleet, installed := fleet.hosts[1])
     assert fleet.list_served_sources(installed, 14)[-1] == (Source.RETAINED,)
 
@@ -64,8 +62,8 @@ def test_draft_that_a_new_holder_has_promoted_is_still_compared_on_the_others(mo
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/served-draft-counts-as-rollback.md")
-def test_draft_that_a_new_holder_has_served_without_peers_is_still_compared_on_the_others(monkeypatch):
-    fleet = change_to_earlier_file(monkeypatch)
+def test_draft_that_a_new_holder_has_served_without_peers_is_still_compared_on_the_others(trained_fleet, monkeypatch):
+    fleet = change_to_earlier_file(trained_fleet, monkeypatch)
     reinstall_holder(fleet, installed := fleet.hosts[0], peers=(), max_guest_links=0)
     fleet.list_served_sources(installed, 8)
 
@@ -74,8 +72,8 @@ def test_draft_that_a_new_holder_has_served_without_peers_is_still_compared_on_t
     assert fleet.list_served_sources(fleet.hosts[1], 20)[-1] == (Source.RETAINED,)
 
 
-def test_rollback_of_one_holder_reaches_a_holder_that_is_three_links_away(monkeypatch):
-    fleet = change_to_earlier_file(monkeypatch, restoring_index=0)
+def test_rollback_of_one_holder_reaches_a_holder_that_is_three_links_away(trained_fleet, monkeypatch):
+    fleet = change_to_earlier_file(trained_fleet, monkeypatch, restoring_index=0)
 
     assert fleet.list_served_sources(fleet.hosts[3], 35)[-1] == (Source.SHARED,)
     assert fleet.get_rollouts() == [None] * 4

@@ -8,12 +8,11 @@ from sheafmesh.mixture.records import decode_selection
 from sheafmesh.mixture.selection import Source
 from sheafmesh.node.definition import compute_encoder_digest
 from tests.node.test_replaced_logs import keep_first_definition
-from tests.node.test_rollout import Fleet
 
 
 @pytest.mark.parametrize("has_missed_abort", [False, True])
-def test_aborted_canary_gives_way_to_the_retained_encoder_and_not_to_a_worse_one(has_missed_abort):
-    fleet = keep_first_definition(Fleet())
+def test_aborted_canary_gives_way_to_the_retained_encoder_and_not_to_a_worse_one(trained_fleet, has_missed_abort):
+    fleet = keep_first_definition(trained_fleet)
     host, deployment = fleet.hosts[2], fleet.simulation.deployment
     first = fleet.encoders["radar"]
     canary, worse = (replace(first, arguments={"hidden_sizes": [size]}) for size in (96, 1))

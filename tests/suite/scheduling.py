@@ -1,6 +1,7 @@
 """Orders the tests of a parallel run so that all workers finish together: the longest unit of work comes first.
 
-A unit is a short file, the tests of a long file that use a module-scoped fixture, or any other single test.
+A unit is a short file, the tests of a long file that use a module-scoped fixture, or any other single test. Tests
+with a forked fixture share a unit up to a limit, since each worker builds that fixture once.
 `durations.json` has each file's slow functions, with their mean seconds for one case. It affects only the order,
 so it may be outdated. `--store-durations` updates the files that have run.
 """
@@ -12,8 +13,11 @@ from pathlib import Path
 
 import pytest
 
+from tests.suite.forked_fixtures import list_forked_fixtures
+
 DURATIONS_PATH = Path(__file__).with_name("durations.json")
 MAX_UNIT_SECONDS = 30
+MAX_FORKED_UNIT_SECONDS = 150
 MIN_STORED_SECONDS = 1
 # The estimates for a function that is not stored, and for one in a file that is not.
 SHORT_TEST_SECONDS, NEW_TEST_SECONDS = 0.1, 10
@@ -62,10 +66,14 @@ def uses_module_fixture(item):
 
 def list_units(items, durations):
     """Return the lists of tests that one worker runs in a row, the longest first."""
-    file_seconds, units = Counter(), defaultdict(list)
+    file_seconds, forked_seconds, units = Counter(), Counter(), defaultdict(list)
     for item in items:
         file_seconds[item.path] += estimate_seconds(item, durations)
     for item in items:
+        if names := tuple(list_forked_fixtures(item)):
+            units[names, forked_seconds[names] // MAX_FORKED_UNIT_SECONDS].append(item)
+            forked_seconds[names] += estimate_seconds(item, durations)
+            continue
         is_grouped = file_seconds[item.path] <= MAX_UNIT_SECONDS or uses_module_fixture(item)
         units[item.path if is_grouped else item.nodeid].append(item)
     return sorted(units.values(), key=lambda unit: -sum(estimate_seconds(item, durations) for item in unit))

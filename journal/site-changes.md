@@ -103,9 +103,8 @@ Offline, on the three tuning sites with six seeds, beside a kernel regression. A
 It needs 12 observations, so 8 recorded drives give the same results as before, and so should the 5 labels of a node in `drift.toml`. That scenario was not run again.
 The test of the road rejects about one rotation in ten. On the noisiest site, the search misses a third of them.
 
-**False experts under partial sweeps.** A new node's first sweeps miss the best beam, and later look like a period with another shift. Experts then answered for half of a stationary site, at a cost of 0.9 points,
-on two of three seeds. Those rows were at most 18% of an anchor's, and the heads follow such a majority. So the experts end once nine in ten changed anchors have under a fifth of outdated rows.
-The same rule for each anchor alone ended the expert of a busy obstacle, whose neighbours still misled the heads.
+**A wrong guess.** Under partial sweeps, experts answered for half of a stationary site. We blamed a new node's first sweeps, and ended the experts once under a fifth of their rows were outdated.
+That hid the symptom. The heads' selection of rows had taken each beam of a partial sweep for an output, and had cut old labels to one beam. That is fixed, and the rule is removed. The table of the held-out sites was measured with it; offline, it cost 0.5 points at 128 labels.
 
 ## Options for the declared estimate
 

@@ -136,13 +136,6 @@ def test_few_labels_show_an_undeclared_turn_but_no_other_road(seed):
         assert not run_history(seed, [("add_other_road", *road)]).site.estimate.expert_tables
 
 
-def test_experts_end_once_the_later_labels_are_a_large_majority():
-    steps = [TURN, ("add_labels", 60), ("turn_antenna", -5, False), ("add_labels", 60)]
-
-    assert run_history(0, steps).site.estimate.expert_tables
-    assert not run_history(0, [*steps, ("add_labels", 400)]).site.estimate.expert_tables
-
-
 def test_undeclared_turn_is_suspected_until_it_is_declared_or_dismissed():
     estimate = run_history(0, [TURN, ("add_labels", 40)]).site.estimate
     suspicion = estimate.find_suspicion([])

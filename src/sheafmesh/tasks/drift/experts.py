@@ -26,7 +26,6 @@ from sheafmesh.tasks.drift.observations import Indices, Neighborhoods, find_fram
 from sheafmesh.tasks.drift.protocols import LabelExperts
 from sheafmesh.tasks.drift.separation import measure_separation
 from sheafmesh.tasks.drift.site_switch import SiteSwitch, adopt_site_switch, find_site_switch
-from sheafmesh.tasks.drift.switches import PARAMETERS as SWITCH_PARAMETERS
 from sheafmesh.tasks.drift.switches import Evidence, are_similar, find_credible_paths, wrap_shifts
 from sheafmesh.tasks.features import compute_squared_distances
 
@@ -63,9 +62,6 @@ class ExpertParameters:
     # An anchor stays unchanged if more than the first number of its nearest rows (the second) are of another road.
     other_road_row_counts: tuple[int, int] = (1, 16)
     answer_row_count: int = 3
-    # The heads follow a majority better than the experts. So those answer only while a tenth of the changed anchors
-    # have this fraction of contradicting rows. A new node's first partial sweeps, which miss the best beam, are fewer.
-    min_outdated_fraction: float = 0.2
 
 
 PARAMETERS = ExpertParameters()
@@ -103,8 +99,7 @@ class _Site(NamedTuple):
 class _Switches(NamedTuple):
     """Each anchor's last expert, its last row under a different one or -1, and its last row that is not ignored.
 
-    `row_experts` and `is_ignored` are those of each row in the path of its nearest anchor. `outdated_fractions` is
-    the share of each anchor's rows that contradict its last expert.
+    `row_experts` and `is_ignored` are those of each row in the path of its nearest anchor.
     """
 
     last_experts: Indices
@@ -112,7 +107,6 @@ class _Switches(NamedTuple):
     last_rows: Indices
     row_experts: Indices
     is_ignored: Mask
-    outdated_fractions: FloatArray
     site_switch: SiteSwitch | None
 
     @property
@@ -182,8 +176,6 @@ def _search_rows(
     switches = _find_switches(site, _average_other_rows(site, weights, unshifted_targets))
     if not switches.is_changed.any():
         return None, is_other_road
-    if np.quantile(switches.outdated_fractions[switches.is_changed], 0.9) < PARAMETERS.min_outdated_fraction:
-        return None, is_other_road
 
     is_same_road, is_tested = _test_roads(site, switches, readings)
     is_changed, suspected_rotation = is_same_road & is_tested, _find_rotation(site, switches, is_same_road)
@@ -227,14 +219,12 @@ def _find_switches(site: _Site, references: FloatArray) -> _Switches:
 
     is_changed, anchors = paths.switch_steps >= 0, np.arange(len(neighbors.rows))
     steps = (neighbors.rows[site.cells] < np.arange(row_count)[:, None]).sum(axis=1).clip(max=kernel.shape[1] - 1)
-    is_current = are_similar(paths.experts, paths.experts[:, -1:], shift_count, SWITCH_PARAMETERS.min_shift_fraction)
     return _Switches(
         last_experts=paths.experts[:, -1],
         last_earlier_rows=np.where(is_changed, neighbors.rows[anchors, paths.switch_steps], -1),
         last_rows=np.where(paths.is_ignored, -1, neighbors.rows).max(axis=1),
         row_experts=np.where(is_changed[site.cells], paths.experts[site.cells, steps], 0),
         is_ignored=paths.is_ignored[site.cells, steps],
-        outdated_fractions=np.average(~is_current, axis=1, weights=kernel).astype(np.float32),
         site_switch=site_switch,
     )
 

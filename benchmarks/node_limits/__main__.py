@@ -18,7 +18,14 @@ from functools import partial
 import numpy as np
 import uvloop
 
-from benchmarks.node_limits.fleet import STORED_ROW_COUNT, Workload, read_memory_bytes, read_totals, run_fleet
+from benchmarks.node_limits.fleet import (
+    STORED_ROW_COUNT,
+    Workload,
+    read_job_seconds,
+    read_memory_bytes,
+    read_totals,
+    run_fleet,
+)
 from benchmarks.node_limits.load import RadioLoad
 from benchmarks.node_limits.volume import mount_volume, read_device_bytes
 from sheafmesh.config.schema import ComputeSettings
@@ -70,15 +77,22 @@ class Phase:
 
 def measure_feedback(node, workload, options):
     Phase(node, workload, options.feedback_rate, WARM_UP_SECONDS, options.connection_count)
+    job_seconds = [read_job_seconds(node)]
     phase = Phase(node, workload, options.feedback_rate, options.seconds, options.connection_count)
-    record = phase.load.feedback.record
+    job_seconds.append(read_job_seconds(node))
+    for duration_seconds in (WARM_UP_SECONDS, options.seconds):
+        Phase(node, workload, 10, duration_seconds, options.connection_count)
+        job_seconds.append(read_job_seconds(node))
+    record, (fast_seconds, _, slow_seconds) = phase.load.feedback.record, np.diff(job_seconds) / phase.round_count
     return {
         f"Feedback stored a second, of {options.feedback_rate}": record.statuses[200] / options.seconds,
         "Late rounds meanwhile": phase.late_round_count,
         "Its median latency, ms": 1000 * float(np.median(record.latencies_seconds)),
         "CPU seconds a round, server": phase.server_seconds / phase.round_count,
         "CPU seconds a round, trainer": phase.trainer_seconds / phase.round_count,
-        "Its peak memory, MiB": phase.peak_memory_bytes / 2**20,
+        "CPU seconds of a round's job": fast_seconds,
+        "The same at 10 labels a second": slow_seconds,
+        f"Peak MiB at {options.feedback_rate} labels a second": phase.peak_memory_bytes / 2**20,
     }
 
 

@@ -92,6 +92,13 @@ def read_totals(node):
     return np.array([*cpu_seconds, sum(process.io_counters().write_bytes for process in processes.values())])
 
 
+def read_job_seconds(node):
+    """Return the CPU seconds of the trainer's threads that run below the supervisor's priority, which are the job's."""
+    (trainer,) = (process for process in list_processes(node) if process.name() == "sheaf-trainer")
+    threads = (item for item in trainer.threads() if os.getpriority(os.PRIO_PROCESS, item.id) > os.nice(0))
+    return sum(item.user_time + item.system_time for item in threads)
+
+
 def read_memory_bytes(node):
     """Return the processes' PSS, with the trainer's mapped files counted whole, as on a machine with one node."""
     total_bytes = 0

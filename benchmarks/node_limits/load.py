@@ -1,6 +1,7 @@
 """An open-loop client of `advise_beams` and its feedback, which is cheap enough to share the node's cores."""
 
 import asyncio
+import gc
 import secrets
 import time
 from collections import Counter, deque
@@ -129,6 +130,8 @@ class RadioLoad:
         self._request_parts, self._id_prefix = request.split(ID_PLACEHOLDER.encode()), secrets.token_hex(4)
 
     async def send_requests(self, rate_hz, duration_seconds):
+        gc.collect()
+        gc.freeze()  # A collection of the client's older objects would count as the node's latency.
         pools = self.advice, self.feedback
         await asyncio.gather(*(pool.open_connections() for pool in pools))
         start_time, request_count = time.monotonic(), 0

@@ -5,7 +5,9 @@ import sys
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from sheafmesh.config import EncoderDefinition
 from sheafmesh.data.retention import summarize_readings
 from sheafmesh.serving.outliers import (
     ReferenceCache,
@@ -115,3 +117,20 @@ def test_references_are_fitted_only_once_used_and_then_follow_the_samples():
 def test_serving_modules_import_no_pytorch():
     script = "import sys, sheafmesh.serving.advice, sheafmesh.serving.request_log; print('torch' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "False\n"
+
+
+@pytest.mark.parametrize("shapes", [[(2,), (5, 70)], [(128,)], [(3, 4), (300,), (129,)]])
+def test_screen_of_complete_rows_changes_no_result(shapes):
+    rng, names = np.random.default_rng(0), [f"sensor{index}" for index in range(len(shapes))]
+    encoders = {name: EncoderDefinition(input_shape=shape) for name, shape in zip(names, shapes, strict=True)}
+    config = replace(CONFIG, fleet=replace(CONFIG.fleet, encoders=encoders), sensors=tuple(names))
+    for offset in (0, 1000):  # The second references must replace the first.
+        samples = {name: offset + rng.normal(size=(300, *shape)) for name, shape in zip(names, shapes, strict=True)}
+        references, expected_flags = fit_references(samples), []
+        for scale in np.geomspace(0.5, 20, 60):
+            rows = {name: values[:2].copy() for name, values in samples.items()}
+            name = names[len(expected_flags) % len(names)]
+            rows[name][1] = offset + scale * rng.normal(size=rows[name][1].shape)
+            expected_flags.append(find_out_of_distribution_rows(config, references, rows).tolist())
+            assert find_out_of_distribution_rows(config, references, rows, True).tolist() == expected_flags[-1]
+        assert {tuple(flags) for flags in expected_flags} == {(False, False), (False, True)}

@@ -66,6 +66,11 @@ def compute_similarity_sketches(readings: Readings) -> NDArray[np.float64]:
     return np.asarray(compute_sketches(_fill_from_rows(readings), len(gains)) / gains)
 
 
+def compute_similarity_weights(value_count: int) -> NDArray[np.float64]:
+    """Return the factor of each value of a complete reading. Value i adds to column i modulo the sketch's size."""
+    return np.asarray(_draw_weights(value_count) / np.resize(_compute_gains(value_count), value_count))
+
+
 def _fill_from_rows(readings: Readings) -> Readings:
     """Replace each NaN with the mean of its column in that reading, or of the reading. A 0 may be far from both.
 

@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike, NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import find_present_readings, has_variable_length
 from sheafmesh.data.shifts import count_shifted_rows
-from sheafmesh.data.sketches import compute_similarity_sketches
+from sheafmesh.data.sketches import SIMILARITY_SKETCH_SIZE, compute_similarity_sketches, compute_similarity_weights
 from sheafmesh.storage.ragged import split_readings
 from sheafmesh.storage.types import Readings
 
@@ -38,6 +38,8 @@ MIN_CLUSTER_FRACTION = 1e-6  # Of the values' magnitude. Narrower clusters are d
 CHUNK_ROW_COUNT = 256
 # Nearly every ordinary reading is within the limit of one of these samples, and is then compared with no other.
 ANCHOR_COUNT = 48
+# For larger readings or batches, the arithmetic outweighs the calls that `AnchorScreen` saves.
+MAX_SCREENED_VALUE_COUNT, MAX_SCREENED_ROW_COUNT = 2048, 64
 
 
 class SensorReference(NamedTuple):
@@ -148,6 +150,60 @@ class ReferenceCache:
             return self._references
 
 
+class AnchorScreen:
+    """Compares complete readings of `value_counts` with the anchors of all their sensors in a few NumPy calls."""
+
+    def __init__(self, references: Mapping[str, SensorReference], value_counts: Mapping[str, int]) -> None:
+        self._references, self._value_counts = dict(references), value_counts
+        self._padded_count = SIMILARITY_SKETCH_SIZE * math.ceil(max(value_counts.values()) / SIMILARITY_SKETCH_SIZE)
+        self._weights = list[Matrix]()
+        self._centres = np.zeros((len(value_counts), 1, SIMILARITY_SKETCH_SIZE))
+        self._anchors = np.zeros((len(value_counts), SIMILARITY_SKETCH_SIZE, ANCHOR_COUNT))
+        self._limits = np.full((len(value_counts), 1, ANCHOR_COUNT), -np.inf)
+        for index, (sensor, value_count) in enumerate(value_counts.items()):
+            reference = references[sensor]
+            size, anchor_count = reference.anchors.shape
+            self._weights.append(compute_similarity_weights(value_count) / np.resize(reference.scales, value_count))
+            self._centres[index, 0, :size] = reference.centre / reference.scales
+            self._anchors[index, :size, :anchor_count] = reference.anchors
+            self._limits[index, 0, :anchor_count] = reference.anchor_limits
+
+    def is_built_from(self, references: Mapping[str, SensorReference], value_counts: Mapping[str, int]) -> bool:
+        """Return whether the constructor had these arguments."""
+        return value_counts == self._value_counts and all(
+            references[key] is self._references[key] for key in value_counts
+        )
+
+    def accepts_rows(self, inputs: Mapping[str, Readings], row_count: int) -> bool:
+        """Return whether each reading is near an anchor, so that no row is an outlier."""
+        products = np.zeros((len(self._weights), row_count, self._padded_count))
+        for sensor, weights, output in zip(self._value_counts, self._weights, products, strict=True):
+            np.multiply(inputs[sensor].reshape(row_count, -1), weights, out=output[:, : len(weights)])
+        points = np.add.reduce(products.reshape(len(products), row_count, -1, SIMILARITY_SKETCH_SIZE), axis=2)
+        points -= self._centres
+        margins = self._limits - points @ self._anchors
+        return bool((np.maximum.reduce(margins, axis=2) >= np.vecdot(points, points)).all())
+
+
+_screens: dict[tuple[str, ...], AnchorScreen] = {}  # The latest for each set of sensors.
+
+
+def _passes_screen(
+    config: NodeConfig, references: Mapping[str, SensorReference], inputs: Mapping[str, Readings]
+) -> bool:
+    """Return True only if no row of the complete `inputs` is an outlier."""
+    if not 0 < (row_count := len(next(iter(inputs.values())))) <= MAX_SCREENED_ROW_COUNT:
+        return False
+    value_counts = {sensor: rows.size // row_count for sensor, rows in inputs.items() if sensor in references}
+    if not (screen := _screens.get(key := tuple(value_counts))) or not screen.is_built_from(references, value_counts):
+        if not 0 < max(value_counts.values(), default=0) <= MAX_SCREENED_VALUE_COUNT:
+            return False
+        if any(has_variable_length(config, sensor) for sensor in value_counts):
+            return False
+        screen = _screens[key] = AnchorScreen(references, value_counts)
+    return screen.accepts_rows(inputs, row_count)
+
+
 def find_out_of_distribution_rows(
     config: NodeConfig,
     references: Mapping[str, SensorReference],
@@ -158,7 +214,10 @@ def find_out_of_distribution_rows(
 
     `is_complete` asserts that every value of `inputs` is usable.
     """
-    is_compared, is_outlier = np.zeros((2, len(next(iter(inputs.values())))), np.bool_)
+    row_count = len(next(iter(inputs.values())))
+    if is_complete and _passes_screen(config, references, inputs):
+        return np.zeros(row_count, np.bool_)
+    is_compared, is_outlier = np.zeros((2, row_count), np.bool_)
     for sensor in inputs.keys() & references.keys():
         is_variable = has_variable_length(config, sensor)
         if is_complete and not is_variable:

@@ -25,6 +25,7 @@ from sheafmesh.storage.sample_encoding import StoredArray, StoredLabel, StoredSa
 from sheafmesh.storage.sample_history import HistoryTable, SampleHistory, decode_history_row
 from sheafmesh.storage.sample_ids import is_digest_id, list_timestamp_spellings, parse_source_id
 from sheafmesh.storage.statements import MAX_ROW_COUNT, delete_rows, insert_rows
+from sheafmesh.storage.value_log import SIZE_MASK
 
 # Only the histories of the newest evicted samples are kept. Those of deleted samples are kept for ever.
 MAX_EVICTION_TOMBSTONES = 2**20
@@ -168,7 +169,10 @@ class SampleWriter:
         with closing(self._execute(_SELECT_OLDEST_SAMPLES, (self.min_sequence, max_count))) as cursor:
             for sequence, sample_id, checksum, value, *history_columns in cursor:
                 history = decode_history_row(sequence, *history_columns)
-                size_bytes = len(schema.verify_sample(self._connection, sample_id, checksum, value))
+                if isinstance(value, int):  # A read would release the GIL. A start has verified the ids and the sizes.
+                    size_bytes = value & SIZE_MASK
+                else:
+                    size_bytes = len(schema.verify_row("samples", sample_id, checksum, value))
                 self._count_sample(history, size_bytes, sign=-1)
                 manifest.evicted_sample_count += 1
                 history.mark_removed(sample_id, manifest.evicted_sample_count)

@@ -98,6 +98,10 @@ class Replica:
         """The CRC-32 of `weights`. A difference in `momentum` shows in it one entry later."""
         return zlib.crc32(self.weights.data)
 
+    def restore_anchor(self) -> "Replica":
+        """Return the state at a snapshot of `anchor`, or this one if it has none."""
+        return self if self.anchor is None else Replica.create(self.anchor, self.anchor)
+
 
 def weigh_update(update: EncoderUpdate) -> tuple[FloatArray, int]:
     """Return the clipped, weighted delta and its weight, rounded up to 1 to `MAX_CONTRIBUTION_WEIGHT`."""
@@ -106,7 +110,8 @@ def weigh_update(update: EncoderUpdate) -> tuple[FloatArray, int]:
     if not math.isfinite(rms):
         return np.zeros_like(update.delta), 1
     weight = update.reliability * min(math.sqrt(update.label_count), MAX_CONTRIBUTION_WEIGHT)
-    return delta * np.float32(weight * MAX_DELTA_RMS / max(rms, MAX_DELTA_RMS)), max(1, math.ceil(weight))
+    delta *= np.float32(weight * MAX_DELTA_RMS / max(rms, MAX_DELTA_RMS))
+    return delta, max(1, math.ceil(weight))
 
 
 def compute_pretrained_fraction(initial_weights: FloatArray) -> float:
@@ -177,6 +182,19 @@ def apply_entry(
     if not encoded_factor:
         return replica
     step = expand_factor(codec, encoded_factor, basis)
+    return apply_step(replica, step, list_blocks(codec.layout), encoded_factor, basis, progress, is_in_place)
+
+
+def apply_step(
+    replica: Replica,
+    step: FloatArray,
+    blocks: Sequence[tuple[slice, bool]],
+    encoded_factor: bytes,
+    basis: Basis,
+    progress: Progress,
+    is_in_place: bool = False,
+) -> Replica:
+    """Return `apply_entry` for the expanded `step`, which it overwrites. `blocks` are as from `list_blocks`."""
     anchor_fraction, anchor = 1 - progress.training_fraction, None
     if anchor_fraction:
         anchor = replica.served_weights if replica.anchor is None or progress.anchoring.is_renewed else replica.anchor
@@ -185,7 +203,7 @@ def apply_entry(
         result = Replica(np.empty_like(step), np.empty_like(step), step, anchor)
     decay = _WEIGHT_DECAYS[get_tag(encoded_factor)]
     plan = compute_step_plan(progress, entry_capacity=compute_entry_capacity(basis))
-    for block, is_vector in _list_blocks(codec.layout):
+    for block, is_vector in blocks:
         old_weights, old_served_weights = replica.weights[block], replica.served_weights[block]
         weights, momentum, step_block = result.weights[block], result.momentum[block], step[block]
         # Matrices decay toward `anchor_fraction * anchor`, and vectors toward `anchor`. Unlike a product with
@@ -207,10 +225,16 @@ def apply_entry(
     return result
 
 
-def expand_factor(codec: FactorCodec, encoded_factor: bytes, basis: Basis) -> FloatArray:
-    """Return the flat step `U` of an entry's factor, or raise `ValueError`."""
+def decode_step(codec: FactorCodec, encoded_factor: bytes, basis: Basis) -> list[tuple[FloatArray, ...]]:
+    """Return the `FactorCodec.split_factor` of an entry's factor, or raise `ValueError`."""
     parts = codec.split_factor(codec.decode_factor(encoded_factor, basis), basis.shape)
     _validate_step(parts, codec)
+    return parts
+
+
+def expand_factor(codec: FactorCodec, encoded_factor: bytes, basis: Basis) -> FloatArray:
+    """Return the flat step `U` of an entry's factor, or raise `ValueError`."""
+    parts = decode_step(codec, encoded_factor, basis)
     step = np.empty(count_parameters(basis.layout), np.float32)
     for matrix, part, subspace in zip(split_matrices(step, basis.layout), parts, basis.subspaces, strict=True):
         matrix[:] = part[0] if subspace is None else expand_exactly(part[0], part[1], subspace)
@@ -218,7 +242,7 @@ def expand_factor(codec: FactorCodec, encoded_factor: bytes, basis: Basis) -> Fl
 
 
 @cache
-def _list_blocks(layout: EncoderLayout) -> list[tuple[slice, bool]]:
+def list_blocks(layout: EncoderLayout) -> list[tuple[slice, bool]]:
     """Return slices of the flat vector, each with whether its matrix has a single row or column."""
     blocks, stop = [], 0
     for rows, columns in layout:

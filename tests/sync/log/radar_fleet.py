@@ -19,12 +19,14 @@ class RadarDeployment(Deployment):
         return replace(super().build_node_config(index, peers), beam_count=BEAM_COUNT)
 
 
-def create_star(node_count, encoder_arguments=None, neighbors=None, **keys):
+def create_star(node_count, encoder_arguments=None, neighbors=None, pretrained_modules=None, **keys):
     """Return a lossless simulation without samples, in which node 0 is the hub unless `neighbors` lists the links."""
     group = {"name": "n", "node_count": node_count, "sensor_sets": ["radar"], "task_sets": ["beam"]}
     group |= {"sample_count_range": [0, 0], "packet_loss": 0}
     deployment = RadarDeployment(parse_scenario({"group": [group], "round_count": 1000, "budget_bytes": 32_000} | keys))
-    encoder = EncoderDefinition(input_shape=(32,), arguments=encoder_arguments or {})
+    encoder = EncoderDefinition(
+        input_shape=(32,), arguments=encoder_arguments or {}, pretrained_modules=pretrained_modules
+    )
     deployment.fleet = replace(deployment.fleet, encoders={"radar": encoder})
     neighbors = neighbors or [list(range(1, node_count)), *[[0]] * (node_count - 1)]
     deployment.city.get_neighbors = lambda index, time: neighbors[index]

@@ -46,7 +46,9 @@ class EntryBuilder:
         pretrained_fraction: float,
         get_terms: Callable[[], tuple[Term, ...]] = tuple,
         max_stale_rounds: int = CATCH_UP.congested_interval,
+        state_rank: int = 0,
     ) -> None:
+        self._state_rank = state_rank  # Of a new log.
         self._congested_interval = min(CATCH_UP.congested_interval, max_stale_rounds)
         self._max_stale_rounds = max_stale_rounds
         self._get_terms = get_terms
@@ -149,6 +151,7 @@ class EntryBuilder:
             timing=timing,
             cohort=cohort,
             handover_count=0 if is_election else parent.handover_count + is_handover,
+            state_rank=self._state_rank if head is GENESIS else parent.state_rank,
         )
         is_snapshot_awaited = statistics.is_serving_early or (is_snapshot and statistics.needs_snapshot)
         return Entry.create(schedule_activation(parent, fields, is_snapshot_awaited))

@@ -11,6 +11,7 @@ from functools import cached_property
 import msgspec
 
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.factored import AnyReplica, FactoredReplica
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryId, Term
 from sheafmesh.sync.log.restore_points import RestorePoint, RestorePoints, add_point, find_point, select_current_points
 from sheafmesh.sync.log.retraining import erase_weights
@@ -106,7 +107,7 @@ class Replay:
     """
 
     chain: Chain
-    replica: Replica
+    replica: AnyReplica
     rejected: Entry | None = None
     points: RestorePoints = ()
     is_confirmed: bool = False
@@ -154,7 +155,11 @@ def replay_chain(
             is_confirmed |= entry.fields.parent_digest is not None
             if checks.restored_index and restored is None:
                 raise ValueError(f"this holder lacks restore point {checks.restored_index}")
-            if factor := entry.fields.factor:
+            if parent is GENESIS and entry.fields.state_rank:
+                replica = FactoredReplica.create(initial_weights, codec.layout, entry.fields.state_rank)
+            if (factor := entry.fields.factor) and isinstance(replica, FactoredReplica):
+                replica = replica.apply_entry(codec, factor, derive_basis(codec, parent), entry.fields.progress)
+            elif factor and isinstance(replica, Replica):
                 basis, is_in_place = derive_basis(codec, parent), replica is intermediate
                 replica = intermediate = apply_entry(replica, codec, factor, basis, entry.fields.progress, is_in_place)
         except ValueError:
@@ -166,8 +171,7 @@ def replay_chain(
         if restored is not None and not is_unlearning:
             chain = chain.replace_base(entry, restored.snapshot)
         elif entry.is_snapshot:
-            if entry.fields.restores_anchor and replica.anchor is not None:
-                replica = Replica.create(replica.anchor, replica.anchor)
+            replica = replica.restore_anchor() if entry.fields.restores_anchor else replica
             snapshot = encode_snapshot(replica, codec.layout, chain.snapshot, entry.fields.is_snapshot_fine)
             chain = chain.replace_base(entry, snapshot)
             replica = decode_snapshot(chain.snapshot, codec.layout)

@@ -5,6 +5,7 @@ from dataclasses import replace
 from functools import partial
 from math import inf
 
+from sheafmesh.data.lazy_mapping import LazyMapping
 from sheafmesh.model.state import (
     EncoderLayout,
     EncoderUpdate,
@@ -204,6 +205,8 @@ class LogEngine:
                 positions[sensor] = LogPosition(
                     served.entry.id, item.chain.has_ancestor, restored_index, order_round, can_serve
                 )
+        replays = {name: self._weights[name] for name in evidence}
+        voters = {name: self._holders[name].voter for name in evidence}
         return TrainingPlan(
             weights,
             step_count,
@@ -211,8 +214,8 @@ class LogEngine:
             is_converged=all(self._holders[sensor].is_idle(item) for sensor, item in self._weights.items()),
             evidence=evidence,
             positions=positions,
-            good_weights={name: self._holders[name].voter.load_good_weights(self._weights[name]) for name in evidence},
-            newest_weights={name: self._weights[name].replica.served_weights for name in evidence},
+            good_weights=LazyMapping(replays, lambda name: voters[name].load_good_weights(replays[name])),
+            newest_weights=LazyMapping(replays, lambda name: replays[name].replica.served_weights),
             retired_logs=dict(self._retired_logs),
             has_peers=self._had_peers,
             unneeded_sensors=self._unneeded_sensors,

@@ -120,6 +120,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True, di
     timing: StepTiming = StepTiming()
     cohort: CohortRule = CohortRule()  # Who contributes to the step after this entry.
     handover_count: Count = 0  # Since the last election.
+    state_rank: Count = 0  # The same in all entries of a log. If it is not 0, the replicas are `FactoredReplica`.
 
     @cached_property
     def append_time(self) -> float:

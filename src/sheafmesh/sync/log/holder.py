@@ -8,6 +8,7 @@ from math import inf
 from statistics import median_low
 
 from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
+from sheafmesh.model.state_rank import choose_state_rank
 from sheafmesh.sync.bound import compute_least_transfer_rounds
 from sheafmesh.sync.engine import EncoderStatus, Fault, SyncContext
 from sheafmesh.sync.exposure import ExposureLedger, ExposureTotal
@@ -46,7 +47,8 @@ class Holder(Participant):
         self._head_time = time
         pretrained_fraction = compute_pretrained_fraction(context.initial_weights[sensor])
         self.voter = Voter(sensor, context.records, relay)
-        self._sequencer = Sequencer(context.config, relay, self._follower, self.voter, pretrained_fraction)
+        rank = choose_state_rank(context.config.fleet, sensor, context.layouts[sensor], context.initial_weights[sensor])
+        self._sequencer = Sequencer(context.config, relay, self._follower, self.voter, pretrained_fraction, rank)
         self._contributor = Contributor(sensor, context, relay.store, relay.accumulator, self._follower.chain.tip)
         self._labels, self._labels_expiry_time = LabelSummary(), -inf
         self._labels_entry_id = GENESIS.id

@@ -1,5 +1,6 @@
 """How a sequencer derives an entry's progress and ledger from the deletions, and what those do to the weights."""
 
+import dataclasses
 import math
 
 import numpy as np
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 
 from sheafmesh.model.state import EncoderLayout, split_matrices
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.factored import AnyReplica, FactoredReplica, select_dense_values, split_layout
 from sheafmesh.sync.log.deletions import Deletion, DeletionSet
 from sheafmesh.sync.log.entry import EntryFields
 from sheafmesh.sync.log.labels import DeletedLabels, LabelSummary
@@ -69,10 +71,21 @@ def choose_initial_percentage(layout: EncoderLayout) -> int:
     return round(100 * math.pow(_ERASED_SIGNAL_FRACTION, 1 / max(_MIN_MATRIX_COUNT, matrix_count)))
 
 
-def erase_weights(replica: Replica, initial_weights: FloatArray, layout: EncoderLayout, progress: Progress) -> Replica:
+def erase_weights(
+    replica: AnyReplica, initial_weights: FloatArray, layout: EncoderLayout, progress: Progress
+) -> AnyReplica:
     """Return `replica`, moved toward the scaled `initial_weights` as `progress` says. It is the same on every CPU."""
     if not progress.erased_percentage:
         return replica
+    if not isinstance(replica, FactoredReplica):
+        return _erase_vectors(replica, initial_weights, layout, progress)
+    dense_weights = select_dense_values(initial_weights, layout, replica.rank)
+    dense = _erase_vectors(replica.dense, dense_weights, split_layout(layout, replica.rank)[0], progress)
+    coefficients = _erase_vectors(replica.coefficients, np.zeros(len(replica.steps), np.float32), (), progress)
+    return dataclasses.replace(replica, dense=dense, coefficients=coefficients)
+
+
+def _erase_vectors(replica: Replica, initial_weights: FloatArray, layout: EncoderLayout, progress: Progress) -> Replica:
     kept_fraction, target = np.float32((100 - progress.erased_percentage) / 100), initial_weights.copy()
     for matrix in split_matrices(target, layout):
         if min(matrix.shape) > 1:

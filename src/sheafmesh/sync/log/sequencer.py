@@ -23,7 +23,13 @@ class Sequencer:
     """Every holder has one, whatever its role."""
 
     def __init__(
-        self, config: NodeConfig, relay: Relay, follower: CatchUp, voter: Voter, pretrained_fraction: float
+        self,
+        config: NodeConfig,
+        relay: Relay,
+        follower: CatchUp,
+        voter: Voter,
+        pretrained_fraction: float,
+        state_rank: int = 0,
     ) -> None:
         self._relay, self._follower, self._voter = relay, follower, voter
         self._replaced_until = -inf
@@ -42,6 +48,7 @@ class Sequencer:
             pretrained_fraction,
             lambda: follower.chain.terms,
             config.fleet.max_stale_rounds,
+            state_rank,
         )
 
     def get_timer(self) -> float:

@@ -11,6 +11,7 @@ from math import inf
 from threading import Lock
 
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.factored import have_same_served_weights
 from sheafmesh.sync.log.activation import get_activation_round, select_active_entry
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
 from sheafmesh.sync.log.entry import Entry
@@ -122,7 +123,7 @@ def advance_served_state(
     if replay is None:  # The newest weights are the only ones that a quorum has confirmed.
         history, entry, replay = trained.chain, trained.chain.tip, trained
     pending_entries = history.entries[history.offsets[entry.hash] + 1 :]
-    has_changed = previous.replay is None or previous.weights is not replay.replica.served_weights
+    has_changed = previous.replay is None or not have_same_served_weights(previous.replay.replica, replay.replica)
     return ServedState(
         Chain(replay.chain.entries + pending_entries, replay.chain.snapshot),
         entry,

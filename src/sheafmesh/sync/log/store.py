@@ -9,6 +9,7 @@ from sheafmesh.sync.log.messages import Chunk
 from sheafmesh.sync.log.order import BranchOrder
 from sheafmesh.sync.log.parameters import CATCH_UP
 from sheafmesh.sync.lowrank import Basis, FactorCodec
+from sheafmesh.sync.snapshot import estimate_factored_bytes
 
 create_codec = cache(FactorCodec)
 
@@ -65,6 +66,8 @@ class ObjectStore:
 
     def add_entry(self, entry: Entry) -> None:
         """Cache an entry or a header."""
+        if entry.fields.state_rank:
+            self.snapshot_bytes = estimate_factored_bytes(self.codec.layout, entry.fields.state_rank)
         if entry.is_header:
             put_item(self._headers, entry.hash, entry, CATCH_UP.basis_capacity)
             self._put_blob((Kind.HEADER, *entry.key[1:]), Blob.split_data(entry.data))

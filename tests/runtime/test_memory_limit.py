@@ -69,6 +69,20 @@ def test_optional_models_give_way_as_the_limit_falls():
     assert plan_memory(build_config()) == MemoryPlan()
 
 
+def test_large_pretrained_encoder_takes_turns_and_gives_up_the_optional_models():
+    arguments, plans = {"hidden_sizes": [2048, 1024]}, []
+    for limit_mib in (8192, 680):
+        config = build_config(limit_mib)
+        definition = EncoderDefinition(
+            input_shape=(2048,), arguments=arguments, pretrained_modules=("",), normalization="none"
+        )
+        fleet = replace(config.fleet, encoders={"radar": definition})
+        plans.append(plan_memory(replace(config, fleet=fleet, sensors=("radar",))))
+
+    summaries = [(plan.has_exclusive_passes, plan.slot_count, plan.allows_local_steps) for plan in plans]
+    assert summaries == [(False, 2, True), (True, 0, False)]
+
+
 def test_passes_of_a_cnn_have_fewer_rows_under_a_small_limit():
     row_counts = []
     for limit_mib in (None, 8192, 1024):

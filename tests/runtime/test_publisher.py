@@ -35,10 +35,10 @@ def driver(monkeypatch):
     create_file = Mock(side_effect=lambda *_: io.FileIO(os.memfd_create("test")))
     monkeypatch.setattr(publisher, "create_model_file", create_file)
     monkeypatch.setattr(publisher, "describe_served_model", Mock(return_value=Mock(withdrawn_count=0)))
-    for name in ("LinkService", "Publication", "publish_with_previous_model"):
+    for name in ("LinkService", "Publication", "RecoveryFile", "publish_with_previous_model"):
         monkeypatch.setattr(publisher, name, Mock())
     driver = Mock(config=CONFIG, manifest=Manifest(""), reading_sketches={}, core_wait_rounds=0.0)
-    driver.memory_plan.queue_bytes = publisher.MAX_LOG_BYTES
+    driver.memory_plan.request_log_bytes = publisher.MAX_LOG_BYTES
     driver.node = Mock(served=None, reservoir_sensors=())
     return driver
 

@@ -33,6 +33,10 @@ import pickle, sys
 from sheafmesh.runtime.daemon.supervisor import supervise_node
 sys.exit(supervise_node(pickle.loads(bytes.fromhex(sys.argv[1])), None))
 """
+IDLE_TRAINER_SCRIPT = """
+import signal, sys, types
+sys.modules["sheafmesh.runtime.daemon.process"] = types.SimpleNamespace(run_node=lambda *_, **__: signal.pause())
+"""
 INPUTS = create_samples(3, seed=1)[1].inputs
 
 
@@ -63,8 +67,8 @@ class SupervisedNode(NodeProcess):
         self.process = self.create_process()
         wait_until(self.client.get_status)
 
-    def create_process(self, **options):
-        arguments = [sys.executable, "-c", SCRIPT, pickle.dumps(self.config).hex()]
+    def create_process(self, script=SCRIPT, **options):
+        arguments = [sys.executable, "-c", script, pickle.dumps(self.config).hex()]
         return subprocess.Popen(arguments, cwd=Path(__file__).parents[2], **options)
 
     def kill_process(self):
@@ -126,6 +130,25 @@ def test_server_answers_any_format_from_the_pinned_model_without_pytorch_and_wit
         assert rounds[-1] > round_number
         assert addition.result()["added_count"] == 5
     assert b"\nsheafmesh_trainer_up 1" in node.send_request("GET", "/metrics")[1]
+
+
+def test_killed_node_answers_before_its_next_trainer_has_started(tmp_path):
+    fleet = replace(build_config(tmp_path).fleet, round_seconds=3)
+    with SupervisedNode(tmp_path, fleet=fleet) as node:
+        node.train_model()
+        node.wait_for_programs()
+        node.client.pin_model()
+        round_number, expected = node.client.predict("beam", INPUTS)
+        children = psutil.Process(node.process.pid).children()
+        node.kill_process()
+        wait_until(lambda: all(map(has_ended, children)))
+
+        node.process = node.create_process(script=IDLE_TRAINER_SCRIPT + SCRIPT)
+        later_round, scores = wait_until(lambda: node.client.predict("beam", INPUTS))
+
+        assert later_round >= round_number
+        np.testing.assert_allclose(scores, expected, atol=1e-4)
+        assert "libtorch" not in Path(f"/proc/{node.find_child('trainer').pid}/maps").read_text()
 
 
 def test_command_during_a_restart_of_the_trainer_goes_through_the_node(node):

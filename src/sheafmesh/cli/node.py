@@ -1,5 +1,6 @@
 """`sheafmesh node`."""
 
+import math
 import os
 import signal
 import sys
@@ -7,11 +8,15 @@ from typing import Annotated
 
 import typer
 
+from sheafmesh.allocator import restart_without_thread_cache
 from sheafmesh.cli.parameters import ConfigArgument
 from sheafmesh.config import load_node_config
 from sheafmesh.runtime.daemon.descriptors import open_standard_descriptors
 from sheafmesh.runtime.daemon.init_process import fork_from_init_process
 from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
+
+# The activations of smaller readings hardly fragment the heap, and their many small operators gain from the cache.
+MIN_IMAGE_VALUE_COUNT = 2**14
 
 # It saves the memory of two small processes, and gives a debugger or profiler one process to follow. It is off because
 # answers then stop with the trainer and share its GIL (journal/serving-process.md).
@@ -28,6 +33,8 @@ def run_node_command(config_path: ConfigArgument, is_single_process: SingleProce
         fork_from_init_process()
     open_standard_descriptors()
     config = load_node_config(config_path)
+    if any(math.prod(config.fleet.encoders[name].input_shape) >= MIN_IMAGE_VALUE_COUNT for name in config.sensors):
+        restart_without_thread_cache()
     for name, value in SINGLE_THREAD_ENVIRONMENT.items():
         os.environ.setdefault(name, value)
 

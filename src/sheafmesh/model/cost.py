@@ -38,6 +38,11 @@ class Cost(NamedTuple):
         return max(int(row_count), MIN_CHUNK_ROWS)
 
 
+def count_chunks(row_count: int, chunk_rows: int) -> int:
+    """Return into how many equal chunks a pass is split. None has a single row, unless the pass has."""
+    return max(min(-(-row_count // chunk_rows), row_count // MIN_CHUNK_ROWS), 1)
+
+
 def add_costs(costs: Iterable[Cost]) -> Cost:
     """Return the cost of a row that passes through several encoders."""
     return Cost(*map(sum, zip(*costs, strict=True)))

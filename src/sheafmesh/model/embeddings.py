@@ -7,6 +7,7 @@ Embeddings are sufficient if no row lacks one, and the map's error is negligible
 until they are, or until the limit of its `PassUrgency` (journal/late-jobs.md).
 """
 
+import copy
 import math
 from collections.abc import Callable, Mapping
 from enum import Enum, auto
@@ -74,10 +75,21 @@ class _SensorEmbeddings:
         self._map_error = math.inf  # That of `_move_rows`, in each outdated row.
         self._weights: FloatArray | None = None
         self._state: FloatArray | None = None
+        self._is_adopted = False  # Another trainer has computed the rows, with its own array of `_state`.
+
+    def copy_rows(self) -> "_SensorEmbeddings":
+        """Return a copy for another trainer."""
+        other = copy.copy(self)
+        other.values, other.is_present = self.values.copy(), self.is_present.copy()
+        other.versions, other._is_adopted = self.versions.copy(), True
+        return other
 
     def select_rows(self, rows: SensorRows, indices: RowIndices) -> None:
         """Keep what is known of the rows at `indices`, unless the input stage has changed."""
         keys, self._indices = rows.keys[indices], indices
+        if self._is_adopted and rows.state is not None and self._state is not None:
+            self._state = rows.state if np.array_equal(rows.state, self._state, equal_nan=True) else self._state
+        self._is_adopted = False
         if rows.state is self._state and np.array_equal(keys, self._keys):
             return
         known_keys = self._keys if rows.state is self._state else keys[:0]
@@ -214,6 +226,17 @@ class EmbeddingCache:
             )
             for sensor in config.sensors
         }
+        self._round_flops, self._pass_flops = config.fleet.round_seconds * LIMITS.nominal_flops_per_second, 0.0
+
+    def copy_rows(self) -> "EmbeddingCache":
+        """Return a copy, with which another trainer of the same encoders and samples saves its first pass."""
+        other = copy.copy(self)
+        other._sensors = {sensor: item.copy_rows() for sensor, item in self._sensors.items()}
+        return other
+
+    def is_slow(self) -> bool:
+        """Return whether a whole pass misses `embedding_deadline_rounds`, by its counted cost or in user code."""
+        return self._pass_flops > LIMITS.embedding_deadline_rounds * self._round_flops or self.is_user_code_slow()
 
     @property
     def is_sufficient(self) -> bool:
@@ -241,6 +264,7 @@ class EmbeddingCache:
         """Return the features of each task that has `task_rows` with an embedding."""
         indices = np.unique(np.concatenate(list(task_rows.values())))
         by_cost = sorted(sensors, key=lambda sensor: sensors[sensor].cost.flops)
+        self._pass_flops = len(indices) * sum(rows.cost.flops for rows in sensors.values())
         time_limit = urgency.get_time_limit(scheduler.get_time())
         for position, sensor in enumerate(by_cost):
             embeddings, sensor_rows, time = self._sensors[sensor], sensors[sensor], scheduler.get_time()

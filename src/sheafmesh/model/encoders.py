@@ -9,7 +9,7 @@ import functools
 import threading
 import weakref
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from operator import attrgetter
 
 import msgspec
@@ -22,6 +22,7 @@ from sheafmesh.config.schema import MIN_FLEET_FORMAT_VERSION, EncodingRules
 from sheafmesh.data.module_copy import copy_module, get_layer
 from sheafmesh.data.stage import copy_tensor
 from sheafmesh.model.cnn import build_image_encoder
+from sheafmesh.model.cost import count_chunks
 from sheafmesh.model.declarations import has_changed, verify_dropout, verify_normalization
 from sheafmesh.model.dense import is_plain_mlp
 from sheafmesh.model.device import Vector, download_vector, move_prototype
@@ -29,6 +30,7 @@ from sheafmesh.model.hidden_state import verify_hidden_state
 from sheafmesh.model.layout import split_complex_tensor
 from sheafmesh.model.manifest import get_state_tensors
 from sheafmesh.model.mlp import build_mlp_encoder
+from sheafmesh.model.parameter_memory import ParameterMemory, allocate_zeros
 from sheafmesh.model.parameters import SCALES
 from sheafmesh.model.prototype import (
     EncoderSource,
@@ -64,7 +66,8 @@ _global_hook_lock = threading.RLock()
 class Encoder:
     """A copy of a prototype's module. An instance belongs to one thread."""
 
-    def __init__(self, prototype: Prototype) -> None:
+    def __init__(self, prototype: Prototype, is_releasable: bool = False) -> None:
+        """One that `is_releasable` needs a `bind` after each `release_parameters` of its thread."""
         self.prototype = prototype
         self.module = copy_module(prototype.module)
         if _has_global_hook_state(self.module):
@@ -81,12 +84,14 @@ class Encoder:
         # An idle thread must not keep an outdated vector alive.
         self._get_bound_weights: Callable[[], Vector] = lambda: None
         self._is_bound_to_tensor = False
-        self._bound_views: list[Tensor] = []
+        self._bound_views: list[Tensor | None] = []
         self._factors: tuple[Tensor, Tensor]
         self._reset_names = [name for name, storage in prototype.buffers.items() if storage == "reset"]
         spectral_vectors = list_spectral_vectors(self.module) if self._reset_names else {}
         self._power_iterations = {spectral_vectors[name] for name in self._reset_names if name in spectral_vectors}
         self._has_trained = False
+        is_mapped = prototype.is_large and prototype.device == "cpu" and not self.is_plain_mlp
+        self._memory = ParameterMemory(prototype.weight_map, is_releasable) if is_mapped else None
         self._measured_layers = {
             slot.layer
             for slot, layer in zip(self._slots, self._layers, strict=True)
@@ -98,9 +103,15 @@ class Encoder:
         """Whether a normalisation layer of PyTorch has shared running statistics."""
         return bool(self._measured_layers)
 
+    @property
+    def shares_weights(self) -> bool:
+        """Whether the module's parameters may be views of the bound vector."""
+        return self._memory is None
+
     def bind(self, weights: Vector, is_training: bool = False) -> None:
         """Give the module the tensors that `weights` stand for. The module never writes to `weights`."""
-        if weights is self._get_bound_weights() and not is_training and not self.module.training:
+        is_bound = weights is self._get_bound_weights() and not (self._memory and self._memory.is_released)
+        if is_bound and not is_training and not self.module.training:
             return
         if weights.shape != (expected_shape := self.prototype.initial_weights.shape):
             raise ValueError(f"encoder weights must have shape {expected_shape}, got {weights.shape}")
@@ -113,7 +124,11 @@ class Encoder:
         array = weights if isinstance(weights, Tensor) else np.require(weights, np.float32, ["C", "W"])
         array = torch.as_tensor(array, device=self.prototype.device)
         views = self.prototype.weight_map.get_views(array)
-        for slot, layer, view in zip(self._slots, self._layers, views, strict=True):
+        loaded = self._memory.load_weights(weights, views) if self._memory else [None] * len(views)
+        for slot, layer, view, tensor in zip(self._slots, self._layers, views, loaded, strict=True):
+            if tensor is not None:
+                getattr(layer, slot.name).data = tensor
+                continue
             tensor = slot.decode_values(view)
             if slot.factorization:
                 self._factors = tensor, self.prototype.weight_map.get_mixing_view(array)
@@ -135,7 +150,8 @@ class Encoder:
         elif not is_training and self.module.training:
             self.module.eval()
         self._get_bound_weights, self._is_bound_to_tensor = weakref.ref(weights), isinstance(weights, Tensor)
-        self._bound_views = views if self.has_buffers else []
+        pairs = zip(self._slots, views, strict=True) if self.has_buffers else ()
+        self._bound_views = [None if slot.is_parameter else view.clone() for slot, view in pairs]
 
     def compute_frozen_features(self, inputs: Tensor) -> Tensor:
         """Return the results of the layers that training never changes, or `inputs` if there are none."""
@@ -151,12 +167,35 @@ class Encoder:
 
         if len(features) <= chunk_rows:
             return run(features)
-        chunks = features.tensor_split(min(-(-len(features) // chunk_rows), len(features) // 2))
+        chunks = features.tensor_split(count_chunks(len(features), chunk_rows))
         return torch.cat([run_recomputed_pass(run, chunk) for chunk in chunks])
 
-    def flatten_gradients(self, gradients: Iterator[Tensor]) -> Vector:
-        """Take the gradients of `self.parameters`, and return that of the bound vector. It is zero for buffers."""
-        flat = torch.empty(len(self.prototype.initial_weights), device=self.prototype.device)
+    def compute_gradient(self, loss: Tensor) -> Vector:
+        """Return the gradient of `loss` for the bound vector. A large encoder's accumulates in that vector."""
+        flat = allocate_zeros(len(self.prototype.initial_weights), is_dense=True) if self._memory else None
+        accumulated: dict[int, Tensor] = {}
+        with ExitStack() as cleanup:
+            for parameter in self.parameters:
+                cleanup.callback(setattr, parameter, "grad", None)
+            views = () if flat is None else self.prototype.weight_map.get_views(flat)
+            for slot, layer, view in zip(self._slots, self._layers, views, strict=False):
+                if slot.is_affine and (parameter := getattr(layer, slot.name)).requires_grad:
+                    accumulated[id(parameter)] = view
+                    hook = functools.partial(_move_gradient, view)
+                    cleanup.enter_context(parameter.register_post_accumulate_grad_hook(hook))
+            # A reentrant checkpoint refuses `autograd.grad`, and a global constant may have a graph of its own.
+            loss.backward(retain_graph=True)  # type: ignore[no-untyped-call]
+            gradients = (accumulated.get(id(item), item.grad) for item in self.parameters)
+            pairs = zip(self.parameters, gradients, strict=True)
+            return self.flatten_gradients((torch.zeros_like(a) if b is None else b for a, b in pairs), flat)
+
+    def flatten_gradients(self, gradients: Iterator[Tensor], flat: Tensor | None = None) -> Vector:
+        """Take the gradients of `self.parameters`, and return that of the bound vector. It is zero for buffers.
+
+        The result overwrites `flat`, if that is given.
+        """
+        if flat is None:
+            flat = torch.empty(len(self.prototype.initial_weights), device=self.prototype.device)
         for slot, view in zip(self._slots, self.prototype.weight_map.get_views(flat), strict=True):
             if not slot.is_parameter:
                 view.zero_()
@@ -195,7 +234,8 @@ class Encoder:
 
         A normalisation layer's statistics move `statistics_rate` of the way to those of the passes.
         """
-        changes = torch.zeros(len(self.prototype.initial_weights), device=self.prototype.device)
+        size, device = len(self.prototype.initial_weights), self.prototype.device
+        changes = allocate_zeros(size, is_dense=False) if self._memory else torch.zeros(size, device=device)
         if not self.has_buffers:
             return self._convert_vector(changes)
         views = self.prototype.weight_map.get_views(changes)
@@ -203,13 +243,19 @@ class Encoder:
             is_unused = slot.path in self.prototype.manifest.rules.unused_slots
             tensor = getattr(layer, slot.name)
             # A momentum copy is a frozen layer, whose parameters another layer changes.
-            if not slot.is_parameter and (layer.training or isinstance(tensor, nn.Parameter)) and not is_unused:
+            if bound_view is not None and (layer.training or isinstance(tensor, nn.Parameter)) and not is_unused:
                 torch.sub(slot.encode_tensor(layer), bound_view, out=view)
                 view *= statistics_rate if slot.layer in self._measured_layers else 1
         return self._convert_vector(changes)
 
     def _convert_vector(self, flat: Tensor) -> Vector:
         return flat if self._is_bound_to_tensor else download_vector(flat)
+
+
+def _move_gradient(total: Tensor, parameter: Tensor) -> None:
+    if parameter.grad is not None:
+        total += parameter.grad
+        parameter.grad = None
 
 
 def _has_global_hook_state(module: nn.Module) -> bool:
@@ -279,7 +325,7 @@ def _encode_cache_key(fleet: FleetDefinition, sensor: str) -> bytes:
 
 @functools.lru_cache(MAX_CACHED_ENCODERS)
 def _create_encoder(cache_key: bytes, device: str, thread_id: int) -> Encoder:
-    return Encoder(_build_prototype(cache_key, device))
+    return Encoder(_build_prototype(cache_key, device), is_releasable=True)
 
 
 @functools.lru_cache(MAX_CACHED_ENCODERS)

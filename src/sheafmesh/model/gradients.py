@@ -115,15 +115,7 @@ def run_training_pass(
 
     def run_backward_pass(gradient: FloatArray) -> Vector:
         product = (outputs * torch.from_numpy(gradient)).sum()  # `grad_outputs` would import SymPy, which takes 1 s.
-        try:
-            # A reentrant checkpoint refuses `autograd.grad`, and a global constant may have a graph of its own.
-            product.backward(retain_graph=True)  # type: ignore[no-untyped-call]
-            return encoder.flatten_gradients(
-                torch.zeros_like(item) if item.grad is None else item.grad for item in encoder.parameters
-            )
-        finally:
-            for parameter in encoder.parameters:
-                parameter.grad = None
+        return encoder.compute_gradient(product)
 
     buffer_changes = encoder.read_buffer_changes() if encoder.has_buffers else None
     return TrainingPass(outputs.detach().numpy(), run_backward_pass, buffer_changes)

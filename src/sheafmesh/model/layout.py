@@ -58,6 +58,17 @@ class Slot:
         """The tensor's name in the whole module."""
         return f"{self.layer}.{self.name}".removeprefix(".")
 
+    @property
+    def is_affine(self) -> bool:
+        """Whether the slot is a float32 parameter that equals `anchor + scale * values`."""
+        return self.is_parameter and self.dtype == torch.float32 and self.factorization is None
+
+    def write_values(self, values: Tensor, output: Tensor) -> Tensor:
+        """Return `decode_values` in `output`, for a slot that `is_affine`."""
+        if self.anchor is None:
+            return torch.mul(values, self.scale, out=output)
+        return torch.add(self.anchor, values, alpha=self.scale, out=output)
+
     def decode_values(self, values: Tensor) -> Tensor:
         """Return the module's tensor, or its reduced factor. It may be `values` itself. See `get_unit`."""
         if self.is_compressed:

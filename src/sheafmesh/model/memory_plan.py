@@ -1,8 +1,8 @@
 """Divides `compute.memory_limit_bytes` among what a node can size.
 
-The processes, the encoders and their passes come first, and a node whose limit they exceed does not start. The rest
-goes to longer passes and optional models, and then in fixed shares to the samples and the caches. With ample memory,
-each of those has its own default. journal/memory.md has the measurements behind the estimates.
+The processes, the encoders and one pass come first, and a node whose limit they exceed does not start. The rest goes
+to concurrent and longer passes and to optional models, and then in fixed shares to the samples and the caches. With
+ample memory, each of those has its own default. journal/memory.md has the measurements behind the estimates.
 """
 
 import math
@@ -10,33 +10,43 @@ from typing import NamedTuple
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.cost import MIN_CHUNK_ROWS
+from sheafmesh.model.dense import is_plain_mlp
 from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.parameters import LIMITS, MEBIBYTE
+from sheafmesh.model.prototype import Prototype
+from sheafmesh.model.state_rank import choose_state_rank
 
-PROCESS_BYTES = 400 * MEBIBYTE  # The three processes with their libraries' resident code, and the heads' fits.
-# In copies of the encoders' weights: the log, the steps and the modules; a frozen model; an idle LOCAL.
-TRAINED_COPY_COUNT, FROZEN_COPY_COUNT, LOCAL_COPY_COUNT = 12, 4, 12
-# Of one pass's activations: a step's two passes, the job's embeddings, their inputs, and the heap that they fragment.
-PASS_COPY_COUNT = 6
+PROCESS_BYTES = 380 * MEBIBYTE  # The three processes with their libraries' resident code, and the heads' fits.
+# In copies of an encoder's weights: its log, its steps and its modules.
+PLAIN_COPY_COUNT, DENSE_COPY_COUNT, FACTORED_COPY_COUNT = 12, 18, 9
+# The same for a job beside the steps, for a frozen model, and for LOCAL.
+CONCURRENT_COPY_COUNT, FROZEN_COPY_COUNT, LOCAL_COPY_COUNT = 3, 4, 12
+# Of one pass's activations: the pass itself, a prediction's, and the heap that they fragment; a job beside the steps.
+PASS_COPY_COUNT, CONCURRENT_PASS_COUNT = 2, 2
 MIN_CHUNK_BYTES, MIN_DATA_BYTES = 24 * MEBIBYTE, 32 * MEBIBYTE
-CHUNK_SHARE = 1 / 14  # Of the memory beyond the required.
+CHUNK_SHARE = 1 / 20  # Of the memory beyond the required.
 MAX_SLOT_COUNT = 2
-# Of the memory for data. The buffer is copied to drop rows, and a frozen model may still hold a third copy.
-BUFFER_SHARE = 1 / 5
-# Each of the samples that wait for a round, the request log, and two kinds of cached inputs of all sensors.
-QUEUE_SHARE = 1 / 10
+# Of the memory for data. The buffer is copied to drop rows.
+BUFFER_SHARE, PENDING_SHARE, REQUEST_LOG_SHARE = 1 / 5, 9 / 20, 1 / 12
+CACHE_SHARE = 1 / 30  # For each of two kinds of cached inputs, of all sensors.
 
 
 class MemoryPlan(NamedTuple):
-    """Upper bounds. Without a limit, none is below its default. `cache_bytes` is for each sensor and kind of cache."""
+    """Upper bounds. Without a limit, none is below its default. `cache_bytes` is for each sensor and kind of cache.
+
+    Only a pretrained encoder, which starts accurate, goes without a slot or without LOCAL in place of a weak log.
+    """
 
     required_bytes: int = 0
     chunk_fraction: float = 1.0  # Of `chunk_activation_bytes`.
     buffer_bytes: float = math.inf
-    queue_bytes: float = math.inf
+    pending_bytes: float = math.inf  # Of the samples that wait for a round.
+    request_log_bytes: float = math.inf
     cache_bytes: float = math.inf
     slot_count: int = MAX_SLOT_COUNT
     allows_idle_local: bool = True
+    allows_local_steps: bool = True
+    has_exclusive_passes: bool = False  # The job and the local steps take turns (`pass_lock.py`).
 
 
 def plan_memory(config: NodeConfig) -> MemoryPlan:
@@ -44,34 +54,53 @@ def plan_memory(config: NodeConfig) -> MemoryPlan:
     if (limit_bytes := config.settings.compute.memory_limit_bytes) is None:
         return MemoryPlan()
     device = config.settings.compute.device
-    prototypes = [get_prototype(config.fleet, sensor, device) for sensor in config.sensors]
-    weight_bytes = sum(item.initial_weights.nbytes for item in prototypes)
-    row_bytes = sum(item.cost.activation_bytes for item in prototypes if item.device == "cpu")
+    prototypes = {sensor: get_prototype(config.fleet, sensor, device) for sensor in config.sensors}
+    trained_bytes = sum(_count_copies(config, *item) * item[1].initial_weights.nbytes for item in prototypes.items())
+    weight_bytes = sum(item.initial_weights.nbytes for item in prototypes.values())
+    modules = [item for item in prototypes.values() if not is_plain_mlp(item.module, item.weight_map)]
+    row_bytes = sum(item.cost.activation_bytes for item in prototypes.values() if item.device == "cpu")
 
-    def estimate_bytes(chunk_bytes: float) -> float:
-        pass_bytes = max(min(chunk_bytes, LIMITS.step_row_range[1] * row_bytes), MIN_CHUNK_ROWS * row_bytes)
-        return PROCESS_BYTES + TRAINED_COPY_COUNT * weight_bytes + PASS_COPY_COUNT * pass_bytes + MIN_DATA_BYTES
+    def estimate_pass_bytes(chunk_bytes: float) -> float:
+        return max(min(chunk_bytes, LIMITS.step_row_range[1] * row_bytes), MIN_CHUNK_ROWS * row_bytes)
 
-    required_bytes = int(estimate_bytes(MIN_CHUNK_BYTES))
+    fixed_bytes = PROCESS_BYTES + trained_bytes + MIN_DATA_BYTES
+    required_bytes = int(fixed_bytes + PASS_COPY_COUNT * estimate_pass_bytes(MIN_CHUNK_BYTES))
     chunk_bytes = max(CHUNK_SHARE * (limit_bytes - required_bytes), MIN_CHUNK_BYTES) if row_bytes else math.inf
-    chunk_bytes = min(chunk_bytes, LIMITS.chunk_activation_bytes)
-    # One frozen model is never refused, since a rollout or a lost fork would otherwise lower the score.
-    spare_bytes = limit_bytes - estimate_bytes(chunk_bytes)
-    slot_bytes = MAX_SLOT_COUNT * FROZEN_COPY_COUNT * weight_bytes
-    has_all_slots = spare_bytes >= slot_bytes
-    spare_bytes -= slot_bytes if has_all_slots else FROZEN_COPY_COUNT * weight_bytes
-    allows_idle_local = spare_bytes >= 2 * LOCAL_COPY_COUNT * weight_bytes  # The data keeps at least half.
-    spare_bytes -= allows_idle_local * LOCAL_COPY_COUNT * weight_bytes
+    pass_bytes = estimate_pass_bytes(chunk_bytes := min(chunk_bytes, LIMITS.chunk_activation_bytes))
+    spare_bytes = limit_bytes - fixed_bytes - PASS_COPY_COUNT * pass_bytes
+    module_bytes = sum(item.initial_weights.nbytes for item in modules)
+    concurrent_bytes = CONCURRENT_COPY_COUNT * module_bytes + CONCURRENT_PASS_COUNT * pass_bytes
+    has_exclusive_passes = bool(modules) and spare_bytes < 2 * concurrent_bytes  # The rest keeps at least half.
+    spare_bytes -= 0 if has_exclusive_passes else concurrent_bytes
+    # One frozen model is not refused to other encoders, since a rollout or a lost fork would lower their score.
+    is_pretrained = max(prototypes.values(), key=lambda item: len(item.initial_weights)).is_fine_tuned
+    slot_bytes, local_bytes = FROZEN_COPY_COUNT * weight_bytes, LOCAL_COPY_COUNT * weight_bytes
+    slot_count = int(min(max(spare_bytes // slot_bytes, not is_pretrained), MAX_SLOT_COUNT))
+    spare_bytes -= slot_count * slot_bytes
+    allows_idle_local = spare_bytes >= 2 * local_bytes
+    allows_local_steps = spare_bytes >= local_bytes or not is_pretrained
+    spare_bytes -= local_bytes * (allows_idle_local or (is_pretrained and allows_local_steps))
     data_bytes = MIN_DATA_BYTES + max(spare_bytes, 0)
     return MemoryPlan(
         required_bytes,
         chunk_fraction=chunk_bytes / LIMITS.chunk_activation_bytes,
         buffer_bytes=BUFFER_SHARE * data_bytes,
-        queue_bytes=QUEUE_SHARE * data_bytes,
-        cache_bytes=QUEUE_SHARE * data_bytes / len(config.sensors),
-        slot_count=MAX_SLOT_COUNT if has_all_slots else 1,
+        pending_bytes=PENDING_SHARE * data_bytes,
+        request_log_bytes=REQUEST_LOG_SHARE * data_bytes,
+        cache_bytes=CACHE_SHARE * data_bytes / len(config.sensors),
+        slot_count=slot_count,
         allows_idle_local=allows_idle_local,
+        allows_local_steps=allows_local_steps,
+        has_exclusive_passes=has_exclusive_passes,
     )
+
+
+def _count_copies(config: NodeConfig, sensor: str, prototype: Prototype) -> int:
+    """The log of an inherited encoder is dense."""
+    if is_plain_mlp(prototype.module, prototype.weight_map):
+        return PLAIN_COPY_COUNT
+    rank = choose_state_rank(config.fleet, sensor, prototype.weight_map.layout, prototype.initial_weights)
+    return FACTORED_COPY_COUNT if rank and not prototype.is_inherited else DENSE_COPY_COUNT
 
 
 def verify_memory(config: NodeConfig, source: str) -> None:

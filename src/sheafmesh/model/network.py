@@ -347,7 +347,7 @@ def copy_encoder(config: NodeConfig, sensor: str, weights: FloatArray) -> nn.Mod
     """Return a module of its own for `weights`."""
     encoder = Encoder(get_prototype(config.fleet, sensor))
     encoder.bind(weights)
-    for parameter in encoder.parameters:
+    for parameter in encoder.parameters if encoder.shares_weights else ():
         parameter.data = copy_tensor(parameter.data)
     return encoder.module
 

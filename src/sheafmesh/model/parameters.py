@@ -19,6 +19,8 @@ class WorkLimits:
     embedding_deadline_rounds: float = 0.3
     # After this time, a job postpones the fits of other models that can wait (journal/busy-node.md).
     optional_fit_deadline_rounds: float = 0.5
+    # LOCAL and each frozen model take this part of a job for their steps, and for their passes, if passes are slow.
+    other_model_rounds: float = 0.1
     # A node without embeddings has no head to serve, so its first pass may take this long.
     first_embedding_deadline_rounds: float = 30.0
     # A pass continues beyond its deadline while the rows that it has only corrected leave a mean squared error of
@@ -42,6 +44,8 @@ class WorkLimits:
     # A longer pass is split into chunks. A chunk's activations are the sum of all its intermediate results.
     chunk_activation_bytes: int = 96 * MEBIBYTE
     chunk_flops: float = 2e10
+    # From this size on, the C library maps a weight vector, so that releasing it returns the memory.
+    large_parameter_count: int = 2**22
     # Per sensor. The outputs of frozen layers for further rows are computed on each use.
     frozen_feature_bytes: int = 256 * MEBIBYTE
     # Per sensor that takes steps. More readings are normalised on each use, and each step then loads only a few.

@@ -21,23 +21,32 @@ _CPU_BLOCK_SIZE = 2**15
 
 
 class Preconditioner:
-    """Holds the momentum and the columns' second moments. With an empty `layout`, it applies only the momentum."""
+    """Holds the momentum and the columns' second moments. With an empty `layout`, it applies only the momentum.
 
-    def __init__(self, layout: EncoderLayout, device: str = "cpu") -> None:
-        self._layout = layout
+    On the CPU, the momentum may have `is_half_precision` between the steps.
+    """
+
+    def __init__(self, layout: EncoderLayout, device: str = "cpu", is_half_precision: bool = False) -> None:
+        self._layout, self._is_half_precision = layout, is_half_precision
         self._momentum: Vector = None
         self._second_moments = [upload_vector(np.zeros(count, np.float32), device) for _, count in layout]
 
     def transform_gradient(self, gradient: Vector, is_last_step: bool, decay: float = STEPS.momentum) -> None:
         """Replace `gradient`, whose norm is 1, by the step's direction. `decay` is that of the momentum."""
         is_first_step = self._momentum is None
-        momentum = gradient + 0 if is_first_step else self._momentum
+        momentum = self._momentum
+        if is_first_step:
+            momentum = gradient.astype(np.float16) if self._is_half_precision else gradient + 0
         block_size = len(gradient) if isinstance(gradient, torch.Tensor) else _CPU_BLOCK_SIZE
         for start in range(0, len(gradient), block_size):
             gradient_block, momentum_block = gradient[start : start + block_size], momentum[start : start + block_size]
+            if self._is_half_precision:
+                momentum_block = momentum_block.astype(np.float32)
             if not is_first_step:
                 momentum_block *= decay
                 momentum_block += gradient_block
+            if self._is_half_precision:
+                momentum[start : start + block_size] = momentum_block
             gradient_block += decay * momentum_block
         self._momentum = None if is_last_step else momentum
         for matrix, moments in zip(split_matrices(gradient, self._layout), self._second_moments, strict=True):

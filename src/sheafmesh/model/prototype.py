@@ -35,6 +35,7 @@ from sheafmesh.model.manifest import (
     is_within,
     resolve_buffers,
 )
+from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.precision import HALF_DTYPES, add_input_casts, add_output_cast
 from sheafmesh.model.seeding import PortableSampling
 from sheafmesh.storage.types import FloatArray
@@ -122,6 +123,11 @@ class Prototype:
     fingerprint: ConstantsFingerprint | None = None
     is_inherited: bool = False  # It has the rules of an earlier release.
     device: str = "cpu"  # Of `module`, `initial_state` and the anchors.
+
+    @property
+    def is_large(self) -> bool:
+        """Whether each copy of the weights is worth releasing as soon as its pass has ended."""
+        return len(self.initial_weights) >= LIMITS.large_parameter_count
 
     @property
     def is_fine_tuned(self) -> bool:

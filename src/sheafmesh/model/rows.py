@@ -1,5 +1,6 @@
 """A node's samples as its encoders take them: through the input stages and the frozen layers."""
 
+import copy
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -31,6 +32,7 @@ from sheafmesh.tasks.isolation import has_user_code
 
 # The participation ratio of the rows' squared errors is a third of the rows for one Gaussian target.
 _MIN_PARTICIPATION_FRACTION = 1 / 3
+_MAX_STAGE_VALUE_COUNT = 2**19
 
 
 class SensorRows:
@@ -88,6 +90,12 @@ class SensorRows:
         if previous and previous.state is self.state:
             features = previous._features.copy()
             self._features = {key: features[key] for key in features.keys() & self.keys.tolist()}
+
+    def remove_readings(self) -> "SensorRows":
+        """Return a copy that can only be the `previous` of a later instance."""
+        other = copy.copy(self)
+        other._readings, other._normalized = self._readings[:0].copy(), None
+        return other
 
     def get_encoder(self) -> Encoder:
         """Return the calling thread's encoder."""
@@ -168,11 +176,21 @@ class SensorRows:
         readings = torch.from_numpy(pad_readings(self._readings[indices]))
         with torch.no_grad():
             if self._stage.adapter is None:
-                return cast(Tensor, self._stage(readings.to(self.device)))
+                return self._normalize_chunks(readings.to(self.device))
             chunk_rows = self._stage_cost.scale_rows(readings.shape[1] / self._mean_length).get_chunk_rows()
             stage = self._create_stage()  # Threads must not share an adapter, which may keep tensors in attributes.
             chunks = (stage.adapt_readings(chunk).to(self.device) for chunk in torch.split(readings, chunk_rows))
             return torch.cat([self._stage.normalize_readings(chunk).clone() for chunk in chunks])
+
+    def _normalize_chunks(self, readings: Tensor) -> Tensor:
+        """The stage has six temporary arrays. For a batch of frames, they would exceed the pass's activations."""
+        chunk_rows = max(_MAX_STAGE_VALUE_COUNT // max(readings.shape[1:].numel(), 1), 1)
+        if len(readings) <= chunk_rows or not readings.is_cpu:
+            return cast(Tensor, self._stage(readings))
+        values = torch.empty(readings.shape)
+        for chunk, output in zip(torch.split(readings, chunk_rows), torch.split(values, chunk_rows), strict=True):
+            output.copy_(self._stage(chunk))
+        return values
 
 
 class SensorBatch(NamedTuple):

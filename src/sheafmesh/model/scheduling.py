@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import Protocol, TypeVar
 
 from sheafmesh.model.parameters import LIMITS, STEPS
+from sheafmesh.model.pass_lock import PassLock, yield_to_job
 
 # Takes one local step and returns its FLOPs, or returns None if no step is due.
 ResultT = TypeVar("ResultT")
@@ -90,10 +91,14 @@ class NominalScheduler:
 
 
 class ThreadScheduler:
-    """Runs the steps on a thread of their own, and reads the real clock."""
+    """Runs the steps on a thread of their own, and reads the real clock.
 
-    def __init__(self, round_seconds: float) -> None:
+    With `has_exclusive_passes`, the steps pause while `run_job` computes (`pass_lock.py`).
+    """
+
+    def __init__(self, round_seconds: float, has_exclusive_passes: bool = False) -> None:
         self._round_seconds = round_seconds
+        self._pass_lock = PassLock(has_exclusive_passes, LIMITS.embedding_deadline_rounds * round_seconds)
         self._executor = concurrent.futures.ThreadPoolExecutor(1, "steps")
         self._futures: list[concurrent.futures.Future[None]] = []
         self._start_seconds = time.monotonic()
@@ -101,6 +106,11 @@ class ThreadScheduler:
         self.core_wait_seconds = 0.0  # Before the current job.
         self.has_awaited_update = False  # The event loop may set it during a job.
         self._recent_wait_seconds: deque[float] = deque(maxlen=BUSY_MACHINE_JOB_COUNT)
+
+    def run_job(self, job: Callable[[], ResultT]) -> ResultT:
+        """Call `job`, which is the only user of the other methods."""
+        with self._pass_lock.hold_for_job():
+            return job()
 
     def start_job(self) -> None:
         self._start_seconds = time.monotonic()
@@ -114,13 +124,14 @@ class ThreadScheduler:
     def run_steps(self, take_step: StepFunction) -> None:
         def take_steps() -> None:
             while not self._is_stopped and take_step() is not None:
-                pass
+                yield_to_job()
 
         # One call may run and one may wait, since the running one can be about to return.
         if len(self._futures) < 2:
-            self._futures.append(self._executor.submit(take_steps))
+            self._futures.append(self._executor.submit(self._pass_lock.run_steps, take_steps))
         timeout_seconds = (LIMITS.step_deadline_rounds - self.get_time()) * self._round_seconds
-        finished, pending = concurrent.futures.wait(self._futures, max(timeout_seconds, 0))
+        with self._pass_lock.lend_to_steps():
+            finished, pending = concurrent.futures.wait(self._futures, max(timeout_seconds, 0))
         self._futures = list(pending)
         for future in finished:
             future.result()
@@ -132,8 +143,10 @@ class ThreadScheduler:
         if not all(future.done() for future in self._futures):
             return None
         results: list[ResultT] = []
-        future = self._executor.submit(lambda: results.append(function()))
-        if concurrent.futures.wait([future], self._round_seconds).not_done:
+        future = self._executor.submit(self._pass_lock.run_steps, lambda: results.append(function()))
+        with self._pass_lock.lend_to_steps():
+            pending = concurrent.futures.wait([future], self._round_seconds).not_done
+        if pending:
             self._futures.append(future)
             return None
         future.result()

@@ -15,6 +15,7 @@ from sheafmesh.model.validation import Residuals, ScoredRows, TaskScore
 from sheafmesh.storage.types import FloatArray
 
 if TYPE_CHECKING:
+    from sheafmesh.model.embeddings import EmbeddingCache
     from sheafmesh.model.site_tracking import SiteState
 
 # An encoder's weights are one flat vector: the row-major concatenation of matrices of these (rows, columns) shapes.
@@ -208,6 +209,7 @@ class TrainingPlan:
     group_counts: Mapping[str, int] = field(default_factory=dict)  # Of the folding of each log's next step.
     # Those whose delta of this round would be discarded. They take no steps, unless the stepped weights need them.
     unneeded_sensors: frozenset[str] = frozenset()
+    stores_weights: bool = False  # The commit stores the result's encoders, so a deferred fit needs no log entry.
 
 
 @dataclass(frozen=True)
@@ -230,3 +232,4 @@ class TrainingResult:
     reliability: float = 0.0  # As in `EncoderUpdate`, also of a round without updates.
     failed_step_count: int = 0
     kept_entry_ids: Mapping[str, tuple[int, int, int]] = field(default_factory=dict)
+    embeddings: "EmbeddingCache | None" = None  # Those behind the heads, if a pass is slow.

@@ -9,8 +9,9 @@ Invariants:
 
 import logging
 import math
+import operator
 import threading
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
 
 import numpy as np
@@ -23,6 +24,7 @@ from sheafmesh.model.encoders import get_encoder, get_prototype
 from sheafmesh.model.failures import EncoderError, isolate_failures
 from sheafmesh.model.folding import create_folding, has_narrow_input
 from sheafmesh.model.gradients import compute_gradients, run_training_pass
+from sheafmesh.model.memory_plan import plan_memory
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.preconditioner import Preconditioner
 from sheafmesh.model.reservoir import RequestReservoir
@@ -63,6 +65,7 @@ class LocalOptimizer:
         self._weights: dict[str, Vector] = {}
         self._deltas: dict[str, FloatArray] = {}
         self._preconditioners: dict[str, Preconditioner] = {}
+        self._is_memory_scarce = False  # No pass then reads `_weights` during a job, so they change in place.
         self._last_error = ""
         self._state_errors: set[str] = set()
 
@@ -87,6 +90,7 @@ class LocalOptimizer:
         encoders of `fixed_sensors`, whose embeddings still enter the loss.
         """
         weights = {sensor: upload_vector(values, samples.sensors[sensor].device) for sensor, values in weights.items()}
+        self._is_memory_scarce = plan_memory(samples.config).has_exclusive_passes
         with self._lock:
             moved = self._subtract_start_weights()
             for sensor in moved:
@@ -137,6 +141,10 @@ class LocalOptimizer:
             if not self._remaining_step_count:
                 self._finish_series(faulty_sensors)
         return flops
+
+    def release_samples(self) -> None:
+        """Drop the samples of a finished series. The next `start_round` gives new ones."""
+        vars(self).pop("_samples", None)
 
     def take_deltas(self) -> dict[str, FloatArray]:
         """Return, once, the change that the latest finished series proposes for each encoder that it moved."""
@@ -195,7 +203,9 @@ class LocalOptimizer:
                 scale = self._step_scales.get(sensor, 1.0) * self._cohort_factors.get(sensor, 1.0)
                 gradient *= float(-STEPS.step_norm * scale / compute_norm(gradient))
                 step = self._unfold_step(sensor, gradient)
-                steps[sensor] = step if buffer_change is None else step + buffer_change
+                if buffer_change is not None:
+                    step += buffer_change
+                steps[sensor] = step
         return steps, gradients.fusions[0]
 
     def _unfold_step(self, sensor: str, step: Vector) -> Vector:
@@ -208,7 +218,8 @@ class LocalOptimizer:
         if sensor not in self._preconditioners:
             prototype = get_prototype(self._samples.config.fleet, sensor)
             layout = prototype.weight_map.layout if prototype.is_convolutional else ()
-            self._preconditioners[sensor] = Preconditioner(layout, self._samples.sensors[sensor].device)
+            device = self._samples.sensors[sensor].device
+            self._preconditioners[sensor] = Preconditioner(layout, device, self._is_memory_scarce and device == "cpu")
         decay = STEPS.cohort_momentum if sensor in self._cohort_factors else STEPS.momentum
         self._preconditioners[sensor].transform_gradient(gradient, self._remaining_step_count == 1, decay)
 
@@ -232,8 +243,9 @@ class LocalOptimizer:
         self._start_weights, self._weights, self._full_batch, self._fixed_outputs = {}, {}, None, None
 
     def _subtract_start_weights(self) -> dict[str, Vector]:
+        subtract: Callable[[Vector, Vector], Vector] = operator.isub if self._is_memory_scarce else operator.sub
         return {
-            sensor: weights - self._start_weights[sensor]
+            sensor: subtract(weights, self._start_weights[sensor])
             for sensor, weights in self._weights.items()
             if weights is not self._start_weights[sensor]
         }

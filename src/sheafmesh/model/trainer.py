@@ -79,6 +79,11 @@ def has_new_withdrawals(private: Mapping[str, FloatArray], buffer: SampleBuffer)
     return WITHDRAWALS_KEY in private and not np.array_equal(private[WITHDRAWALS_KEY], _encode_withdrawals(buffer))
 
 
+def _create_zeros(weights: FloatArray) -> FloatArray:
+    """Unlike `np.zeros_like`, it writes to no page."""
+    return np.zeros(len(weights), np.float32)
+
+
 def _encode_withdrawals(buffer: SampleBuffer) -> FloatArray:
     return np.array([buffer.withdrawn_row_count % 2**24], np.float32)
 
@@ -87,11 +92,17 @@ class Trainer:
     """Holds a node's samples and what it has computed from them. Nothing in it needs to survive a restart.
 
     Without a `scheduler`, it uses no thread and no clock. `buffer` is another trainer's, with at least these sensors.
-    `training_set` is that of the latest round, or None if that had no samples.
+    `training_set` is that of the latest round, or None if that had no samples. `embeddings` are from the result of
+    a trainer with the same encoders' definition.
     """
 
     def __init__(
-        self, config: NodeConfig, seed: int, scheduler: Scheduler | None = None, buffer: SampleBuffer | None = None
+        self,
+        config: NodeConfig,
+        seed: int,
+        scheduler: Scheduler | None = None,
+        buffer: SampleBuffer | None = None,
+        embeddings: EmbeddingCache | None = None,
     ) -> None:
         self._config = config
         self._scheduler = scheduler or NominalScheduler(config.fleet.round_seconds)
@@ -101,7 +112,8 @@ class Trainer:
         self.reservoir = RequestReservoir(config)
         self._optimizer = LocalOptimizer(self._rng, self.reservoir)
         self._verifier = UpdateVerifier(seed, scheduler)
-        self._embeddings = EmbeddingCache(config)
+        self._embeddings = embeddings.copy_rows() if embeddings else EmbeddingCache(config)
+        self._fitted_embeddings = embeddings
         self._stepped = SteppedEmbeddings(config)
         self._sensors: dict[str, SensorRows] = {}
         self._scene_counter = SceneCounter()
@@ -131,6 +143,14 @@ class Trainer:
         self._follow_unit_conversions()
         self._sensors, self._input_states = other._sensors, other._input_states
         self._loaded_samples, self._surplus = other._loaded_samples, {}
+
+    def release_outdated_samples(self) -> None:
+        """In a round without `train_round`, let go of samples that the buffer has replaced, unless steps need them."""
+        is_outdated = self._loaded_samples is not None and self._loaded_samples is not self.buffer.samples
+        if is_outdated and not self._optimizer.has_remaining_steps:
+            self._sensors = {sensor: rows.remove_readings() for sensor, rows in self._sensors.items()}
+            self._loaded_samples = self.training_set = None
+            self._optimizer.release_samples()
 
     @property
     def has_pending_fit(self) -> bool:
@@ -204,6 +224,8 @@ class Trainer:
         self._fusion = fusion
         entry_ids = {sensor: position.entry_id for sensor, position in plan.positions.items()}
         urgency = self._choose_urgency(private, plan) if may_defer_fit else PassUrgency.REQUIRED
+        if self._fitted_embeddings and not self._last_fit and has_new_withdrawals(private, buffer):
+            urgency = PassUrgency.IMMEDIATE  # As without a reload: the earlier rows stand in for those that it misses.
         self._pending_fit = self._pending_fit if urgency is PassUrgency.DEFERRABLE else None
         if is_serving and plan.site is None and (fitted := self._reuse_heads(encoders, private, coupler)):
             deltas, verdicts = self._take_deltas(training_set, start_weights, plan)
@@ -258,17 +280,21 @@ class Trainer:
                 if fitted.heads:
                     fitted_private |= {FUSION_KEY: fusion, **fitted.heads}
                     private = add_fitted_weights(fitted_private, fit.encoders, encoders)
-                self._last_fit = FittedHeads(private, fitted, rows, recorder, fit.encoders, fit.entry_ids)
+                self._last_fit = FittedHeads(
+                    private, fitted, rows.remove_readings(), recorder, fit.encoders, fit.entry_ids
+                )
+                is_reusable = self._embeddings.is_slow() and not self._unit_factors
+                self._fitted_embeddings = self._embeddings.copy_rows() if is_reusable else None
                 self._pending_fit = self._unfitted_fusion = None
         novelty = self._novelty + fitted.novelty
         self._novelty = 0.0 if deltas or fixed_sensors else novelty
         if is_idle:  # The logs' surveys still need the labels.
-            deltas = {sensor: np.zeros(len(encoders[sensor]), np.float32) for sensor in self._stepped_sensors}
+            deltas = {sensor: _create_zeros(encoders[sensor]) for sensor in self._stepped_sensors}
         deltas |= {
             name: _NO_DELTA for name in sorted(fixed_sensors - deltas.keys()) if buffer.count_distinct_samples(name)
         }
         self._stepped_sensors = list(deltas) or self._stepped_sensors
-        unmoved = {name: np.zeros_like(encoders[name]) for name in self._list_unreported_sensors(deltas, plan)}
+        unmoved = {name: _create_zeros(encoders[name]) for name in self._list_unreported_sensors(deltas, plan)}
         deltas |= {sensor: delta for sensor, delta in unmoved.items() if buffer.count_distinct_samples(sensor)}
         updates = {
             sensor: EncoderUpdate(
@@ -304,6 +330,7 @@ class Trainer:
             reliability=fitted.reliability,
             failed_step_count=self._optimizer.take_failed_step_count(),
             kept_entry_ids=kept.entry_ids if kept and kept.entry_ids != entry_ids else {},
+            embeddings=self._fitted_embeddings,
         )
 
     def _take_steps(
@@ -332,7 +359,8 @@ class Trainer:
         has_left_branch = bool(plan.retired_logs) or any(log.has_lost_fork for log in plan.evidence.values())
         has_left_branch |= any(position.restored_index is not None for position in plan.positions.values())
         has_lost_rows = pending is not None and not pending.has_most_rows(self.buffer.get_rows().keys)
-        has_weights = is_copied(last.encoders) or all(
+        has_weights = plan.stores_weights or is_copied(last.encoders)
+        has_weights = has_weights or all(
             sensor in plan.positions
             and sensor in fit.entry_ids
             and plan.positions[sensor].can_serve(fit.entry_ids[sensor])
@@ -432,9 +460,9 @@ class Trainer:
     ) -> HeadResult | None:
         """Return this round's result with the heads of `private`, or None if they need a refit (`reuse.py`)."""
         last = self._last_fit
-        if not (last and last.result.heads and private is last.private and self.buffer.samples is last.rows.samples):
+        if not (last and last.result.heads and private is last.private):
             return None
-        if self._pending_fit:
+        if self._pending_fit or self.buffer.get_rows().keys is not last.rows.keys:
             return None
         rate = compute_scheduled_rate(self._head_trainer.progress.age_rounds)
         is_settled = not has_kernel_head(private) or rate < REFIT_TOLERANCE
@@ -475,7 +503,7 @@ class Trainer:
     def _create_empty_updates(self, encoders: Mapping[str, FloatArray]) -> dict[str, EncoderUpdate]:
         """Return updates without labels, which report that all samples were deleted."""
         return {
-            name: EncoderUpdate(np.zeros_like(weights), 0, withdrawn_count=self.buffer.count_withdrawn_samples(name))
+            name: EncoderUpdate(_create_zeros(weights), 0, withdrawn_count=self.buffer.count_withdrawn_samples(name))
             for name, weights in encoders.items()
         }
 
@@ -521,4 +549,5 @@ class Trainer:
         """Discard what was computed from readings under other factors, since the rows' keys do not show those."""
         if (factors := self.buffer.get_rows().get_unit_factors()) != self._unit_factors:
             self._unit_factors, self._sensors, self._pending_fit = factors, {}, None
+            self._fitted_embeddings = None
             self._embeddings, self._stepped = EmbeddingCache(self._config), SteppedEmbeddings(self._config)

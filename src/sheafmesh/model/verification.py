@@ -9,13 +9,14 @@ gradient again. Only updates that also ascend that gradient are miscomputed.
 """
 
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from functools import partial
 
 import numpy as np
 import torch
 
+from sheafmesh.model.cost import count_chunks
 from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.gradients import run_training_pass
 from sheafmesh.model.objective import compute_row_errors
@@ -97,7 +98,7 @@ class UpdateVerifier:
             self._remaining_skip_counts[sensor] -= 1
             return UpdateVerdict.ACCEPTED
         # The comparison with the negated delta cancels the loss's curvature.
-        weights = (start_weights + delta, start_weights - delta)
+        weights = (operation(start_weights, delta) for operation in (np.add, np.subtract))  # One at a time.
         errors = self._run_training_passes(partial(self._compute_errors, samples, sensor, weights, _run_training))
         is_descending = errors is not None and errors[0].sum() < errors[1].sum()
         self._descent_counts[sensor] = VERIFICATION_INTERVAL if is_descending else 0
@@ -125,7 +126,7 @@ class UpdateVerifier:
         return self._scheduler.run_training_passes(function) if self._scheduler else function()
 
     def _compute_errors(
-        self, samples: TrainingSet, sensor: str, weight_pair: Sequence[FloatArray], run_pass: ForwardPass
+        self, samples: TrainingSet, sensor: str, weight_pair: Iterable[FloatArray], run_pass: ForwardPass
     ) -> FloatArray | None:
         """Return the (2, rows) errors of both weight vectors on one random batch, or None if they do not compare."""
         errors = []
@@ -138,6 +139,7 @@ class UpdateVerifier:
                 with torch.no_grad():
                     outputs = run_pass(weights, part._replace(features=part.features.clone()), seed)
                 errors.append(compute_row_errors(outputs, batch.targets))
+                del weights
         except USER_ERRORS:  # The training steps report an encoder or a task that fails.
             return None
         return np.stack(errors) if np.isfinite(errors).all() and np.sum(errors, axis=1).all() else None
@@ -170,7 +172,8 @@ def _seed_generators(part: SensorBatch, seed: int) -> None:
 def _run_evaluation(weights: FloatArray, part: SensorBatch, seed: int) -> FloatArray:
     encoder = part.source.get_encoder()
     encoder.bind(weights)
-    return encoder.resume_pass(part.features, len(part.features)).cpu().numpy()
+    chunks = part.features.tensor_split(count_chunks(len(part.features), part.source.cost.get_chunk_rows()))
+    return torch.cat([encoder.resume_pass(chunk, len(chunk)) for chunk in chunks]).cpu().numpy()
 
 
 def _remove_buffer_changes(delta: FloatArray, samples: TrainingSet, sensor: str) -> FloatArray:

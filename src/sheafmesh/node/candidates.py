@@ -114,7 +114,7 @@ class CandidateTrainer:
         is_retraining = source is Source.LOCAL and self._local.is_retraining
         has_added_task = source is Source.LOCAL and 0 < local_task_count < len(self._local.list_fitted_tasks())
         freezable = replace(current.model, private={}) if is_retraining else current.model
-        slots.update_slots(selection, source, freezable, shared, has_added_task)
+        slots.update_slots(selection, source, freezable, shared, has_added_task, current.embeddings)
         if (
             source is Source.SHARED
             and self._local_model

@@ -47,6 +47,7 @@ from sheafmesh.mesh.transfer import TRANSFER
 from sheafmesh.mesh.transport import Transport
 from sheafmesh.mesh.wire import FrameHandler, FrameType
 from sheafmesh.mixture.selection import Selection
+from sheafmesh.model.embeddings import EmbeddingCache
 from sheafmesh.model.reservoir import MAX_GENERATION_ROW_COUNT, list_reservoir_sensors
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState, UpdateResult
@@ -208,6 +209,7 @@ class Node:
             scheduler,
             self._live_score_record,
             stored.get(HELD_OUT_RECORD),
+            predecessor._get_embeddings(config, digests) if predecessor else None,
         )
         self._frame_handlers: dict[FrameType, FrameHandler] = {
             FrameType.SYNC: self._engine.receive_payload,
@@ -749,6 +751,12 @@ class Node:
                 "dropped_frames": outbox.dropped_count,
             },
         )
+
+    def _get_embeddings(self, config: NodeConfig, digests: Mapping[str, str]) -> EmbeddingCache | None:
+        """Return those of the last commit, if a node with `config` computes the same from the same weights."""
+        is_same = describe_model(self._config, self._digests).is_equivalent(describe_model(config, digests))
+        is_same &= (config.sensors, config.adapters) == (self._config.sensors, self._config.adapters)
+        return self._committed_result.training.embeddings if self._committed_result and is_same else None
 
     def _delete_unused_snapshots(self) -> None:
         transfers = [self._snapshots, *([self.log_engine.snapshots] if self.log_engine else [])]

@@ -15,13 +15,14 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer, TrainingRows
 from sheafmesh.mixture.selection import Slot
 from sheafmesh.model.distillation import Distillation
+from sheafmesh.model.embeddings import EmbeddingCache
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.kernel_schedule import MIN_ROW_COUNT
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.reuse import renumber_rows
 from sheafmesh.model.site_tracking import SiteState
 from sheafmesh.model.state import LogEvidence, ModelState, TrainingPlan, TrainingResult
-from sheafmesh.model.stepped import are_steps_settling, continue_steps
+from sheafmesh.model.stepped import are_steps_settling, continue_steps, has_stepped_weights
 from sheafmesh.model.trainer import Trainer, has_new_withdrawals
 from sheafmesh.node.checkpoint import get_initial_weights
 from sheafmesh.node.definition import describe_model
@@ -60,6 +61,7 @@ class FrozenModel:
         self.records = encode_slot_model(slot_id, saved, sheaf_state)
         self._load_sheaf(sheaf_state)
         self._trainer: Trainer | None = None
+        self._embeddings: EmbeddingCache | None = None  # Until the first fit.
         self._site: SiteState | None = None
         self._deltas: Mapping[str, FloatArray] = {}
         self._rows: TrainingRows | None = None  # Those to which the numbers in `result` refer.
@@ -71,6 +73,10 @@ class FrozenModel:
     def is_private(self) -> bool:
         """Whether the node has chosen these weights over those of the logs."""
         return not (self._sheaf_state or self.slot.is_fetched)
+
+    def adopt_embeddings(self, encoders: Mapping[str, FloatArray], embeddings: EmbeddingCache | None) -> None:
+        """Share the arrays of the `encoders` that have just been frozen, and save the first pass through them."""
+        self._model, self._embeddings = replace(self._model, encoders=dict(encoders)), embeddings
 
     def list_unfetched_sensors(self, buffer: SampleBuffer) -> list[str]:
         """Return the sensors of a fetched slot that train alone, for lack of a log with enough evidence."""
@@ -170,7 +176,7 @@ class FrozenModel:
         unfetched = self.list_unfetched_sensors(buffer)
         plan = self._plan_training(buffer) if unfetched else self._plan_refit(buffer, site)
         rows = buffer.get_rows()
-        previous_rows, self._rows = self._rows, rows
+        previous_rows, self._rows = self._rows, rows.remove_readings()
         max_unfitted_fraction, interval_rounds = MAX_UNFITTED_FRACTION, REFIT_INTERVAL_ROUNDS
         if rows.evicted_row_count and len(rows.keys) >= MIN_ROW_COUNT:
             max_unfitted_fraction, interval_rounds = FULL_MAX_UNFITTED_FRACTION, FULL_REFIT_INTERVAL_ROUNDS
@@ -178,12 +184,15 @@ class FrozenModel:
         interval = (shared.round + self._id * interval_rounds // 2) // interval_rounds
         has_same_site = previous is not None and site is not None and previous.estimate is site.estimate
         has_same_site &= (previous_rows or rows).get_unit_factors() == rows.get_unit_factors()
-        if previous_rows and previous and site and has_same_site and plan.is_frozen:
+        is_complete = plan.is_frozen and not (self._trainer and self._trainer.has_pending_fit)
+        if previous_rows and previous and site and has_same_site and is_complete:
             if previous.rows == site.rows and rows.added_row_count == self._fitted_row_stop:
                 return False
             has_few_arrivals = rows.added_row_count - self._fitted_row_stop < max_unfitted_fraction * len(rows.keys)
             is_replaced = rows.replaced_row_count >= self._fitted_row_stop
             if has_few_arrivals and not is_replaced and (interval == self._fitted_interval or shared.is_late()):
+                if self._trainer and not self.slot.is_overdue:  # A distillation trains on them.
+                    self._trainer.release_outdated_samples()
                 self.result = renumber_rows(self.result, previous_rows, rows)
                 return True
         withdrawn_count = rows.withdrawn_row_count - (previous_rows or rows).withdrawn_row_count
@@ -195,10 +204,15 @@ class FrozenModel:
         return True
 
     def _fit_round(self, shared: SharedRound, plan: TrainingPlan) -> None:
-        self._trainer = self._trainer or Trainer(self.config, 0, buffer=shared.buffer)
+        self._trainer, self._embeddings = self._trainer or shared.create_trainer(self.config, self._embeddings), None
         self._sheaf.start_round(shared.round, {}, {})
         model, coupler = self._model, self._sheaf if self._sheaf_state else shared.coupler
-        result = self._trainer.train_round(model.encoders, model.private, coupler, plan)
+        # A slot that trains has only one array of weights, which must be those of its heads.
+        may_defer_fit = shared.has_slow_passes and not self.list_unfetched_sensors(shared.buffer)
+        if may_defer_fit:  # A costly encoder has no stepped weights, so its steps would change nothing.
+            is_frozen = plan.is_frozen or not has_stepped_weights(model.private)
+            plan = replace(plan, is_frozen=is_frozen, stores_weights=True)
+        result = self._trainer.train_round(model.encoders, model.private, coupler, plan, may_defer_fit=may_defer_fit)
         self._model = replace(result.model, config=self.config)
         self.result = replace(result, model=self._model)
         self.records = self.records | encode_slot_heads(self._id, self._definition, self._model.private)

@@ -13,6 +13,7 @@ from sheafmesh.data.declared_changes import LocatedChange
 from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
 from sheafmesh.data.identity_cache import IdentityCache
 from sheafmesh.data.merging import merge_batches
+from sheafmesh.model.embeddings import EmbeddingCache
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult, UpdatePlan, UpdateResult
@@ -91,11 +92,11 @@ class Learner:
         scheduler: Scheduler | None = None,
         live_score_record: bytes | None = None,
         held_out_record: bytes | None = None,
+        embeddings: EmbeddingCache | None = None,
     ) -> None:
         self._live_scorer = LiveScorer(config, live_score_record)
-        self._trainer = Trainer(
-            config, seed, scheduler, SampleBuffer(config, HeldOutState.decode_record(held_out_record))
-        )
+        buffer = SampleBuffer(config, HeldOutState.decode_record(held_out_record))
+        self._trainer = Trainer(config, seed, scheduler, buffer, embeddings)
         self._sheaf = Sheaf(
             config, STALKS[config.settings.sheaf.mode], sheaf_state, seed, private, self._trainer.count_scenes
         )
@@ -149,6 +150,7 @@ class Learner:
             self._trainer.has_exceeded_round,
             self._is_machine_busy,
             self._trainer.is_user_code_slow(),
+            self._get_job_time,
         )
         fitted = job.train_candidates(shared) if job.train_candidates else None
         if fitted:

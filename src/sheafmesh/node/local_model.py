@@ -12,7 +12,7 @@ A LOCAL that had served is lost with the disk. It then trains anew, with several
 
 import zlib
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from math import inf
 from typing import NamedTuple
 
@@ -20,6 +20,8 @@ import msgspec
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.model.budget_scheduler import BudgetScheduler
+from sheafmesh.model.embeddings import EmbeddingCache
 from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.model.memory_plan import plan_memory
@@ -107,6 +109,18 @@ class SharedRound(NamedTuple):
     has_exceeded_round: Callable[[], bool] = bool
     is_machine_busy: Callable[[], bool] = bool
     is_user_code_slow: bool = False  # An idle LOCAL, whose work no clock limits, then does not train.
+    get_job_time: Callable[[], float] = float
+
+    @property
+    def has_slow_passes(self) -> bool:
+        """Whether the other models must spread their steps and their passes over rounds."""
+        return self.result.embeddings is not None
+
+    def create_trainer(self, config: NodeConfig, embeddings: EmbeddingCache | None = None) -> Trainer:
+        """Return the trainer of another model."""
+        limits = LIMITS.other_model_rounds, LIMITS.embedding_deadline_rounds
+        scheduler = BudgetScheduler(config.fleet.round_seconds, self.get_job_time, *limits)
+        return Trainer(config, 0, scheduler if self.has_slow_passes else None, self.buffer, embeddings)
 
 
 @dataclass
@@ -141,6 +155,7 @@ class LocalModel:
         self._wait_round_count = LOCAL.interval_round_range[1]
         self._is_affordable = row_flops <= LOCAL.max_forward_round_fraction * round_flops
         self._is_affordable &= plan_memory(config).allows_idle_local
+        self._may_take_steps = plan_memory(config).allows_local_steps
         self._trainer: Trainer | None = None
         self._withdrawn_count = state.withdrawn_count
         self._successor: _Successor | None = None
@@ -201,7 +216,8 @@ class LocalModel:
 
     def _train_once(self, shared: SharedRound, is_chosen: bool, is_scored: bool) -> TrainingResult | None:
         plan, buffer = shared.plan, shared.buffer
-        if not (is_chosen or self.required_evidence) and (self._successor or self._has_many_withdrawals(buffer)):
+        is_idle = not (is_chosen or self.required_evidence)
+        if (is_idle or not self._may_take_steps) and (self._successor or self._has_many_withdrawals(buffer)):
             self._discard_encoders()
         if not self._weights:
             self._withdrawn_count = buffer.withdrawn_row_count
@@ -212,21 +228,25 @@ class LocalModel:
         is_comparable = self._is_affordable and not shared.is_user_code_slow and plan.evidence and is_scored
         is_due = self._wait_round_count <= (-LOCAL.max_postponed_round_count if shared.is_late() else 0)
         if not is_active and not (is_due and is_comparable):
+            if self._trainer:
+                self._trainer.release_outdated_samples()
             return None
         min_interval, max_interval = LOCAL.interval_round_range
         ratios = (item.learned / max(buffer.count_distinct_samples(name), 1) for name, item in plan.evidence.items())
         self._wait_round_count = max(round(min([max_interval, *ratios])), min_interval)
         if self._trainer is None:
-            self._trainer = Trainer(self._config, 0, buffer=buffer)
+            self._trainer = shared.create_trainer(self._config, shared.result.embeddings)
             self._weights = checkpoint.get_initial_weights(self._config) | self._weights
         self._grant_updates(buffer)
         self._train_successor(shared)
         own = {sensor: self._weights[sensor] for sensor in self.required_evidence or self._config.sensors}
+        is_frozen = self._due_update_count < 1 or not self._may_take_steps
         result = self._trainer.train_round(
             {**shared.result.model.encoders, **own},
             self._private,
             shared.coupler if is_active else None,
-            self._optimizer.create_plan(own, self.required_evidence, is_frozen=self._due_update_count < 1),
+            replace(self._optimizer.create_plan(own, self.required_evidence, is_frozen), stores_weights=True),
+            may_defer_fit=shared.has_slow_passes,
         )
         self._private = result.model.private
         if result.updates and len(buffer.samples):  # Without samples, they only report that to a log.
@@ -262,7 +282,7 @@ class LocalModel:
         buffer, successor = shared.buffer, self._successor
         if successor is None and len(buffer.samples) and self._has_many_withdrawals(buffer):
             successor = self._successor = _Successor(
-                Trainer(self._config, 0, buffer=buffer),
+                shared.create_trainer(self._config),
                 PrivateLogs(self._config),
                 checkpoint.get_initial_weights(self._config),
                 {},
@@ -274,9 +294,11 @@ class LocalModel:
         own = {sensor: successor.weights[sensor] for sensor in self.required_evidence or self._config.sensors}
         encoders = {**shared.result.model.encoders, **own}
         plan = successor.optimizer.create_plan(own, self.required_evidence)
-        result = successor.trainer.train_round(encoders, successor.private, None, plan)
+        plan, may_defer_fit = replace(plan, stores_weights=True), shared.has_slow_passes
+        result = successor.trainer.train_round(encoders, successor.private, None, plan, may_defer_fit=may_defer_fit)
         successor.weights |= successor.optimizer.apply_updates(own, result.updates, len(buffer.samples))
-        successor.private, successor.due_update_count = result.model.private, successor.due_update_count - 1
+        successor.private = result.model.private
+        successor.due_update_count -= bool(result.updates) or not shared.has_slow_passes
         if not successor.due_update_count:
             self._trainer, self._weights, self._private = successor.trainer, successor.weights, successor.private
             self._optimizer = successor.optimizer
@@ -292,11 +314,13 @@ class LocalModel:
             update, required = shared.result.updates.get(sensor), self.required_evidence.get(sensor, 0.0)
             # A holder without a budget gives the log all that it would learn alone.
             is_limited = update and compute_budget(update.trained_fraction * update.label_count) < inf
-            label_count = update.label_count if update and is_limited else 0
+            label_count = update.label_count if update and is_limited and self._may_take_steps else 0
             own_evidence = compute_sufficient_evidence(label_count)
             if own_evidence and (required or evidence.expected < own_evidence):
                 if not required and not (is_chosen and not self.required_evidence):
-                    self._weights[sensor] = shared.encoders[sensor]
+                    # Those of a slow pass have their embeddings, and may trail the log's.
+                    encoders = shared.result.model.encoders if shared.has_slow_passes else shared.encoders
+                    self._weights[sensor] = encoders[sensor]
                     self._private = self._private if is_chosen else shared.result.model.private
                     self._due_update_count = max(self._due_update_count, LOCAL.min_update_count)
                 self.required_evidence[sensor] = required = max(required, own_evidence)

@@ -13,6 +13,7 @@ budget cannot teach the log again, so it keeps such a model while that has a cle
 `mixture/selection.py` removes the slots that have no weight, and those that the current model has superseded.
 """
 
+import dataclasses
 import logging
 import zlib
 from collections.abc import Collection, Mapping, Sequence
@@ -26,6 +27,7 @@ from sheafmesh.data.buffer import SampleBuffer, TrainingRows
 from sheafmesh.data.sketches import compute_row_digests
 from sheafmesh.mixture.records import decode_selection, get_slot_keys
 from sheafmesh.mixture.selection import Origin, RowBlock, Selection, Slot, Source
+from sheafmesh.model.embeddings import EmbeddingCache
 from sheafmesh.model.memory_plan import plan_memory
 from sheafmesh.model.state import LogEvidence, ModelState, TrainingPlan
 from sheafmesh.model.stepped import has_stepped_weights
@@ -56,6 +58,13 @@ class _Round(NamedTuple):
     model: ModelState
     shared: SharedRound
     rows: TrainingRows
+    embeddings: EmbeddingCache | None = None
+
+    def remove_vectors(self) -> "_Round":
+        """Return the round with no weights but those of `model`, which alone can be frozen later."""
+        plan = dataclasses.replace(self.shared.plan, encoders={}, good_weights={}, newest_weights={})
+        result = dataclasses.replace(self.shared.result, updates={})
+        return self._replace(shared=self.shared._replace(result=result, encoders={}, plan=plan))
 
     @property
     def unlearning_ids(self) -> dict[str, int]:
@@ -96,14 +105,22 @@ class SlotTable:
         self.models = {key: model for key, model in self.models.items() if key not in slot_ids}
 
     def update_slots(
-        self, selection: Selection, source: Source, model: ModelState, shared: SharedRound, has_added_task: bool = False
+        self,
+        selection: Selection,
+        source: Source,
+        model: ModelState,
+        shared: SharedRound,
+        has_added_task: bool = False,
+        embeddings: EmbeddingCache | None = None,
     ) -> None:
         """Take the round's current `model`. `selection` is the last round's choice.
 
-        `has_added_task` if `model` is a LOCAL whose next update will be the first for a further task.
+        `has_added_task` if `model` is a LOCAL whose next update will be the first for a further task. `embeddings` are
+        those of its `TrainingResult`.
         """
         previous = self._previous
-        current = self._previous = _Round(source, model, shared, shared.buffer.get_rows())
+        current = _Round(source, model, shared, shared.buffer.get_rows().remove_readings(), embeddings)
+        self._previous = current.remove_vectors()
         self._has_served |= shared.is_serving
         for item in self.models.values():
             self._update_description(item, shared)
@@ -133,7 +150,7 @@ class SlotTable:
             weight = sum(sum(item.values()) for item in slot.weights.values()) if slot else np.inf
             return origin is Origin.ROLLOUT, key in restored_ids, not origin.is_snapshot, weight
 
-        self.remove_slots(sorted(self.models, key=rank_slot)[: -self._slot_count])
+        self.remove_slots(sorted(self.models, key=rank_slot)[: -max(self._slot_count, 1)])
         for item in self.models.values():
             is_due = item.slot.is_overdue and item is not self.replaced
             item.distill_encoders(self._get_retrained_logs(item.slot, shared) if is_due else {}, shared)
@@ -170,6 +187,8 @@ class SlotTable:
             self._freeze_model(previous, Origin.SECOND_SNAPSHOT)
 
     def _freeze_model(self, current: _Round, origin: Origin) -> None:
+        if not self._slot_count:
+            return
         shared, is_shared = current.shared, current.source is Source.SHARED
         has_entries = is_shared and origin.is_snapshot and not shared.plan.retired_logs
         slot = Slot(
@@ -188,7 +207,9 @@ class SlotTable:
         saved = SavedModel.create(shared.round, self._definition, current.model)
         if has_entries:
             saved = replace(saved, encoder_history=self._history.encode_rounds(current.model.encoders))
-        self._add_slot(SavedSlot(slot, saved, shared.sheaf_state if is_shared else b""))
+        slot_id = self._add_slot(SavedSlot(slot, saved, shared.sheaf_state if is_shared else b""))
+        if current.embeddings:
+            self.models[slot_id].adopt_embeddings(current.model.encoders, current.embeddings)
 
     def _add_slot(self, saved: SavedSlot) -> int:
         slot_id, self._next_id = self._next_id, self._next_id + 1

@@ -18,6 +18,7 @@ from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
 from sheafmesh.config.paths import get_external_path
 from sheafmesh.migrations.database import open_store, open_store_reader
 from sheafmesh.runtime.client import NodeClient, NodeRequestError
+from sheafmesh.runtime.daemon.recovery_file import RecoveryFile
 from sheafmesh.runtime.node_location import connect_verified, find_remote_node
 from sheafmesh.runtime.samples.batches import summarize_receipt, validate_labels, validate_samples
 from sheafmesh.runtime.samples.file_sources import list_fallback_sources, list_path_names
@@ -232,6 +233,7 @@ def open_node(
             time.sleep(LOCK_POLL_SECONDS)
         else:
             with store:
+                RecoveryFile(config).remove_file()  # It has sketches of samples that the caller may delete.
                 store.attach_corrections(corrections_path)
                 yield StoppedNode(config, store)
                 with suppress(StorageError):  # The changes are stored, and the node's start continues this.

@@ -14,6 +14,7 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.lowrank import Basis, FactorCodec
 
 RESIDUAL_DECAY = 0.4
+_MIN_HALF_PRECISION_SIZE = 2**23  # The next factor has 2 bits for each value, so the rounding is lost in it.
 
 
 class ErrorFeedback:
@@ -31,6 +32,8 @@ class ErrorFeedback:
             delta, basis = self._contribution
             residual = self._codec.compute_residual(delta, basis)
             residual *= np.float32(RESIDUAL_DECAY)
+            if len(residual) >= _MIN_HALF_PRECISION_SIZE:
+                residual = residual.astype("float16")
             self._contribution, self._residual = None, (residual, basis.shape.folding)
 
     def add_residual(self, update: EncoderUpdate, basis: Basis) -> EncoderUpdate:

@@ -11,10 +11,10 @@ from dataclasses import dataclass
 from math import ceil
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.model.budget_scheduler import BudgetScheduler
 from sheafmesh.model.cost import BACKWARD_COST_RATIO
 from sheafmesh.model.parameters import LIMITS, STEPS
 from sheafmesh.model.rows import TrainingSet
-from sheafmesh.model.scheduling import NominalScheduler, StepFunction
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
@@ -55,47 +55,19 @@ class BaselineParameters:
 BASELINE = BaselineParameters()
 
 
-class _BudgetScheduler(NominalScheduler):
-    """Gives each job `max_round_fraction` for its steps, and as much for its embedding passes.
-
-    Work counts by its FLOPs, or by the clock `get_job_time` if that shows more. Both are in rounds.
-    """
-
-    def __init__(self, round_seconds: float, get_job_time: Callable[[], float]) -> None:
-        super().__init__(round_seconds)
-        self._get_job_time = get_job_time
-        self.start_job()
-
-    def start_job(self) -> None:
-        self.counted_rounds = 0.0
-        self._start_phase()
-
-    def run_steps(self, take_step: StepFunction) -> None:
-        while self._measure_phase() < BASELINE.max_round_fraction and (flops := take_step()) is not None:
-            self.record_work(flops)
-        self._start_phase()
-
-    def record_work(self, flops: float) -> None:
-        self.counted_rounds += flops / self._round_flops
-
-    def get_time(self) -> float:
-        """A pass that a head depends on ends at `first_embedding_deadline_rounds`."""
-        return LIMITS.first_embedding_deadline_rounds * self._measure_phase() / BASELINE.max_round_fraction
-
-    def _start_phase(self) -> None:
-        self._phase_start = self.counted_rounds, self._get_job_time()
-
-    def _measure_phase(self) -> float:
-        return max(self.counted_rounds - self._phase_start[0], self._get_job_time() - self._phase_start[1])
-
-
 class Baseline:
     """Only the worker thread calls it."""
 
     def __init__(self, config: NodeConfig, get_job_time: Callable[[], float]) -> None:
         self._config = config
         self._round_flops = config.fleet.round_seconds * LIMITS.nominal_flops_per_second
-        self._scheduler = _BudgetScheduler(config.fleet.round_seconds, get_job_time)
+        # A pass that a head depends on ends at `first_embedding_deadline_rounds`.
+        self._scheduler = BudgetScheduler(
+            config.fleet.round_seconds,
+            get_job_time,
+            BASELINE.max_round_fraction,
+            LIMITS.first_embedding_deadline_rounds,
+        )
         self._wait_round_count, self._fit_count = BASELINE.start_round_count, 0
         self._fitted_row_count: int | None = None
         start_group = zlib.crc32(config.id.encode()) % BASELINE.start_group_count

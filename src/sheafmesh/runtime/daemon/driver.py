@@ -109,7 +109,7 @@ class NodeDriver:
         self.needs_successor = False  # Whether the process must start another driver once this one has stopped.
         self.wait_for_successor: Callable[[], Awaitable[NodeDriver | None]] = _return_no_successor
         self._training_executor = ThreadPoolExecutor(1, "training", lower_thread_priority)
-        self._scheduler = ThreadScheduler(config.fleet.round_seconds)
+        self._scheduler = ThreadScheduler(config.fleet.round_seconds, self.memory_plan.has_exclusive_passes)
         self.core_wait_rounds = 0.0  # Of the latest job.
         # By sensor, of the samples behind the latest commit. Any thread may read them.
         self.reading_sketches: Mapping[str, Matrix] = {}
@@ -260,7 +260,7 @@ class NodeDriver:
             await asyncio.wait([self._job_task], timeout=LATE_JOB_WAIT_SECONDS)
         deadline = read_node_seconds() + BACKPRESSURE_TIMEOUT_SECONDS + 2 * self.config.fleet.round_seconds
         limit_bytes = max(self.config.settings.storage.buffer_limit_bytes, MIN_PENDING_SAMPLE_BYTES)
-        limit_bytes = int(min(limit_bytes, self.memory_plan.queue_bytes))
+        limit_bytes = int(min(limit_bytes, self.memory_plan.pending_bytes))
 
         def write_samples(store: Store) -> tuple[ResultT, SampleBatch | None]:
             if (pending_bytes := self.node.count_pending_sample_bytes()) >= limit_bytes:
@@ -650,7 +650,7 @@ class NodeDriver:
         round_seconds = self.config.fleet.round_seconds
         with lease_core(LEASE_TIMEOUT_ROUNDS * round_seconds, self._get_lease_namespace) as wait_seconds:
             self._scheduler.core_wait_seconds, self.core_wait_rounds = wait_seconds, wait_seconds / round_seconds
-            return job()
+            return self._scheduler.run_job(job)
 
     async def _write_commit(self, commit: Commit, withdrawn_count: int | None) -> None:
         failure, sketches = None, self._fitted_sketches

@@ -34,9 +34,11 @@ from sheafmesh.runtime.daemon.driver import POLL_INTERVAL_SECONDS, NodeDriver
 from sheafmesh.runtime.daemon.link_service import LinkMessage, LinkService
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.priority import lower_thread_priority
+from sheafmesh.runtime.daemon.recovery_file import RecoveryFile
 from sheafmesh.runtime.server.channels import Channels, Mailbox
 from sheafmesh.runtime.server.link import OutcomeReport, RequestSample
 from sheafmesh.runtime.server.publication import (
+    MAX_OVERLAP_ROUNDS,
     ModelDescription,
     ProgramCodes,
     Publication,
@@ -50,8 +52,6 @@ from sheafmesh.serving.request_log import MAX_LOG_BYTES
 
 logger = logging.getLogger(__name__)
 
-# The previous model answers for no longer than this while a new driver is not ready.
-MAX_OVERLAP_ROUNDS = 10
 # A model whose compilation takes longer is published without programs. The short timeout applies after a deletion, and
 # to a client that waits unless the server outlives the trainer, and would lose that independence.
 SHORT_TIMEOUT_SECONDS, COMPILATION_TIMEOUT_SECONDS = 2.0, 20.0
@@ -80,6 +80,7 @@ class ModelPublisher:
 
     def __init__(self, channels: Channels, driver: NodeDriver, outlives_trainer: bool) -> None:
         self._mailbox, self._outlives_trainer = channels.mailbox, outlives_trainer
+        self._recovery_file = RecoveryFile(driver.config) if outlives_trainer else None
         self._loop = asyncio.get_running_loop()
         self._executor = ThreadPoolExecutor(1, "compiler", lower_thread_priority)
         self._link = LinkService(
@@ -292,8 +293,10 @@ class ModelPublisher:
             frozenset(driver.node.reservoir_sensors),
             pinned_round=self._sent_pinned_round,
             is_stopping=driver.stopped.done(),
-            request_log_bytes=int(min(MAX_LOG_BYTES, driver.memory_plan.queue_bytes)),
+            request_log_bytes=int(min(MAX_LOG_BYTES, driver.memory_plan.request_log_bytes)),
         )
+        if self._recovery_file:
+            self._recovery_file.write_publication(publication, self._file.fileno() if self._file else None)
         if self._outlives_trainer and read_node_seconds() < self._overlap_deadline:
             publish_with_previous_model(self._mailbox, publication)
         else:

@@ -1,7 +1,8 @@
 """The process of `sheafmesh node`. It holds the ports and the data directory, and keeps its two children running.
 
 It has imported all of the server and nothing of PyTorch, so a new server answers within milliseconds, while new
-connections wait in the port's backlog. The kernel kills both children if this process ends.
+connections wait in the port's backlog. The kernel kills both children if this process ends. The next
+supervisor then starts its server with the last model (`recovery_file.py`).
 """
 
 import asyncio
@@ -26,6 +27,7 @@ from sheafmesh.allocator import configure_allocator
 from sheafmesh.config import InputError, NodeConfig, load_node_config
 from sheafmesh.runtime.daemon.descriptors import reserve_descriptors
 from sheafmesh.runtime.daemon.log_handler import log_to_stderr
+from sheafmesh.runtime.daemon.recovery_file import RecoveryFile
 from sheafmesh.runtime.errors import INPUT_ERRORS
 from sheafmesh.runtime.server.application import Server
 from sheafmesh.runtime.server.listener import MAX_CONNECTIONS
@@ -129,8 +131,8 @@ def supervise_node(config: NodeConfig, config_path: Path | None) -> int:
 
     def run_server() -> None:
         notify = partial(os.kill, os.getppid(), _WATCHDOG_SIGNAL)
-        # The ports stay closed until the first trainer has accepted the configuration and the store. A migration may
-        # take longer than the watchdog's timeout, and would begin anew after each kill.
+        # The ports stay closed until a trainer has accepted the configuration and the store. A migration may take
+        # longer than the watchdog's timeout, and would begin anew after each kill.
         while not select.select([server.channels.mailbox.receiver], [], [], get_notification_interval())[0]:
             notify()
         uvloop.run(server.run_until_stopped(_wait_for_termination, notify))
@@ -144,6 +146,8 @@ def supervise_node(config: NodeConfig, config_path: Path | None) -> int:
             lock_descriptor = cleanup.enter_context(lock_data_directory(Path(config.data_directory).resolve()))
         except StorageError as error:
             raise InputError(str(error)) from error
+        (recovery_file := RecoveryFile(config)).restore_publication(server.channels.mailbox)
+        cleanup.callback(recovery_file.remove_file)
         cleanup.callback(signal.signal, signal.SIGCHLD, signal.signal(signal.SIGCHLD, signal.SIG_DFL))
         cleanup.callback(signal.pthread_sigmask, signal.SIG_SETMASK, signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS))
         gc.freeze()  # A collection in a child would copy the pages of these objects.

@@ -18,6 +18,8 @@ from sheafmesh.storage.types import FloatArray, Readings
 
 # Several rows run in chunks of this many. A program of 16 rows adds no throughput (journal/serving-throughput.md).
 BATCH_CAPACITY = 4
+# The previous model answers for no longer than this while a new driver is not ready.
+MAX_OVERLAP_ROUNDS = 10
 
 ProgramCodes = Mapping[tuple[str, Signature], ProgramCode]
 
@@ -114,6 +116,11 @@ class LoadedModel:
             self._codes, self._sketches_offset = pickle.loads(self._memory[index_offset:].data)
         formats = [signature.input_format for _, signature in self._codes if _is_general(signature)]
         self._general_shapes = {item[:2] for item in max(formats, key=len, default=())}
+
+    @property
+    def has_programs(self) -> bool:
+        """Whether any request can be answered without the trainer."""
+        return bool(self._codes)
 
     def has_general_program(self, input_format: InputFormat) -> bool:
         """Return whether a program takes any readings with the sensors and shapes of `input_format`."""

@@ -81,7 +81,7 @@ def test_entries_give_the_same_bits_in_place_and_in_small_blocks(monkeypatch):
 
     expected = replay_factors(is_in_place=False)
     monkeypatch.setattr("sheafmesh.sync.outer._BLOCK_SIZE", 100)
-    monkeypatch.setattr("sheafmesh.sync.outer._list_blocks", outer._list_blocks.__wrapped__)
+    monkeypatch.setattr("sheafmesh.sync.outer.list_blocks", outer.list_blocks.__wrapped__)
 
     assert replay_factors(is_in_place=True) == expected
 

@@ -93,6 +93,18 @@ def test_folded_entry_has_more_ranks_in_the_same_bytes_and_moves_every_weight():
     assert get_tag(CODEC.encode_step(draw_vector(folded.shape.value_count), folded, tag=77)) == 77
 
 
+def test_step_on_a_narrow_input_follows_an_update_that_lies_in_the_basis():
+    codec = FactorCodec(((78, 13), (78, 79), (48, 79)))
+    basis, delta = codec.derive_basis(b"", 0, 800), draw_vector(codec.parameter_count)
+    (left, right), update = basis.subspaces[0], split_matrices(delta, codec.layout)[0]
+    update += 30 * left.T @ left @ update @ right.T @ right
+
+    encoded = build_entry_factor(codec, codec.project(delta, basis), 1, basis, compute_step_plan(Progress()))
+
+    step = split_matrices(expand_factor(codec, encoded, basis), codec.layout)[0]
+    assert np.vdot(step, update) > 0.8 * np.linalg.norm(step) * np.linalg.norm(update)
+
+
 @pytest.mark.parametrize("next_group_count", [256, 0])
 def test_basis_keeps_its_direction_when_the_group_count_rises(next_group_count):
     folding = create_folding(LAYOUT, 128)

@@ -56,8 +56,10 @@ _SINGULAR_VALUE_EXPONENT = 0.3
 # A matrix's step grows with its size over the geometric mean of the encoder's matrices, within a factor of the maximum.
 _SIZE_EXPONENT = 0.33
 _MAX_SIZE_FACTOR = 1.5
-# While folded, the first layer on a reading of few values steps further: it must grow to resolve small differences.
+# The first layer on a reading of few values steps further: it must grow to resolve small differences.
 _NARROW_INPUT_FACTOR = 1.6
+# Its basis spans most of those values, so the core is most of its update. Each side keeps half, and the step has all.
+_NARROW_INPUT_CORE_FRACTION = 0.5
 # A vector (gains, or running statistics) moves by this share of its mean delta, and of its distance to the anchor.
 _VECTOR_STEP_SIZE = 0.5
 # One side of a matrix's step has a norm of at most 5.2 before it is quantised.
@@ -138,15 +140,14 @@ def build_entry_factor(
 ) -> bytes:
     """Return an entry's encoded factor, from the sum on `basis` of contributions of total `weight` >= 1."""
     pieces = []
-    parts = codec.split_factor(factor_sum / np.float32(weight), basis.shape)
+    parts = _remove_cores(codec, factor_sum / np.float32(weight), basis)
     size_factors = _compute_size_factors(basis.layout)
-    if basis.shape.folding.group_count and has_narrow_input(basis.layout):
+    if has_narrow_input(basis.layout):
         size_factors[0] *= _NARROW_INPUT_FACTOR
-    for shape, size_factor, part, subspace in zip(basis.layout, size_factors, parts, basis.subspaces, strict=True):
+    for shape, size_factor, sides in zip(basis.layout, size_factors, parts, strict=True):
         if min(shape) == 1:
-            pieces.append(part[0] * np.float32(_VECTOR_STEP_SIZE * plan.vector_rate))
+            pieces.append(sides[0] * np.float32(_VECTOR_STEP_SIZE * plan.vector_rate))
         else:
-            sides = part if subspace is None else _remove_core(part[0], part[1], subspace)
             pieces += [_flatten_spectrum(side, size_factor * plan.step_size) for side in sides]
     capacity = compute_entry_capacity(basis) ** (1 + _PRETRAINED_CAPACITY_EXPONENT * pretrained_fraction)
     tag = bisect_left(_WEIGHT_DECAYS, min(capacity * plan.weight_decay, plan.max_weight_decay))
@@ -156,9 +157,8 @@ def build_entry_factor(
 def compute_step_alignment(codec: FactorCodec, step: Factor, inputs: Sequence[Factor], basis: Basis) -> float:
     """Return the mean cosine, by size, between the sides of `step` and of the sum of `inputs`. It is 1 for no step."""
     cosine_sum = size_sum = 0.0
-    step_parts, parts = (codec.split_factor(factor, basis.shape) for factor in (step, np.sum(inputs, axis=0)))
-    for step_sides, part, subspace in zip(step_parts, parts, basis.subspaces, strict=True):
-        sides = part if subspace is None else _remove_core(part[0], part[1], subspace)
+    parts = _remove_cores(codec, np.sum(inputs, axis=0), basis)
+    for step_sides, sides in zip(codec.split_factor(step, basis.shape), parts, strict=True):
         for step_side, side in zip(step_sides, sides, strict=True):
             if norm_product := float(np.linalg.norm(step_side)) * float(np.linalg.norm(side)):
                 cosine_sum += side.size * float(np.vdot(step_side, side)) / norm_product
@@ -270,10 +270,17 @@ def _compute_size_factors(layout: EncoderLayout) -> list[float]:
     return [min(max(factor, 1 / _MAX_SIZE_FACTOR), _MAX_SIZE_FACTOR) for factor in factors]
 
 
-def _remove_core(left_factor: FloatArray, right_factor: FloatArray, subspace: Subspace) -> tuple[FloatArray, ...]:
-    """Remove `Q D^T P^T` from both sides. The next basis is then orthogonal to this one, so it finds new directions."""
-    core = left_factor @ subspace.left.T
-    return left_factor - core @ subspace.left, right_factor - core.T @ subspace.right
+def _remove_cores(codec: FactorCodec, factor: Factor, basis: Basis) -> list[tuple[FloatArray, ...]]:
+    """Return each matrix's sides less `Q D^T P^T`. The next basis is then orthogonal, so it finds new directions."""
+    parts = codec.split_factor(factor, basis.shape)
+    for index, subspace in enumerate(basis.subspaces):
+        if subspace is not None:
+            left_factor, right_factor = parts[index]
+            core = left_factor @ subspace.left.T
+            if index == 0 and has_narrow_input(basis.layout):
+                core *= np.float32(_NARROW_INPUT_CORE_FRACTION)
+            parts[index] = left_factor - core @ subspace.left, right_factor - core.T @ subspace.right
+    return parts
 
 
 def _flatten_spectrum(matrix: FloatArray, step_size: float) -> FloatArray:

@@ -258,6 +258,25 @@ def test_small_node_beside_a_full_cohort_trains_no_idle_local_model(row_count, e
     assert [number for number in range(40) if local.train_round(shared, False, True)] == expected_rounds
 
 
+@pytest.mark.parametrize(
+    ("row_count", "is_cohort_full", "expected_sensors"),
+    [(40, True, {"radar"}), (40, False, {"position", "radar"}), (160, True, {"position", "radar"})],
+)
+def test_small_node_beside_a_full_cohort_keeps_the_untrained_log_of_a_position(
+    row_count, is_cohort_full, expected_sensors
+):
+    config = build_config(("position", "radar"), ("beam",))
+    trainer, weights = create_trainer(config, render_samples(config, row_count)), get_initial_weights(config)
+    result = trainer.train_round(weights, {}, None)
+    local = LocalModel(config, compute_encoder_digests(config.fleet), {})
+    evidence = dict.fromkeys(config.sensors, LogEvidence(0, 0))
+    plan = TrainingPlan(evidence=evidence, full_cohort_sensors=frozenset(evidence if is_cohort_full else ()))
+
+    local.train_round(SharedRound(0, result, weights, plan, trainer.buffer, LabelCoupler({}), b""), False, True)
+
+    assert local.required_evidence.keys() == expected_sensors
+
+
 def score_on_noisy_classes(peer_ids, seed):
     """Return the first node's top-1 on 8 Gaussian classes, whose 400 rows count as too few scenes for a budget."""
     rng, authority = np.random.default_rng(seed), Authority(bytes(32))

@@ -258,23 +258,19 @@ def test_small_node_beside_a_full_cohort_trains_no_idle_local_model(row_count, e
     assert [number for number in range(40) if local.train_round(shared, False, True)] == expected_rounds
 
 
-@pytest.mark.parametrize(
-    ("row_count", "is_cohort_full", "expected_sensors"),
-    [(40, True, {"radar"}), (40, False, {"position", "radar"}), (160, True, {"position", "radar"})],
-)
-def test_small_node_beside_a_full_cohort_keeps_the_untrained_log_of_a_position(
-    row_count, is_cohort_full, expected_sensors
-):
+@pytest.mark.parametrize(("row_count", "expected_sensors"), [(40, {"radar"}), (160, {"position", "radar"})])
+def test_small_node_returns_to_the_untrained_log_of_a_position_once_that_is_large(row_count, expected_sensors):
     config = build_config(("position", "radar"), ("beam",))
     trainer, weights = create_trainer(config, render_samples(config, row_count)), get_initial_weights(config)
     result = trainer.train_round(weights, {}, None)
-    local = LocalModel(config, compute_encoder_digests(config.fleet), {})
-    evidence = dict.fromkeys(config.sensors, LogEvidence(0, 0))
-    plan = TrainingPlan(evidence=evidence, full_cohort_sensors=frozenset(evidence if is_cohort_full else ()))
+    local, replaced_sensors = LocalModel(config, compute_encoder_digests(config.fleet), {}), []
 
-    local.train_round(SharedRound(0, result, weights, plan, trainer.buffer, LabelCoupler({}), b""), False, True)
+    for is_sampled in (False, True):
+        plan = TrainingPlan(evidence=dict.fromkeys(config.sensors, LogEvidence(0, 0, is_cohort_sampled=is_sampled)))
+        local.train_round(SharedRound(0, result, weights, plan, trainer.buffer, LabelCoupler({}), b""), False, True)
+        replaced_sensors.append(set(local.required_evidence))
 
-    assert local.required_evidence.keys() == expected_sensors
+    assert replaced_sensors == [{"position", "radar"}, expected_sensors]
 
 
 def score_on_noisy_classes(peer_ids, seed):

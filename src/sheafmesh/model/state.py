@@ -157,6 +157,7 @@ class LogEvidence(NamedTuple):
     stored_weight: int = 0  # The sum over the holders of the root of their label count.
     is_relearning_incomplete: bool = False  # Outlasts `is_relearning` if the node's privacy budget limits its updates.
     is_budget_spent: bool = False
+    is_cohort_sampled: bool = False  # `CohortRule.is_cohort_sampled`
 
 
 class LogPosition(NamedTuple):

@@ -136,10 +136,6 @@ class _Successor:
     withdrawn_count: int
 
 
-def _is_small_beside_cohort(shared: SharedRound) -> bool:
-    return bool(shared.plan.full_cohort_sensors) and len(shared.buffer.samples) < LOCAL.min_sample_count
-
-
 class LocalModel:
     """Only the worker thread calls it. `required_evidence` has the sensors whose logs have less than that.
 
@@ -197,7 +193,7 @@ class LocalModel:
         While the node serves nothing, only a late job limits the updates of a recovery.
         """
         self._round_count += 1
-        if _is_small_beside_cohort(shared):
+        if shared.plan.full_cohort_sensors and len(shared.buffer.samples) < LOCAL.min_sample_count:
             self._wait_round_count = max(self._wait_round_count, LOCAL.interval_round_range[0])
         is_awaited = self.is_recovering and not shared.is_serving
         for _ in range(count_earned_updates(self.lost_row_count) if is_awaited else LOCAL.max_recovery_update_count):
@@ -316,8 +312,10 @@ class LocalModel:
             self._grant_updates(shared.buffer)
             self._private, self._due_update_count = shared.result.model.private, 0
         for sensor, evidence in shared.plan.evidence.items():
-            update = shared.result.updates.get(sensor) if self._may_replace_log(sensor, shared) else None
-            required = self.required_evidence.get(sensor, 0.0)
+            if not self._may_replace_log(sensor, shared):
+                self.required_evidence.pop(sensor, None)
+                continue
+            update, required = shared.result.updates.get(sensor), self.required_evidence.get(sensor, 0.0)
             # A holder without a budget gives the log all that it would learn alone.
             is_limited = update and compute_budget(update.trained_fraction * update.label_count) < inf
             label_count = update.label_count if update and is_limited and self._may_take_steps else 0
@@ -334,12 +332,13 @@ class LocalModel:
                 self.required_evidence.pop(sensor, None)
 
     def _may_replace_log(self, sensor: str, shared: SharedRound) -> bool:
-        """Return False for a reading of few values at a small node beside a full cohort.
+        """Return False for a reading of few values at a small node in a large log.
 
         Its kernel head needs no encoder, and LOCAL would give up the other sensors' section (journal/learning-rows.md).
         """
         layout = get_prototype(self._config.fleet, sensor).weight_map.layout
-        return not (_is_small_beside_cohort(shared) and has_narrow_input(layout))
+        is_small = len(shared.buffer.samples) < LOCAL.min_sample_count
+        return not (is_small and shared.plan.evidence[sensor].is_cohort_sampled and has_narrow_input(layout))
 
     def _grant_updates(self, buffer: SampleBuffer) -> None:
         """All rows count as new after a deletion or a relabelling, so that the encoders unlearn the earlier labels."""

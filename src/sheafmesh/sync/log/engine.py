@@ -199,6 +199,7 @@ class LogEngine:
                     served.entry.fields.progress.known_stored_weight,
                     holder.is_relearning_incomplete(item),
                     holder.ledger.account.is_spent,
+                    tip.fields.cohort.is_cohort_sampled,
                 )
                 restored_index, order_round = holder.find_restored_index(item), tip.fields.checks.order_round
                 can_serve = partial(holder.kept_entry.can_serve, served)

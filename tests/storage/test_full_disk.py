@@ -24,6 +24,7 @@ from tests.storage.full_disk import build_commit, fill_disk
 from tests.storage.test_disk import open_store
 from tests.storage.test_repeated_ingest import build_class_config
 from tests.storage.test_reserve import run_on_small_file_system
+from tests.storage.test_value_log import delete_scattered_samples_on_a_full_disk
 
 
 def create_large_samples():
@@ -126,6 +127,7 @@ def serve_after_the_reserve_has_run_out(directory):
         delete_all_samples,
         commit_until_the_node_serves,
         delete_beside_a_writer_that_takes_the_log_space,
+        delete_scattered_samples_on_a_full_disk,
         reorder_classes,
         start_beside_a_writer_that_takes_all_free_space,
         serve_after_the_reserve_has_run_out,

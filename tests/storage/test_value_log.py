@@ -22,6 +22,7 @@ from sheafmesh.storage.sample_ids import format_feedback_id
 from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
 from sheafmesh.storage.value_log import BLOCK_BYTES
+from tests.storage.full_disk import fill_disk
 from tests.storage.test_disk import open_store
 from tests.storage.test_io_volume import count_io_bytes, create_rows
 
@@ -269,6 +270,41 @@ def test_erasure_leaves_nothing_of_deleted_relabelled_and_evicted_samples(tmp_pa
         assert (sample_ids[row].encode() in content) == is_stored
         assert (batch.inputs["a"][row, :8].tobytes() in content) == is_stored
         assert (batch.labels["beam"][row].tobytes() in content) == (is_stored and row != 7)
+
+
+def test_deletion_that_selects_only_evicted_samples_erases_them(tmp_path):
+    with open_store(tmp_path) as store:
+        commit_round(1)(store)
+        for first_index in range(0, 50, 10):
+            add_rows(first_index, 3)(store)
+        assert store.delete_samples(SampleSelection(until=1020)) == 0
+        assert create_rows(0, 3, 80)[1].inputs["a"][0].tobytes() not in (tmp_path / LOG_NAME).read_bytes()
+        store.check_contents()
+
+
+def delete_scattered_samples_on_a_full_disk(directory):
+    value_log_writer.MIN_FREE_SPACE_RATIO, value_log_writer.EXTENT_ADDITION_COUNT = 2, 1
+    with open_store(directory) as store:
+        commit_round(1)(store)
+        for first_index in range(0, 600, 20):
+            store.add_samples(*create_rows(first_index, 20, 190))
+        commit_round(2)(store)
+        fill_disk(directory)
+        with pytest.raises(StorageFullError):
+            for first_index in range(1000, 2000):
+                store.add_samples(*create_rows(first_index, 1, 190))
+        samples = describe_store(store)[-1]
+        store.delete_samples(SampleSelection(ids=[sample_id for sample_id, _ in samples[::2]]))
+        assert describe_store(store)[-1] == samples[1::2]
+        for first_index in range(2000, 2080, 10):
+            store.add_samples(*create_rows(first_index, 10, 190))
+        commit_round(3)(store)
+        (directory / "filler").unlink()
+        for first_index in range(3000, 3400, 20):
+            store.add_samples(*create_rows(first_index, 20, 190))
+        assert store.manifest.value_log_extent.stop <= 2 * 2**20, "the released segments are reused"
+    with open_store(directory) as store:
+        store.check_contents()
 
 
 def test_refused_addition_keeps_the_earlier_ones_of_the_round(tmp_path):

@@ -22,6 +22,7 @@ import math
 import os
 import shutil
 import sqlite3
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext, suppress
 from dataclasses import replace
@@ -54,7 +55,7 @@ from sheafmesh.storage.files import (
     lock_data_directory,
     sync_path,
 )
-from sheafmesh.storage.logged_rows import AdditionWriter
+from sheafmesh.storage.logged_rows import AdditionWriter, inline_values
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import (
     BUSY_TIMEOUT_SECONDS,
@@ -79,7 +80,7 @@ from sheafmesh.storage.sources import SampleKeys
 from sheafmesh.storage.store import SampleReceipt, Store
 from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
 from sheafmesh.storage.value_log import SIZE_MASK, Addition, choose_offset, measure_entries
-from sheafmesh.storage.value_log_writer import ValueLogWriter
+from sheafmesh.storage.value_log_writer import CompactionStep, ValueLogWriter
 from sheafmesh.storage.watermark import WATERMARK_FILENAME, read_watermark, write_watermark
 from sheafmesh.storage.write_ahead_log import INDEX_BYTES, WriteAheadLog
 
@@ -121,6 +122,7 @@ class DiskStore(Store):
         self._corrections: CorrectionFile | None = None
         self._has_committed = self._has_failed_commit = self._uses_reserve = self._is_writable = False
         self._value_log = ValueLogWriter(self._path)
+        self._compaction_steps, self._has_unerased_evictions = deque[CompactionStep](), False
         self._tail_row_count = self._tail_bytes = self._commit_bytes = self._last_addition_number = 0
         with ExitStack() as cleanup:
             with schema.translate_errors(str(self._path)):
@@ -177,9 +179,9 @@ class DiskStore(Store):
     def _append_samples(
         self, sample_ids: Sequence[str], batch: SampleBatch, settings: StorageSettings, arrival_time: float
     ) -> SampleReceipt | None:
-        """An erasure relies on an empty tail, so none starts while one is due."""
+        """An erasure and a compaction rely on an empty tail, so none starts during those."""
         is_erasing = self.manifest.erased_sample_count < self.manifest.withdrawn_sample_count
-        if is_erasing or not (self._has_committed and 0 < len(batch) <= MAX_TAIL_ROW_COUNT):
+        if is_erasing or self._compaction_steps or not (self._has_committed and 0 < len(batch) <= MAX_TAIL_ROW_COUNT):
             return None
         if batch.count_bytes() > MAX_ADDITION_BYTES or len(set(sample_ids)) < len(sample_ids):
             return None
@@ -313,6 +315,7 @@ class DiskStore(Store):
 
     def begin_deletion(self, selection: SampleSelection) -> int:
         """Delete the selected samples, if necessary with the reserved space, and return their number."""
+        self._has_unerased_evictions = self.manifest.value_log_bytes > 0
         return self._write_with_reserve(partial(super().begin_deletion, selection))
 
     def _write_step(self, write: Callable[[float], ResultT], step_fraction: float) -> ResultT:
@@ -334,10 +337,45 @@ class DiskStore(Store):
                 scrub_table(self._connection, self._descriptor, "samples")
                 if self.manifest.has_missing_samples:  # Their histories have had labels.
                     scrub_table(self._connection, self._descriptor, "histories")
-                self._value_log.erase_unused_space(self._connection)
+                self._erase_values()
                 self._erase_log()
             self._write_with_reserve(partial(self._update_manifest, erased_sample_count=withdrawn_count))
-        return False
+        elif self._has_unerased_evictions:  # The deletion has selected no stored sample, so it waits for no reader.
+            self._write_with_reserve(self._update_manifest)
+            with schema.translate_errors(self._location):
+                if not self._value_log.has_readers():
+                    self._erase_values()
+        self._has_unerased_evictions = False
+        return self._continue_compaction()
+
+    def _erase_values(self) -> None:
+        self._value_log.erase_unused_space(self._connection)
+        self._compaction_steps = deque(self._value_log.plan_compaction(self._connection))
+
+    def _continue_compaction(self) -> bool:
+        """Take one step, and return False if none was left. A failure only ends the compaction."""
+        if not self._compaction_steps:
+            return False
+        step = self._compaction_steps.popleft()
+
+        def move_values() -> None:
+            with self._begin_write() as manifest:
+                inline_values(self._connection, step.sequences)
+                manifest.value_log_extent = None
+
+        try:
+            with schema.translate_errors(self._location):
+                if step.sequences or self.manifest.value_log_extent:
+                    self._write_with_reserve(move_values)
+                    self._empty_log("RESTART")
+                self._value_log.release_space(step.start, step.stop)
+        except CorruptStorageError:
+            raise
+        except StorageError as error:
+            self._compaction_steps.clear()
+            logger.warning("the space of the deleted samples stays in the value log: %s", error)
+        self._reserve.allocate_space()
+        return True
 
     @property
     def needs_erasure(self) -> bool:

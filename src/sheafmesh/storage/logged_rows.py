@@ -4,7 +4,7 @@ The writer applies an addition to the tables. A connection that may not write se
 """
 
 import sqlite3
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from sheafmesh.config import StorageSettings
 from sheafmesh.storage import schema
@@ -19,7 +19,6 @@ from sheafmesh.storage.value_log import Addition, Extent
 
 _SAMPLE_COLUMNS = "id, arrival_time, array_names, checksum, value"
 _HISTORY_COLUMNS = "id_hash, eviction_index, checksum, value"
-_INLINING_STEP_ROW_COUNT = 1024
 
 
 class AdditionWriter(SampleWriter):
@@ -98,14 +97,20 @@ def create_tail_views(connection: sqlite3.Connection, manifest: schema.Manifest,
         execute(f"CREATE TEMP VIEW {table} AS {' UNION ALL '.join(parts)}")
 
 
-def inline_values(connection: sqlite3.Connection, manifest: schema.Manifest) -> None:
-    """Move all values into their rows, so that the database needs no value log."""
-    query = "SELECT rowid, value FROM samples WHERE rowid > ? AND typeof(value) = 'integer' ORDER BY rowid LIMIT ?"
-    sequence = 0
-    while rows := connection.execute(query, (sequence, _INLINING_STEP_ROW_COUNT)).fetchall():
-        for sequence, reference in rows:
+def inline_values(connection: sqlite3.Connection, sequences: Iterable[int]) -> None:
+    """Move the values of those of `sequences` that are in the value log into their rows."""
+    for sequence in sequences:
+        query = "SELECT value FROM samples WHERE rowid = ? AND typeof(value) = 'integer'"
+        for (reference,) in connection.execute(query, (sequence,)).fetchall():
             value = schema.resolve_value(connection, reference)
             connection.execute("UPDATE samples SET value = ? WHERE rowid = ?", (value, sequence))
+
+
+def detach_value_log(connection: sqlite3.Connection, manifest: schema.Manifest, tail: Sequence[Addition]) -> None:
+    """Make a copy of a database complete without its value log."""
+    replay_tail(connection, manifest, tail)
+    rows = connection.execute("SELECT rowid FROM samples WHERE typeof(value) = 'integer'")
+    inline_values(connection, [sequence for (sequence,) in rows])
     manifest.value_log_extent, manifest.value_log_bytes = None, 0
 
 

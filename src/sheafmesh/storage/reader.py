@@ -18,7 +18,7 @@ from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, St
 from sheafmesh.storage.files import ensure_temporary_directory
 from sheafmesh.storage.fingerprints import hash_readings
 from sheafmesh.storage.label_codec import LabelCodec, collect_unlisted_ids
-from sheafmesh.storage.logged_rows import create_tail_views, inline_values, replay_tail
+from sheafmesh.storage.logged_rows import create_tail_views, detach_value_log, replay_tail
 from sheafmesh.storage.ragged import pad_readings
 from sheafmesh.storage.reading_index import ReadingIndex
 from sheafmesh.storage.sample_encoding import (
@@ -122,8 +122,7 @@ class StoreReader:
                 manifest, value_log = read_manifest(self._connection), self._connection.value_log
                 if value_log and manifest.value_log_bytes:
                     attach_value_log(copy, value_log.database_path).executescript("PRAGMA journal_mode = OFF; BEGIN")
-                    replay_tail(copy, manifest, self._read_tail(manifest))
-                    inline_values(copy, manifest)
+                    detach_value_log(copy, manifest, self._read_tail(manifest))
                     write_manifest(copy, manifest)
                     copy.commit()
             except sqlite3.OperationalError as error:  # The fault may be that of either disk.

@@ -2,14 +2,18 @@
 
 The file consists of segments, and an extent is a run of them. A segment is reused once the database has durably removed
 all of its samples, and no reader can still need them. So under `evict_oldest` the file is a ring that stops growing.
+On a nearly full disk, a deletion also returns space to the file system, since commits cannot use the file's.
 """
 
+import ctypes
 import os
 import shutil
 import sqlite3
+from collections.abc import Iterator
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -36,13 +40,25 @@ EXTENT_ADDITION_COUNT, EXTENT_FILE_FRACTION, MAX_EXTENT_SEGMENT_COUNT = 32, 1 / 
 # Alignment takes up to twice the samples' size. A file beyond that is fragmented by deletions, and does not grow.
 MAX_SIZE_RATIO, MAX_SLACK_SEGMENT_COUNT = 2, 4 * MAX_EXTENT_SEGMENT_COUNT
 MIN_FREE_SPACE_RATIO = 16  # Of the disk's free space to one growth.
+# A value takes up to 1.4 times its size in the database, so moving those of a fuller segment would release nothing.
+MAX_COMPACTED_FRACTION = 0.7
+COMPACTION_STEP_BYTES = 2**16  # It fits the smallest reserve.
 _ERASURE_STEP_BYTES = 2**16
+_PUNCH_HOLE_MODE = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
 _MAX_FOLIO_BYTES = 2**21
 _SELECT_ENTRIES = f"""
 SELECT (value >> {SIZE_BITS}) - length(CAST(id AS BLOB)) - {HEADER_BYTES},
        (value >> {SIZE_BITS}) + (value & {SIZE_MASK}), rowid
 FROM main.samples WHERE typeof(value) = 'integer'
 """
+
+
+class CompactionStep(NamedTuple):
+    """Once the values of `sequences` are in the database, no row needs the bytes from `start` to `stop`."""
+
+    sequences: list[int]
+    start: int
+    stop: int
 
 
 class ValueLogWriter:
@@ -102,14 +118,18 @@ class ValueLogWriter:
         last_sequences = self._get_last_sequences(connection, file_bytes // SEGMENT_BYTES)
         (min_sequence,) = connection.execute("SELECT min(rowid) FROM main.samples").fetchone()
         is_free = last_sequences < (min_sequence or np.inf)
-        if is_free.any() and not has_readers(self._open_file()):
+        if is_free.any() and not self.has_readers():
             for index in np.flatnonzero(is_free)[np.argsort(last_sequences[is_free], kind="stable")].tolist():
                 if (count := int(np.append(is_free[index : index + preferred_count], False).argmin())) >= needed_count:
-                    return self._create_extent(index * SEGMENT_BYTES, (index + count) * SEGMENT_BYTES)
+                    start, stop = index * SEGMENT_BYTES, (index + count) * SEGMENT_BYTES
+                    if os.lseek(self._open_file(), start, os.SEEK_HOLE) >= stop:
+                        return self._create_extent(start, stop)
+                    if self._has_space(stop - start):
+                        self._write_zeros(start, stop)
+                        return self._create_extent(start, stop)
         growth_bytes = preferred_count * SEGMENT_BYTES
         max_bytes = min(MAX_SIZE_RATIO * sample_limit_bytes + MAX_SLACK_SEGMENT_COUNT * SEGMENT_BYTES, MAX_FILE_BYTES)
-        has_space = shutil.disk_usage(self._database_path).free >= MIN_FREE_SPACE_RATIO * growth_bytes
-        if file_bytes + growth_bytes > max_bytes or not has_space:
+        if file_bytes + growth_bytes > max_bytes or not self._has_space(growth_bytes):
             return None
         self._grow_file(file_bytes, file_bytes + growth_bytes)
         self._last_sequences = np.pad(last_sequences, (0, preferred_count))
@@ -130,6 +150,40 @@ class ValueLogWriter:
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
         self._last_sequences = None
 
+    def plan_compaction(self, connection: sqlite3.Connection) -> Iterator[CompactionStep]:
+        """Yield the steps that release the unused space, if the disk is nearly full. Nothing may be added meanwhile."""
+        if not self._path.exists() or self._has_space(SEGMENT_BYTES):
+            return
+        entries, file_bytes = _load_entries(connection), self._path.stat().st_size
+        entries = entries[entries[:, 0].argsort()]
+        segments = entries[:, 0] // SEGMENT_BYTES
+        is_moved = (
+            np.bincount(segments, entries[:, 1] - entries[:, 0])[segments] <= MAX_COMPACTED_FRACTION * SEGMENT_BYTES
+        )
+        sequences, free_start, moved_bytes = list[int](), 0, 0
+        for (start, stop, sequence), moves in zip(entries.tolist(), is_moved.tolist(), strict=True):
+            is_step_end = not moves or moved_bytes >= COMPACTION_STEP_BYTES
+            if is_step_end and (sequences or round_up(free_start, BLOCK_BYTES) + BLOCK_BYTES <= start):
+                yield CompactionStep(sequences, free_start, start)
+                sequences, moved_bytes = [], 0
+            if moves:
+                sequences.append(sequence)
+                moved_bytes += stop - start
+            else:
+                free_start = stop
+        yield CompactionStep(sequences, free_start, file_bytes)
+
+    def release_space(self, start: int, stop: int) -> None:
+        """Return the whole blocks between the offsets to the file system. No reader may need them."""
+        start, stop, self._last_sequences = round_up(start, BLOCK_BYTES), stop - stop % BLOCK_BYTES, None
+        arguments = self._open_file(), _PUNCH_HOLE_MODE, ctypes.c_int64(start), ctypes.c_int64(stop - start)
+        if start < stop and ctypes.CDLL(None, use_errno=True).fallocate(*arguments):
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+    def has_readers(self) -> bool:
+        """Return whether another connection may be reading values."""
+        return self._path.exists() and has_readers(self._open_file())
+
     def _create_extent(self, start: int, stop: int) -> Extent:
         """Linux caches an earlier large write in a large folio, all of which a write of one block would dirty."""
         aligned_start = start - start % _MAX_FOLIO_BYTES
@@ -148,19 +202,24 @@ class ValueLogWriter:
         return self._last_sequences
 
     def _grow_file(self, start: int, stop: int) -> None:
-        """Space that is only allocated would need a commit of the file system's journal in each sync."""
         create_missing_file(self._path, self._database_path)
-        descriptor = self._open_file()
         try:
-            for offset in range(start, stop, SEGMENT_BYTES):
-                self._write_bytes(offset, bytes(SEGMENT_BYTES))
-            os.fsync(descriptor)
+            self._write_zeros(start, stop)
         except OSError:
             with suppress(OSError):
-                os.ftruncate(descriptor, start)
+                os.ftruncate(self._open_file(), start)
             raise
         if not start:
             sync_path(self._path.parent)
+
+    def _has_space(self, size_bytes: int) -> bool:
+        return shutil.disk_usage(self._database_path).free >= MIN_FREE_SPACE_RATIO * size_bytes
+
+    def _write_zeros(self, start: int, stop: int) -> None:
+        """Space that is only allocated would need a commit of the file system's journal in each sync."""
+        for offset in range(start, stop, SEGMENT_BYTES):
+            self._write_bytes(offset, bytes(SEGMENT_BYTES))
+        os.fsync(self._open_file())
 
     def _write_bytes(self, offset: int, content: bytes) -> None:
         view = memoryview(content)

@@ -9,7 +9,7 @@ partition. The figures are those of the branch that most holders follow:
     steps, step_seconds            its entries with a contribution, and the time for each
     factor_bytes, bytes_per_round  of a step's factor, and of all factors in a round
     contributors, least            of the average step, and of the step with the fewest
-    members                        the holders that sent a sum for the average entry, counted or not
+    members, members_counted       the holders that sent a sum for the average entry, and the fraction in its step
     counted, surveyed              the fractions of the cohort's weight in a step, and of the holders in its survey
     slot_seconds                   by which the sequencer expects most sums
     lag_seconds                    until 50, 90 and 99% of the holders had a head
@@ -17,6 +17,8 @@ partition. The figures are those of the branch that most holders follow:
     agreed                         the fraction of the holders whose chains are at most two entries behind it
 
 The fleet's row has the bytes that the mean node and the 99th percentile send in a round, and the nodes' counters.
+`--count-messages` adds the bytes and the number of each kind of message, for the mean node and for the mean busy one.
+The bytes of `datagram` are its headers.
 `heal_rounds` is the time until 99% of the holders in the partition's area agree, or serve identical weights.
 
 `--engine-only` is several times faster; see `protocol_model/host.py`. `--constant FLOOD.batch_size=99` replaces a value

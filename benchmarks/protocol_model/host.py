@@ -7,6 +7,7 @@ and a link is up if each end has recently heard the other. Times are in rounds.
 import heapq
 import random
 from dataclasses import replace
+from enum import Enum
 from functools import cache, partial
 from math import ceil, floor, inf
 from types import SimpleNamespace
@@ -44,12 +45,18 @@ def create_projection(budget_bytes, link_count):
     return bytes(min(600, int(SHEAF_BUDGET_SHARE * budget_bytes) // max(1, link_count) - wire.DATAGRAM_OVERHEAD_BYTES))
 
 
-def count_messages(payloads, counts):
-    counts["sent/datagram"] += 1
-    for payload in payloads:
-        for message in decode_messages(payload):
-            name = message.key[0].name if isinstance(message, Chunk) else type(message).__name__
-            counts[f"sent/{name.lower()}"] += 1
+def count_traffic(frames, byte_count, traffic):
+    """Add a datagram of `byte_count` bytes to a node's `traffic`, whose keys are a unit and a kind of message."""
+    traffic["sent", "datagram"] += 1
+    traffic["bytes", "datagram"] += wire.IP_UDP_HEADER_BYTES + byte_count
+    for frame_type, payload in frames:
+        messages = decode_messages(payload) if frame_type is FrameType.SYNC else [frame_type]
+        for message in messages:
+            kind = message.key[0] if isinstance(message, Chunk) else message
+            name = (kind.name if isinstance(kind, Enum) else type(kind).__name__).lower()
+            traffic["sent", name] += 1
+            traffic["bytes", name] += len(payload) // len(messages)
+            traffic["bytes", "datagram"] -= len(payload) // len(messages)
 
 
 class EngineHost:
@@ -228,7 +235,7 @@ class EngineHost:
         sealed = range(byte_count)  # Callers use only its length.
         simulation.observer.observe_datagram(self.index, receiver, sealed, time, True)
         if self.counts_messages:
-            count_messages(payloads, simulation.observer.counts)
+            count_traffic(frames, byte_count, simulation.observer.node_traffic[self.index])
         is_acknowledging = self._heard_times.get(peer_id, -inf) > time - LINK_TIMEOUT_ROUNDS
         data = encode_datagram((self.id, is_acknowledging, payloads))
         for arrival_time in simulation.links.transmit_datagram(self.index, receiver, byte_count, time):

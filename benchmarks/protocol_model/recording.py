@@ -13,6 +13,8 @@ from sheafmesh.sync.log.contributor import Contributor
 from sheafmesh.testbed.simulator.observer import Observer
 
 TICKS_PER_ROUND = 100
+# A node is busy in a round in which it sends more than this fraction of its budget.
+BUSY_FRACTION = 0.75
 
 
 class EntryRecord(msgspec.Struct):
@@ -68,6 +70,7 @@ class Recorder(EventCounter):
     def __init__(self, directory: Path, city, get_engine):
         super().__init__()
         self.node_bytes = Counter()
+        self.node_traffic = defaultdict(Counter)
         self._directory, self._get_engine, self._city = directory, get_engine, city
         self._partition = next((event for event in city.scenario.events if event.kind == "partition"), None)
         self._positions = {}
@@ -100,12 +103,21 @@ class Recorder(EventCounter):
                 if is_target:
                     _increment(logs[sensor].target_served_counts, served_hash)
                     _increment(logs[sensor].target_tip_counts, tip.hash.hex())
+        self._count_traffic()
         record = RoundRecord(round_number, logs, self.counts, [self.node_bytes[host.index] for host in hosts])
         with (self._directory / f"{round_number}-{os.getpid()}.json").open("wb") as file:
             file.write(msgspec.json.encode(record))
         self.counts.clear()
         self.node_bytes.clear()
         gc.freeze()  # Each full collection would otherwise visit all nodes' objects.
+
+    def _count_traffic(self):
+        for index, traffic in self.node_traffic.items():
+            is_busy = self.node_bytes[index] > BUSY_FRACTION * self._city.scenario.budget_bytes
+            for group in ("all", "busy") if is_busy else ("all",):
+                self.counts[f"{group}/nodes"] += 1
+                self.counts.update({f"{group}/{unit}/{name}": amount for (unit, name), amount in traffic.items()})
+        self.node_traffic.clear()
 
     def _record_position(self, log, holder_key, position):
         head_hash = position.head.hash.hex()

@@ -75,14 +75,16 @@ class LogHistory:
         # The sums that an empty entry has missed can count in the next step, so its cohort is expected too.
         parents = [self.entries[entry.parent] for entry in entries if entry.parent in self.entries]
         cohort_weight = sum(parent.cohort_weight for parent in parents)
+        member_count = sum(counts[f"members/{entry.parent}"] for entry in entries)
         return {
             "steps": len(steps),
             "step_seconds": f"{len(rounds) * round_seconds / step_count:.1f}",
             "factor_bytes": round(factor_bytes / step_count),
             "bytes_per_round": round(factor_bytes / len(rounds)),
             "contributors": round(contributor_count / step_count),
-            "members": round(sum(counts[f"members/{entry.parent}"] for entry in entries) / max(1, len(entries))),
             "least": min((entry.contributor_count for entry in steps), default=0),
+            "members": round(member_count / max(1, len(entries))),
+            "members_counted": f"{contributor_count / max(1, member_count):.2f}",
             "counted": f"{sum(entry.weight for entry in steps) / max(1, cohort_weight):.2f}",
             "slot_seconds": f"{round_seconds * sum(entry.slot_rounds for entry in steps) / step_count:.1f}",
             "surveyed": f"{sum(entry.surveyed_count for entry in steps) / step_count / holder_count:.2f}",
@@ -164,19 +166,31 @@ class Report:
     def _print_rounds(self, title, rounds):
         if not rounds:
             return
+        all_counts = sum(self._counts, Counter())
         for sensor, log in self.logs.items():
-            figures = log.describe_rounds(rounds, self._scenario.round_seconds, sum(self._counts, Counter()))
-            _print_row(title, sensor, figures)
+            _print_row(title, sensor, log.describe_rounds(rounds, self._scenario.round_seconds, all_counts))
         counts = sum(self._counts[rounds.start + 1 : rounds.stop + 1], Counter())
         node_bytes = np.concatenate(self._node_bytes[rounds.start + 1 : rounds.stop + 1])
         figures = {
             "node_bytes": "/".join(f"{item:.0f}" for item in (node_bytes.mean(), np.percentile(node_bytes, 99))),
             **{name: counts[name] for name in EVENT_NAMES},
-            **{name: round(counts[name] / len(node_bytes), 1) for name in sorted(counts) if name.startswith("sent/")},
             "district_agreed": f"{self._compute_target_fraction('agreed', rounds.stop):.3f}",
             "wall_seconds": round(time.monotonic() - self._start_seconds),
         }
         _print_row(title, "fleet", figures)
+        for group in ("all", "busy"):
+            if node_count := counts[f"{group}/nodes"]:
+                _print_row(title, group, _describe_traffic(counts, group, node_count, len(rounds)))
+
+
+def _describe_traffic(counts, group, node_count, round_count):
+    """Return the bytes and the messages of each kind that a node of `group` sends in a round."""
+    figures, prefix = {"nodes": round(node_count / round_count)}, f"{group}/bytes/"
+    for key, byte_count in counts.most_common():
+        if key.startswith(prefix):
+            name = key.removeprefix(prefix)
+            figures[name] = f"{byte_count / node_count:.0f}/{counts[f'{group}/sent/{name}'] / node_count:.1f}"
+    return figures
 
 
 def _print_row(title, name, figures):

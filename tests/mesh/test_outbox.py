@@ -140,3 +140,19 @@ def test_spare_bytes_delay_a_sum_but_are_not_reserved():
     assert outbox.get_send_time(Priority.UPDATE, 1000, 0.0, spare_bytes=20_000) > 10.0
 
     assert outbox.get_free_bytes(Priority.ENTRY, 11.0) > 0.8 * 32_000
+
+
+def test_frames_of_different_classes_share_a_datagram_and_each_class_is_charged_for_its_own():
+    outbox = Outbox(BUDGET_BYTES, ROUND_SECONDS, 1e6)
+    enqueue_frame(outbox, "parent", 900, Priority.UPDATE)
+    enqueue_frame(outbox, "parent", 30, Priority.CONTROL)
+    ((data, _),) = outbox.take_datagrams(0, seal_frames)
+    assert outbox.window.get_used_bytes(Priority.UPDATE) == 900 + wire.FRAME_HEADER_BYTES
+    assert outbox.window.used_bytes == len(data) + wire.IP_UDP_HEADER_BYTES
+
+
+def test_backlog_does_not_exceed_its_share_by_joining_a_control_datagram():
+    outbox = create_full_outbox(Priority.ENTRY)
+    enqueue_frame(outbox, "child", 900, Priority.BULK)
+    enqueue_frame(outbox, "child", 30, Priority.CONTROL)
+    assert [len(data) < 100 for data, _ in outbox.take_datagrams(0, seal_frames)] == [True]

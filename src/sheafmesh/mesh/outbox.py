@@ -1,7 +1,7 @@
 """Priority queues, the byte budget and pacing for all outgoing frames."""
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 from math import inf
@@ -134,11 +134,10 @@ class Outbox:
                 if ready_at > now:
                     self.timer = min(self.timer, ready_at, queue[0].expiry)
                     break
-                sheaf_bytes = self._queued_bytes[Priority.SHEAF]
-                datagram = seal_frames(*self._take_frames(priority, now))
-                if datagram is not None:
-                    sheaf_bytes -= self._queued_bytes[Priority.SHEAF]
-                    self._charge_datagram(priority, self._network_header_bytes + len(datagram[0]), sheaf_bytes, now)
+                first = self._remove_item(priority, 0)
+                frames, joined_bytes = self._join_items(first, priority, now)
+                if (datagram := seal_frames(first.peer_id, frames, first.has_introduction)) is not None:
+                    self._charge_datagram(priority, self._network_header_bytes + len(datagram[0]), joined_bytes, now)
                     datagrams.append(datagram)
         return datagrams
 
@@ -152,23 +151,25 @@ class Outbox:
         self._needs_scan |= release_time > now  # It omits the latest charges, and the end of a reservation.
         return release_time
 
-    def _take_frames(self, priority: Priority, now: float) -> tuple[str, list[wire.Frame], bool]:
-        """Remove the first item, and the later ones and the projections for the same peer that fit in its datagram."""
-        first = self._remove_item(priority, 0)
+    def _join_items(self, first: Item, priority: Priority, now: float) -> tuple[list[wire.Frame], dict[Priority, int]]:
+        """Remove the items of any class that fit in the datagram of `first`. Return all frames, and the joined bytes.
+
+        An item joins only if its own class has the budget for the whole datagram.
+        """
         frames, byte_count = list(first.frames), self._overhead_bytes + first.byte_count
         max_bytes = self._network_header_bytes + first.max_datagram_bytes
-        for source in (priority, Priority.SHEAF):
-            limit_bytes, index = None, 0
-            for item in [*islice(self._queues[source], _COALESCE_SEARCH_LENGTH)]:
-                if item.peer_id == first.peer_id and item.expiry > now and not item.has_introduction:
-                    if limit_bytes is None:
-                        limit_bytes = min(max_bytes, self.window.get_free_bytes(source))
-                    if byte_count + item.byte_count <= limit_bytes:
-                        frames += self._remove_item(source, index).frames
-                        byte_count += item.byte_count
-                        continue
-                index += 1
-        return first.peer_id, frames, first.has_introduction
+        joined_bytes: dict[Priority, int] = {}
+        for source, queue in self._queues_by_priority[priority:]:
+            index = 0
+            for item in [*islice(queue, _COALESCE_SEARCH_LENGTH)] if queue else ():
+                is_candidate = item.peer_id == first.peer_id and item.expiry > now and not item.has_introduction
+                if is_candidate and byte_count + item.byte_count <= min(max_bytes, self.window.get_free_bytes(source)):
+                    frames += self._remove_item(source, index).frames
+                    byte_count += item.byte_count
+                    joined_bytes[source] = joined_bytes.get(source, 0) + item.byte_count
+                else:
+                    index += 1
+        return frames, joined_bytes
 
     def _remove_item(self, priority: Priority, index: int) -> Item:
         item = self._queues[priority][index]
@@ -176,11 +177,15 @@ class Outbox:
         self._queued_bytes[priority] -= item.byte_count
         return item
 
-    def _charge_datagram(self, priority: Priority, byte_count: int, sheaf_bytes: int, now: float) -> None:
-        sheaf_bytes = min(sheaf_bytes, byte_count)  # A bare introduction omits its frames.
-        self.window.charge_bytes(byte_count - sheaf_bytes, priority)
-        if sheaf_bytes:
-            self.window.charge_bytes(sheaf_bytes, Priority.SHEAF)
+    def _charge_datagram(
+        self, priority: Priority, byte_count: int, joined_bytes: Mapping[Priority, int], now: float
+    ) -> None:
+        remaining_bytes = byte_count
+        for source, source_bytes in joined_bytes.items():
+            charged_bytes = min(source_bytes, remaining_bytes)  # A bare introduction omits its frames.
+            self.window.charge_bytes(charged_bytes, source)
+            remaining_bytes -= charged_bytes
+        self.window.charge_bytes(remaining_bytes, priority)
         self.sent_bytes += byte_count
         backlog_start = max(self._uplink_ready_at, now - self._max_backlog_seconds)
         self._uplink_ready_at = backlog_start + byte_count * self._uplink_seconds_per_byte

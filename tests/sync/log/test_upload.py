@@ -7,7 +7,7 @@ import pytest
 
 from sheafmesh.sync.log.blob import Blob
 from sheafmesh.sync.log.entry import Entry, EntryFields, Kind
-from sheafmesh.sync.log.messages import Chunk, Request
+from sheafmesh.sync.log.messages import Chunk, Request, Span
 from sheafmesh.sync.log.state import FloodPosition
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.upload import Upload, Uploader
@@ -77,3 +77,14 @@ def test_chunk_of_an_arriving_entry_leaves_as_a_head_for_the_trunk(is_essential)
     store.add_chunk(Chunk(0, key, blob.checksum, 0, blob.chunk_count, 0, blob.chunks[0]), 0)
     upload = Upload(store, Request(0, (), is_essential=is_essential), pending={key: -1}, standing_keys=[key])
     assert upload.find_chunk(0)[0].is_backlog != is_essential
+
+
+def test_standing_request_moves_whole_to_the_term_of_a_successor():
+    parent = Entry.create(EntryFields(index=4, term=1))
+    head = Entry.create(EntryFields(index=5, term=2, term_start_index=5, previous_term_id=parent.term_id))
+    upload = Upload(Mock(), Request(0, ()))
+    request = Request(0, (Span(parent.key),), standing_span=Span((Kind.ENTRY, parent.term_id, 5), 8))
+    upload.replace_request(request, Mock(budget_bytes=BUDGET_BYTES), 0)
+    upload.follow_term(head)
+    assert upload.standing_keys == [(Kind.ENTRY, head.term_id, index) for index in range(5, 13)]
+    assert upload.pending.keys() == {parent.key, *upload.standing_keys}

@@ -82,11 +82,12 @@ class Upload:
                 self.pending[key] &= ~(1 << index)
 
     def follow_term(self, head: Entry) -> None:
-        """Let a standing request for the next entry stand for `head`, if that starts a term at the same index."""
+        """Move a standing request to the term that `head` starts. The old term has no entries from that index on."""
         old_key = (Kind.ENTRY, head.fields.previous_term_id, head.index)
         if head.index == head.fields.term_start_index and old_key in self.standing_keys and old_key in self.pending:
-            self.pending[head.key] = self.pending.pop(old_key)
-            self.standing_keys = [head.key]
+            new_keys = {key: (Kind.ENTRY, head.term_id, key[2]) for key in self.standing_keys if key[2] >= head.index}
+            self.pending = {new_keys.get(key, key): mask for key, mask in self.pending.items()}
+            self.standing_keys = [new_keys.get(key, key) for key in self.standing_keys]
 
     def is_open(self, time: float) -> bool:
         """Return whether the request is recent. One that is not yet answered lasts through an outage of its link."""

@@ -28,6 +28,7 @@ from tests.sync.log.support import (
     UNLIMITED_SAMPLE_COUNT,
     count_events,
     create_line,
+    create_mesh,
     cut_link,
     get_encoder_statuses,
     get_relay,
@@ -180,7 +181,7 @@ def test_missed_entries_are_requested_together(sent_messages):
 
 
 def test_missed_entry_comes_from_another_neighbour_if_the_parent_has_no_budget_for_it(monkeypatch):
-    simulation = create_line(["camera"] * 6, "geometric", sample_count=UNLIMITED_SAMPLE_COUNT)
+    simulation = create_mesh([(0, 1), (1, 2), (2, 3), (3, 0)])  # A neighbour of the sequencer would hold an election.
     run_round(simulation, 12)
     statuses = get_encoder_statuses(simulation)
     index = max(statuses, key=lambda index: statuses[index].depth)

@@ -5,6 +5,7 @@ it, for the sums and for the neighbours that have no other source.
 """
 
 from collections import deque
+from collections.abc import Mapping
 from math import ceil, inf
 from statistics import median_low
 
@@ -12,7 +13,7 @@ from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES, PAYLOAD_OVERHEAD_BYTES
 from sheafmesh.sync.engine import SyncPort
 from sheafmesh.sync.log.entry import FRACTION_UNITS, MAX_FRACTION, Entry
-from sheafmesh.sync.log.messages import CHUNK_BYTES, AnyMessage, Chunk, encode_messages
+from sheafmesh.sync.log.messages import CHUNK_BYTES, Announcement, AnyMessage, Chunk, encode_messages
 from sheafmesh.sync.log.parameters import FLOOD, SUMS
 
 
@@ -40,6 +41,7 @@ class Channel:
         self._set_round_trip(FLOOD.initial_round_trip_rounds)
         self._round_trip_count = 0
         self._samples: deque[float] = deque(maxlen=FLOOD.round_trip_sample_count)
+        self._busy_time = -inf
         self.training_rounds = SUMS.initial_training_rounds
 
     def send_message(
@@ -62,6 +64,15 @@ class Channel:
         """Return whether the last round has left so little of the budget that a repair may have to wait for it."""
         return self.port.get_free_bytes(Priority.CONTROL) < FLOOD.busy_fraction * self.budget_bytes
 
+    def record_load(self, time: float) -> None:
+        """Sample `is_busy` for `was_recently_busy`."""
+        if self.is_busy():
+            self._busy_time = time
+
+    def was_recently_busy(self, time: float) -> bool:
+        """Return whether the node is busy, or was so in a sample of the last `FLOOD.busy_memory_rounds`."""
+        return time < self._busy_time + FLOOD.busy_memory_rounds or self.is_busy()
+
     def get_max_sum_bytes(self) -> int:
         """Return how far a sum may grow: halfway to a busy budget, and while it leaves within the least timeout."""
         free_bytes = (self.port.get_free_bytes(Priority.UPDATE) - SUMS.growth_reserve_fraction * self.budget_bytes) / 2
@@ -76,6 +87,19 @@ class Channel:
         """Return this node's path delay through a neighbour that has `path_delay`."""
         hop_rounds = self._one_way_rounds + self.estimate_sum_rounds(head)
         return min(path_delay + max(1, round(FRACTION_UNITS * hop_rounds)), MAX_FRACTION)
+
+    def compute_source_cost(self, source: Announcement, head: Entry) -> int:
+        """Return the path delay of a neighbour, with a penalty if it is busy."""
+        return source.path_delay + (FLOOD.busy_hop_count * self.add_hop_delay(0, head) if source.is_busy else 0)
+
+    def choose_parent(self, parent_id: str, sources: Mapping[str, Announcement], head: Entry) -> str:
+        """Return `parent_id`, or the one of `sources` with a clearly lower cost. Detours would otherwise add up."""
+        if parent_id not in sources or len(sources) == 1:
+            return parent_id
+        costs = {peer_id: self.compute_source_cost(source, head) for peer_id, source in sources.items()}
+        best_id = min(costs, key=costs.__getitem__)
+        min_saved_delay = FLOOD.min_saved_hop_fraction * self.add_hop_delay(0, head)
+        return best_id if costs[best_id] + min_saved_delay <= costs[parent_id] else parent_id
 
     def record_round_trip(self, rounds: float) -> None:
         """Take the time from a request or an offer to its answer."""

@@ -230,22 +230,14 @@ class Downloader:
         return is_recent and fields.snapshot_index >= fields.term_start_index > 0
 
     def _choose_push_source(self, receiver_id: str) -> str:
-        """Return `receiver_id`, or a neighbour whose cost is a hop less. Detours would otherwise add up."""
+        """Return `receiver_id`, or a closer neighbour if the sum has taken a detour."""
         head, live_ids = self._position.head, self._channel.port.get_live_peers()
-        costs = {
-            peer_id: self._compute_source_cost(self._flood.announcements[peer_id])
+        sources = {
+            peer_id: self._flood.announcements[peer_id]
             for peer_id in self._flood.list_announcers(head.key)
             if peer_id in live_ids and (peer_id in self._position.upstream or peer_id == receiver_id)
         }
-        if receiver_id not in costs:
-            return receiver_id
-        best_id = min(costs, key=costs.__getitem__)
-        return best_id if self._channel.add_hop_delay(costs[best_id], head) <= costs[receiver_id] else receiver_id
-
-    def _compute_source_cost(self, source: Announcement) -> int:
-        """Return the path delay of a neighbour, with a penalty if it is busy."""
-        hop_delay = self._channel.add_hop_delay(0, self._position.head)
-        return source.path_delay + source.is_busy * FLOOD.busy_hop_count * hop_delay
+        return self._channel.choose_parent(receiver_id, sources, head)
 
     def _choose_standing_request(self, time: float) -> tuple[str, Span] | None:
         """Ask the parent for the entries after the head, or an announcer for those after a head that does not come."""
@@ -321,7 +313,7 @@ class Downloader:
 
         def rank_request(request: tuple[str, ObjectKey]) -> tuple[int, ...]:
             source, is_other = announcements[request[0]], request != (parent_id, self._position.head.key)
-            cost = self._compute_source_cost(source)
+            cost = self._channel.compute_source_cost(source, self._position.head)
             return counts[request], request[1] != greatest_key, is_other, source.fetch_depth, cost
 
         best = min(requests, key=rank_request)

@@ -319,15 +319,28 @@ class Echo:
         message_bytes = self._estimate_message_bytes(size)
         if size.weight and self._stream_round == floor(time) and self._stream_index >= MAX_SUM_COUNT:
             return floor(time) + 1
-        is_large = self._is_urgent(size) and size.is_large_beside(self._sent)
-        is_optional = self._sent.weight and not is_large if size.weight else self._has_sent
-        if is_optional and not channel.has_spare_bytes(SUMS.small_sum_headroom * message_bytes, time):
+        if not self._has_headroom(size, message_bytes, time):
             return time + FLOOD.budget_poll_rounds
         send_time = channel.port.get_send_time(Priority.UPDATE, message_bytes)
         if send_time > time + SUMS.grant_timeouts * timeout:
             return min(send_time - timeout, time + FLOOD.budget_poll_rounds)
         offer_time = channel.port.get_send_time(Priority.CONTROL, 0)
         return min(offer_time, time + FLOOD.budget_poll_rounds) if offer_time > time + timeout / 2 else time
+
+    def _has_headroom(self, size: _Size, message_bytes: int, time: float) -> bool:
+        """Return whether a sum leaves enough of the budget. A first sum needs no headroom, nor does a large one.
+
+        A sampled cohort's sum cannot wait for the next step, so the headroom shrinks in proportion to its weight.
+        """
+        channel, fields = self._channel, self._position.head.fields
+        if not (self._sent.weight if size.weight else self._has_sent):
+            return True
+        if size.weight and fields.cohort.is_cohort_sampled:
+            urgency = size.weight / max(1.0, SUMS.urgent_weight_fraction * fields.timing.cohort_weight)
+            return urgency >= 1 or channel.has_spare_bytes(message_bytes - int(urgency * channel.reserved_bytes), time)
+        if size.weight and self._is_urgent(size) and size.is_large_beside(self._sent):
+            return True
+        return channel.has_spare_bytes(SUMS.small_sum_headroom * message_bytes, time)
 
     def _estimate_message_bytes(self, size: _Size) -> int:
         return estimate_message_bytes(self._position.head.fields.next_factor_bytes * bool(size.weight))
@@ -382,6 +395,7 @@ class Echo:
         surveys = self.surveys.take_surveys()
         body = SumBody(surveys, factors, self._stream_round, self._stream_index - 1) if parts else SumBody(surveys)
         receiver_id = self._sender.send_sum(msgspec.msgpack.encode(body), bool(parts), _Contents(parts, surveys), time)
+        self._channel.record_load(time)
         if not self._has_sent:
             self.handle_sent_survey(receiver_id, size.holder_count)
         self._sent = _Size(self._sent.weight + size.weight, self._sent.holder_count + size.holder_count)

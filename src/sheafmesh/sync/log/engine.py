@@ -236,7 +236,8 @@ class LogEngine:
         # If most holders are beyond its neighbours, a busy node's delays add to those of other relays.
         holder_count = max(relay.state.position.head.fields.mean_holder_count for relay in self._relays)
         is_on_long_paths = holder_count > 2 * (1 + len(self._channel.port.get_live_peers()))
-        is_congested |= self._channel.is_busy() and (is_on_long_paths or self._uploader.has_backlog(time))
+        is_congested |= is_on_long_paths and self._channel.was_recently_busy(time)
+        is_congested |= self._channel.is_busy() and self._uploader.has_backlog(time)
         self._channel.port.set_projection_fraction(1 / CATCH_UP.congested_interval if is_congested else 1.0)
         for sensor, holder in self._holders.items():
             if self._retired_logs.pop(sensor, None):

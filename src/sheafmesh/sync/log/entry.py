@@ -13,7 +13,7 @@ import msgspec
 from sheafmesh.sync.cohort import CohortRule
 from sheafmesh.sync.log.ledger import Ledger
 from sheafmesh.sync.log.order import HeadSummary
-from sheafmesh.sync.log.parameters import ACTIVATION, CATCH_UP, ELECTION
+from sheafmesh.sync.log.parameters import ACTIVATION, CATCH_UP, ELECTION, STEP
 from sheafmesh.sync.progress import Progress
 
 HASH_BYTES = 8
@@ -128,9 +128,10 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True, di
 
     @cached_property
     def earliest_next_time(self) -> float:
-        """The start of the first round in which the next entry may be appended."""
+        """When the next entry may be appended: at the start of a round, or a round after a sampled cohort's entry."""
         min_rounds = ELECTION.min_first_step_rounds if self.index == self.term_start_index else 0.0
-        return floor(self.append_time + min_rounds) + 1 + self.skipped_round_count
+        round_start = floor(self.append_time + min_rounds) + 1 + self.skipped_round_count
+        return max(round_start, self.append_time + STEP.min_sampled_step_rounds * self.cohort.is_cohort_sampled)
 
     @cached_property
     def latest_next_time(self) -> float:

@@ -27,6 +27,8 @@ class FloodParameters:
     entry_fraction: float = 0.34
     # A node with less than this free omits what it can.
     busy_fraction: float = 0.3
+    # It omits projections for this long afterwards, since they would otherwise make it busy in every other round.
+    busy_memory_rounds: float = 3.0
     entry_header_bytes: int = 130
     # A child is admitted only if the budget's window lets the entry leave within this time.
     lookahead_rounds: float = 0.03
@@ -54,6 +56,8 @@ class FloodParameters:
 
     # A busy source counts as this many hops farther from the sequencer.
     busy_hop_count: int = 3
+    # A node leaves its parent for a neighbour that is closer by this fraction of a hop.
+    min_saved_hop_fraction: float = 0.3
     push_wait_timeouts: float = 0.35
     # A standing request needs no admission if the node's subtree has this many holders.
     trunk_holder_count: int = 3
@@ -162,6 +166,13 @@ class StepParameters:
     # A step that fits in its round lets its last sums arrive this long before that ends.
     arrival_margin_rounds: float = 0.08
     late_sum_interval_rounds: float = 0.08
+    # For a sampled cohort's step with spare time. Each interval can cost every relay of its trunk one more sum.
+    sampled_late_sum_interval_rounds: float = 0.16
+    # A sampled cohort's entries are at least this far apart, so that a relay's budget window never holds two steps.
+    min_sampled_step_rounds: float = 1.02
+    # A first sum leaves earlier by the step's spare time, times this multiple of its way up's fraction of the slot.
+    # From 2 on, the farthest members have not trained by then.
+    spare_time_factor: float = 1.4
 
     quorum_fraction: float = 0.8
     # Without any sum, a step takes this multiple of the slot. The wait after the slot is in proportion to this power

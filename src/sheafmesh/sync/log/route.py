@@ -1,4 +1,4 @@
-"""Where a node sends its sums: to the neighbour that sent the entry, or around a link that has failed since.
+"""Where a node sends its sums: to the closest neighbour that has announced the entry, or around a failed link.
 
 A *path* is the 2-byte tags of a node and of its next few hops toward the sequencer, and a *link* is two such tags.
 Announcements carry their sender's path, and offers and queries the links that have failed, so a node knows which
@@ -50,7 +50,7 @@ class Router:
         self._path, self._route_delay = position.path, position.path_delay
         self._is_handover = position.head.fields.successor is not None
         self._is_root = not (position.upstream or self._is_handover)
-        self._has_wave = False
+        self._has_wave = self._is_verified = False
         self._parent_id = next(iter(position.upstream), None) if not self._is_handover else None
         self.next_hop = None if self._parent_id in avoided_peers else self._parent_id
         self._peer_routes: dict[str, Announcement | Route] = {}
@@ -116,10 +116,13 @@ class Router:
         """Take a neighbour's route for this head."""
         if peer_id not in self._avoided_peers and (isinstance(route, Route) or not self._is_handover):
             put_item(self._peer_routes, peer_id, route, FLOOD.max_neighbor_count)
+            if route.path_delay < self.path_delay and not (self._is_verified or self._failed_links):
+                self._shorten_route()
 
     def confirm_peer(self, peer_id: str) -> None:
         """Note that a neighbour has answered, so that its link works in both directions."""
         self._channel.failure_times.pop(peer_id, None)
+        self._is_verified = True
         if self._failed_links:
             link = self._get_link(peer_id)
             self._failed_links = [other for other in self._failed_links if other != link]
@@ -181,6 +184,18 @@ class Router:
         self._take_route(peer_id)
         self._parent_id, self.path_delay = peer_id, self._route_delay
         return time
+
+    def _shorten_route(self) -> None:
+        """Prefer a closer announcer to the parent, which had the entry first but may be busy or have a slow uplink."""
+        sources = {
+            peer_id: route
+            for peer_id, route in self._peer_routes.items()
+            if isinstance(route, Announcement) and route.path_delay < self.path_delay
+        }
+        if self.next_hop is not None:
+            peer_id = self._channel.choose_parent(self.next_hop, sources, self._position.head)
+            if peer_id != self.next_hop:
+                self._take_route(peer_id)
 
     def _take_route(self, peer_id: str) -> None:
         route, self.next_hop = self._peer_routes[peer_id], peer_id

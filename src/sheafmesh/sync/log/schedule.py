@@ -15,20 +15,23 @@ from sheafmesh.sync.log.return_times import ReturnTimes
 
 
 class SendTimes(NamedTuple):
-    """A node sends at `first_time`. A sum that leaves it by `last_time` delays no entry."""
+    """A node sends at `first_time`. A sum that leaves it by `last_time` delays no entry.
+
+    Late sums leave every `interval_rounds` from `late_time` on. That grid is the same at all nodes, apart from their
+    path delays, so these sums meet too.
+    """
 
     first_time: float
     last_time: float
+    late_time: float
+    interval_rounds: float
 
     def get_deadline(self, ready_time: float) -> float:
-        """Return when to send a sum that exists from `ready_time` on.
-
-        Late sums leave on a grid that is the same at all nodes, apart from their path delays. So they meet too.
-        """
+        """Return when to send a sum that exists from `ready_time` on."""
         if ready_time <= self.first_time:
             return self.first_time
-        interval_count = max(0, ceil((ready_time - self.last_time) / STEP.late_sum_interval_rounds))
-        return self.last_time + interval_count * STEP.late_sum_interval_rounds
+        interval_count = max(0, ceil((ready_time - self.late_time) / self.interval_rounds))
+        return self.late_time + interval_count * self.interval_rounds
 
     def get_survey_deadline(self, ready_time: float) -> float:
         """Return when to send a survey without a sum. A late one waits for its subtree, and joins a later step."""
@@ -43,12 +46,22 @@ def compute_return_rounds(path_delay: int) -> float:
 
 
 def compute_send_times(head: EntryFields, path_delay: int) -> SendTimes:
-    """Return the times of a node with `path_delay`. Half of a short step's spare time is left for repairs."""
-    slot_time = head.append_time + head.timing.slot_rounds
+    """Return the times of a node with `path_delay`. Half of a short step's spare time is left for repairs.
+
+    A sampled cohort's paths are long, and nearly each needs a repair. Its spare time is spread over the hops, so that a
+    repaired sum still meets the first sum of a relay farther up, and takes none of that relay's budget by itself.
+    """
+    slot_time, return_rounds = head.append_time + head.timing.slot_rounds, compute_return_rounds(path_delay)
     last_arrival_time = max(slot_time, head.earliest_next_time - STEP.arrival_margin_rounds)
-    first_arrival_time = (slot_time + last_arrival_time) / 2
-    return_rounds = compute_return_rounds(path_delay)
-    return SendTimes(first_arrival_time - return_rounds, last_arrival_time - return_rounds)
+    last_time = last_arrival_time - return_rounds
+    if not head.cohort.is_cohort_sampled:
+        first_time = (slot_time + last_arrival_time) / 2 - return_rounds
+        return SendTimes(first_time, last_time, last_time, STEP.late_sum_interval_rounds)
+    spare_rounds = max(0.0, last_arrival_time - STEP.arrival_margin_rounds - slot_time)
+    return_fraction = return_rounds / max(head.timing.slot_rounds, STEP.min_slot_rounds)
+    first_time = slot_time - return_rounds + spare_rounds * (1 - STEP.spare_time_factor * return_fraction)
+    interval_rounds = STEP.sampled_late_sum_interval_rounds if spare_rounds else STEP.late_sum_interval_rounds
+    return SendTimes(first_time, last_time, first_time + (last_time - first_time) % interval_rounds, interval_rounds)
 
 
 def compute_max_return_rounds(head: EntryFields) -> float:
@@ -80,7 +93,7 @@ def estimate_punctual_fraction(timing: StepTiming, return_times: ReturnTimes) ->
 
     Its lower limit bounds the cohort if the holders are faster than they have reported.
     """
-    max_return_rounds = max(timing.slot_rounds, 1 - timing.append_phase / FRACTION_UNITS)
+    max_return_rounds = max(timing.slot_rounds, STEP.min_sampled_step_rounds)
     return max(STEP.early_slot_quantile, return_times.compute_fraction(max_return_rounds))
 
 

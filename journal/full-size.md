@@ -226,6 +226,11 @@ Position's copies differed by 0.11 in that round, since a young log has no delay
 The mean node sent 39% of its budget, and the busiest 85%. In the engine, a relay with over 24 kB a round spends 7.3 on entries, 6.8 on the headers of its datagrams, 6.1 on sums, 2.4 on projections and 1.6 on announcements.
 Try a bounded cohort first, then fewer datagrams for offers, grants and announcements.
 
+## On a fresh seed
+
+The questions, written before the run: does the target hold on seed 2801, which nothing was tuned on? Does the majority keep its steps through the partition, now that buses
+no longer carry a cut-off sequencer's entries? And how much do the relays' savings give the city with 0.1M parameters, on seed 2802? The nodes' memory again makes 140 hosts the smallest cluster.
+
 ## How to run it
 
 **Train the references first,** on one machine, once for the seed. They do not depend on the protocol, and the run does not need them.

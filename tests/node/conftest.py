@@ -1,4 +1,4 @@
-"""Lone nodes that serve each source, and a trained fleet."""
+"""Lone nodes that serve each source, and trained fleets."""
 
 from functools import partial
 
@@ -15,7 +15,9 @@ from sheafmesh.storage.types import Commit
 from sheafmesh.sync.log.engine import LogEngine
 from tests.node.lone_node import LoneNode, change_fleet
 from tests.node.rollout_fleet import Fleet
+from tests.node.test_slots import FULL_ROUND, create_pair
 from tests.suite.forked_fixtures import create_forked_fixture
+from tests.sync.log.support import run_round
 
 trained_fleet = create_forked_fixture("trained_fleet", Fleet)
 
@@ -63,11 +65,26 @@ def start_node(monkeypatch, load_shared_result):
     return start_trained_node
 
 
-@pytest.fixture
-def prior_weights(monkeypatch):
+def keep_prior_weights(monkeypatch):
     """Keep the weights even, as on a node whose rows and evidence cannot tell the models apart."""
     monkeypatch.setattr(selection, "_compute_prior", lambda *_: 1.0)
     monkeypatch.setattr(stacking, "PRIOR_ROW_COUNT", 10**6)
+
+
+@pytest.fixture
+def prior_weights(monkeypatch):
+    keep_prior_weights(monkeypatch)
+
+
+def train_pair():
+    """Return `create_pair` under `prior_weights`, once its small node has all its members."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        keep_prior_weights(monkeypatch)
+        run_round(simulation := create_pair(), FULL_ROUND)
+    return simulation
+
+
+trained_pair = create_forked_fixture("trained_pair", train_pair)
 
 
 @pytest.fixture

@@ -21,10 +21,8 @@ pytestmark = pytest.mark.usefixtures("prior_weights")
 
 
 @pytest.fixture
-def simulation(prior_weights):
-    simulation = create_pair()
-    run_round(simulation, FULL_ROUND)
-    return simulation
+def simulation(trained_pair, prior_weights):
+    return trained_pair
 
 
 @pytest.mark.parametrize("is_log_kept", [True, False])

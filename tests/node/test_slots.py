@@ -49,9 +49,8 @@ def get_shared_model(simulation):
 
 
 @pytest.fixture
-def simulation(prior_weights):
-    simulation = create_pair()
-    run_round(simulation, FULL_ROUND)
+def simulation(trained_pair, prior_weights):
+    simulation = trained_pair
     assert len(get_members(simulation)) == MAX_SLOT_COUNT
     return simulation
 

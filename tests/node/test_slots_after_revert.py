@@ -4,7 +4,7 @@ import pytest
 
 from sheafmesh.model.memory_plan import MAX_SLOT_COUNT
 from tests.node.test_readiness import wait_until_ready, wipe_hosts
-from tests.node.test_slots import FULL_ROUND, create_pair, get_members
+from tests.node.test_slots import FULL_ROUND, get_members
 from tests.sync.log.support import run_round
 from tests.sync.log.test_revert_orders import create_order
 
@@ -19,9 +19,8 @@ def list_slot_rounds(host):
     [(0, False, 0), (1, False, 1), (-1, False, 2), (0, True, 0)],
     ids=["before both", "between", "after both", "while the node is down"],
 )
-def test_revert_removes_the_members_from_after_its_point(point_index, is_down, kept_count):
-    simulation = create_pair()
-    run_round(simulation, FULL_ROUND)
+def test_revert_removes_the_members_from_after_its_point(trained_pair, point_index, is_down, kept_count):
+    simulation = trained_pair
     host, slot_rounds = simulation.hosts[0], list_slot_rounds(simulation.hosts[0])
     order = create_order(simulation, 1, point_index=point_index, sensor="radar")
     assert len(slot_rounds) == MAX_SLOT_COUNT
@@ -40,9 +39,8 @@ def test_revert_removes_the_members_from_after_its_point(point_index, is_down, k
 
 @pytest.mark.usefixtures("prior_weights")
 @pytest.mark.parametrize(("is_down", "kept_count"), [(True, 0), (False, 1)])
-def test_wipe_restores_only_the_members_that_a_revert_has_kept(is_down, kept_count):
-    simulation = create_pair()
-    run_round(simulation, FULL_ROUND)
+def test_wipe_restores_only_the_members_that_a_revert_has_kept(trained_pair, is_down, kept_count):
+    simulation = trained_pair
     host, slot_rounds = simulation.hosts[0], list_slot_rounds(simulation.hosts[0])
     order = create_order(simulation, 1, point_index=1, sensor="radar")
     if is_down:

@@ -76,7 +76,8 @@ class Phase:
 
 
 def measure_feedback(node, workload, options):
-    Phase(node, workload, options.feedback_rate, WARM_UP_SECONDS, options.connection_count)
+    # Until the logs have their sequencers, a job starts late in its round.
+    Phase(node, workload, options.feedback_rate, 3 * WARM_UP_SECONDS, options.connection_count)
     job_seconds = [read_job_seconds(node)]
     phase = Phase(node, workload, options.feedback_rate, options.seconds, options.connection_count)
     job_seconds.append(read_job_seconds(node))

@@ -1,4 +1,4 @@
-"""An open-loop client of `advise_beams` and its feedback, which is cheap enough to share the node's cores."""
+"""An open-loop client of `advise_beams` and its feedback."""
 
 import asyncio
 import gc
@@ -18,6 +18,7 @@ SWEEP_SIZE, FULL_SWEEP_INTERVAL = 8, 10
 ADVICE_CONNECTION_COUNT = 64
 MAX_BACKLOG_SECONDS = 1.0  # A request that has waited this long for a connection is dropped.
 DRAIN_TIMEOUT_SECONDS = 15.0
+MAX_TIMED_RATE_HZ = 1000  # Above it, the client needs a core of its own.
 ID_PLACEHOLDER = "x" * 16
 
 
@@ -141,7 +142,8 @@ class RadioLoad:
                 request_count += 1
             for pool in pools:
                 await pool.open_connections()
-            await asyncio.sleep(max(due_time - time.monotonic(), 0.001))
+            # A timer has a resolution of 1 ms, which would count as the node's latency.
+            await asyncio.sleep(0 if rate_hz > MAX_TIMED_RATE_HZ else max(due_time - time.monotonic(), 0.001))
         while any(pool.is_busy for pool in pools) and time.monotonic() < now + DRAIN_TIMEOUT_SECONDS:
             await asyncio.sleep(0.01)
         for pool in pools:

@@ -12,6 +12,7 @@ from benchmarks.task_study.node import VirtualNode
 from sheafmesh.config import EncoderDefinition, TaskDefinition
 from sheafmesh.model.validation import TaskScore
 from sheafmesh.node.live_score import (
+    _decode_windows,
     compute_significant_drop,
     has_input_shift,
     is_contradicted,
@@ -294,6 +295,20 @@ def test_shift_of_an_intermittent_sensor_is_found(offset):
     sketches[::2] = np.nan
 
     assert has_input_shift(sketches) == bool(offset)
+
+
+def test_new_predictions_replace_the_oldest_in_the_record_and_a_restart_keeps_their_order(node):
+    rng, records = np.random.default_rng(1), []
+    for _ in range(14):
+        points = rng.random((32, 2))
+        node.add_samples({"position": points, "beam": (4 * points[:, 0]).astype(int)})
+        node.run_rounds(1)
+        records.append(node._checkpoint.records["live_score"])
+    earlier, later = (msgspec.msgpack.decode(record)["beam"]["predictions"] for record in records[-2:])
+    assert len(later) == 256
+    assert sum(first != second for first, second in zip(earlier, later, strict=True)) == 32
+    last_rounds = [item.last_round for item in _decode_windows(node.config, records[-1])["beam"].predictions]
+    assert last_rounds == sorted(last_rounds) != [item[1] for item in later]
 
 
 def test_record_keeps_no_prediction_for_a_deleted_row(node):

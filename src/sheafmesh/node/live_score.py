@@ -109,6 +109,13 @@ class _Window(msgspec.Struct, frozen=True):
     has_input_shift: bool = False
     unchecked_row_count: int = 0
     withdrawn_row_count: int | None = None  # That of the previous job. Release 0.5.0 did not store it.
+    # In the record, `predictions` is a ring that has turned by this count. New ones then change few of its pages.
+    dropped_count: int = 0
+
+    def rotate_predictions(self, step_count: int) -> "_Window":
+        """Return the window whose `predictions` start `step_count` items later."""
+        index = step_count % max(len(self.predictions), 1)
+        return replace(self, predictions=self.predictions[index:] + self.predictions[:index])
 
 
 class LiveScorer:
@@ -147,7 +154,10 @@ class LiveScorer:
                 if 0 <= item.last_round - round_number <= LIFETIME_ROUND_RANGE[1]
                 if item.key in labelled_keys  # A prediction would reveal the label of a deleted row.
             }
-            window = replace(window, predictions=tuple(predictions.values())[-MAX_WINDOW_ROW_COUNT:])
+            dropped_count = window.dropped_count + max(len(predictions) - MAX_WINDOW_ROW_COUNT, 0)
+            window = replace(
+                window, predictions=tuple(predictions.values())[-MAX_WINDOW_ROW_COUNT:], dropped_count=dropped_count
+            )
             if rows is not self._rows or window != previous:
                 score = _score_window(self._tasks[name], window, rows.buffered, rows.samples.labels[name], name)
                 # A shift that the labelled stream has shown outlasts the window, until other readings end it.
@@ -391,7 +401,8 @@ def _decode_windows(config: NodeConfig, record: bytes | None) -> dict[str, _Wind
     stored, windows = msgspec.msgpack.decode(record, type=dict[str, _Window]) if record else {}, {}
     for name, task in get_tasks(config).items():
         empty = _Window(msgspec.msgpack.encode((config.fleet.tasks[name], task.output_size), order="sorted"))
-        windows[name] = stored[name] if name in stored and stored[name].definition == empty.definition else empty
+        window = stored[name] if name in stored and stored[name].definition == empty.definition else empty
+        windows[name] = window.rotate_predictions(window.dropped_count)
     return windows
 
 
@@ -399,7 +410,7 @@ def _collect_scores(windows: Mapping[str, _Window]) -> LiveScores:
     return LiveScores(
         {name: window.score for name, window in windows.items() if window.score},
         {name: window.reference for name, window in windows.items() if window.reference},
-        msgspec.msgpack.encode(windows),
+        msgspec.msgpack.encode({name: item.rotate_predictions(-item.dropped_count) for name, item in windows.items()}),
         frozenset(name for name, window in windows.items() if window.has_input_shift),
     )
 

@@ -224,6 +224,24 @@ def test_damaged_addition_is_not_taken_for_the_end_of_the_tail(killed_directory,
         open_store(killed_directory)
 
 
+def test_damage_to_the_last_addition_in_a_power_cut_is_logged_and_for_a_large_one_refused(
+    killed_directory, caplog, monkeypatch
+):
+    content = (path := killed_directory / LOG_NAME).read_bytes()
+    path.write_bytes(content.replace(b"sample-000002", b"sample-999999"))
+    (killed_directory / WATERMARK_NAME).write_bytes(b"")
+    with open_store(killed_directory) as store:
+        assert store.manifest.sample_count == 2
+        assert "incomplete write" in caplog.text
+        commit_round(2)(store)
+        store.add_samples(*create_rows(10, 1, 80))
+        synced_names = []
+        monkeypatch.setattr(os, "fdatasync", lambda descriptor: synced_names.append(get_path(descriptor).name))
+        store.add_samples(*create_rows(20, 1, 80))
+        store.add_samples(*create_rows(30, 30, 190))
+        assert synced_names == [LOG_NAME, LOG_NAME, WATERMARK_NAME]
+
+
 def test_copy_is_one_file_with_the_tail_and_replaces_a_killed_nodes_files(killed_directory, tmp_path):
     (tmp_path / "backup").mkdir()
     with open_reader(killed_directory) as reader:

@@ -131,12 +131,15 @@ class ValueLog:
             position = found[0].stop
         return additions
 
-    def check_tail(self, extent: Extent | None, transaction_count: int, size_bytes: int) -> None:
-        """Raise if the file is shorter than `size_bytes`, or a damaged addition hides later ones."""
+    def check_tail(self, extent: Extent | None, transaction_count: int, size_bytes: int) -> bool:
+        """Return whether an incomplete addition follows the tail.
+
+        Raise if that hides later ones, or if the file is shorter than `size_bytes`.
+        """
         if size_bytes and not self._read_bytes(size_bytes - 1, 1):
             raise CorruptStorageError(f"{self.path.name} is shorter than {size_bytes} bytes")
         if extent is None:
-            return
+            return False
         # The writer starts an addition only after the previous one is complete, so the search precedes the parsing.
         content, salt = self._read_bytes(extent.position, extent.stop - extent.position), _NUMBER.pack(extent.salt)
         index = content.rfind(salt, 0, len(content) - _NUMBER.size)
@@ -144,6 +147,7 @@ class ValueLog:
         complete_count = transaction_count + len(self.read_tail(extent, transaction_count))
         if started_count > complete_count + 1:
             raise CorruptStorageError(f"transaction {complete_count + 1} in {self.path.name} is damaged")
+        return started_count > complete_count
 
     @contextmanager
     def lock_values(self) -> Iterator[None]:

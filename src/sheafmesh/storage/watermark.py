@@ -2,7 +2,7 @@
 
 SQLite treats a missing, truncated or damaged write-ahead log as an interrupted transaction, and silently opens an
 older state. The watermark is synced after a transaction and before its result is reported, so a database below it has
-lost data. After an addition to the value log it is written, but not synced, which would double that addition's bytes.
+lost data. After a small addition to the value log it is not synced, which would double that addition's bytes.
 A power cut can then leave it too low, so `ValueLog.check_tail` looks for damage too.
 """
 

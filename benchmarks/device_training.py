@@ -37,11 +37,11 @@ from sheafmesh.node.checkpoint import restore_encoders
 from sheafmesh.node.definition import compute_encoder_digests
 from sheafmesh.runtime.client import NodeRequestError, connect_node
 
-FRAMES_PER_NODE, TEST_FRAME_COUNT, BUDGET_BYTES = 300, 96, 360_000
+FRAMES_PER_NODE, TEST_FRAME_COUNT, BUDGET_BYTES = 300, 96, 128_000
 WAIT_ROUNDS = 30
 
 
-def create_fleet(directory, options):
+def create_fleet(directory, options, compute_settings=()):
     """Return each node's `node.toml`."""
     size = options.image_size
     run_command("init", directory, f"--sensor=camera={size}x{size}x3", "--budget-bytes", BUDGET_BYTES)
@@ -57,7 +57,7 @@ def create_fleet(directory, options):
     images, powers = load_samples(options.data_directory, 0, FRAMES_PER_NODE * len(paths), size)
     for index, (path, node) in enumerate(zip(paths, options.nodes, strict=True)):
         device, _, thread_count = node.partition("/")
-        settings = {"compute": {"device": device, "thread_count": int(thread_count or 1)}}
+        settings = {"compute": {"device": device, "thread_count": int(thread_count or 1), **dict(compute_settings)}}
         path.write_text(tomli_w.dumps(tomllib.loads(path.read_text()) | {"settings": settings}))
         np.savez(directory / "samples.npz", camera=images[index :: len(paths)], beam=powers[index :: len(paths)])
         run_command("ingest", path, directory / "samples.npz")

@@ -1,0 +1,111 @@
+"""The memory, the commits and the latency of a real node that fine-tunes ResNet-18 with one peer.
+
+    python -m benchmarks.backbone_node DEEPSENSE5_CAMERA_DIRECTORY --memory-limit-mib 1024 --round-count 60
+
+The node has the first two of this process's cores, and its peer the last. The client asks for one frame every two
+seconds. It then times a plain PyTorch pass of that frame on the node's cores, so that both meet the same load.
+"""
+
+import argparse
+import json
+import os
+import sys
+import tempfile
+import threading
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+import psutil
+import torch
+
+from benchmarks.device_training import TEST_FRAME_COUNT, create_fleet, wait_for_statuses
+from benchmarks.pretrained_encoder import (
+    EMBEDDING_SIZE,
+    ROUND_SECONDS,
+    SPLITS,
+    build_encoder,
+    load_samples,
+    score_predictions,
+)
+from sheafmesh.runtime.client import connect_node
+
+REQUEST_INTERVAL_SECONDS, MEMORY_INTERVAL_SECONDS = 2.0, 0.05
+
+
+def read_kibibytes(process, filename, names):
+    lines = Path(f"/proc/{process.pid}/{filename}").read_text().splitlines()
+    return sum(int(line.split()[1]) for line in lines if line.startswith(names))
+
+
+def sample_memory(supervisor, peaks, is_stopped):
+    """Keep in `peaks` the MiB that the kernel cannot reclaim, and those with the trainer's mapped libraries."""
+    children = {child.name(): child for child in supervisor.children()}
+    trainer, others = children["sheaf-trainer"], (supervisor, children["sheaf-server"])
+    while not is_stopped.wait(MEMORY_INTERVAL_SECONDS):
+        # The trainer's RSS includes the pages that it shares with the others, whose PSS counts them again.
+        size = read_kibibytes(trainer, "status", ("RssAnon", "RssShmem"))
+        size += sum(read_kibibytes(item, "smaps_rollup", ("Pss_Anon", "Pss_Shmem")) for item in others)
+        total = size + read_kibibytes(trainer, "status", ("RssFile",))
+        peaks[:] = np.maximum(peaks, [size / 1024, total / 1024])
+
+
+def measure_duration_ms(function, *arguments):
+    start_time = time.monotonic()
+    function(*arguments)
+    return 1000 * (time.monotonic() - start_time)
+
+
+def measure_node(paths, options):
+    images, powers = load_samples(options.data_directory, SPLITS["test"], TEST_FRAME_COUNT, options.image_size)
+    encoder, client = build_encoder(images.shape[1:], EMBEDDING_SIZE).eval(), connect_node(paths[0])
+    cores, peaks, durations, rounds = sorted(os.sched_getaffinity(0)), np.zeros(2), [], set()
+    with ExitStack() as stack:
+        processes = []
+        for path, node_cores in reversed(list(zip(paths, (cores[:2], cores[-1:]), strict=True))):
+            os.sched_setaffinity(0, node_cores)
+            processes.append(stack.enter_context(psutil.Popen([sys.executable, "-m", "sheafmesh", "node", path])))
+            stack.callback(processes[-1].terminate)
+        wait_for_statuses([client], lambda _: True)
+        stack.callback((is_stopped := threading.Event()).set)
+        threading.Thread(target=sample_memory, args=(processes[-1], peaks, is_stopped), daemon=True).start()
+        wait_for_statuses([client], lambda statuses: statuses[0]["is_ready"])
+        scores = [score_predictions(client.predict("beam", {"camera": images})[1], powers)]
+        end_time = time.monotonic() + options.round_count * ROUND_SECONDS
+        while time.monotonic() < end_time:
+            frame = images[len(durations) % len(images)][None]
+            node_ms = measure_duration_ms(client.predict, "beam", {"camera": frame})
+            durations.append((node_ms, measure_duration_ms(encoder, torch.tensor(frame))))
+            for _ in range(4):
+                rounds.add((status := client.get_status())["round"])
+                time.sleep(REQUEST_INTERVAL_SECONDS / 4)
+        scores.append(score_predictions(client.predict("beam", {"camera": images})[1], powers))
+    return {
+        "peak_mib": dict(zip(("unreclaimable", "with_libraries"), peaks.round().tolist(), strict=True)),
+        "p50_ms": dict(zip(("node", "plain"), np.median(durations, axis=0).round(1).tolist(), strict=True)),
+        "largest_round_step": int(np.diff(sorted(rounds)).max()),
+        "scores": scores,
+        "served_sources": status["served_sources"],
+        "entry_indices": [status["encoders"]["camera"][name] for name in ("entry_index", "trained_index")],
+        "counters": status["counters"],
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("data_directory", type=Path)
+    parser.add_argument("--memory-limit-mib", type=int)
+    parser.add_argument("--round-count", type=int, default=60)
+    parser.add_argument("--weights", type=Path, help="the backbone's safetensors file, in place of the download")
+    parser.set_defaults(nodes=["cpu", "cpu"], image_size=224)
+    options = parser.parse_args()
+    os.environ["PYTHONPATH"] = os.pathsep.join(sys.path)
+    torch.set_num_threads(1)
+    settings = {"memory_limit_bytes": options.memory_limit_mib * 2**20} if options.memory_limit_mib else {}
+    with tempfile.TemporaryDirectory() as name, torch.no_grad():
+        print(json.dumps(measure_node(create_fleet(Path(name), options, settings), options)))
+
+
+if __name__ == "__main__":
+    main()

@@ -348,7 +348,9 @@ class SampleBuffer:
         ranks = retention.rank_proportionally(2 * groups + is_copy, self._label_digests.values, keys)
         kept = np.flatnonzero((ranks < MAX_SCENE_ROWS) & ~is_copy)
         buffered = BufferedRows(samples, keys, is_copy)
-        samples = samples if len(kept) == len(ranks) else samples.select_rows(kept)
+        if len(kept) < len(ranks):
+            inputs = {sensor: self._columns[sensor].select_rows(kept) for sensor in samples.inputs}
+            samples = SampleBatch(inputs, {task: labels[kept] for task, labels in samples.labels.items()})
         scenes = find_first_rows(self._scenes[kept])
         counts = self.added_row_count, self._replaced_row_count
         sketches = sketches if len(kept) == len(ranks) else [values[kept] for values in sketches]

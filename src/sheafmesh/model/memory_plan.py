@@ -9,6 +9,7 @@ import math
 from typing import NamedTuple
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.data.mapped_rows import MIN_ROW_BYTES
 from sheafmesh.model.cost import MIN_CHUNK_ROWS
 from sheafmesh.model.dense import is_plain_mlp
 from sheafmesh.model.encoders import get_prototype
@@ -26,8 +27,8 @@ PASS_COPY_COUNT, CONCURRENT_PASS_COUNT = 2, 2
 MIN_CHUNK_BYTES, MIN_DATA_BYTES = 24 * MEBIBYTE, 32 * MEBIBYTE
 CHUNK_SHARE = 1 / 20  # Of the memory beyond the required.
 MAX_SLOT_COUNT = 2
-# Of the memory for data. The buffer is copied to drop rows.
-BUFFER_SHARE, PENDING_SHARE, REQUEST_LOG_SHARE = 1 / 5, 9 / 20, 1 / 12
+# Of the memory for data. A buffer of small rows is copied to drop some, and one of mapped rows is not.
+BUFFER_SHARE, MAPPED_BUFFER_SHARE, PENDING_SHARE, REQUEST_LOG_SHARE = 1 / 5, 3 / 10, 9 / 20, 1 / 12
 CACHE_SHARE = 1 / 30  # For each of two kinds of cached inputs, of all sensors.
 
 
@@ -81,10 +82,11 @@ def plan_memory(config: NodeConfig) -> MemoryPlan:
     allows_local_steps = spare_bytes >= local_bytes or not is_pretrained
     spare_bytes -= local_bytes * (allows_idle_local or (is_pretrained and allows_local_steps))
     data_bytes = MIN_DATA_BYTES + max(spare_bytes, 0)
+    has_large_rows = any(math.prod(config.get_input_shape(sensor)) >= MIN_ROW_BYTES for sensor in config.sensors)
     return MemoryPlan(
         required_bytes,
         chunk_fraction=chunk_bytes / LIMITS.chunk_activation_bytes,
-        buffer_bytes=BUFFER_SHARE * data_bytes,
+        buffer_bytes=(MAPPED_BUFFER_SHARE if has_large_rows else BUFFER_SHARE) * data_bytes,
         pending_bytes=PENDING_SHARE * data_bytes,
         request_log_bytes=REQUEST_LOG_SHARE * data_bytes,
         cache_bytes=CACHE_SHARE * data_bytes / len(config.sensors),

@@ -111,8 +111,7 @@ class Learner:
 
     def run_round(self, job: JobInput) -> JobResult:
         """Train for one round."""
-        for batch in merge_batches(job.new_samples):
-            self._trainer.add_samples(batch)
+        self._add_samples(job.new_samples)
         self._trainer.buffer.set_site_changes(job.site_changes)
         self._trainer.reservoir.add_rows(job.request_rows)
         rows = self._trainer.buffer.get_rows()
@@ -191,6 +190,11 @@ class Learner:
         """Take only the local steps, between two rounds."""
         plan = get_plan()
         return UpdateResult(self._trainer.train_updates(plan), plan.entry_hashes) if plan else UpdateResult()
+
+    def _add_samples(self, batches: Iterable[SampleBatch]) -> None:
+        """No variable of the job may keep a batch, which can be as large as the buffer."""
+        for batch in merge_batches(batches):
+            self._trainer.add_samples(batch)
 
     def _start_sheaf_round(self, job: JobInput, encoders: Mapping[str, FloatArray], plan: TrainingPlan) -> None:
         """Head sections are in the space of their encoders, so those of another branch would misdirect the heads."""

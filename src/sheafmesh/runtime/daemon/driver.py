@@ -135,6 +135,7 @@ class NodeDriver:
         store.attach_corrections(get_external_path(config, CORRECTIONS_EXTENSION))
         stored = store.load_checkpoint()
         samples = load_training_samples(config, store)
+        release_free_memory()  # The rows as they were read.
         try:
             for sensor in config.adapters:
                 get_adapter(config, sensor)

@@ -31,7 +31,7 @@ from benchmarks.pretrained_encoder import (
 )
 from sheafmesh.runtime.client import connect_node
 
-REQUEST_INTERVAL_SECONDS, MEMORY_INTERVAL_SECONDS = 2.0, 0.05
+REQUEST_INTERVAL_SECONDS, MEMORY_INTERVAL_SECONDS, PSS_INTERVAL_SECONDS = 2.0, 0.02, 2.0
 
 
 def read_kibibytes(process, filename, names):
@@ -43,10 +43,15 @@ def sample_memory(supervisor, peaks, is_stopped):
     """Keep in `peaks` the MiB that the kernel cannot reclaim, and those with the trainer's mapped libraries."""
     children = {child.name(): child for child in supervisor.children()}
     trainer, others = children["sheaf-trainer"], (supervisor, children["sheaf-server"])
+    next_time = 0.0
     while not is_stopped.wait(MEMORY_INTERVAL_SECONDS):
         # The trainer's RSS includes the pages that it shares with the others, whose PSS counts them again.
-        size = read_kibibytes(trainer, "status", ("RssAnon", "RssShmem"))
-        size += sum(read_kibibytes(item, "smaps_rollup", ("Pss_Anon", "Pss_Shmem")) for item in others)
+        # Successive arrays of the buffer map the same frames, which only the PSS counts once.
+        if time.monotonic() >= next_time:
+            next_time = time.monotonic() + PSS_INTERVAL_SECONDS
+            slow_size = read_kibibytes(trainer, "smaps_rollup", ("Pss_Shmem",))
+            slow_size += sum(read_kibibytes(item, "smaps_rollup", ("Pss_Anon", "Pss_Shmem")) for item in others)
+        size = slow_size + read_kibibytes(trainer, "status", ("RssAnon",))
         total = size + read_kibibytes(trainer, "status", ("RssFile",))
         peaks[:] = np.maximum(peaks, [size / 1024, total / 1024])
 

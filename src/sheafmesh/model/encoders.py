@@ -11,6 +11,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from operator import attrgetter
+from typing import cast
 
 import msgspec
 import numpy as np
@@ -162,8 +163,10 @@ class Encoder:
         split = self.prototype.split
 
         def run(rows: Tensor) -> Tensor:
-            # The module may write to its input.
-            return split.resume_pass(self.module, rows) if split else self.module(copy_tensor(rows))
+            if split:
+                return split.resume_pass(self.module, rows)
+            # A user's module may write to its input.
+            return cast(Tensor, self.module(copy_tensor(rows) if self.prototype.is_user_code else rows.contiguous()))
 
         if len(features) <= chunk_rows:
             return run(features)

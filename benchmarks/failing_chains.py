@@ -4,7 +4,8 @@
 
 The line has three holders, the relays and two holders. Nodes run the log engine without training. A heal is *late* if
 the two ends have had no common entry by the bound. It is *impossible* if no data can even cross the line once in
-that time, after the round of silence that follows the relays' boot.
+that time, after the round of silence that follows the relays' boot. A *round trip* is the least time for a request
+to reach the first node, and for the next round's snapshot to return, if links have no latency and no byte limit.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import logging
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import pairwise
+from math import floor
 from statistics import mean
 from typing import NamedTuple
 from unittest import mock
@@ -39,6 +41,7 @@ class Heal(NamedTuple):
     heal_rounds: int
     bound_rounds: int
     least_rounds: float
+    round_trip_rounds: float
 
 
 CHAINS = (Chain(2, 0.25, 20), Chain(3, 0.2, 40), Chain(5, 0.25, 20))
@@ -57,10 +60,10 @@ def create_chain(chain, seed, event_kind, **keys):
     return create_simulation(["encoder.privacy=off"], EventCounter(), **keys)
 
 
-def compute_crossing_time(city, start_time):
-    """Return when data that leaves the first node at `start_time` is at the last, if no link has any latency."""
+def compute_crossing_time(city, path, start_time):
+    """Return when data that leaves the first node of `path` at `start_time` is at its last, without any latency."""
     time = start_time
-    for first, second in pairwise(range(len(city.nodes))):
+    for first, second in pairwise(path):
         directions = LinkDirection(city, first, second), LinkDirection(city, second, first)
         while True:
             for direction in directions:
@@ -84,8 +87,11 @@ def measure_heal(chain, event_kind, keys, seed):
             far_hashes.add(far.engine.get_status()["camera"].trained_hash)
             if near_hashes & far_hashes:
                 break
-    crossing_time = compute_crossing_time(simulation.deployment.city, heal_time + (event_kind == "power_cut"))
-    return Heal(seed, heal_rounds, heal.bound_rounds, crossing_time - heal_time)
+    city, start_time = simulation.deployment.city, heal_time + (event_kind == "power_cut")
+    path = range(len(city.nodes))
+    crossing_time = compute_crossing_time(city, path, start_time)
+    return_time = compute_crossing_time(city, path, floor(compute_crossing_time(city, path[::-1], start_time)) + 1)
+    return Heal(seed, heal_rounds, heal.bound_rounds, crossing_time - heal_time, return_time - heal_time)
 
 
 def main():
@@ -107,12 +113,14 @@ def main():
                 f"{chain}: mean heal {mean(heal.heal_rounds for heal in heals):.1f}",
                 f"bound {mean(heal.bound_rounds for heal in heals):.1f}",
                 f"one crossing {mean(heal.least_rounds for heal in heals):.1f}",
+                f"round trip {mean(heal.round_trip_rounds for heal in heals):.1f}",
                 f"late {len(late_heals)} of {len(heals)}",
                 f"impossible {sum(heal.least_rounds > heal.bound_rounds for heal in heals)}",
                 flush=True,
             )
             for heal in late_heals:
-                print(f"    seed {heal.seed}: {heal.heal_rounds} / {heal.bound_rounds} / {heal.least_rounds:.1f}")
+                least_rounds = f"{heal.least_rounds:.1f} / {heal.round_trip_rounds:.1f}"
+                print(f"    seed {heal.seed}: {heal.heal_rounds} / {heal.bound_rounds} / {least_rounds}")
 
 
 if __name__ == "__main__":

@@ -22,7 +22,7 @@ The bytes of `datagram` are its headers.
 `heal_rounds` is the time until 99% of the holders in the partition's area agree, or serve identical weights.
 
 `--engine-only` is several times faster; see `protocol_model/host.py`. `--constant FLOOD.batch_size=99` replaces a value
-of `sync/log/parameters.py`.
+of `sync/log/parameters.py`. With `--saturation`, 16 nodes share a core, on which each datagram takes that long.
 """
 
 import argparse
@@ -40,6 +40,7 @@ from benchmarks.protocol_model.host import EngineHost, create_projection
 from benchmarks.protocol_model.numerics import replace_numerics
 from benchmarks.protocol_model.recording import Recorder
 from benchmarks.protocol_model.report import Report
+from benchmarks.protocol_model.saturation import share_cores
 from benchmarks.protocol_model.scenarios import build_scenario, require_snapshots
 from sheafmesh.mesh import transfer
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult, UpdateResult
@@ -127,11 +128,15 @@ def parse_arguments():
     parser.add_argument("--node-count", type=int, help="scales every group")
     parser.add_argument("--large-model", action="store_true", help="5M parameters and 160,000 bytes per round")
     parser.add_argument("--job-seconds", nargs=2, type=float, metavar=("LEAST", "GREATEST"), help="of each node")
+    parser.add_argument("--saturation", nargs=2, type=float, metavar=("DATAGRAM_SECONDS", "FIRST_ROUND"))
     parser.add_argument("--partition", nargs=3, metavar=("AREA", "FIRST_ROUND", "LAST_ROUND"))
     parser.add_argument("--power-cut", nargs=4, metavar=("AREA", "FIRST_ROUND", "LAST_ROUND", "FRACTION"))
     parser.add_argument("--snapshot-index", type=int, help="a holder of another branch needs this entry's snapshot")
     parser.add_argument("--record-directory", type=Path, help="keeps each round's records in this new directory")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.saturation and not (arguments.engine_only and arguments.workers == 1):
+        parser.error("--saturation needs --engine-only and --workers 1")
+    return arguments
 
 
 def main():
@@ -158,6 +163,8 @@ def main():
         else:
             replace_training(stack, recorder.counts)
         recorder.count_members(stack)
+        if arguments.saturation:
+            share_cores(stack, arguments.saturation[0] / scenario.round_seconds, arguments.saturation[1])
         if arguments.snapshot_index:
             require_snapshots(stack, arguments.snapshot_index)
 

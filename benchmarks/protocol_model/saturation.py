@@ -2,6 +2,7 @@
 
 from collections import deque
 from math import inf
+from unittest import mock
 
 from benchmarks.protocol_model.host import EngineHost
 
@@ -62,3 +63,9 @@ class SaturatedHost(EngineHost):
             super()._handle_timer()
         elif self.engine and self._simulation.time >= self._timer:
             self._core.wake_host(self)
+
+
+def share_cores(stack, datagram_rounds, start_time):
+    """Let simulations use `SaturatedHost` until the `ExitStack` closes."""
+    stack.enter_context(mock.patch("sheafmesh.testbed.simulator.simulation.Host", SaturatedHost))
+    stack.enter_context(mock.patch.multiple(SaturatedHost, datagram_rounds=datagram_rounds, start_time=start_time))

@@ -1,8 +1,10 @@
 """Slow hops cost time, but cause no elections while the sequencer is reachable."""
 
+from contextlib import ExitStack
+
 import pytest
 
-from benchmarks.protocol_model.saturation import SaturatedHost
+from benchmarks.protocol_model.saturation import share_cores
 from tests.sync.log.support import create_engine_line
 
 pytestmark = pytest.mark.usefixtures("engine_hosts")
@@ -11,15 +13,14 @@ SLOW_ROUND = 6
 
 
 @pytest.fixture
-def saturated_line(monkeypatch, engine_hosts):
+def saturated_line(engine_hosts):
     """A line of holders, of which an entry takes over 7 rounds to cross from `SLOW_ROUND` on."""
-    monkeypatch.setattr("sheafmesh.testbed.simulator.simulation.Host", SaturatedHost)
-    monkeypatch.setattr(SaturatedHost, "datagram_rounds", 0.015)
-    monkeypatch.setattr(SaturatedHost, "start_time", SLOW_ROUND)
-    simulation = create_engine_line(["camera"] * 32)
-    simulation.run_until(SLOW_ROUND)
-    simulation.observer.counts.clear()
-    return simulation
+    with ExitStack() as stack:
+        share_cores(stack, datagram_rounds=0.015, start_time=SLOW_ROUND)
+        simulation = create_engine_line(["camera"] * 32)
+        simulation.run_until(SLOW_ROUND)
+        simulation.observer.counts.clear()
+        yield simulation
 
 
 def list_positions(simulation):

@@ -1,6 +1,7 @@
 """The catch-up after an outage that outlasts the activation delay, or nearly does."""
 
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
@@ -65,7 +66,7 @@ def test_lagging_holder_skips_heads_without_an_election():
         simulation.run_until(heal_round + round_count + 0.9)
         indices.add(holder.head.index)
 
-    assert len(indices) < 7
+    assert len(indices) < max(indices) - min(indices) + 1
     assert simulation.observer.counts["elections"] == 0
     assert count_distinct_hashes(simulation, "trained_hash") == 1
 
@@ -117,3 +118,28 @@ def test_requests_for_a_head_slow_down_while_no_source_sends_it(monkeypatch, sen
     simulation.run_until(CUT_ROUND + 2)
 
     assert 4 < sum(isinstance(message, Request) and bool(message.spans) for _, message in sent_messages) < 14
+
+
+def test_relay_whose_upstream_link_works_one_way_fetches_backlog_through_a_neighbor():
+    """Relay 3 gets heads from relay 1, but can send only to relay 2. Only holder 0 has the earlier entries."""
+    simulation = create_mesh(["camera", "radar", "radar", "radar", "camera"], [{0, 1}, {1, 2}, {1, 3}, {2, 3}, {3, 4}])
+    hosts, city = simulation.hosts, simulation.deployment.city
+    hosts[4].replace_disk()
+    for index in (1, 2, 3):
+        hosts[index].kill_process()
+        hosts[index].start_process()
+    simulation.run_until(CUT_ROUND + 2.2)
+    hosts[4].start_process()
+    relay, links = hosts[3].engine._relays[0], city.is_linked
+    city.is_linked = lambda sender, receiver, time: (sender, receiver) != (3, 1) and links(sender, receiver, time)
+    relay.flood.create_position = partial(create_position_below, relay.flood.create_position, hosts[1].id)
+
+    simulation.run_until(CUT_ROUND + 9.9)
+
+    assert hosts[4].engine._holders["camera"]._follower.chain.tip.index > CUT_ROUND
+
+
+def create_position_below(create_position, parent_id, *arguments):
+    """Return the position without other upstream neighbours, as if their paths were longer."""
+    position = create_position(*arguments)
+    return position and replace(position, upstream=(parent_id,), path_delay=0)

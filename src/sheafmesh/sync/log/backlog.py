@@ -14,18 +14,18 @@ from sheafmesh.sync.log.activation import get_activation_round
 from sheafmesh.sync.log.catchup import count_missed_entries
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import ObjectKey
+from sheafmesh.sync.log.flood import Flood
 from sheafmesh.sync.log.messages import CHUNK_BYTES, Chunk, EntryQuery
 from sheafmesh.sync.log.parameters import CATCH_UP
 from sheafmesh.sync.log.state import FloodPosition
 from sheafmesh.sync.log.store import ObjectStore
-from sheafmesh.sync.log.upload import Upload
 
 
 class BacklogFetcher:
     """One modality's. The downloader sets `masks`, oldest entry first, and sends the requests to `source_id`."""
 
     def __init__(
-        self, modality: int, position: FloodPosition, channel: Channel, store: ObjectStore, uploads: dict[str, Upload]
+        self, modality: int, position: FloodPosition, channel: Channel, store: ObjectStore, flood: Flood
     ) -> None:
         self.masks: dict[ObjectKey, int] = {}
         self.source_id: str | None = None
@@ -34,7 +34,7 @@ class BacklogFetcher:
         self._position = position
         self._channel = channel
         self._store = store
-        self._uploads = uploads
+        self._flood = flood
         self._request_time = self._poll_time = self._chunk_time = self._source_time = self._reply_time = -inf
         self._received_bytes = 0
         self._queried_key: ObjectKey | None = None
@@ -125,14 +125,19 @@ class BacklogFetcher:
         return CATCH_UP.stall_rounds if is_fetching else CATCH_UP.source_timeout_rounds
 
     def _choose_next_source(self, time: float) -> str:
-        upstream = self._position.upstream
-        peer_ids = [peer_id for peer_id in upstream if not self._is_waiting(peer_id)] or [*upstream]
+        """Entries are pushed over a link that works one way. If all upstream ones do, a request needs a detour."""
+        upstream, live_ids = self._position.upstream, self._channel.port.get_live_peers()
+        peer_ids = [*upstream]
+        if not any(peer_id in live_ids for peer_id in upstream):
+            peer_ids += (peer_id for peer_id in self._flood.list_followers() if peer_id in live_ids)
+        peer_ids = [peer_id for peer_id in peer_ids if not self._is_waiting(peer_id)] or [*upstream]
         peer_ids = [peer_id for peer_id in peer_ids if self._channel.has_heard(peer_id, time - 1)] or peer_ids
         return peer_ids[(peer_ids.index(self.source_id) + 1) % len(peer_ids) if self.source_id in peer_ids else 0]
 
     def _is_waiting(self, peer_id: str) -> bool:
         """Return whether a neighbour has requested the first missing entry of this node."""
-        return peer_id in self._uploads and next(iter(self.masks)) in self._uploads[peer_id].pending
+        upload = self._flood.uploads.get(peer_id)
+        return upload is not None and next(iter(self.masks)) in upload.pending
 
     def _compute_poll_time(self, time: float) -> float:
         """A long backlog mostly waits for its source's budget, which frequent polls and their answers would take."""

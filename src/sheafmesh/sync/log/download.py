@@ -50,7 +50,7 @@ class Downloader:
         self._attempt_counts: Counter[tuple[str, ObjectKey]] = Counter()
         self._first_request_times: dict[tuple[str, ObjectKey], float] = {}
 
-        self._backlog = BacklogFetcher(modality, state.position, channel, store, flood.uploads)
+        self._backlog = BacklogFetcher(modality, state.position, channel, store, flood)
 
         self._standing_request: tuple[str, Span] | None = None
         self._push_source: str | None = None
@@ -345,11 +345,7 @@ class Downloader:
     def list_snapshot_sources(self, time: float) -> list[str]:
         """Return the upstream neighbours and the holders at the head, or those of them that were heard recently."""
         flood, position = self._flood, self._state.position
-        holder_ids = [
-            peer_id
-            for peer_id, item in flood.announcements.items()
-            if item.is_at_head and item.term_id == position.head.term_id and item.entry_index >= position.head.index
-        ]
+        holder_ids = [peer_id for peer_id in flood.list_followers() if flood.announcements[peer_id].is_at_head]
         peer_ids = list(dict.fromkeys([*holder_ids, *position.upstream]))
         return [peer_id for peer_id in peer_ids if self._channel.has_heard(peer_id, time - 1)] or peer_ids
 

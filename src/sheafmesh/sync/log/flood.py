@@ -104,6 +104,11 @@ class Flood:
         heads = self.announcements.items()
         return [peer_id for peer_id, head in heads if head.entry_index == index and head.term_id == term_id]
 
+    def list_followers(self) -> list[str]:
+        """Return the neighbours whose head is this node's, or a later entry of its term."""
+        head, items = self._state.position.head, self.announcements.items()
+        return [peer_id for peer_id, item in items if item.term_id == head.term_id and item.entry_index >= head.index]
+
     def list_uninformed_peers(self, key: ObjectKey) -> list[str]:
         """Return the live neighbours that have not announced the head with this key."""
         announcers = self.list_announcers(key)

@@ -103,6 +103,11 @@ Offline, on the three tuning sites with six seeds, beside a kernel regression. A
 It needs 12 observations, so 8 recorded drives give the same results as before, and so should the 5 labels of a node in `drift.toml`. That scenario was not run again.
 The test of the road rejects about one rotation in ten. On the noisiest site, the search misses a third of them.
 
+**False experts by chance.** An audit found experts on a twentieth of a stationary site, which cost 4 points for 8 rounds. Its beam indices follow one of two latent values, so a neighbourhood spans many beams.
+On such data, 4 of 120 estimates were false, and three of those were the site's switch, which changed most anchors. The limit of 3 standard errors ignored that the search tries thousands of anchors, rows and experts.
+False switches reach 4.5, and true ones have a median of 7. So one anchor with a similar expert must now reach 5.5. None of 500 estimates is false then. Offline, a rotation loses 1.6 points at 16 labels and an obstacle 0.7 at 64.
+The size of the effect does not separate them: the search selects rows on which the earlier expert fails.
+
 **A wrong guess.** Under partial sweeps, experts answered for half of a stationary site. We blamed a new node's first sweeps, and ended the experts once under a fifth of their rows were outdated.
 That hid the symptom. The heads' selection of rows had taken each beam of a partial sweep for an output, and had cut old labels to one beam. That is fixed, and the rule is removed. The table of the held-out sites was measured with it; offline, it cost 0.5 points at 128 labels.
 

@@ -8,6 +8,8 @@ import pytest
 
 from benchmarks.task_study.changes import remove_experts
 from sheafmesh.model.predictor import Predictor
+from sheafmesh.tasks.beam.task import BeamTask
+from sheafmesh.tasks.drift.experts import find_local_changes
 from tests.model.compiled import Compilation
 from tests.model.site_model import CONFIG, ROAD_AXES, ZONES, SiteModel
 from tests.model.test_answer_paths import load_exported_model
@@ -134,6 +136,20 @@ def test_few_labels_show_an_undeclared_turn_but_no_other_road(seed):
     assert table.is_changed.mean() > 0.75 and table.rotation[1] == 5
     for road in ((24, 2), (24, 0, 0.24)):
         assert not run_history(seed, [("add_other_road", *road)]).site.estimate.expert_tables
+
+
+@pytest.mark.parametrize("seed", [10, 13, 14, 16])
+def test_chance_starts_no_expert_at_a_stationary_site(seed):
+    """Each neighbourhood spans a third of the beams. These seeds have switches of 3 to 4.5 standard errors."""
+    rng, task = np.random.default_rng(seed), BeamTask(beam_count=32)
+    latents = rng.uniform(size=(rng.integers(300, 900), 2))
+    frequencies = rng.normal(0, 3, (3, 320))
+    readings = np.sin(latents @ frequencies[:2] + frequencies[2]) + rng.normal(0, 0.03, (len(latents), 320))
+    sketches = (readings @ rng.normal(size=(320, 64))).astype(np.float32)
+    labels = np.eye(32, dtype=np.float32)[(32 * latents[:, 0]).astype(int)]
+    points = sketches / np.sqrt(sketches.var(axis=0).sum())
+
+    assert find_local_changes(task.create_experts(labels), points, sketches, task.compute_targets(labels)) is None
 
 
 def test_undeclared_turn_is_suspected_until_it_is_declared_or_dismissed():

@@ -23,7 +23,11 @@ class SwitchParameters:
     min_gain_fraction: float = 0.5  # The same for the last expert, on all rows since its switch.
     noise_cost_fraction: float = 0.5  # Of an expert's switch cost, which pays for the choice among many.
     min_shift_fraction: float = 0.04  # Of the shifts. A position's error causes smaller ones.
+    group_shift_fraction: float = 0.125  # Experts that differ by less may show one change.
     min_z_score: float = 3.0
+    # The search tries thousands of anchors, rows and experts, so a stationary site has scores of up to about 4.5.
+    # One anchor with a similar expert must reach this.
+    min_peak_z_score: float = 5.5
     max_distance_z_score: float = 2.5  # By which the later rows are further from the anchor than the earlier ones.
     max_tested_segment_count: int = 3
 
@@ -68,27 +72,30 @@ def find_credible_paths(gains: FloatArray, evidence: Evidence, switch_cost: floa
         switch_steps = np.where(is_different & ~is_ignored, steps, -1).max(axis=1, keepdims=True)
         previous_experts = np.take_along_axis(experts, switch_steps, axis=1)
         is_later = (steps > switch_steps) & ~is_refused
-        is_credible = _test_switches(
-            gains, evidence, experts[:, -1:], previous_experts, steps <= switch_steps, is_later
-        )
-        is_doubtful = (switch_steps[:, 0] >= 0) & ~is_credible
+        z_scores = _score_switches(gains, evidence, experts[:, -1:], previous_experts, steps <= switch_steps, is_later)
+        is_doubtful = (switch_steps[:, 0] >= 0) & (z_scores <= PARAMETERS.min_z_score)
         if not is_doubtful.any():
             break
         is_refused = is_refused | (is_doubtful[:, None] & is_later)
-    return Paths(experts, is_ignored, np.where(is_doubtful, -1, switch_steps[:, 0]))
+    peak_experts = experts[(switch_steps[:, 0] >= 0) & (z_scores > PARAMETERS.min_peak_z_score), -1]
+    has_peak = are_similar(experts[:, -1:], peak_experts, shift_count, PARAMETERS.group_shift_fraction).any(axis=1)
+    return Paths(experts, is_ignored, np.where(is_doubtful | ~has_peak, -1, switch_steps[:, 0]))
 
 
-def _test_switches(
+def _score_switches(
     gains: FloatArray, evidence: Evidence, experts: Indices, previous_experts: Indices, earlier: Mask, later: Mask
-) -> Mask:
-    """Return whether each anchor's switch to its entry of `experts` is credible. `later` includes unexplained rows."""
+) -> FloatArray:
+    """Return the z-score of each anchor's switch to its entry of `experts`, or 0 if another test refutes it.
+
+    `later` includes unexplained rows.
+    """
     expert_gains = gains[evidence.rows, experts]
     leads = expert_gains - gains[evidence.rows, previous_experts]
     variances = np.square(np.diff(leads)).mean(axis=1) / 2  # From consecutive rows, so a change adds little to it.
     later_weights = evidence.weights * later
     lead_scores = _compute_z_scores(leads, variances, evidence.weights * earlier, later_weights)
     is_explained = np.vecdot(later_weights, expert_gains - _interpolate_gain(gains, PARAMETERS.min_gain_fraction)) > 0
-    return np.asarray((lead_scores > PARAMETERS.min_z_score) & is_explained & are_rows_near(evidence, earlier, later))
+    return np.where(is_explained & are_rows_near(evidence, earlier, later), lead_scores, 0)
 
 
 def are_rows_near(evidence: Evidence, earlier: Mask, later: Mask) -> Mask:

@@ -92,7 +92,7 @@ class _ModelAudit:
             outputs, shift_count = np.nan_to_num(outputs), experts.shift_count
             gains = experts.compute_gains(np.nan_to_num(task.compute_targets(labels)), outputs)[:, :shift_count]
             steps, costs = np.arange(len(rows))[None], np.full(shift_count, SWITCH_COST, np.float32)
-            (shifts,), _ = find_best_paths(gains, steps, np.ones(steps.shape, np.float32), costs)
+            (shifts,) = find_best_paths(gains, steps, np.ones(steps.shape, np.float32), costs)
             shifted_outputs = experts.shift_targets(outputs, shifts)
             periods = np.split(steps[0], np.flatnonzero(np.diff(shifts)) + 1)
             are_moved = [

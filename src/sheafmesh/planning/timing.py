@@ -1,6 +1,6 @@
 """Predicts how long an entry takes from its sequencer to the holders, until their sums are back, and a heal.
 
-A step's time is linear in the hops and in the mean time of one entry on an uplink. The coefficients are fitted to
+A step's time is linear in the hops and in the mean time of one byte on an uplink. The coefficients are fitted to
 simulations with a latency of 20 ms, a packet loss of 2% and no outages. journal/planner.md has the errors.
 """
 
@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 
+from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES
 from sheafmesh.planning.fleet_model import LATENCY_SECONDS, FleetModel
 from sheafmesh.planning.graphs import count_hops, find_centre, sample_sites
 from sheafmesh.planning.sites import Floats, Indices
@@ -25,22 +26,32 @@ _DETECTION_ROUNDS = 2
 
 
 class _DelayModel(NamedTuple):
-    """The time for `quantile` of the holders. `queued_transfer_count` is the wait for the other logs and children."""
+    """The time for `quantile` of the holders. `queued_transfer_count` is the wait for the other logs and children.
+
+    `repair_seconds` is the wait for a lost datagram. A hop takes `hop_seconds`, the time of one datagram, and
+    `hop_transfer_count` times that of an entry.
+    """
 
     quantile: float
+    repair_seconds: float
     hop_seconds: float
     hop_transfer_count: float
     queued_transfer_count: float
 
-    def compute_seconds(self, hops: Floats, transfer_seconds: Floats) -> Floats:
+    def compute_seconds(self, hops: Floats, entry_bytes: Floats, seconds_per_byte: float) -> Floats:
         """Return the time for each row of `hops`, which has the shape (sequencers, holders)."""
         path_hops = np.quantile(hops, self.quantile, axis=1)
-        transfer_count = path_hops * self.hop_transfer_count + self.queued_transfer_count * (path_hops > 0)
-        return np.asarray(path_hops * self.hop_seconds + transfer_count * transfer_seconds)
+        hop_seconds = self.hop_seconds + (MAX_PAYLOAD_BYTES + self.hop_transfer_count * entry_bytes) * seconds_per_byte
+        wait_seconds = self.repair_seconds + self.queued_transfer_count * entry_bytes * seconds_per_byte
+        return np.asarray(path_hops * hop_seconds + wait_seconds * (path_hops > 0))
 
 
-_ENTRY_MODEL = _DelayModel(quantile=0.9, hop_seconds=0.037, hop_transfer_count=0.8, queued_transfer_count=9)
-_RETURN_MODEL = _DelayModel(quantile=0.85, hop_seconds=0.062, hop_transfer_count=2.5, queued_transfer_count=16)
+_ENTRY_MODEL = _DelayModel(
+    quantile=0.9, repair_seconds=0.14, hop_seconds=0.03, hop_transfer_count=0, queued_transfer_count=11
+)
+_RETURN_MODEL = _DelayModel(
+    quantile=0.85, repair_seconds=0.4, hop_seconds=0.056, hop_transfer_count=0.9, queued_transfer_count=21
+)
 
 
 class StepTimes(NamedTuple):
@@ -57,13 +68,13 @@ def predict_step_times(model: FleetModel, matrix: csr_array, holders: Indices) -
     hops = count_hops(matrix, sequencers)
     seconds_per_byte = float(model.seconds_per_byte[np.isfinite(hops[0])].mean())
     hops = hops[:, holders]
-    transfer_seconds = _predict_entry_bytes(model, hops.mean(axis=1), seconds_per_byte) * seconds_per_byte
-    return_seconds = _RETURN_MODEL.compute_seconds(hops, transfer_seconds)
+    entry_bytes = _predict_entry_bytes(model, hops.mean(axis=1), seconds_per_byte)
+    return_seconds = _RETURN_MODEL.compute_seconds(hops, entry_bytes, seconds_per_byte)
 
     order = np.argsort(return_seconds, kind="stable")
     settled_count = np.count_nonzero(return_seconds <= _MAX_SETTLED_RETURN_ROUNDS * model.fleet.round_seconds)
     row = order[np.clip(settled_count - 1, 0, len(order) // 2)]
-    entry_seconds = _ENTRY_MODEL.compute_seconds(hops, transfer_seconds)
+    entry_seconds = _ENTRY_MODEL.compute_seconds(hops, entry_bytes, seconds_per_byte)
     return StepTimes(float(hops[row].mean()), float(entry_seconds[row]), float(return_seconds[row]))
 
 

@@ -13,7 +13,7 @@ No run lost an acknowledged sample, undid an acknowledged correction or lowered 
 | The manual's ONNX example failed: an integer input gave an invalid graph beside a second sensor. | 2 | Fixed in baadd6e1, and rerun |
 | A growing file was refused for good after one of its classes was renamed. | 3 | Fixed in 0e993b3f. After a removal it still is, and after a second renaming unless both earlier names are declared, which counts as a merge. |
 | A radio that always measured 32 of 32 beams was reported with up to 32.7. | 3 | Fixed in e804af2e; the rerun reported 31.75 to 32. |
-| None of 30 nodes had a gain in round 95, against "about 60 rounds". Beside a full cohort, the baseline also yields to a busy machine, and the manual names only late jobs. | 3 | **Open** |
+| None of 30 nodes had a gain in round 95, against "about 60 rounds". Beside a full cohort, the baseline also yields to a busy machine, and the manual names only late jobs. | 3 | Fixed in e32be72c, and [rerun by its author](operator-results.md#a-large-fleet) |
 
 The machine's load was between 25 and 195 on 32 cores. The clusters had two of them, and some of the other runs used idle time on the rest. Every run is listed, except those that ended on a mistake in their script.
 

@@ -76,6 +76,37 @@ These cities were not used for either model. Each cell is predicted / simulated,
 At 5M the predictions are from 10% too short to 35% too long. **At 0.1M they are all too short, by 20 to 45%,** which is under a second. The runs with the seeds 21 to 23 showed
 that entries settle near half their greatest size, which the model already assumed. No plan of 12,000 sites was simulated.
 
+### The second fit
+
+After the protocol had changed, the coefficients were fitted to ten new cities of 120 to 1,400 sites (seeds 41 to 50), by least relative squares. The model gained a constant, for the repair of lost datagrams,
+which dominates in a shallow mesh with small entries. The fit gave an entry no delay per hop that grows with its size. One datagram's time on the mean uplink is part of each hop by assumption, since all ten had the same uplinks.
+
+These cities were not used for the fit. Each cell is the earlier model / this one / the simulation, as means over the four logs in rounds 8 to 15.
+
+| city; sites; range, m; seed | model | 90% have an entry, s | return, s |
+| --- | --- | --- | --- |
+| suburbs with rooftops; 400; 250; 53 | 5M | 1.56 / 1.43 / 1.62 | 3.46 / 3.31 / 3.58 |
+| corridor; 500; 200; 55 | 5M | 2.81 / 2.36 / 2.23 | 5.96 / 5.22 / 5.33 |
+| river; 400; 220; 57 | 5M | 2.42 / 1.81 / 2.10 | 5.52 / 4.42 / 4.22 |
+| square; 250; 300; 59 | 5M | 1.46 / 1.37 / 1.62 | 3.11 / 3.09 / 3.35 |
+| square; 300; 250; 51 | 0.1M | 0.57 / 0.73 / 0.65 | 1.10 / 1.47 / 1.18 |
+| corridor; 500; 200; 52 | 0.1M | 1.93 / 2.05 / 2.10 | 3.64 / 3.69 / 4.55 |
+| river; 600; 220; 54 | 0.1M | 1.09 / 1.24 / 1.35 | 2.05 / 2.30 / 2.68 |
+| streets; 2,000; 220; 56 | 0.1M | 1.34 / 1.47 / 1.57 | 2.55 / 2.74 / 3.42 |
+| streets; 150; 230; 58 | 0.1M | 0.51 / 0.67 / 1.18 | 0.96 / 1.34 / 1.52 |
+| suburbs with rooftops; 1,200; 250; 60 | 0.1M | 0.64 / 0.79 / 0.75 | 1.21 / 1.56 / 1.75 |
+| river; 250; 240; 61 | 0.1M | 0.81 / 0.97 / 1.05 | 1.57 / 1.88 / 2.02 |
+| corridor; 200; 300; 62 | 0.1M | 0.91 / 1.07 / 0.98 | 1.79 / 2.08 / 2.12 |
+| corridor at 200 to 300 kbps; 300; 230; 63 | 0.1M | - / 2.23 / 2.88 | - / 3.97 / 5.38 |
+| the same; seed 64 | 5M | - / 2.69 / 2.45 | - / 5.92 / 6.53 |
+| corridor at 2 to 5 Mbps; 300; 230; 65 | 0.1M | - / 0.94 / 0.88 | - / 1.78 / 1.73 |
+| the same; seed 66 | 5M | - / 1.11 / 1.60 | - / 2.33 / 3.40 |
+
+At 0.1M with the usual uplinks, the mean error went from -21% to -6%, and the mean absolute one from 21% to 13%. The rest is probably where each sequencer happens to stand, and single slow relays, which a mean uplink cannot show.
+
+**At 12,000 nodes the model is too short by half.** On the fixed links of `city-12000-streams-large` (seed 2701), it gives 2.7 s for an entry, and the earlier model 3.4. [The real run](full-size.md#with-positions-repairs) took 5.7 s.
+That city has outages of 2 to 25%, some latencies of 40 ms and real processes, and its entries had travelled 43 hops where the model's sequencer needs 32. The model knows none of those.
+
 ### The heal
 
 The promised bound covers a snapshot of every encoder, so at 5M it is 122 rounds for a city that healed in 5. The report therefore also gives the usual time: detection, the replay of
@@ -103,11 +134,5 @@ stage searched all sites. Each site now keeps a shortlist of about 270, and sear
 
 - Range is a distance. A list of the pairs with line of sight would be the next input.
 - The times ignore outages and real latencies, and the inventory has no column for either. 5% outages added a fifth to the entry's time.
-- Fit the coefficients again when the step's protocol has settled, with `benchmarks.planned_cities`.
 - Buses keep the candidates that the inventory gives them. The planner could choose those from a route.
 - With a budget for only two links a site, the greedy tree leaves sites unconnected that a path could have joined.
-
-### Predicted powers from `beam`
-
-They were not started. A label is stored divided by its best beam's power, so no node has the absolute powers that an RSRP needs. The targets are also raised to an exponent, which removes
-the weak beams' values. Absolute powers therefore need a change of the stored label, and relative ones a second head or a calibration from feedback.

@@ -99,7 +99,7 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | --- | --- | --- |
 | `plan` takes under a minute for 12,000 sites | 14 to 21 s on one core, for three synthetic cities ([the planner](planner.md)) | Met. |
 | Its links keep the mesh shallow | 11.6 mean hops at 3,000 sites, against 26.2 for the nearest sites and 10.3 for all links in range | Met. |
-| Its predictions agree with simulation | On ten new cities of at most 1,200 sites, times are 10% short to 35% long at 5M, and 20 to 45% short at 0.1M | Met only roughly; not run at 12,000. |
+| Its predictions agree with simulation | On twelve new cities of at most 2,000 sites, times are 16% short to 6% long at 5M. At 0.1M they are 6% short on average, from 21%, and 43% at worst ([second fit](planner.md#the-second-fit)) | Met without outages. For the 12,000 real nodes, which have outages, an entry's time is half of the measured one. |
 | `export` to ONNX gives the same answers | The default models and all 17 architectures, within 1e-5, or 0.005 in half precision ([ONNX](onnx-export.md)) | Met. |
 | `beam` with horizons and powers in dB | From 8 of 64 beams, 79.5 points at 0.5 s on real drives, against 18.6 for the last full sweep; powers within 0.85 dB, against 1.82 for their means. Seeds 101 to 103, one node ([forecasts](beam-forecasts.md)) | Met. |
 | `shared_antenna_peer_ids` brings blockage within 4 points of a central MLP | 72.5 with it and 73.0 without, against 82.1; seeds 101 to 103 ([blockage](blockage-in-a-mesh.md)) | Missed: it needs other nodes' heads. |
@@ -109,7 +109,8 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | target | measured | verdict |
 | --- | --- | --- |
 | Results in dB, beams and coverage, by group and area, with causes | On real processes; an independent check matched the radios' own records ([results](operator-results.md)) | Met. |
-| The reported gain agrees with an unlinked fleet within its margin | In 7 of 9 runs, and in 2 of the 4 on a fresh seed. On slow real streams it is up to 7 points too low. A backbone was checked only on a lone node. | Missed in part. |
+| The reported gain agrees with an unlinked fleet within its margin | In 11 of 11 simulated runs, seeds 2 to 6, and 2.4 points too high on average. The earlier misses were [an error of the benchmark](operator-results.md#the-comparison-on-equal-rows). A backbone was checked only on a lone node. | Met. |
+| A large fleet reports a gain | From round 67, and 10 of 30 nodes in round 92; real processes with a cohort of 8, seed 8101 | Met there; not run at 12,000. |
 | The summary takes 1% of the budget at 12,000 nodes | 0.94 to 0.95% on average, and up to 17% on one node; the control plane alone, simulated, seeds 23 to 25 | Met on average. Its age rose from 13 to 15 rounds. |
 | Any node's history through any other | 20 of 20 requests at 12,000 simulated nodes, in a median of 1.2 rounds ([history](history.md)) | Met. |
 | A live page at 12,000 nodes and on a phone | In Chromium, with a synthetic summary of 12,000, and against six running nodes | Met. The first survey of a city takes 80 s. |

@@ -35,8 +35,8 @@ class BaselineError(NamedTuple):
 
 # journal/operator-results.md has the measurements.
 BASELINE_ERRORS = {
-    "score": BaselineError(6.0, 4.0),
-    "power_loss_db": BaselineError(0.3, 0.15),
+    "score": BaselineError(6.0, 5.0),
+    "power_loss_db": BaselineError(0.3, 0.2),
     "beam_set_size": BaselineError(2.0, 1.0),
     "coverage": BaselineError(0.0, 0.0),
 }

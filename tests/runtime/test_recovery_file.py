@@ -31,10 +31,12 @@ def config(tmp_path, monkeypatch):
     return config
 
 
-def write_model(config, model=MODEL, **fields):
+def write_model(config, model=MODEL, stored_round=ROUND, committed_round=None, **fields):
     with os.fdopen(os.memfd_create("model"), "r+b") as file:
         finish_model_file(file.fileno(), {}, {})
-        RecoveryFile(config).write_publication(Publication(config, {}, model, ROUND, **fields), file.fileno())
+        publication = Publication(config, {}, model, stored_round, **fields)
+        (recovery := RecoveryFile(config)).write_publication(publication, file.fileno())
+        recovery.record_commit(committed_round or stored_round, file.fileno())
 
 
 def restore_model(config):
@@ -57,14 +59,20 @@ def test_model_is_restored_once(config):
         {"model": None},
         {"is_stopping": True},
         {"withdrawn_count": 1},
-        {"model": MODEL._replace(round=ROUND + 1)},
+        {"model": MODEL._replace(round=ROUND + 1), "stored_round": ROUND + 1},
+        {"model": MODEL._replace(round=ROUND - 1), "stored_round": ROUND - 1},
         {"model": MODEL._replace(withdrawn_count=1)},
     ],
-    ids=["not_ready", "stopping", "unfitted_deletion", "old_disk", "other_withdrawals"],
+    ids=["not_ready", "stopping", "unfitted_deletion", "old_disk", "commit_of_another_run", "other_withdrawals"],
 )
 def test_later_publication_ends_the_model(config, fields):
     write_model(config, **fields)
     assert restore_model(config) is None
+
+
+def test_model_outlasts_a_commit_that_is_not_published_yet(config):
+    write_model(config, model := MODEL._replace(round=ROUND - 1), ROUND - 1, committed_round=ROUND)
+    assert restore_model(config) == model
 
 
 def test_wiped_disk_ends_the_model(config):
@@ -76,8 +84,8 @@ def test_changed_configuration_ends_the_model(config):
     assert restore_model(replace(config, fleet=replace(config.fleet, embedding_size=7))) is None
 
 
-def test_model_expires(config, monkeypatch):
-    later_seconds = recovery_file.read_node_seconds() + recovery_file.MAX_OVERLAP_ROUNDS * config.fleet.round_seconds
+def test_model_expires_before_the_disk_is_outdated(config, monkeypatch):
+    later_seconds = recovery_file.read_node_seconds() + 2 * config.fleet.round_seconds + 5
     monkeypatch.setattr(recovery_file, "read_node_seconds", lambda: later_seconds)
     assert restore_model(config) is None
 

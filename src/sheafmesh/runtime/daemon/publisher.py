@@ -80,7 +80,7 @@ class ModelPublisher:
 
     def __init__(self, channels: Channels, driver: NodeDriver, outlives_trainer: bool) -> None:
         self._mailbox, self._outlives_trainer = channels.mailbox, outlives_trainer
-        self._recovery_file = RecoveryFile(driver.config) if outlives_trainer else None
+        self._recovery_file = RecoveryFile(driver.config)
         self._loop = asyncio.get_running_loop()
         self._executor = ThreadPoolExecutor(1, "compiler", lower_thread_priority)
         self._link = LinkService(
@@ -203,6 +203,11 @@ class ModelPublisher:
         self._needs_compilation.set()
         if self._driver.manifest.withdrawn_sample_count != self._sent_withdrawn_count:
             self._send_publication()
+        self._recovery_file.record_commit(served.round, self._get_recovery_descriptor())
+
+    def _get_recovery_descriptor(self) -> int | None:
+        """A server thread needs no recovery file, but must not leave that of an earlier run."""
+        return self._file.fileno() if self._file and self._outlives_trainer else None
 
     def _is_published(self, served: ServedModel) -> bool:
         return self._served is not None and (served.model is self._served.model and served.round == self._served.round)
@@ -295,8 +300,7 @@ class ModelPublisher:
             is_stopping=driver.stopped.done(),
             request_log_bytes=int(min(MAX_LOG_BYTES, driver.memory_plan.request_log_bytes)),
         )
-        if self._recovery_file:
-            self._recovery_file.write_publication(publication, self._file.fileno() if self._file else None)
+        self._recovery_file.write_publication(publication, self._get_recovery_descriptor())
         if self._outlives_trainer and read_node_seconds() < self._overlap_deadline:
             publish_with_previous_model(self._mailbox, publication)
         else:

@@ -1,8 +1,9 @@
 """A copy of the latest publication in shared memory, from which a node answers at once after a kill of all processes.
 
-Invariant: the file has the model that the server has or is about to get, or does not exist. So a restart never
-answers from an earlier round than the node has reported. That model is then orphaned, as after a kill of the trainer
-(`server/models.py`). The file costs no write to the disk, and ends with a clean stop or the machine's boot.
+Invariant: the file has the model that the server has or is about to get, or does not exist. It counts only
+if no other run has committed since. So a restart never answers from an earlier round than the node has reported. That
+model is then orphaned, as after a kill of the trainer (`server/models.py`). The file costs no write to the disk, and
+ends with a clean stop or the machine's boot.
 """
 
 import hashlib
@@ -27,6 +28,8 @@ from sheafmesh.storage.reader import open_reader
 
 DIRECTORY = Path("/dev/shm")
 _PREFIX = "sheafmesh-model-"
+# From a model's first publication to the restart. With the two rounds of a late job, the disk is not outdated.
+LIFETIME_ROUNDS, LIFETIME_SLACK_SECONDS = 2, 5.0
 
 
 class RecoveryFile:
@@ -37,20 +40,30 @@ class RecoveryFile:
         name = hashlib.sha256(os.fsencode(Path(config.data_directory).resolve())).hexdigest()[:32]
         self.path = DIRECTORY / f"{_PREFIX}{name}"
         self._origin = f"{version('sheafmesh')} {read_host_boot_id()}\n".encode()  # Of the pickles and the times.
+        self._publication: Publication | None = None  # That of the file.
+        self._expiry_seconds = 0.0
 
     def remove_file(self) -> None:
+        self._publication = None
         with suppress(OSError):
             self.path.unlink()
+
+    def record_commit(self, stored_round: int, descriptor: int | None) -> None:
+        """Keep the file valid after a commit whose model is not published yet."""
+        if self._publication and self._publication.stored_round != stored_round:
+            self.write_publication(self._publication._replace(stored_round=stored_round), descriptor)
 
     def write_publication(self, publication: Publication, descriptor: int | None) -> None:
         """Call it before `publication`, with its model's file, goes to the mailbox."""
         model, temporary_path = publication.model, self.path.with_suffix(".new")
         is_current = model and model.withdrawn_count >= publication.withdrawn_count and not publication.is_stopping
-        if not is_current or descriptor is None:
+        if not (model and is_current) or descriptor is None:
             self.remove_file()
             return
-        lifetime_seconds = MAX_OVERLAP_ROUNDS * publication.config.fleet.round_seconds
-        header = encode_frame((read_node_seconds() + lifetime_seconds, publication.encode_message()))
+        lifetime_seconds = LIFETIME_ROUNDS * publication.config.fleet.round_seconds + LIFETIME_SLACK_SECONDS
+        if not (self._publication and self._publication.model and self._publication.model.round == model.round):
+            self._expiry_seconds = read_node_seconds() + lifetime_seconds
+        self._publication, header = publication, encode_frame((self._expiry_seconds, publication.encode_message()))
         try:
             temporary_path.unlink(missing_ok=True)
             with os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, PRIVATE_MODE), "wb") as file:
@@ -82,17 +95,18 @@ class RecoveryFile:
 
     def _restore_model(self, file: IO[bytes], mailbox: Mailbox) -> None:
         try:
-            deadline, data = pickle.loads(file.read(*FRAME_HEADER.unpack(file.read(FRAME_HEADER.size))))
+            expiry_seconds, data = pickle.loads(file.read(*FRAME_HEADER.unpack(file.read(FRAME_HEADER.size))))
             publication = decode_publication(data)
         except Exception:  # Another build of the same release may have other types.
             return
         model = publication.model
-        if not (model and read_node_seconds() < deadline and _is_same_node(publication.config, self._config)):
+        if not (model and read_node_seconds() < expiry_seconds and _is_same_node(publication.config, self._config)):
             return
         with open_reader(self._config.data_directory, self._config) as reader:
             manifest = reader.load_manifest()
-        if manifest.round is None or manifest.round < model.round:
+        if manifest.round != publication.stored_round:
             return
+        deadline = read_node_seconds() + MAX_OVERLAP_ROUNDS * self._config.fleet.round_seconds
         with os.fdopen(os.memfd_create("sheafmesh-model"), "r+b") as copy:
             _copy_content(file.fileno(), file.tell(), copy.fileno())
             is_usable = manifest.withdrawn_sample_count == model.withdrawn_count

@@ -35,6 +35,7 @@ _MIN_PARTICIPATION_FRACTION = 1 / 3
 _MAX_STAGE_VALUE_COUNT = 2**19
 # The cost counts a pass's inputs once, but the module's copy and the sketches hold them up to five times.
 _MAX_CHUNK_VALUE_COUNT = 2**21
+_MAX_STEP_VALUE_COUNT = 2**22  # A step holds them three times, with the noise and their layout for the first layer.
 
 
 class SensorRows:
@@ -63,6 +64,7 @@ class SensorRows:
         self._cache_bytes = memory.cache_bytes
         self.has_user_code = has_user_code(config, sensor)
         self._readings = samples.inputs.get(sensor, np.empty((0, 1), np.float32))
+        self.value_count = max(math.prod(self._readings.shape[1:]), 1)  # Of a reading of fixed shape.
         self._create_stage = partial(InputStage, config, sensor, self.state)
         self._prototype = get_prototype(config.fleet, sensor, config.settings.compute.device)
         self.device = self._prototype.device
@@ -117,8 +119,7 @@ class SensorRows:
         """Partition `indices` into rows of similar length that fit in one pass, if the mean row has `cost`."""
         for group in group_by_length(self.lengths[indices]):
             chunk_rows = cost.scale_rows(self.get_relative_lengths(indices[group]).max()).get_chunk_rows()
-            value_count = max(math.prod(self._readings.shape[1:]), 1)
-            chunk_rows = min(chunk_rows, max(_MAX_CHUNK_VALUE_COUNT // value_count, MIN_CHUNK_ROWS))
+            chunk_rows = min(chunk_rows, max(_MAX_CHUNK_VALUE_COUNT // self.value_count, MIN_CHUNK_ROWS))
             for start in range(0, len(group), chunk_rows):
                 yield indices[group[start : start + chunk_rows]]
 
@@ -280,6 +281,7 @@ class TrainingSet:
         low = low if may_overfit else min(low, len(self.indices) // LIMITS.min_steps_per_epoch)
         timely_count = self.count_timely_rows(cost) / STEPS.step_count
         row_count = min(max(LIMITS.step_flops / cost.flops, low), high, timely_count, cost.get_chunk_rows())
+        row_count = min(row_count, _MAX_STEP_VALUE_COUNT / sum(rows.value_count for rows in self.sensors.values()))
         is_fine_tuned = max(self.sensors.values(), key=lambda rows: rows.cost.flops).is_fine_tuned
         return max(int(row_count), LIMITS.min_fine_tuning_rows if is_fine_tuned else LIMITS.min_step_rows)
 

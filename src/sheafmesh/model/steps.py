@@ -193,6 +193,8 @@ class LocalOptimizer:
             fixed_outputs=self._fixed_outputs[1],
             transforms=self._transforms,
         )
+        if not (self._full_batch and self._full_batch[1] is batch):  # No later step has these rows.
+            self._fixed_outputs = None
         for sensor, gradient in gradients.encoders.items():
             norm, buffer_change = float(compute_norm(gradient)), gradients.buffer_changes.get(sensor)
             if not np.isfinite(norm) or not (buffer_change is None or np.isfinite(compute_norm(buffer_change))):

@@ -111,6 +111,15 @@ def test_log1p_is_accurate_over_the_whole_range_of_float32():
     np.testing.assert_allclose(run_recording(program, {"x": values}), expected, rtol=5e-7)
 
 
+def test_rsqrt_is_accurate_over_the_whole_range_of_float32():
+    program = record_program(torch.rsqrt, 1, [], WeightStore([]))
+    values = np.random.default_rng(0).integers(2**32, size=(50, *ROW_SHAPE), dtype=np.uint32).view(np.float32)
+    values.flat[:5] = 0, -0.0, -1, np.inf, -np.inf
+
+    expected = torch.tensor(values).double().rsqrt().numpy()
+    np.testing.assert_allclose(run_recording(program, {"x": values}), expected, rtol=5e-7)
+
+
 def test_memory_of_activations_does_not_grow_with_the_step_count():
     recordings = [record_program(nn.Sequential(*[nn.Softmax(1)] * count), 4, [], WeightStore([])) for count in (3, 30)]
 

@@ -154,6 +154,18 @@ def _build_padding(result: Array, values: Array, widths: Sequence[int], _value: 
     return build_copy(result, result.copy()) + build_copy(result[inner], values)
 
 
+def _build_reciprocal_root(result: Array, values: Array) -> Steps:
+    """`powf` differs from it for -0, whose sign it drops, and for -inf, for which `zeros` is NaN."""
+    roots, zeros = np.empty(result.shape, result.dtype), np.empty(result.shape, result.dtype)
+    return [
+        *build_step(Opcode.POWER, roots, values, -0.5),
+        *build_step(Opcode.COPYSIGN, roots, roots, values),
+        *build_step(Opcode.MINIMUM, zeros, values, 0),
+        *build_step(Opcode.MULTIPLY, zeros, zeros, 0),
+        *build_step(Opcode.ADD, result, roots, zeros),
+    ]
+
+
 def _build_convolution(result: Array, images: Array, filters: Array, bias: Array | None, *options: Any) -> Steps:
     """Copy each window of the padded images to a column, and multiply. Only for plain convolutions over two axes."""
     strides, padding, dilation, is_transposed, _transposed_padding, group_count = options
@@ -190,6 +202,7 @@ KERNEL_BUILDERS: dict[str, Callable[..., Steps]] = {
     "add": partial(_build_sum, Opcode.ADD),
     "sub": partial(_build_sum, Opcode.SUBTRACT),
     "pow": _build_power,
+    "rsqrt": _build_reciprocal_root,
     "relu": lambda result, values: _build_clamp(result, values, 0),
     "clamp": _build_clamp,
     "clamp_min": _build_clamp,

@@ -23,6 +23,7 @@ import uvloop
 from benchmarks.node_limits.fleet import STORED_ROW_COUNT, Workload, list_processes, read_memory_bytes, run_fleet
 from benchmarks.node_limits.load import SWEEP_SIZE, RadioLoad
 from benchmarks.node_limits.volume import mount_volume
+from sheafmesh.runtime.daemon.recovery_file import RecoveryFile
 from sheafmesh.storage.files import sync_path
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import SampleSelection
@@ -69,6 +70,7 @@ def inject_fault(node, volume, fault, delay_seconds):
                 process.kill()
         node.process.wait()
         psutil.wait_procs(processes[1:], timeout=5)
+        RecoveryFile(node.config).remove_file()  # Shared memory ends with the power.
         volume.unmount_image()
         volume.mount_image()
         node.start_process()

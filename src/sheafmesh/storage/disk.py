@@ -101,6 +101,7 @@ class DiskStore(ValueLogStore):
         self._migrate_record = migrate_record
         self._corrections: CorrectionFile | None = None
         self._has_committed = self._has_failed_commit = self._uses_reserve = self._is_writable = False
+        self._round_bytes = 0
         self._initialize_value_log()
         with ExitStack() as cleanup:
             with schema.translate_errors(str(self._path)):
@@ -164,8 +165,10 @@ class DiskStore(ValueLogStore):
 
     def _resize_log(self, round_bytes: int) -> None:
         """Let the log grow to `WAL_COMMIT_COUNT` such rounds, but only on a disk with far more free space."""
+        # One round with few samples would otherwise cause a checkpoint.
+        self._round_bytes = max(round_bytes, self._round_bytes - self._round_bytes // WAL_COMMIT_COUNT)
         with suppress(OSError, sqlite3.Error):
-            size_bytes = min(WAL_COMMIT_COUNT * round_bytes, shutil.disk_usage(self._path).free // 16)
+            size_bytes = min(WAL_COMMIT_COUNT * self._round_bytes, shutil.disk_usage(self._path).free // 16)
             page_count = min(max(size_bytes // schema.PAGE_BYTES, WAL_CHECKPOINT_PAGES), MAX_WAL_CHECKPOINT_PAGES)
             self._connection.execute(f"PRAGMA wal_autocheckpoint = {page_count}")
             self._connection.execute(f"PRAGMA journal_size_limit = {2 * page_count * schema.PAGE_BYTES}")

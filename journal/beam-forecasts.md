@@ -46,7 +46,7 @@ With a position, the extrapolated sweep beat it one frame ahead at three of the 
 own pick, since a mean over uncertain beams flattens the peak. A separate output for the peak would be the next step.
 
 The speed benchmark found one quadratic cost. The selection of a head's rows ran once for each label column, which was 21 of a round's 26 s with 8 horizons of 256 beams. Equal columns now share it.
-The manual's times of a round predate that, and the top-3 search without a sort.
+That case still takes about 5 s a round and 1.7 GiB, since every head has 4,096 outputs. A low-rank basis of the targets would be the next step.
 
 ## Open
 

@@ -21,6 +21,8 @@ The guess was that `shared_antenna_peer_ids`, which pulls a beam head toward its
 The setting stays limited to beam tasks, since it gains nothing here. A beam's section has a head's mean, up to phases. A blockage section is only a subspace of features,
 so a stronger pull shrinks the head, and tells it nothing about the other nodes' labels.
 
+On four real processes at 23767cc1, the first node has 73.7 and the MLP 82.2.
+
 The mesh does help three of the four nodes, by 2 to 9 points. The first node's gap of 9 points to the MLP has two parts:
 
 - 6 points are its head's labels: heads on all windows score 78.9 with the same encoders. That needs the other nodes' heads or samples, which never leave them.

@@ -89,7 +89,7 @@ These runs use the `streams.toml` of `benchmarks.datasets`, for 100 rounds, and 
 
 All agree, but ten of the eleven are too high, by 2.4 points on average over all. On seed 3, the baseline trailed the unlinked node by 1.6 points on the positions and 5.2 on the camera, on the rows right after its fits.
 Fitting it in every round up to 150 rows took the positions only from 6.2 to 5.2, and was not kept. A large fleet's margin is little more than the allowance, and the camera's mean error exceeds it.
-So the allowance is now 5 points and 0.2 dB.
+So the allowance is now 5 points and 0.2 dB. A later run of the positions, on the fresh seed 7 at 23767cc1, reported 8.1 ± 6.5 points for a true 4.4, and 0.30 ± 0.26 dB for 0.17.
 
 ## A large fleet
 

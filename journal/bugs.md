@@ -53,6 +53,7 @@ rank 3 is any other broken promise. A bug that is fixed in part counts as open.
 | 2 | [The movement limit delays a label stream, and makes up only part of a long wait](bugs/limit-delays-label-streams.md) | fixed |
 | 2 | [The shared encoder does not learn a kind of site that only small holders have](bugs/late-small-holders.md) | their updates now get their weight; an encoder that has already trained still learns less from them (open) |
 | 3 | [A busy node needs more CPU than in 0.4.0](bugs/busy-node-is-late.md) | open: Under heavy requests and labels a node takes 1.3 to 1.4 times the CPU of 0.4.0. With the audit's rounds of 1.25 s, one with three sensors is near the limit of `progress` after a start or a deletion. |
+| 3 | [A new log's first surveys are incomplete, and its cohort overshoots](bugs/new-log-overshoots-cohort.md) | open |
 | 3 | [Buses carry a cut-off sequencer's entries, so the majority elects no other](bugs/isolated-sequencer-empties-sampled-cohort.md) | fixed |
 | 3 | [An encoder with dropout in evaluation mode is enrolled, and answers at random](bugs/dropout-in-evaluation-mode.md) | fixed for PyTorch's dropout; open for an encoder's own random masks |
 | 3 | [A link that is added, installed and removed by hand stays in force](bugs/unseen-edit-stays-in-force.md) | fixed for fleets whose keys and links compress to 16 KiB; open for larger ones, and for any key of a node that release 0.5.0 has enrolled |

@@ -6,9 +6,10 @@ The target is 90% of the gap by round 30, with 12,000 nodes, 5M parameters and a
 | --- | --- | --- | --- | --- |
 | [139a2c3a](#the-baseline) | 801 | 63.4 | about 25% | 490, and stopped at round 36 |
 | [With a near cohort and folded updates](#with-a-near-cohort) | 2701, fresh | 83.6 | 86.6% | 1 |
-| [With position's repairs](#with-positions-repairs) | 2701 again | 85.2 | **92%** | none |
+| [With position's repairs](#with-positions-repairs) | 2701 again | 85.2 | 92% | none |
+| [7450dad1](#on-a-fresh-seed) | 2801, fresh | 85.6 | **91.8%** | none |
 
-**The last run passes every expectation of the scenario. Its seed was no longer fresh,** since the run before it showed what to repair. A fresh seed must confirm it.
+**The last run passes every expectation of the scenario, at the first attempt on its seed.** With 0.1M parameters, the city [closes 84%](#01m-parameters-again), and with an archive it [needs 16 rounds](#with-an-archive) for a target of 15.
 
 ## The baseline
 
@@ -231,6 +232,83 @@ Try a bounded cohort first, then fewer datagrams for offers, grants and announce
 The questions, written before the run: does the target hold on seed 2801, which nothing was tuned on? Does the majority keep its steps through the partition, now that buses
 no longer carry a cut-off sequencer's entries? And how much do the relays' savings give the city with 0.1M parameters, on seed 2802? The nodes' memory again makes 140 hosts the smallest cluster.
 
+The three runs below were at 7450dad1, on 142 machines of 8 cores. Together they cost 579 core-hours. The archive's was added since no simulation of that size fits one machine.
+
+**With 5M parameters, the fleet closed 91.8% of the gap at round 30, and no less in any later scored round. The worst group, the rooftops, closed 77 to 81% from then on. No checker found a violation.**
+
+| round | 10 | 15 | 20 | 25 | **30** | 40 | 55 | 80 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| points | 63.7 | 77.0 | 82.3 | 84.6 | **85.6** | 86.9 | 88.2 | 89.8 |
+| `local` | | | | | **57.6** | 60.0 | | 65.2 |
+| `central` | | | | | **88.0** | 89.3 | | 91.2 |
+| gap closed | 37% | 75% | 88% | 92% | **92%** | 92% | 93% | 95% |
+
+The report gives round 22 for the target, on interpolated references. Round 30's target of 85.0 points was reached between rounds 25 and 30.
+The references were trained before this build's changes, by the code of 282405a6.
+
+| until round 30 | |
+| --- | --- |
+| **Time to the target** | **220 to 300 s** |
+| Least time for the work of 30 rounds | 70 s |
+| - its bytes at the budget's rate, on the mean node; on the busiest | 36 s; 151 s |
+| - its CPU time on the 1,136 cores; on the busiest node's own core | 70 s; 64 s |
+| **Phases: when half, 90% and the last had finished** | |
+| A node has its first model | 0.1, 0.3, 0.9 s |
+| A holder has an entry, from its append | 3.5, 6.1, 42 s |
+| A member has trained between rounds, from when that was due | 0.2, 0.4, 2.2 s |
+| A node has trained and committed, from that round's start | 3.3, 7.4, 16 s |
+| A restarted node has committed (whole run) | 1.6, 3.3, 7.2 s |
+| A cut-off node has the majority's heads, from the heal in round 55 | 6.5, 10, 28 s |
+| Predictions at the rooftops: the median, and the slowest 1% from | 3.0, 31 ms |
+| **The nodes' time** | |
+| Computing the round's job | 1.1% |
+| Committing to the disk | 0.3% |
+| Waiting for a core of the shared machine, before or in the job | 2.3% |
+| Waiting for the round's entries | 33% |
+| Waiting for the next round | 63% |
+| Beside those: sending | 2.7% |
+| Busy cores: the least, the median and the greatest machine | 14, 28, 71% |
+
+**Why the last ones were last.** The slowest tenth of the entries had travelled 69 hops, against 43, and the slowest commits had waited 7.3 s for their entries, against 3.
+None of 353,000 judged requests failed. A node took 127 MiB and 0.24 CPU seconds a round, and wrote 319 kB. The report noted 76 checkpoints that were replaced before they were read; some scored rounds lack one of the 200 nodes.
+
+| sensor | steps by round 30 | members of a step | of those, counted | contributors: least, median | steps in the 15 rounds before, during and after the partition |
+| --- | --- | --- | --- | --- | --- |
+| camera | 21 | 276 | 46% | 9, 85 | 10, 7, 9 |
+| lidar | 21 | 292 | 46% | 13, 106 | 10, 10, 10 |
+| position | 16 | 132 | 59% | 2, 94 | 11, 11, 10 |
+| radar | 22 | 332 | 51% | 28, 134 | 10, 10, 10 |
+
+The majority kept 93% of its steps, and camera's log 70%: it had an empty entry as the power cut began. No sequencer stood in the west this time, so this run does not test [the buses' rule](bugs/isolated-sequencer-empties-sampled-cohort.md).
+From round 30 on no cohort exceeded 373 members, but [a new log's did](bugs/new-log-overshoots-cohort.md), with up to 1,225.
+
+**What stands in the way of a shorter time is the mesh's depth.** The nodes wait for 96% of the time, and send an eighth of their budget. A step is 40 hops down and 40 up, which takes 13 s,
+and the target needs about 18 steps. [Overlapping steps](near-cohort.md#overlapping-steps) learn less, and a nearer cohort lacks the label-rich nodes.
+
+### 0.1M parameters again
+
+**Seed 2802 closed 84% at round 30:** 81.4 points, between 56.4 and 86.0. The rooftops closed 68%, and position's copies differed by 0.08. No checker found a violation.
+The seed differs from that of the 80% above, so the four points are not all the changes'.
+
+| sensor | steps by round 30 | members of a step | of those, counted | contributors: least, median |
+| --- | --- | --- | --- | --- |
+| camera | 22 | 301 | 33% | 19, 105 |
+| lidar | 23 | 312 | 39% | 20, 121 |
+| position | 13 | 143 | 31% | 2, 49 |
+| radar | 21 | 325 | 25% | 15, 74 |
+
+**What stands in the way is the budget of the 3% of relays that carry several trunks.** The mean node sends 37% of its budget, and the busiest 84%.
+Entries of twice their 800 bytes would add 1.1 points in lockstep, but in the engine they leave a third of the contributors, which loses that again. With 85 contributors and these entries, lockstep itself closes 87 to 93%.
+
+Radar's log had three handovers, which did not lower its members' median of 40 hops. Each was followed by one or two steps with 15 to 76 contributors. A holder's score may count its subtree twice after a stall; that was not traced.
+
+### With an archive
+
+**`city-12000`, cut to 20 rounds, reached the target in round 16 on seed 2803, from 29 at 139a2c3a on another seed.** Round 15 had 89.0% of the gap, and round 20 had 93%. No checker found a violation.
+
+Each log took 10 or 11 steps by round 15, and only 15 to 24% of their members counted. In three logs the second step had 1,400 to 1,760 members, and the next ones then counted 14 to 52.
+Fixing [that](bugs/new-log-overshoots-cohort.md) is the likeliest way to the missing round.
+
 ## How to run it
 
 **Train the references first,** on one machine, once for the seed. They do not depend on the protocol, and the run does not need them.
@@ -247,7 +325,7 @@ Train them again if `model/` has learned to fit better heads since: the report n
 
 `SHARD` must exist, for the log, which shows the nodes that are up, serving and in sync in every fifth round. SIGTERM to that process stops a shard and keeps its record and trace.
 
-**Use 130 to 140 hosts of 8 cores and 32 GiB.** The memory decides that: with 92 nodes, the fullest host reached 90% of it. The whole run takes about 20 minutes, or 350 core-hours.
+**Use 130 to 140 hosts of 8 cores and 32 GiB.** The memory decides that: with 85 nodes, the fullest host reached 78% of it. The whole run takes about 20 minutes, or 350 core-hours.
 With 0.1M parameters the CPU decides, and 44 hosts are far too few. The hosts need the source and its dependencies only; `PYTHONPATH` can replace a `.venv`.
 
 | on each host | |

@@ -6,16 +6,17 @@ The state of each target. Figures are simulated unless stated, and from a busy m
 
 | target | measured | verdict |
 | --- | --- | --- |
-| 12,000 nodes, 5M, arriving labels: 90% of the gap at round 30, and 70% in every group, on real processes | 92% and 82%, held through a partition and a power cut, with no violation. That was the second run of seed 2701; its first closed 86.6%, and 139a2c3a about 25% ([full size](full-size.md)) | Met, but not yet on a fresh seed. |
+| 12,000 nodes, 5M, arriving labels: 90% of the gap at round 30, and 70% in every group, on real processes | 91.8% and 79% on the fresh seed 2801, held through a partition and a power cut, with no violation; 139a2c3a closed about 25% ([full size](full-size.md#on-a-fresh-seed)) | Met. |
 | The daily city of 2,000 nodes: 90% at round 30, and 70% in every group | 76%, and 68 to 85%; one seed, before the [near cohort](near-cohort.md) | Not repeated since. |
-| 12,000 nodes, 0.1M, arriving labels: 90% at round 30 | 80%, and 66% in the worst group; real processes, seed 2702 ([full size](full-size.md#with-01m-parameters)) | Missed: three quarters of the sums miss their step. |
+| 12,000 nodes, 0.1M, arriving labels: 90% at round 30 | 84%, and 68% in the worst group; real processes, seed 2802 ([full size](full-size.md#01m-parameters-again)) | Missed: the busiest relays' budgets limit the entries and the sums. |
+| 12,000 nodes with an archive: 15 rounds | 16, with 89.0% at round 15; real processes, seed 2803 ([full size](full-size.md#with-an-archive)) | Missed by one round. |
 | That without label-rich nodes, or with them in one area and with one task: 80% | 75%; 67% before the longer steps. Lockstep, one seed, and position's encoder hardly trains | Missed. |
 | `label-stream` by round 30; `district` and the real datasets no lower | In lockstep, `label-stream` and `district` gain 1.6 to 2 points. The recordings change by -0.7 to +3.0 points of top-1, on two or three seeds each. Rounds to the target were not measured | Not judged. |
-| At 12,000 nodes and 5M, about 20 steps by round 30 count most of their cohort | 22 or 23 steps, and 17 for position; 49 to 64% of the members count | Met for the steps. Missed for the share. |
-| Any of these with jobs of 2 s: at most 4% less; 12,000 nodes with an archive: 15 rounds | | Not run. |
+| At 12,000 nodes and 5M, about 20 steps by round 30 count most of their cohort | 21 or 22 steps, and 16 for position; 46 to 59% of the members count | Met for the steps. Missed for the share. |
+| Any of these with jobs of 2 s: at most 4% less | | Not run. |
 | No contribution counts twice | A model-based test of the real sender and receiver passes, and finds three planted bugs ([quorum](quorum-steps.md#evidence-that-no-contribution-counts-twice)) | Met. |
 | One rule for every fleet size | The horizon, the rotation, `is_fleet_large` and the limit from 100 holders on are deleted ([entry size](entry-size.md)) | Met. |
-| The testbed holds 100 nodes of 5M on 8 cores and 32 GiB | With 86 nodes, the median host was 31% busy, and the fullest reached 90% of its memory ([full size](full-size.md#how-to-run-it)) | Met for the CPU. Missed for the memory: use 86 nodes a host. |
+| The testbed holds 100 nodes of 5M on 8 cores and 32 GiB | With 85 nodes, the median host was 28% busy, and the fullest reached 78% of its memory ([full size](full-size.md#how-to-run-it)) | Not run with 100. |
 | The 5M references, once for each seed | `sheafmesh references`; 5.4 core-hours | Met. |
 | A daily city in ten minutes on 32 cores | 235 core-minutes; 22 minutes beside other work | Not timed on idle cores. |
 
@@ -44,7 +45,7 @@ All are lockstep runs without a network. The shares use the 0.1M references, so 
 | A holder agrees 4 rounds after its path returns | After an outage of 8 rounds, within 4 on 7 of 12 fresh seeds, from 2, and otherwise in 6 or 7. After one beyond the delay, 7 to 14. No training ([the bug](bugs/busy-relay-misses-activations.md)) | Missed. Beyond the delay, the promise has the bound. |
 | Nightfall is followed as in 0.5.0, plus the delay | At most 10 rounds later; one seed | Met. |
 | At 12,000 nodes, the majority keeps 90% of its steps and entry bytes through a partition | The worst log keeps 93% and 90%, at 1,500 nodes with 0.1M and at 1,000 with 5M; at 500 nodes with 0.1M, 85% of the bytes. No training, one seed ([local heals](local-heals.md)) | Met at the larger sizes, before the present rule for the size; not judged at 12,000. |
-| The same on real processes, with 5M | Three logs took 8 to 10 steps in the 15 rounds, after 10 or 11 before. [Radar's took no useful one](bugs/isolated-sequencer-empties-sampled-cohort.md). The last cut-off node had the majority's heads after 4.6 rounds | Missed for the steps. |
+| The same on real processes, with 5M | 38 steps in the 15 rounds, after 41 before; the worst log took 7 after 10. The last cut-off node had the majority's heads after 2.8 rounds ([full size](full-size.md#on-a-fresh-seed)) | Met in total, and missed for one log of four. |
 | 99% of the district agree within 12 rounds; 45 with 5M | 10; 6, at those sizes. In a district of the full size with 0.1M, 86% after 13 | Missed with 0.1M; not run at full size with 5M. |
 | No regression behind failing links | Without training, `valley` agrees 19 to 38 rounds after its heal on three seeds, of which two did not within 64 before ([entry size](entry-size.md#failing-links)) | Met there. |
 | The release checks pass on protocol 6 | Of the protocol's 49 cases, 47 passed and one failed as expected, before the last changes of the catch-up. The other was [a hub's backlog](entry-size.md#hubs), and passes now. The cases of nodes and operators did not run | Met in part. |

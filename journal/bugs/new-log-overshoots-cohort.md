@@ -1,0 +1,25 @@
+# A new log's first surveys are incomplete, and its cohort overshoots
+
+Rank 3, open. It costs steps and privacy budgets in a city's first ten rounds; no checker fails.
+
+## What happens
+
+| 12,000 nodes, at 7450dad1 | surveyed | members | counted |
+| --- | --- | --- | --- |
+| [With an archive](../full-size.md#with-an-archive), the second step of three logs | 166 to 454 | 1,377 to 1,760 | 31 to 156 |
+| With 0.1M and arriving labels, the third step | 1,239 to 2,221 | 578 to 646 | 55 to 135 |
+| The same in the engine, seed 9401, with the sequencer in the east, until round 10 | 11 to 44% | up to 1,555 | 5 to 18% of those |
+
+In the last case the members' sums saturate the bridges, which delays the surveys further. Lidar's log then had three steps with 17, 10 and 3 contributors.
+
+## Cause
+
+A holder's distance limits its probability only until its report should have reached the sequencer (`Membership.record_report`). That time is an estimate.
+While the first entries compete, and on busy relays, most reports arrive later or never. Their holders then pass thresholds that were chosen without them.
+
+## Next
+
+Lift the limit on evidence, such as an entry whose survey has stopped growing. A holder's second report would be the smallest change, but the third step's survey still lacked half of the holders.
+Another option is a radius of the square root of the surveyed holders, in place of 8 hops, while the survey grows. By estimate that leaves 270 to 530 members in the archive's second step,
+but a congested survey can grow by only a tenth in an entry, and a corridor would lose its far members meanwhile.
+Each needs the engine at 12,000 nodes, since smaller cities complete their surveys within two entries.
